@@ -1,0 +1,36 @@
+# Adds every directory below `root` that has a CMakeLists.txt.
+function(keel_add_subdirectories root)
+  file(GLOB_RECURSE list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${root}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Defines the static library keel_<name> from the .cc files of the current directory. The
+# remaining arguments are the targets that it depends on.
+function(keel_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  if(sources)
+    add_library(keel_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(keel_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(keel_${name} ${scope} ${PROJECT_SOURCE_DIR}/src
+                                                   ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(keel_${name} ${scope} ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program <name>_test from the .cc files of the current directory. The
+# remaining arguments are the targets that it depends on.
+function(keel_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                ${PROJECT_BINARY_DIR}/test_bin)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
+endfunction()

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "keel/status.h"
+
+namespace keel {
+
+enum class Operation : std::uint8_t {
+  kRead,
+  // Durable on two nodes at completion, so there is no flush operation.
+  kWrite,
+  // Frees the range, which then reads as zeros. Any alignment is allowed.
+  kTrim,
+  // Describes which parts of the range are allocated.
+  kBlockStatus,
+};
+
+// The longest read or write. Trim and block status may cover the whole volume.
+inline constexpr std::uint64_t kTransferBytesMax = std::uint64_t{32} << 20;
+
+struct VolumeExtent {
+  std::uint64_t length_bytes = 0;
+  bool is_allocated = false;  // An unallocated extent reads as zeros.
+
+  bool operator==(const VolumeExtent&) const = default;
+};
+
+// One asynchronous request. The application derives from it, and keeps it and its data alive and
+// unchanged from a successful submission until on_completion. Requests that overlap take effect in
+// submission order. A write is atomic for each 4 KiB block, not as a whole.
+class Request {
+ public:
+  virtual ~Request() = default;
+
+  // Called from the polling thread, never from inside a submission. It may submit requests and
+  // destroy this one.
+  virtual void on_completion(Status status) = 0;
+
+  Operation operation = Operation::kRead;
+  std::uint64_t offset_bytes = 0;
+  std::uint64_t length_bytes = 0;
+  // The destination of kRead or the source of kWrite, which does not modify it.
+  std::byte* data = nullptr;
+  // The result of kBlockStatus: consecutive extents that cover a non-empty prefix of the range.
+  std::vector<VolumeExtent> extents;
+};
+
+}  // namespace keel

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace keel {
+
+// A numeric TCP address. It is part of the wire format.
+struct Endpoint {
+  std::array<std::uint8_t, 16> address{};  // IPv6, or an IPv4-mapped IPv6 address
+  std::uint16_t port = 0;
+
+  bool is_ipv4() const;
+  auto operator<=>(const Endpoint&) const = default;
+};
+
+// Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Throws Error with kInvalidArgument.
+Endpoint parse_endpoint(std::string_view text);
+
+std::string to_string(const Endpoint& endpoint);
+
+}  // namespace keel

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "io/network.h"
+#include "io/poller.h"
+#include "keel/request.h"
+#include "wire/lease.h"
+
+namespace keel::client {
+
+struct EngineOptions {
+  std::uint64_t random_seed = 0;  // For backoff jitter.
+  std::size_t preallocated_bytes = std::size_t{8} << 20;
+  // Opens a connection for each volume and shard, instead of one for each shard.
+  bool is_connection_per_volume = false;
+  // How long a shard may leave a ping unanswered, beyond its usual round-trip time.
+  Duration ping_timeout = 40ms;
+  // Must be the same for all clients of a cluster.
+  Duration read_lease = 2s;
+};
+
+struct VolumeOptions {
+  // submit() returns kBusy when this many requests are incomplete,
+  std::uint32_t request_count_max = 4096;
+  // or when the caps would hold a new request for longer than this. A request is always accepted
+  // if no other is waiting.
+  Duration queue_deadline = 1s;
+};
+
+enum class VolumeState : std::uint8_t {
+  kAttaching,  // The previous holder is not yet fenced on every stripe. Requests are queued.
+  kAttached,
+  kDetaching,
+  kDetached,  // Final. No request is incomplete.
+  kFenced,    // Final. No request is incomplete.
+};
+
+class VolumeObserver {
+ public:
+  virtual ~VolumeObserver() = default;
+
+  // The volume's state or its report changed. Called from Engine::poll. It must not destroy the
+  // volume.
+  virtual void on_volume_change() = 0;
+};
+
+struct VolumeStatistics {
+  std::uint64_t failover_count = 0;  // View changes caused by a member's failure.
+};
+
+// The lease holder of one volume. Destroy it before its Engine, and not from inside Engine::poll.
+// Requests that are incomplete then are dropped without a completion.
+class AttachedVolume {
+ public:
+  virtual ~AttachedVolume() = default;
+
+  // Returns kOk if request.on_completion will be called, and otherwise kBusy, kInvalidArgument,
+  // kFenced or kDetached. Requests wait without a timeout while a stripe is unavailable.
+  virtual Status submit(Request& request) = 0;
+
+  // Refuses new requests and completes the accepted ones. Those still incomplete after `timeout`
+  // fail with kDetached. Then the state becomes kDetached.
+  virtual void start_detach(Duration timeout) = 0;
+
+  virtual VolumeState get_state() const = 0;
+  virtual VolumeStatistics get_statistics() const = 0;
+
+  // What to tell the controller, and its two possible answers. Grants may be any subset of the
+  // stripes; outdated ones are ignored.
+  virtual wire::LeaseReport get_report() const = 0;
+  virtual void update_grants(std::span<const wire::StripeGrant> grants) = 0;
+  virtual void fence() = 0;
+};
+
+// The client side of the data plane on one core: its volumes, connections and scheduler. Performs
+// I/O only through `network` and reads no clock. Only the thread that polls it may use it.
+class Engine : public io::Poller {
+ public:
+  // `observer` must outlive the volume.
+  virtual std::unique_ptr<AttachedVolume> attach(const wire::Lease& lease,
+                                                 const VolumeOptions& options,
+                                                 VolumeObserver& observer) = 0;
+};
+
+std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options);
+
+}  // namespace keel::client

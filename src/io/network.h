@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/endpoint.h"
+
+namespace keel::io {
+
+// Notifications only record readiness. The observer transfers bytes and destroys sockets later,
+// from its Poller::poll, where it has the time and decides the order.
+class SocketObserver {
+ public:
+  virtual ~SocketObserver() = default;
+
+  // Level-triggered: called in every iteration while bytes, the end of the stream or an error are
+  // pending, or while a listener has a connection to accept.
+  virtual void on_readable() = 0;
+
+  // Called once after a send that accepted fewer bytes than it was given, when there is room again.
+  virtual void on_writable() {}
+};
+
+struct TransferResult {
+  std::size_t byte_count = 0;  // Zero if the call would block.
+  bool is_closed = false;      // The stream ended, was reset, or never connected.
+};
+
+// A non-blocking byte stream. Destroying it closes it.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+
+  // Starts notifications. `observer` must outlive the socket.
+  virtual void set_observer(SocketObserver& observer) = 0;
+  // Suspends or resumes on_readable, for backpressure. It is enabled initially.
+  virtual void set_read_interest(bool is_enabled) = 0;
+
+  virtual TransferResult receive(MutableBytes destination) = 0;
+  virtual TransferResult send(Bytes source) = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Starts notifications. `observer` must outlive the listener.
+  virtual void set_observer(SocketObserver& observer) = 0;
+  // Returns null if no connection is pending.
+  virtual std::unique_ptr<Socket> accept() = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Starts to connect and never returns null. A failure makes the socket readable and closed.
+  virtual std::unique_ptr<Socket> connect(const Endpoint& endpoint) = 0;
+};
+
+}  // namespace keel::io

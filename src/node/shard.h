@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "io/network.h"
+#include "io/poller.h"
+#include "qos/cost_model.h"
+#include "store/store.h"
+#include "wire/capability.h"
+
+namespace keel::node {
+
+// The scheduler class of resync, rebuild and repair, in 4 KiB blocks per second.
+struct RecoveryBudget {
+  std::uint64_t reservation_iops = 0;
+  std::uint64_t limit_iops = 0;
+};
+
+struct ShardOptions {
+  wire::ClusterSecret cluster_secret{};
+  wire::Digest random_seed{};  // Must be unpredictable, and new for each start.
+  qos::CostModel cost_model;
+  RecoveryBudget recovery_budget;
+  // Blocks per second that the scrubber verifies, and the time between the starts of its passes.
+  std::uint64_t scrub_iops = 1000;
+  Duration scrub_interval = 168h;
+  // A device request older than this makes the shard report slow media to its clients.
+  Duration slow_media_threshold = 50ms;
+};
+
+// Counters are cumulative since the shard started.
+struct ShardStatistics {
+  std::uint64_t connection_count = 0;
+  std::uint64_t read_count = 0;
+  std::uint64_t write_count = 0;
+  std::uint64_t busy_count = 0;
+  std::uint64_t synced_bytes = 0;     // Data that this shard pulled from other members.
+  std::uint64_t forwarded_bytes = 0;  // Data that holders forwarded to stale members here.
+  std::uint64_t scrubbed_bytes = 0;
+  std::uint64_t repaired_block_count = 0;
+  std::vector<MemberId> corrupt_member_ids;  // Members with corrupt blocks that await repair.
+};
+
+// The server side of the data plane on one core: connections, scheduler and members. Performs I/O
+// only through its listener, network and store, and reads no clock. The driver polls the device and
+// the shard; the shard polls the store.
+class Shard : public io::Poller {
+ public:
+  // Makes the store's members those of `revision`: creates the missing ones, and deletes those
+  // that `records` lacks although they are older. Ignores a revision that is already applied.
+  virtual void reconcile_members(Revision revision,
+                                 std::span<const store::MemberRecord> records) = 0;
+
+  virtual void set_recovery_budget(const RecoveryBudget& budget) = 0;
+  virtual ShardStatistics get_statistics() const = 0;
+};
+
+// Starts to serve at once, so the store must be ready, and the control plane must have accepted its
+// generation. The arguments must outlive the shard, and the device and the store must not be polled
+// after the shard is destroyed.
+std::unique_ptr<Shard> create_shard(std::unique_ptr<io::Listener> listener, io::Network& network,
+                                    store::Store& store, BufferPool& buffer_pool,
+                                    const ShardOptions& options);
+
+}  // namespace keel::node

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "qos/settings.h"
+
+namespace keel::qos {
+
+// Paces one volume's requests and bytes to its caps. Performs no I/O and reads no clock.
+class CapGate {
+ public:
+  // The burst of each gate, as a share of one second's cap.
+  static constexpr double kSubmissionBurst = 0.02;
+  static constexpr double kCompletionBurst = 0.035;
+
+  CapGate(const Settings& settings, double burst);
+  void set_settings(const Settings& settings);
+
+  // Returns the earliest time at which `request_count` (0 or 1) requests and `byte_count` bytes (at
+  // most kChunkBytes) may pass. It may be in the past.
+  TimePoint get_release_time(std::uint32_t request_count, std::uint32_t byte_count) const;
+  // Requires get_release_time(request_count, byte_count) <= now.
+  void charge(std::uint32_t request_count, std::uint32_t byte_count, TimePoint now);
+
+  // Returns how long a backlog takes to pass at the caps.
+  Duration get_drain_time(std::uint64_t request_count, std::uint64_t byte_count) const;
+};
+
+}  // namespace keel::qos

@@ -1,0 +1,170 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/buffer_pool.h"
+#include "base/ids.h"
+
+namespace keel::store {
+
+// The most writes in a tail, and the most data blocks in them. The same bounds hold for staging.
+inline constexpr std::uint32_t kTailWriteCountMax = 512;
+inline constexpr std::uint32_t kTailBlockCountMax = 1024;
+
+enum class MemberRole : std::uint8_t { kReplica, kWitness };
+
+// What a member is. It never changes.
+struct MemberRecord {
+  MemberId member_id{};
+  VolumeId volume_id{};
+  std::uint32_t stripe_index = 0;
+  MemberRole role = MemberRole::kReplica;
+  Revision known_revision{};  // A control-plane revision at which the member existed.
+};
+
+// The protocol state that a member persists beside its blocks and its tail.
+struct MemberState {
+  ViewId promised_view_id{};
+  ViewId accepted_view_id{};
+  Sequence settled_through{};
+  Sequence delta_base{};
+};
+
+enum class ExtentKind : std::uint32_t { kData, kTrim };
+
+// Consecutive blocks of a stripe that one write or trim set. It is part of the wire format.
+struct Extent {
+  Sequence sequence{};
+  std::uint64_t first_block = 0;
+  std::uint64_t block_count = 0;  // For kData, at most kChunkBlockCount.
+  ExtentKind kind = ExtentKind::kData;
+  std::uint32_t layer = 0;  // Blocks are keyed by (layer, block). Only layer 0 is in use.
+
+  std::uint64_t get_end_block() const { return first_block + block_count; }
+  std::uint32_t get_data_block_count() const { return kind == ExtentKind::kData ? block_count : 0; }
+  bool operator==(const Extent&) const = default;
+};
+
+using Checksums = std::array<std::uint32_t, kChunkBlockCount>;
+
+// The store keeps the checksums as given, and verifies them when it reads.
+struct Write {
+  Extent extent;
+  Buffer data;  // Empty for a trim.
+  Checksums checksums{};
+};
+
+enum class BlockState : std::uint32_t {
+  kZero,     // Trimmed, or with sequence zero never written. Its data is unspecified.
+  kData,     // Verified against its checksum.
+  kCorrupt,  // Unreadable, or fails its checksum. Its sequence and checksum are still valid.
+};
+
+// It is part of the wire format.
+struct BlockInfo {
+  Sequence sequence{};
+  std::uint32_t checksum = 0;
+  BlockState state = BlockState::kZero;
+};
+
+// The submitter keeps an operation alive until on_completion, which Store::poll calls and which may
+// call the store. Every operation completes, also if its member is deleted, until the store fails.
+class Operation {
+ public:
+  virtual ~Operation() = default;
+  virtual void on_completion() = 0;
+};
+
+// Each result block is one version of that block, at least as new as at submission.
+class ReadOperation : public Operation {
+ public:
+  std::uint32_t layer = 0;
+  std::uint32_t block_count = 0;
+  std::array<std::uint64_t, kChunkBlockCount> block_indexes;  // Ascending, with any gaps.
+
+  // Results, in the order of block_indexes. The store allocates `data` with block_count blocks.
+  Buffer data;
+  std::array<BlockInfo, kChunkBlockCount> blocks;
+};
+
+// Lists the settled blocks in [first_block, end_block) whose sequence exceeds after_sequence, at
+// least as new as at submission. The work is bounded, so the result may cover only a prefix of the
+// range. Unchanged regions are skipped without reading their map pages.
+class ListOperation : public Operation {
+ public:
+  static constexpr std::size_t kExtentCountMax = 256;
+
+  std::uint32_t layer = 0;
+  Sequence after_sequence{};
+  std::uint64_t first_block = 0;
+  std::uint64_t end_block = 0;
+
+  // Results: ascending and disjoint extents, complete for [first_block, next_block), which is not
+  // empty. Trims are included.
+  std::vector<Extent> extents;
+  std::uint64_t next_block = 0;
+};
+
+// The durable state of one replica or witness.
+//
+// A mutation takes effect in memory before it returns, whatever is cached, and becomes durable with
+// a later commit of the Store. After a crash, the state is that after some prefix of the mutations
+// which includes all committed ones. Each mutation is atomic.
+//
+// Mutations that return bool return false, and change nothing, if the store has no space for the
+// data. All others succeed on a full store, and so do trims.
+class MemberStore {
+ public:
+  virtual ~MemberStore() = default;
+
+  virtual const MemberRecord& get_record() const = 0;
+  virtual const MemberState& get_state() const = 0;
+  // The data blocks that the member occupies, including its tail. It may lag behind mutations.
+  virtual std::uint64_t get_allocated_block_count() const = 0;
+
+  // The tail: unsettled writes in ascending sequence order, all above settled_through. They do not
+  // affect what read() and list() return.
+  virtual std::size_t get_tail_size() const = 0;
+  virtual const Extent& get_tail_extent(std::size_t index) const = 0;
+  virtual std::uint32_t get_tail_block_count() const = 0;
+
+  // Requires view_id > promised_view_id.
+  virtual void raise_promise(ViewId view_id) = 0;
+
+  // Adds `write` to the end of the tail. The caller enforces the order and the bounds of the tail.
+  [[nodiscard]] virtual bool append(Write write) = 0;
+
+  // If `sequence` is in the tail, merges the tail up to it into the blocks and sets
+  // settled_through. Otherwise does nothing, cheaply.
+  virtual void settle(Sequence sequence) = 0;
+
+  // Does nothing unless sequence > settled_through. Settles the tail up to `sequence` if it is
+  // there, and otherwise discards the tail; then sets settled_through.
+  virtual void advance(Sequence sequence) = 0;
+
+  // Does nothing unless sequence > delta_base. A witness also advances to `sequence` and drops its
+  // blocks up to it: it frees them in the background, and never again returns them.
+  virtual void raise_delta_base(Sequence sequence) = 0;
+
+  // Staged writes are the next tail, in ascending sequence order. A crash discards them.
+  [[nodiscard]] virtual bool stage(Write write) = 0;
+  virtual void discard_staged() = 0;
+  // In one step, replaces the tail with the staged writes above settled_through and sets
+  // accepted_view_id.
+  virtual void accept_view(ViewId view_id) = 0;
+
+  // Sets each block of `write` whose present sequence is lower. It never changes settled_through.
+  [[nodiscard]] virtual bool merge(Write write) = 0;
+  // Like merge(), but also replaces a block of equal sequence, whose copy here is corrupt.
+  [[nodiscard]] virtual bool repair(Write write) = 0;
+
+  virtual void read(ReadOperation& operation) = 0;
+  // Reads the data of the write at `tail_index`, and sets operation.block_count.
+  virtual void read_tail(std::size_t tail_index, ReadOperation& operation) = 0;
+  virtual void list(ListOperation& operation) = 0;
+};
+
+}  // namespace keel::store

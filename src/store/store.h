@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer_pool.h"
+#include "io/device.h"
+#include "store/member_store.h"
+
+namespace keel::store {
+
+// Counts the mutations of a store since it was opened.
+enum class CommitIndex : std::uint64_t {};
+
+struct StoreOptions {
+  // Used only when the store is formatted. It must be random and not zero.
+  StoreId new_store_id{};
+  // Formats the device even if it holds a store. Otherwise only a blank device is formatted.
+  bool is_format_forced = false;
+
+  std::uint64_t log_bytes = std::uint64_t{16} << 20;  // Used only when the store is formatted.
+  std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;  // A bound, not preallocated.
+};
+
+enum class StoreStatus : std::uint8_t {
+  kOpening,
+  kReady,
+  // A device write failed. Nothing completes any more; the store may open again after a restart.
+  kFailed,
+  // Metadata fails its checksum. Nothing completes any more; the members must be rebuilt.
+  kDamaged,
+  // The device holds a format version that this program does not know. It is left untouched.
+  kUnsupported,
+};
+
+struct StoreUsage {
+  std::uint64_t capacity_block_count = 0;  // For data, at the device's size limit.
+  // What may still be written. It includes freed blocks that become reusable after a commit or a
+  // checkpoint, for which writes wait.
+  std::uint64_t free_block_count = 0;
+};
+
+// The redirect-on-write store of one shard. Performs I/O only through its Device, which the driver
+// polls, and reads no clock. Everything but get_status, get_error and Poller requires kReady.
+class Store : public io::Poller {
+ public:
+  virtual StoreStatus get_status() const = 0;
+  virtual std::string get_error() const = 0;
+
+  virtual StoreId get_store_id() const = 0;
+  virtual StoreUsage get_usage() const = 0;
+  // The submission time of the oldest outstanding device request, or kNever.
+  virtual TimePoint get_oldest_request_time() const = 0;
+
+  // The control plane records the generation, to detect a disk that was rolled back.
+  virtual std::uint64_t get_generation() const = 0;
+  virtual void raise_generation() = 0;
+
+  // The control-plane revision whose list of members this store has applied.
+  virtual Revision get_reconciled_revision() const = 0;
+  virtual void set_reconciled_revision(Revision revision) = 0;
+
+  // In the order of their member_id. A MemberStore is valid until it is deleted.
+  virtual std::vector<MemberStore*> list_members() = 0;
+  virtual MemberStore* find_member(MemberId member_id) = 0;
+  virtual MemberStore& create_member(const MemberRecord& record) = 0;
+  // Frees the member's blocks in the background.
+  virtual void delete_member(MemberId member_id) = 0;
+
+  // Returns the index that covers all mutations so far, and has the next poll commit them as one
+  // group. Mutations that nobody commits cause no device write until memory runs short.
+  virtual CommitIndex request_commit() = 0;
+  virtual CommitIndex get_durable_index() const = 0;
+};
+
+// Starts recovery or formatting, which poll() carries out. `device` must be destroyed before the
+// store, or never be polled again; `buffer_pool` must outlive it.
+std::unique_ptr<Store> open_store(io::Device& device, BufferPool& buffer_pool,
+                                  const StoreOptions& options);
+
+}  // namespace keel::store

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "wire/capability.h"
+
+// What a lease holder and the controller tell each other. The holder repeats its report, and the
+// controller answers each report with the current grants, so either may be lost or duplicated.
+
+namespace keel::wire {
+
+struct StripeGrant {
+  Capability capability;
+  Digest signature{};
+  std::array<Endpoint, kSlotCount> endpoints{};
+  // Rises whenever capability.members changes: with a swap, and with a new or cancelled candidate.
+  // Slots below kMemberCount change only through a swap that the current holder requested.
+  std::uint64_t membership_version = 0;
+  // The controller has heard that a member holds corrupt blocks. An idle holder then contacts it.
+  bool needs_inspection = false;
+
+  bool operator==(const StripeGrant&) const = default;
+};
+
+using VolumeKey = std::array<std::uint8_t, 64>;  // AES-256-XTS
+
+// The result of an attach.
+struct Lease {
+  VolumeId volume_id{};
+  LeaseEpoch lease_epoch{};
+  std::uint64_t size_bytes = 0;  // A multiple of 512.
+  VolumeKey volume_key{};
+  // Whether a previous holder may still read, so that the first write must wait for its read lease.
+  // False only for a new volume, and after a release that reported is_releasable.
+  bool is_takeover = false;
+  std::vector<StripeGrant> stripes;
+};
+
+struct StripeReport {
+  // Both replicas are current, the witness has dropped its blocks, and no corruption is known.
+  bool is_clean = false;
+  // The stripe has an accepted view and serves I/O.
+  bool is_available = false;
+  // Members that lost state which they had confirmed, or that their store no longer has.
+  std::vector<MemberId> lost_member_ids;
+  // Asks to swap the candidate in, if and only if the lease epoch and this membership_version are
+  // still current. The holder repeats it until it receives a grant with a higher version.
+  std::optional<std::uint64_t> swap_membership_version;
+
+  bool operator==(const StripeReport&) const = default;
+};
+
+struct LeaseReport {
+  VolumeId volume_id{};
+  LeaseEpoch lease_epoch{};
+  // Orders the reports of one lease, so that a delayed one does not replace a newer one. It rises
+  // when any other field changes.
+  std::uint64_t report_number = 0;
+  // The holder has stopped all I/O, and any wait for the previous holder has ended: the next holder
+  // need not wait. Only the report of a detach sets it.
+  bool is_releasable = false;
+  std::vector<StripeReport> stripes;
+
+  bool operator==(const LeaseReport&) const = default;
+};
+
+}  // namespace keel::wire

@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include <string_view>
+#include <vector>
+
+#include "base/buffer_pool.h"
+#include "base/checksum.h"
+#include "base/endpoint.h"
+#include "base/geometry.h"
+#include "base/object_pool.h"
+#include "base/timer_queue.h"
+#include "keel/status.h"
+
+namespace keel {
+namespace {
+
+TEST(ChecksumTest, MatchesTheCrc32cCheckValueInOneOrTwoParts) {
+  const Bytes bytes = std::as_bytes(std::span{std::string_view{"123456789"}});
+  EXPECT_EQ(compute_checksum(bytes), 0xe3069283);
+  EXPECT_EQ(compute_checksum(bytes.subspan(4), compute_checksum(bytes.first(4))), 0xe3069283);
+}
+
+TEST(StripeLayoutTest, StripeBlocksAreDenseAndMapBack) {
+  const StripeLayout layout{3};
+  std::vector<std::uint64_t> block_counts(3);
+  for (std::uint64_t block = 0; block < 200; ++block) {
+    for (std::uint32_t stripe = 0; stripe < 3; ++stripe) {
+      ASSERT_EQ(layout.count_stripe_blocks(stripe, block), block_counts[stripe]);
+    }
+    const std::uint32_t stripe = layout.get_stripe_index(block);
+    ASSERT_EQ(layout.get_volume_block(stripe, block_counts[stripe]++), block);
+  }
+}
+
+TEST(EndpointTest, RoundTripsBothFamiliesAndRejectsOtherText) {
+  for (const char* text : {"127.0.0.1:7000", "[::1]:1"}) {
+    EXPECT_EQ(to_string(parse_endpoint(text)), text);
+  }
+  for (const char* text : {"", "127.0.0.1", "127.0.0.1:65536", "localhost:1", "1:2", "::1:5"}) {
+    EXPECT_THROW(parse_endpoint(text), Error) << text;
+  }
+}
+
+TEST(BufferPoolTest, ReusesAnAlignedBufferOfTheSameSizeClass) {
+  BufferPool pool;
+  const std::byte* first_address = pool.allocate(3).get_bytes().data();
+  const Buffer buffer = pool.allocate(4);
+  EXPECT_EQ(buffer.get_bytes().data(), first_address);
+  EXPECT_EQ(reinterpret_cast<std::uintptr_t>(first_address) % kBlockBytes, 0);
+  EXPECT_NE(pool.allocate(4).get_bytes().data(), first_address);
+}
+
+TEST(ObjectPoolTest, ReusesStorageForAFreshObject) {
+  ObjectPool<std::vector<int>> pool;
+  auto* first = &pool.create(3U);
+  pool.destroy(*first);
+  const auto& second = pool.create();
+  EXPECT_EQ(&second, first);
+  EXPECT_TRUE(second.empty());
+}
+
+TEST(TimerQueueTest, RunsATimerOnceAtItsEarliestDeadline) {
+  TimerQueue timers;
+  int run_count = 0;
+  Timer timer([&] { ++run_count; });
+  timers.schedule(timer, TimePoint{2s});
+  timers.schedule(timer, TimePoint{1s});
+  timers.schedule(timer, TimePoint{3s});
+  EXPECT_FALSE(timers.run_due_timers(8));
+  timers.set_time(TimePoint{1s});
+  EXPECT_TRUE(timers.run_due_timers(8));
+  EXPECT_EQ(run_count, 1);
+  EXPECT_EQ(timers.get_next_deadline(), kNever);
+}
+
+}  // namespace
+}  // namespace keel
