@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace keel::agent {
+
+// The path of a Unix socket has at most 107 bytes, and the file name of an export takes 22 of them.
+inline constexpr std::size_t kSocketPathBytesMax = 107;
+inline constexpr std::size_t kSocketDirectoryBytesMax = kSocketPathBytesMax - 22;
+
+inline constexpr std::size_t kCoreCountMax = 256;
+
+// The TOML keys have the names of the fields. Relative paths are relative to the file.
+//
+//   name = "host-17"
+//   controllers = ["https://10.0.0.1:7400", "https://10.0.0.2:7400"]
+//   token_file = "/etc/keel/host.token"      # or: token = "..."
+//   state_directory = "/var/lib/keel/agent"
+//   socket_directory = "/run/keel"           # default: state_directory
+//   control_socket = "/run/keel/agent.sock"  # default: agent.sock in socket_directory
+//   cpus = "2-3"                             # or: core_count = 2
+struct AgentConfig {
+  // The lease holder's name, unique in the cluster.
+  std::string name;
+  std::vector<std::string> controllers;
+  std::string token;
+
+  // Holds the list of attachments. It must survive a restart. Created if missing.
+  std::filesystem::path state_directory;
+  // Holds one NBD socket for each volume. At most kSocketDirectoryBytesMax. Created if missing.
+  std::filesystem::path socket_directory;
+  // Where AgentClient connects. At most kSocketPathBytesMax.
+  std::filesystem::path control_socket;
+
+  // One pinned, spinning core for each entry. If it is empty, the agent runs core_count cores that
+  // are not pinned and that block when idle.
+  std::vector<int> cpus;
+  std::size_t core_count = 1;
+};
+
+// Throws Error with kInvalidArgument.
+AgentConfig load_agent_config(const std::filesystem::path& path);
+
+// Attaches volumes on request, and exports each over NBD on a Unix socket of its own.
+class AgentDaemon {
+ public:
+  // Returns when the control socket accepts requests. The attachments of the previous run are
+  // resumed in the background, as soon as a controller answers. Throws Error.
+  explicit AgentDaemon(const AgentConfig& config);
+  // Completes the requests in flight and keeps the attachments for the next start.
+  ~AgentDaemon();
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace keel::agent
