@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "client/engine.h"
+#include "keel/status.h"
+#include "qos/settings.h"
+#include "wire/lease.h"
+
+// The bridge between client engines on reactor threads and the controllers. To hold a volume:
+//   1. On a thread that may block, get a wire::Lease from the controller.
+//   2. On the engine's thread, construct a HeldVolume from it, and submit requests.
+//   3. On that thread, call start_detach, and destroy the HeldVolume after its callback.
+
+namespace keel::control {
+class ControlClient;
+}
+namespace keel::reactor {
+class Reactor;
+}
+
+namespace keel::runtime {
+
+// Reports all leases of a process from its own thread, in batches: about every second, at once when
+// a report changes, and with exponential backoff and full jitter while no controller answers. It
+// returns grants and fencing through Reactor::post. A reactor thread shares only constant-time
+// critical sections with it, and none on the I/O path.
+class LeaseManager {
+ public:
+  // `control_client` must outlive the manager.
+  explicit LeaseManager(control::ControlClient& control_client);
+  // Every HeldVolume must already be destroyed. Waits for a call to a controller in progress.
+  ~LeaseManager();
+
+ private:
+  friend class HeldVolume;
+  class Reporter;
+
+  std::unique_ptr<Reporter> reporter_;
+};
+
+// An attached volume whose lease a LeaseManager reports. Only the thread that polls `engine` may
+// construct, use and destroy it. Callbacks run on that thread as functions posted to the reactor,
+// never inside Engine::poll or a call to this object, so they may destroy the HeldVolume. None runs
+// after its destruction.
+class HeldVolume {
+ public:
+  // Receives nothing if the lease was released or had been taken by another client, and otherwise
+  // the reason why no controller confirmed the release.
+  using DetachCallback = std::function<void(const std::optional<Error>& error)>;
+
+  // `on_change`, if set, is called after get_state() or get_report() has changed. The manager, the
+  // reactor and the engine must outlive this object.
+  HeldVolume(LeaseManager& manager, reactor::Reactor& reactor, client::Engine& engine,
+             const wire::Lease& lease, const client::VolumeOptions& options,
+             std::function<void()> on_change = {});
+  // Must not run inside Engine::poll. Without a finished detach, it drops the incomplete requests
+  // and abandons the lease, as a crash would.
+  ~HeldVolume();
+
+  // See client::AttachedVolume.
+  Status submit(Request& request);
+  client::VolumeState get_state() const;
+  client::VolumeStatistics get_statistics() const;
+  wire::LeaseReport get_report() const;
+
+  std::uint64_t get_size_bytes() const;
+  // Returns the settings of the latest grant.
+  const qos::Settings& get_qos() const;
+
+  // Refuses new requests, gives the accepted ones `timeout` to complete, sends the last report, and
+  // calls `on_detached`. The release is retried for 5 s. Call it at most once, in any state.
+  void start_detach(Duration timeout, DetachCallback on_detached);
+
+ private:
+  class Holder;
+
+  std::shared_ptr<Holder> holder_;
+};
+
+}  // namespace keel::runtime
