@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "config/table.h"
+
+namespace keel::config {
+
+// How to reach a cluster. The TOML keys are:
+//
+//   controllers = ["https://10.0.0.1:7400"]  # Tried in turn.
+//   token_file = "admin.token"               # Or token = "...".
+//   ca_file = "ca.pem"                       # Optional: verifies https controllers.
+//   agent_socket = "/run/keel/agent.sock"    # Optional: the local agent's control socket.
+struct ClientConfig {
+  std::vector<std::string> controller_urls;  // Scheme, host and port, without a trailing slash.
+  std::string token;
+  std::filesystem::path ca_file;       // Empty for the system's certificate authorities.
+  std::filesystem::path agent_socket;  // Empty if the host has no agent.
+};
+
+// Reads every key except agent_socket. The configurations of nodes and agents share these keys.
+ClientConfig read_controller_access(const Table& table);
+
+// The loaders throw Error.
+ClientConfig load_client_config(const std::filesystem::path& path);
+// Loads the file that the environment variable KEEL_CONFIG names, or /etc/keel/client.toml.
+ClientConfig load_client_config();
+
+}  // namespace keel::config

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+// Small text files. Every function throws Error, naming the path and the cause.
+namespace keel::config {
+
+inline constexpr std::size_t kTextFileBytesMax = std::size_t{16} << 20;
+
+// Returns the contents of a file of at most kTextFileBytesMax.
+std::string read_text_file(const std::filesystem::path& path);
+
+// Returns a token or key: the file's single word of printable ASCII, without a byte order mark or
+// surrounding whitespace. Errors never quote the contents.
+std::string read_secret_file(const std::filesystem::path& path);
+
+// Replaces the file atomically and durably. Only its owner may read it.
+void write_private_file(const std::filesystem::path& path, std::string_view contents);
+
+}  // namespace keel::config
