@@ -1,0 +1,1 @@
+keel_add_library(node_daemon keel_config keel_media keel_wire)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "config/client_config.h"
+#include "media/device_profile.h"
+#include "wire/capability.h"
+
+namespace keel::node_daemon {
+
+enum class MediaKind : std::uint8_t { kFile, kRam };
+
+struct ShardConfig {
+  std::filesystem::path path;
+  std::optional<std::uint64_t> size_bytes;
+  Endpoint endpoint;
+  std::optional<unsigned> cpu;
+};
+
+// The TOML keys; docs/node.md has the details. Paths are relative to the file's directory.
+//
+//   name = "node0"
+//   failure_domain = "rack1"                 # default: the name
+//   controllers = ["http://127.0.0.1:7400"]  # with token_file and ca_file, as in ClientConfig
+//   token_file = "node.token"
+//   cluster_secret_file = "cluster.secret"   # the same as the controllers'
+//   media = "file"                           # or "ram", whose paths must be on tmpfs
+//   device_profile = "none"                  # or "nvme"
+//   spin = true                              # false: pinned shards too block when idle
+//   capacity_iops = 150000                   # of each shard; default: from the cost model
+//   map_cache = "256MiB"                     # of each shard
+//   heartbeat_interval = "1s"
+//
+//   [profile]                                # optional: replaces values of the nvme profile
+//   read_latency = "80us"
+//   write_latency = "20us"
+//   channels = 16
+//   bandwidth = "2GiB"
+//
+//   [[shard]]                                # 1 to 256
+//   path = "shard0.store"                    # a file, created if missing, or a block device
+//   size = "100GiB"                          # limit of growth; default: the file system's size
+//   listen = "127.0.0.1:7500"                # as clients reach it; port 0 picks a free port
+//   cpu = 2                                  # default: not pinned, and blocks when idle
+struct NodeConfig {
+  std::string name;
+  std::string failure_domain;
+  config::ClientConfig controller_access;
+  wire::ClusterSecret cluster_secret{};
+  MediaKind media = MediaKind::kFile;
+  std::optional<media::DeviceProfile> device_profile;
+  bool is_spinning = true;
+  std::optional<std::uint64_t> capacity_iops;
+  std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;
+  Duration heartbeat_interval = 1s;
+  std::vector<ShardConfig> shards;
+};
+
+// Throws Error with kInvalidArgument.
+NodeConfig load_node_config(const std::filesystem::path& path);
+
+}  // namespace keel::node_daemon

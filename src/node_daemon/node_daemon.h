@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "node_daemon/node_config.h"
+
+namespace keel::node_daemon {
+
+// Logs `message` and ends the process with status 1.
+void exit_after_failure(const std::string& message);
+
+// A storage node: one thread for each shard, and one for the heartbeat.
+class NodeDaemon {
+ public:
+  // Called from one of the daemon's threads, after the shard that failed has closed its sockets.
+  using FailureHandler = std::function<void(const std::string& message)>;
+
+  // Returns when every store is open, and throws Error if one cannot be opened. It does not wait
+  // for the controller: each shard starts to serve once the controller has accepted its store.
+  explicit NodeDaemon(const NodeConfig& config, FailureHandler on_failure = exit_after_failure);
+  ~NodeDaemon();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace keel::node_daemon

@@ -1,0 +1,126 @@
+#include "reactor/socket_setup.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cstring>
+#include <span>
+
+#include "keel/status.h"
+
+namespace keel::reactor {
+namespace {
+
+constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+
+// Keepalive frees the connections of a peer that lost power, after about a minute of silence.
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kKeepaliveProbeCount = 3;
+
+union SocketAddress {
+  sockaddr_un local;  // The largest member is first, so that {} zeroes all bytes.
+  sockaddr generic;
+  sockaddr_in ipv4;
+  sockaddr_in6 ipv6;
+};
+
+SocketAddress make_address(const Endpoint& endpoint) {
+  SocketAddress address{};
+  if (endpoint.is_ipv4()) {
+    address.ipv4 = {.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+    std::memcpy(&address.ipv4.sin_addr, std::span{endpoint.address}.last<sizeof(in_addr)>().data(),
+                sizeof(in_addr));
+  } else {
+    address.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+    std::memcpy(&address.ipv6.sin6_addr, endpoint.address.data(), sizeof(in6_addr));
+  }
+  return address;
+}
+
+SocketAddress make_address(const std::filesystem::path& path) {
+  SocketAddress address{.local = {.sun_family = AF_UNIX}};
+  const std::size_t path_bytes_max = sizeof address.local.sun_path - 1;
+  if (path.empty() || path.native().size() > path_bytes_max) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the Unix socket path \"{}\" has {} bytes; choose one of 1 to {} bytes",
+                            path.native(), path.native().size(), path_bytes_max));
+  }
+  path.native().copy(address.local.sun_path, path_bytes_max);
+  return address;
+}
+
+socklen_t get_size(const SocketAddress& address) {
+  return address.generic.sa_family == AF_UNIX ? sizeof address.local : sizeof address.ipv6;
+}
+
+void set_option(const FileDescriptor& descriptor, int level, int name, int value) {
+  setsockopt(descriptor.get(), level, name, &value, sizeof value);
+}
+
+FileDescriptor create_socket(const SocketAddress& address) {
+  FileDescriptor descriptor{
+      socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  if (descriptor.is_valid() && address.generic.sa_family != AF_UNIX) {
+    // On a connecting socket too, so that its ephemeral port never blocks a restarting listener.
+    set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+    set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+    set_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  }
+  return descriptor;
+}
+
+FileDescriptor open_listener(const SocketAddress& address, const std::string& name) {
+  FileDescriptor descriptor = create_socket(address);
+  if (!descriptor.is_valid() || bind(descriptor.get(), &address.generic, get_size(address)) != 0 ||
+      listen(descriptor.get(), kListenBacklog) != 0) {
+    throw_system_error("listen on", name);
+  }
+  return descriptor;
+}
+
+bool is_connection_refused(const SocketAddress& address) {
+  const FileDescriptor descriptor = create_socket(address);
+  return connect(descriptor.get(), &address.generic, get_size(address)) != 0 &&
+         errno == ECONNREFUSED;
+}
+
+}  // namespace
+
+FileDescriptor start_tcp_connection(const Endpoint& endpoint) {
+  const SocketAddress address = make_address(endpoint);
+  FileDescriptor descriptor = create_socket(address);
+  if (connect(descriptor.get(), &address.generic, get_size(address)) != 0 && errno != EINPROGRESS) {
+    return {};
+  }
+  return descriptor;
+}
+
+FileDescriptor open_tcp_listener(const Endpoint& endpoint) {
+  return open_listener(make_address(endpoint), to_string(endpoint));
+}
+
+FileDescriptor open_unix_listener(const std::filesystem::path& path) {
+  const SocketAddress address = make_address(path);
+  std::error_code ignored;
+  if (is_socket(path, ignored) && is_connection_refused(address)) remove(path, ignored);
+  return open_listener(address, path);
+}
+
+std::uint16_t get_local_port(const FileDescriptor& descriptor) {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  if (getsockname(descriptor.get(), &address.generic, &size) != 0) {
+    throw_system_error("get", "the address of a listener");
+  }
+  return ntohs(address.generic.sa_family == AF_INET ? address.ipv4.sin_port
+                                                    : address.ipv6.sin6_port);
+}
+
+}  // namespace keel::reactor
