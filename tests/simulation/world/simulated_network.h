@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "io/network.h"
+#include "simulation/world/event_loop.h"
+
+namespace keel::simulation {
+
+enum class HostId : std::uint32_t {};
+
+struct NetworkOptions {
+  LatencyModel latency;  // One way.
+  // The bytes that one direction of a connection holds, in flight or unread.
+  std::size_t buffer_bytes = std::size_t{256} << 10;
+  // The chance that a send is cut into two segments, and that a receive returns fewer bytes.
+  double split_probability = 0.1;
+  // Traffic resumes up to this long after a partition ends.
+  Duration retransmission_delay_max = 5ms;
+};
+
+class NetworkInterface;
+struct SimulatedConnection;
+class SimulatedListener;
+class SimulatedSocket;
+
+// TCP between hosts. A partition delays segments and loses none. A host without power is silent,
+// and afterwards resets an old connection only when a segment of it arrives.
+class SimulatedNetwork {
+ public:
+  // `loop` must not run after the network is destroyed.
+  SimulatedNetwork(EventLoop& loop, std::uint64_t seed, const NetworkOptions& options = {});
+
+  static Endpoint get_endpoint(HostId host, std::uint16_t port);
+
+  // Blocks or unblocks one direction. Calls nest: two blocks need two unblocks.
+  void block_link(HostId source, HostId destination);
+  void unblock_link(HostId source, HostId destination);
+  bool is_reachable(HostId source, HostId destination) const;
+
+  // Call it before destroying the host's sockets, which then close without notifying their peers.
+  void power_off(HostId host);
+  void power_on(HostId host);
+
+  // Resets each connection of `host` at both ends with `probability`.
+  void reset_connections(HostId host, double probability);
+
+  void set_options(const NetworkOptions& options) { options_ = options; }
+
+ private:
+  friend class NetworkInterface;
+  friend class SimulatedListener;
+  friend class SimulatedSocket;
+  friend struct SimulatedConnection;
+
+  void resume_deliveries();
+
+  EventLoop& loop_;
+  Random random_;
+  NetworkOptions options_;
+  std::multiset<std::pair<HostId, HostId>> blocked_links_;
+  std::set<HostId> unpowered_hosts_;
+  std::map<Endpoint, SimulatedListener*> listeners_;
+  std::vector<std::shared_ptr<SimulatedConnection>> connections_;  // Those with an open end.
+};
+
+// The sockets of one process. Its poll() delivers their readiness, so add it to the Process before
+// the other Pollers. It must outlive its sockets and listeners.
+class NetworkInterface final : public io::Network, public io::Poller {
+ public:
+  NetworkInterface(SimulatedNetwork& network, HostId host) : network_(network), host_(host) {}
+
+  std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
+  // The port must be free on this host.
+  std::unique_ptr<io::Listener> listen(std::uint16_t port);
+
+  bool poll(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
+
+ private:
+  friend class SimulatedListener;
+  friend class SimulatedSocket;
+  friend struct SimulatedConnection;
+
+  SimulatedNetwork& network_;
+  HostId host_;
+  std::vector<SimulatedSocket*> sockets_;
+  std::vector<SimulatedListener*> listeners_;
+  // False only if nothing is ready. It spares idle processes a scan of their sockets in each step.
+  mutable bool may_be_ready_ = false;
+};
+
+}  // namespace keel::simulation
