@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/heartbeat.h"
+
+namespace keel::control {
+
+enum class NodeState : std::uint8_t {
+  kActive,
+  // It receives no new members, and those that it has are replaced.
+  kDraining,
+  // Like kDraining, but it does not count toward the cluster's health. Once it has no members, its
+  // heartbeats fail with kConflict until it returns with empty devices.
+  kRemoved,
+};
+
+// Returns the value in snake case, such as "draining".
+std::string_view to_string(NodeState state);
+
+struct StoreInfo {
+  StoreHeartbeat heartbeat;  // The latest one.
+  std::uint64_t replica_count = 0;
+  std::uint64_t witness_count = 0;
+  std::uint64_t booked_iops = 0;  // What admission compares with heartbeat.capacity_iops.
+  std::uint64_t booked_bytes = 0;
+};
+
+struct NodeInfo {
+  std::string name;
+  std::string failure_domain;
+  NodeState state = NodeState::kActive;
+  bool is_up = false;
+  std::uint64_t instance_id = 0;   // That of the latest heartbeat.
+  std::uint64_t member_count = 0;  // On its current and former stores. Zero ends a drain.
+  std::vector<StoreInfo> stores;
+};
+
+struct ClusterStatus {
+  // Every node that is not removed is up, there is at least one, and every volume is clean.
+  bool is_healthy = false;
+  std::vector<std::string> problems;  // Why it is not healthy, as sentences. At most 20.
+  std::optional<std::string> leader;  // The controller that repairs.
+  Revision revision{};
+
+  std::uint64_t node_count = 0;  // Without removed nodes.
+  std::uint64_t up_node_count = 0;
+  std::uint64_t volume_count = 0;
+  std::uint64_t attached_volume_count = 0;
+  std::uint64_t stripe_count = 0;
+  std::uint64_t unconfirmed_stripe_count = 0;
+  std::uint64_t degraded_stripe_count = 0;
+  std::uint64_t unavailable_stripe_count = 0;
+  std::uint64_t replacement_count = 0;  // Stripes that have a candidate.
+
+  // Capacities are sums over the active nodes that are up.
+  std::uint64_t capacity_iops = 0;
+  std::uint64_t reserved_iops = 0;  // The sum of all volumes' reservations.
+  // reserved_iops plus what admission would still accept in evenly spread volumes.
+  std::uint64_t reservable_iops = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t booked_bytes = 0;  // Both replicas count, as in used_bytes.
+  std::uint64_t used_bytes = 0;
+};
+
+}  // namespace keel::control

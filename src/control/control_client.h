@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "control/cluster.h"
+#include "control/heartbeat.h"
+#include "control/lease.h"
+#include "control/volume.h"
+#include "keel/status.h"
+
+namespace keel::control {
+
+struct ControlClientOptions {
+  std::vector<std::string> controller_urls;  // Such as "http://192.0.2.1:7400".
+  std::string token;
+  // How long one controller may take before the next is tried.
+  Duration attempt_timeout = 3s;
+  // No further attempt starts this long after the call began. Zero tries each controller once.
+  Duration retry_timeout = 10s;
+};
+
+// The blocking client of the controllers' HTTP API. Any number of threads may call it at once. It
+// keeps connections alive, stays with the controller that last answered, and retries with jitter;
+// every call is safe to retry. Calls throw Error: kUnavailable if no controller answered in time,
+// kPermissionDenied for a wrong token, kInvalidArgument, kNotFound, or as noted.
+class ControlClient {
+ public:
+  explicit ControlClient(ControlClientOptions options);
+  ~ControlClient();
+
+  std::vector<Tier> list_tiers();
+
+  // Throws kConflict if the name exists, and kInsufficientCapacity if admission refuses.
+  VolumeInfo create_volume(CreateVolumeRequest request);
+  VolumeInfo get_volume(const std::string& name);
+  VolumePage list_volume_page(const std::string& start_after,
+                              std::uint32_t volume_count_max = kPageVolumeCountMax);
+  std::vector<VolumeInfo> list_volumes();  // Reads every page.
+  // Throws kConflict while the volume is attached.
+  void delete_volume(const std::string& name);
+
+  // Throws kConflict if another holder has the lease, or an expected_* condition fails.
+  wire::Lease attach_volume(AttachRequest request);
+  // Returns one update for each report, in the same order.
+  std::vector<LeaseUpdate> report_leases(const std::vector<HolderReport>& reports);
+  // Ends the lease of `report`, and succeeds if it has already ended. `report.stripes` may be
+  // empty if the holder never used the lease.
+  void detach_volume(const wire::LeaseReport& report);
+
+  // Throws kConflict if the node is removed, or its name or stores belong to another node or
+  // cluster. A starting node must not serve then, and may retry.
+  HeartbeatReply send_heartbeat(const Heartbeat& heartbeat);
+  std::vector<NodeInfo> list_nodes();  // By name. Omits removed nodes that have no members.
+  // Returns at once. Throws kConflict if fewer than three failure domains would remain.
+  NodeInfo drain_node(const std::string& name);
+  // Cancels a drain.
+  NodeInfo activate_node(const std::string& name);
+  // Throws kConflict if the node is up and has members. Those of a node that is down are replaced
+  // at once.
+  NodeInfo remove_node(const std::string& name);
+
+  ClusterStatus get_cluster_status();
+
+  // Makes calls in progress, and all later ones, throw kUnavailable promptly. For shutdown.
+  void cancel_calls();
+
+ private:
+  class Transport;
+
+  std::unique_ptr<Transport> transport_;
+};
+
+}  // namespace keel::control

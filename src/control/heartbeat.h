@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "node/shard.h"
+#include "store/member_store.h"
+
+namespace keel::control {
+
+inline constexpr std::size_t kNodeShardCountMax = 256;
+// The controller keeps this many of a store's corrupt_member_ids.
+inline constexpr std::size_t kCorruptMemberCountMax = 64;
+
+struct StoreHeartbeat {
+  StoreId store_id{};
+  // Must be durable. Until the store is accepted, every heartbeat must carry the same value: a
+  // rolled-back store that kept raising it would overtake the controller's record.
+  std::uint64_t generation = 0;
+  Endpoint endpoint;
+  std::uint64_t capacity_iops = 0;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  Revision reconciled_revision{};
+  node::ShardStatistics statistics;
+};
+
+struct Heartbeat {
+  std::string node_name;
+  std::string failure_domain;  // Empty means the node's name.
+  // Random and not zero, new for each start of the node's process.
+  std::uint64_t instance_id = 0;
+  // Rises with each heartbeat of an instance, from 1, so that a delayed one changes nothing.
+  std::uint64_t heartbeat_number = 0;
+  // In shard order. The members of a store that the node no longer lists are replaced at once.
+  std::vector<StoreHeartbeat> stores;
+};
+
+// All members of one store at one revision: the arguments of Shard::reconcile_members.
+struct MemberList {
+  Revision revision{};
+  std::vector<store::MemberRecord> records;
+};
+
+struct StoreDirective {
+  StoreId store_id{};
+  // The store must not serve. The node formats it under a new StoreId.
+  bool is_refused = false;
+  std::string refusal_reason;
+  std::optional<MemberList> members;  // Absent if unchanged since reconciled_revision.
+  node::RecoveryBudget recovery_budget;
+};
+
+struct HeartbeatReply {
+  std::vector<StoreDirective> stores;  // In the order of Heartbeat::stores.
+};
+
+}  // namespace keel::control

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "wire/lease.h"
+
+namespace keel::control {
+
+inline constexpr std::size_t kBatchReportCountMax = 10'000;
+
+struct AttachRequest {
+  std::string volume_name;
+  std::string holder;  // Shown to operators, such as "agent@host-7". It grants no privilege.
+  // Takes the lease from its current holder. A controller's repair is preempted without it.
+  bool is_forced = false;
+  // For a holder that restarts: succeeds, with a new epoch and without is_forced, if and only if
+  // the volume's latest attach returned this epoch. Detaches and repairs since then do not count.
+  std::optional<LeaseEpoch> expected_lease_epoch;
+  // Fails if the name now belongs to another volume.
+  std::optional<VolumeId> expected_volume_id;
+  // A repeated request with the same value returns the same lease, so a value must never outlive
+  // the process that uses the lease. ControlClient chooses one if absent.
+  std::optional<std::string> request_id;
+};
+
+struct HolderReport {
+  wire::LeaseReport report;
+  // The result of get_grants_revision over all grants received under this lease. Zero requests
+  // every grant.
+  Revision grants_revision{};
+};
+
+// The answer to one HolderReport.
+struct LeaseUpdate {
+  VolumeId volume_id{};
+  LeaseEpoch lease_epoch{};               // That of the report.
+  bool is_fenced = false;                 // Final: the lease has ended, or the volume is deleted.
+  std::vector<wire::StripeGrant> grants;  // Those that changed after grants_revision.
+};
+
+// Returns the highest issued_revision in `grants`, or `previous` if that is higher. A stripe's
+// issued_revision rises exactly when its grant is reissued.
+inline Revision get_grants_revision(std::span<const wire::StripeGrant> grants,
+                                    Revision previous = {}) {
+  for (const wire::StripeGrant& grant : grants)
+    previous = std::max(previous, grant.capability.issued_revision);
+  return previous;
+}
+
+}  // namespace keel::control

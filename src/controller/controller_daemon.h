@@ -1,0 +1,70 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "controller/logic/policy.h"
+#include "wire/capability.h"
+
+namespace keel::controller {
+
+// The TOML file, with the defaults of the optional keys:
+//
+//   listen = "127.0.0.1:7400"                # required
+//   etcd_urls = ["http://127.0.0.1:2379"]    # required
+//   token_file = "token"                     # required; paths are relative to this file
+//   cluster_secret_file = "cluster_secret"   # required; the same as the nodes'
+//   name = "<host name>:<port>"              # unique among the controllers
+//   etcd_prefix = "/keel/"
+//   compaction_interval = "1m"
+//   space_overcommit = 1.0                   # inf disables the check
+//   default_tier = "standard"
+//   node_timeout = "5s"
+//   replacement_timeout = "10m"
+//   holder_timeout = "30s"
+//   rebuilds_per_store = 4
+//   recovery_reservation_percent = 5
+//   recovery_limit_percent = 25
+//
+//   [[tiers]]                                # adds a tier, or replaces a default one
+//   name = "archive"
+//   reservation_iops = 0
+//   limit_iops = 500
+//   limit_bandwidth = "50MiB"
+//   weight = 1
+//   p99_budget = "20ms"
+struct ControllerConfig {
+  Endpoint listen;  // Port 0 picks a free port.
+  std::vector<std::string> etcd_urls;
+  std::string token;
+  wire::ClusterSecret cluster_secret{};
+  std::string name;
+  std::string etcd_prefix = "/keel/";
+  // etcd keeps between one and two intervals of history.
+  Duration compaction_interval = 1min;
+  Policy policy;
+};
+
+// Throws Error with kInvalidArgument.
+ControllerConfig load_controller_config(const std::filesystem::path& path);
+
+// Serves the control API from construction to destruction. It starts without etcd, and answers
+// kUnavailable until etcd is reachable. Throws Error if it cannot listen.
+class ControllerDaemon {
+ public:
+  explicit ControllerDaemon(const ControllerConfig& config);
+  ~ControllerDaemon();
+
+  // Returns the base URL of the API, such as "http://127.0.0.1:7400".
+  std::string get_url() const;
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "control/volume.h"
+
+namespace keel::controller {
+
+inline std::vector<control::Tier> get_default_tiers() {
+  constexpr std::uint64_t kMiB = 1 << 20;
+  return {{"standard", {250, 3'000, 125 * kMiB, 1}, 5'000},
+          {"performance", {2'000, 16'000, 500 * kMiB, 4}, 2'000},
+          {"premium", {8'000, 64'000, 1'000 * kMiB, 16}, 1'000}};
+}
+
+// The settings that decisions depend on. All controllers of a cluster must have the same ones.
+struct Policy {
+  std::vector<control::Tier> tiers = get_default_tiers();
+  std::string default_tier = "standard";
+
+  // Admission books up to this multiple of a store's bytes. Infinity disables the check.
+  double space_overcommit = 1;
+  // The recovery class of each shard, in percent of its capacity_iops.
+  std::uint64_t recovery_reservation_percent = 5;
+  std::uint64_t recovery_limit_percent = 25;
+
+  // A node is down after this long without a heartbeat,
+  Duration node_timeout = 5s;
+  // and its members are replaced after this long.
+  Duration replacement_timeout = 10min;
+  // A volume that needs repair is taken from a holder that has not reported for this long.
+  Duration holder_timeout = 30s;
+  // How many replicas are rebuilt onto one store at once, and from one store.
+  std::uint32_t rebuilds_per_store = 4;
+  // How many volumes the leader holds for repair at once.
+  std::uint32_t repair_lease_count_max = 64;
+};
+
+}  // namespace keel::controller
