@@ -3,11 +3,15 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "qos/rate_tag.h"
 #include "qos/settings.h"
 
 namespace keel::qos {
 
 // Paces one volume's requests and bytes to its caps. Performs no I/O and reads no clock.
+//
+// In any second, it passes at most the cap plus the larger of the burst and one charge. A cap of
+// zero is no cap.
 class CapGate {
  public:
   // The burst of each gate, as a share of one second's cap.
@@ -25,6 +29,15 @@ class CapGate {
 
   // Returns how long a backlog takes to pass at the caps.
   Duration get_drain_time(std::uint64_t request_count, std::uint64_t byte_count) const;
+
+ private:
+  TimePoint get_release_time(const RateTag& tag, std::uint32_t unit_count) const;
+
+  Settings settings_;
+  Duration burst_;
+  RateTag request_tag_;
+  RateTag byte_tag_;
+  TimePoint last_charge_time_;
 };
 
 }  // namespace keel::qos

@@ -4,16 +4,21 @@
 
 #include "base/intrusive_list.h"
 #include "base/time.h"
+#include "qos/rate_tag.h"
+#include "qos/remote_counter.h"
 #include "qos/service.h"
 #include "qos/settings.h"
+#include "qos/tag_heap.h"
 
 namespace keel::qos {
 
 struct FlowPolicy {
   // The share of the reservation that admission booked here. Nobody's skew can take it.
   double base_iops = 0;
-  // The promises to the whole volume, across all its shards.
+  // The promises to the whole volume, across all its shards. A limit of zero is no limit.
   Settings settings;
+
+  bool operator==(const FlowPolicy&) const = default;
 };
 
 class Flow;
@@ -31,10 +36,37 @@ struct ScheduledRequest : ListNode<Flow> {
 
 // The FIFO queue and the tags of one volume or background class. It must be empty when destroyed,
 // unless its scheduler is never used again.
-class Flow {};
+class Flow {
+ public:
+  bool is_empty() const { return requests_.empty(); }
 
-// Orders the requests of many flows. Performs no I/O, reads no clock, and does not allocate once
-// its flows have been seen. All operations take O(log flow_count).
+ private:
+  friend class Scheduler;
+
+  IntrusiveList<ScheduledRequest, Flow> requests_;
+  HeapPosition base_position_;
+  HeapPosition shifted_position_;
+  HeapPosition weight_position_;
+  HeapPosition limited_position_;
+
+  // Each tag is the start tag of the first request: a request is charged after its dispatch, so a
+  // large one never has to accumulate credit.
+  RateTag base_tag_;
+  RateTag shifted_tag_;
+  RateTag request_limit_tag_;
+  RateTag byte_limit_tag_;
+  std::uint64_t weight_tag_ = 0;    // In the scheduler's virtual time.
+  std::uint64_t weight_scale_ = 0;  // Virtual time per nanosecond of cost.
+
+  RemoteCounter delta_;
+  RemoteCounter rho_;
+  RemoteCounter request_count_;
+  FlowPolicy policy_;
+};
+
+// Orders the requests of many flows; docs/qos.md describes the phases. Performs no I/O, reads no
+// clock, and allocates only when the number of non-empty flows reaches a new maximum. All
+// operations take amortized O(log flow_count).
 class Scheduler {
  public:
   // Must precede the flow's first request. It may be repeated while requests are queued.
@@ -50,6 +82,22 @@ class Scheduler {
   ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
   TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;
+
+ private:
+  void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
+  ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
+  void schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now);
+  void schedule_by_weight(Flow& flow);
+  void add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const;
+
+  // The non-empty flows, by the time at which they may be dispatched in a reserved phase.
+  TagHeap<Flow, &Flow::base_position_> base_heap_;
+  TagHeap<Flow, &Flow::shifted_position_> shifted_heap_;
+  // Each non-empty flow is in one of these: by weight tag, or by the time that its limits allow.
+  TagHeap<Flow, &Flow::weight_position_> weight_heap_;
+  TagHeap<Flow, &Flow::limited_position_> limited_heap_;
+
+  std::uint64_t virtual_time_ = 0;  // The weight tag of the last dispatch in Phase::kWeight.
 };
 
 }  // namespace keel::qos

@@ -1,0 +1,199 @@
+#include "qos/scheduler.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+#include "base/geometry.h"
+
+namespace keel::qos {
+namespace {
+
+// Reservation tags run faster than the promise, so that every window of one second meets it.
+constexpr double kReservationMargin = 1.05;
+
+// How much unused reservation or limit a flow keeps. It absorbs the bursts of Poisson arrivals
+// below the reservation, and it exceeds the bursts of both cap gates.
+constexpr Duration kCredit = 100ms;
+
+// How far service outside a phase can postpone that phase. The bounds keep a false counter from
+// overflowing a tag, and past excess from starving a volume whose load moves. The first is below
+// the margin of one second, so the window in which the load moves still meets the reservation.
+constexpr Duration kShiftedDebtMax = 40ms;
+constexpr Duration kLimitDebtMax = 1s;
+constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
+
+// Virtual time per nanosecond of cost at weight 1. It resolves kWeightMax to 0.1%.
+constexpr std::uint64_t kWeightScale = std::uint64_t{1} << 20;
+
+std::uint64_t to_tag(TimePoint time) { return time.time_since_epoch().count(); }
+
+template <typename Heap>
+TimePoint get_first_time(const Heap& heap) {
+  return heap.is_empty() ? kNever : TimePoint{Duration{heap.get_first_tag()}};
+}
+
+}  // namespace
+
+void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) {
+  if (flow.weight_scale_ != 0 && policy == flow.policy_) return;
+  const Settings& settings = policy.settings;
+  flow.policy_ = policy;
+  flow.base_tag_.set_rate(kReservationMargin * policy.base_iops);
+  flow.shifted_tag_.set_rate(kReservationMargin * settings.reservation_iops);
+  flow.request_limit_tag_.set_rate(settings.limit_iops);
+  flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second);
+  flow.weight_scale_ = kWeightScale / std::clamp<std::uint64_t>(settings.weight, 1, kWeightMax);
+
+  // Debts were computed at the previous rates.
+  for (RateTag* tag :
+       {&flow.base_tag_, &flow.shifted_tag_, &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
+    tag->cancel_debt_after(now);
+  }
+  flow.weight_tag_ = virtual_time_;
+  schedule_flow(flow, now, now);
+}
+
+void Scheduler::reset_counters(Flow& flow) {
+  flow.delta_ = {};
+  flow.rho_ = {};
+  flow.request_count_ = {};
+}
+
+void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
+  KEEL_ASSERT(flow.weight_scale_ != 0);
+  const bool was_empty = flow.is_empty();
+  flow.requests_.push_back(request);
+  // The last request carries the freshest counters, so they are charged now and not at its
+  // dispatch. A flow that is already in the heaps moves at its next dispatch.
+  charge_remote_service(flow, request, now);
+  if (was_empty) schedule_flow(flow, now - kCredit, now);
+}
+
+void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
+  const bool was_first = &flow.requests_.front() == &request;
+  flow.requests_.erase(flow.requests_.iterator_to(request));
+  if (was_first) schedule_flow(flow, now, now);
+}
+
+ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
+  if (get_first_time(base_heap_) <= now) {
+    return dispatch_first_request(base_heap_.get_first(), Phase::kBase, now);
+  }
+  if (last_phase == Phase::kBase) return nullptr;
+  if (get_first_time(shifted_heap_) <= now) {
+    return dispatch_first_request(shifted_heap_.get_first(), Phase::kShifted, now);
+  }
+  if (last_phase == Phase::kShifted) return nullptr;
+
+  while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
+  if (weight_heap_.is_empty()) return nullptr;
+  virtual_time_ = weight_heap_.get_first_tag();
+  return dispatch_first_request(weight_heap_.get_first(), Phase::kWeight, now);
+}
+
+TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
+  TimePoint time = get_first_time(base_heap_);
+  if (last_phase >= Phase::kShifted) time = std::min(time, get_first_time(shifted_heap_));
+  if (last_phase == Phase::kWeight) {
+    time = weight_heap_.is_empty() ? std::min(time, get_first_time(limited_heap_)) : kImmediately;
+  }
+  return std::max(time, kImmediately);
+}
+
+// Counters only ever postpone the tags of their own flow, and never its base tag.
+void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& request,
+                                      TimePoint now) const {
+  if (const std::uint32_t block_count = flow.rho_.advance_to(request.counters.rho)) {
+    flow.shifted_tag_.charge_until(block_count, now + kShiftedDebtMax);
+  }
+  if (const std::uint32_t count = flow.request_count_.advance_to(request.counters.request_count)) {
+    flow.request_limit_tag_.charge_until(count, now + kLimitDebtMax);
+  }
+  if (const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta)) {
+    flow.byte_limit_tag_.charge_until(block_count * kBlockBytes, now + kLimitDebtMax);
+    // The volume's remote blocks are assumed to cost as much as those of this request.
+    const Duration cost_per_block = request.cost / std::max(request.block_count, 1U);
+    add_weight_debt(flow, cost_per_block * static_cast<std::int64_t>(block_count), request.cost);
+  }
+}
+
+ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, TimePoint now) {
+  ScheduledRequest& request = take_front(flow.requests_);
+  request.phase = phase;
+  const std::uint32_t block_count = request.block_count;
+  const TimePoint earliest_start = now - kCredit;
+
+  if (phase == Phase::kBase) {
+    flow.base_tag_.charge(block_count, earliest_start);
+    // The base share is part of the reservation, but is served even while the shifted tag is ahead.
+    flow.shifted_tag_.cancel_debt_after(now + kShiftedDebtMax);
+  }
+  if (phase != Phase::kWeight) {
+    flow.shifted_tag_.charge(block_count, earliest_start);
+    flow.rho_.record_local_service(block_count);
+  }
+  flow.request_limit_tag_.charge(request.is_first_part, earliest_start);
+  flow.request_count_.record_local_service(request.is_first_part);
+  flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes, earliest_start);
+  flow.delta_.record_local_service(block_count);
+  // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
+  add_weight_debt(flow, request.cost, request.cost);
+
+  schedule_flow(flow, now, now);
+  return &request;
+}
+
+// Puts `flow` at the positions of its first request in all heaps.
+//
+// In the reserved phases, its position is no earlier than `earliest_time`. That is `now` for a flow
+// that was just served, so flows with credit take turns and yield to one that was idle. In plain
+// tag order, a burst with more credit would run to its end first. See journal/scheduler.md.
+void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now) {
+  if (flow.is_empty()) {
+    base_heap_.remove(flow);
+    shifted_heap_.remove(flow);
+    weight_heap_.remove(flow);
+    limited_heap_.remove(flow);
+    return;
+  }
+
+  TimePoint limit_time = flow.byte_limit_tag_.get_time();
+  if (flow.requests_.front().is_first_part) {
+    limit_time = std::max(limit_time, flow.request_limit_tag_.get_time());
+  }
+  if (limit_time <= now) {
+    schedule_by_weight(flow);
+  } else {
+    earliest_time = limit_time;
+    weight_heap_.remove(flow);
+    limited_heap_.set_tag(flow, to_tag(limit_time));
+  }
+
+  const auto schedule_reserved = [&](auto& heap, const RateTag& tag) {
+    if (tag.has_rate()) {
+      heap.set_tag(flow, to_tag(std::max(tag.get_time(), earliest_time)));
+    } else {
+      heap.remove(flow);
+    }
+  };
+  schedule_reserved(base_heap_, flow.base_tag_);
+  schedule_reserved(shifted_heap_, flow.shifted_tag_);
+}
+
+void Scheduler::schedule_by_weight(Flow& flow) {
+  limited_heap_.remove(flow);
+  add_weight_debt(flow, Duration::zero(), flow.requests_.front().cost);
+  weight_heap_.set_tag(flow, flow.weight_tag_);
+}
+
+// Advances the weight tag by `cost`, and then keeps it between the virtual time, so that an idle
+// flow earns no credit, and a bounded number of requests of `request_cost` after it.
+void Scheduler::add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const {
+  const Duration cost_max = kWeightDebtRequestCountMax * request_cost;
+  const std::uint64_t tag =
+      flow.weight_tag_ + std::min(cost, cost_max).count() * flow.weight_scale_;
+  const std::uint64_t debt = is_before(tag, virtual_time_) ? 0 : tag - virtual_time_;
+  flow.weight_tag_ = virtual_time_ + std::min(debt, cost_max.count() * flow.weight_scale_);
+}
+
+}  // namespace keel::qos
