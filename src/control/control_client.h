@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,6 +21,7 @@ struct ControlClientOptions {
   Duration attempt_timeout = 3s;
   // No further attempt starts this long after the call began. Zero tries each controller once.
   Duration retry_timeout = 10s;
+  std::filesystem::path ca_file;  // Verifies https controllers. Empty for the system's authorities.
 };
 
 // The blocking client of the controllers' HTTP API. Any number of threads may call it at once. It

@@ -1,0 +1,183 @@
+#include "control/control_client.h"
+
+#include <absl/random/random.h>
+#include <absl/synchronization/notification.h>
+#include <fmt/format.h>
+
+#include "control/http_client.h"
+#include "control/json.h"
+#include "control/protocol.h"
+
+namespace keel::control {
+namespace {
+
+constexpr Duration kBackoffMin = 20ms;
+constexpr Duration kBackoffMax = 1s;
+
+std::string generate_request_id() {
+  absl::BitGen random;
+  return fmt::format("{:016x}{:016x}", random(), random());
+}
+
+// Returns the error that a response other than 200 stands for.
+Error decode_error(const HttpResponse& response) {
+  if (response.status == 0) return {StatusCode::kUnavailable, response.body};
+  try {
+    const auto body = decode_json<ErrorBody>(response.body);
+    for (auto code = StatusCode::kBusy; code <= StatusCode::kInternal; code = get_successor(code))
+      if (to_string(code) == body.code) return {code, body.message};
+  } catch (const Error&) {
+    // A proxy or another service answered.
+  }
+  return {response.is_server_failure() ? StatusCode::kUnavailable : StatusCode::kInternal,
+          fmt::format("{} answered HTTP {}, but not as a Keel controller", response.url,
+                      response.status)};
+}
+
+}  // namespace
+
+class ControlClient::Transport {
+ public:
+  explicit Transport(ControlClientOptions options)
+      : retry_timeout_(options.retry_timeout),
+        http_({std::move(options.controller_urls), std::move(options.token),
+               std::move(options.ca_file), options.attempt_timeout}) {}
+
+  // Returns the body of the first successful response.
+  std::string send_with_retries(const HttpRequest& request) {
+    const TimePoint deadline = BootClock::now() + retry_timeout_;
+    for (Duration backoff = kBackoffMin;; backoff = std::min(2 * backoff, kBackoffMax)) {
+      std::vector<std::string> failures;
+      while (failures.size() < http_.get_server_count()) {
+        HttpResponse response = http_.send_request(request);
+        if (response.status == 200) return std::move(response.body);
+        const Error error = decode_error(response);
+        if (error.get_code() != StatusCode::kUnavailable) throw Error(error);
+        failures.push_back(fmt::format("{}: {}", response.url, error.what()));
+      }
+      if (!wait_before_retry(backoff, deadline)) {
+        throw Error(StatusCode::kUnavailable,
+                    fmt::format("no controller is available ({}); check that a controller and "
+                                "etcd are running",
+                                fmt::join(failures, "; ")));
+      }
+    }
+  }
+
+  template <typename Result>
+  Result get_json(const char* path, std::multimap<std::string, std::string> query = {}) {
+    return decode_json<Result>(send_with_retries({"GET", path, "", std::move(query)}));
+  }
+
+  template <typename Result, typename Body>
+  Result post_json(const char* path, const Body& body) {
+    return decode_json<Result>(send_with_retries({"POST", path, encode_json(body)}));
+  }
+
+  NodeInfo change_node(const char* path, const std::string& name) {
+    validate_name("node name", name);
+    return post_json<NodeInfo>(path, NodeSelector{name});
+  }
+
+  void cancel_calls() {
+    std::call_once(cancel_once_, [&] { cancellation_.Notify(); });
+    http_.cancel_requests();
+  }
+
+ private:
+  // Returns false if the call must fail instead.
+  bool wait_before_retry(Duration backoff, TimePoint deadline) {
+    const Duration delay{absl::Uniform<Duration::rep>(absl::BitGen{}, 0, backoff.count())};
+    return BootClock::now() + delay < deadline &&
+           !cancellation_.WaitForNotificationWithTimeout(absl::FromChrono(delay));
+  }
+
+  const Duration retry_timeout_;
+  HttpClient http_;
+  std::once_flag cancel_once_;
+  absl::Notification cancellation_;
+};
+
+ControlClient::ControlClient(ControlClientOptions options)
+    : transport_(std::make_unique<Transport>(std::move(options))) {}
+
+ControlClient::~ControlClient() = default;
+
+std::vector<Tier> ControlClient::list_tiers() {
+  return transport_->get_json<std::vector<Tier>>(kTiersPath);
+}
+
+VolumeInfo ControlClient::create_volume(CreateVolumeRequest request) {
+  validate_name("volume name", request.name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  return transport_->post_json<VolumeInfo>(kVolumesPath, request);
+}
+
+VolumeInfo ControlClient::get_volume(const std::string& name) {
+  validate_name("volume name", name);
+  return transport_->get_json<VolumeInfo>(kVolumePath, {{"name", name}});
+}
+
+VolumePage ControlClient::list_volume_page(const std::string& start_after,
+                                           std::uint32_t volume_count_max) {
+  return transport_->get_json<VolumePage>(
+      kVolumesPath, {{"start_after", start_after}, {"limit", std::to_string(volume_count_max)}});
+}
+
+std::vector<VolumeInfo> ControlClient::list_volumes() {
+  std::vector<VolumeInfo> volumes;
+  for (std::optional<std::string> start_after = ""; start_after;) {
+    VolumePage page = list_volume_page(*start_after);
+    std::move(page.volumes.begin(), page.volumes.end(), std::back_inserter(volumes));
+    start_after = std::move(page.next_start_after);
+  }
+  return volumes;
+}
+
+// Deleting by identifier keeps a retry from deleting a new volume of the same name.
+void ControlClient::delete_volume(const std::string& name) {
+  const std::string volume_id = fmt::format("{:016x}", to_integer(get_volume(name).volume_id));
+  transport_->send_with_retries({"DELETE", kVolumePath, "", {{"volume_id", volume_id}}});
+}
+
+wire::Lease ControlClient::attach_volume(AttachRequest request) {
+  validate_name("volume name", request.volume_name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  return transport_->post_json<wire::Lease>(kAttachPath, request);
+}
+
+std::vector<LeaseUpdate> ControlClient::report_leases(const std::vector<HolderReport>& reports) {
+  return transport_->post_json<std::vector<LeaseUpdate>>(kReportPath, reports);
+}
+
+void ControlClient::detach_volume(const wire::LeaseReport& report) {
+  transport_->send_with_retries({"POST", kDetachPath, encode_json(report)});
+}
+
+HeartbeatReply ControlClient::send_heartbeat(const Heartbeat& heartbeat) {
+  return transport_->post_json<HeartbeatReply>(kHeartbeatPath, heartbeat);
+}
+
+std::vector<NodeInfo> ControlClient::list_nodes() {
+  return transport_->get_json<std::vector<NodeInfo>>(kNodesPath);
+}
+
+NodeInfo ControlClient::drain_node(const std::string& name) {
+  return transport_->change_node(kDrainPath, name);
+}
+
+NodeInfo ControlClient::activate_node(const std::string& name) {
+  return transport_->change_node(kActivatePath, name);
+}
+
+NodeInfo ControlClient::remove_node(const std::string& name) {
+  return transport_->change_node(kRemovePath, name);
+}
+
+ClusterStatus ControlClient::get_cluster_status() {
+  return transport_->get_json<ClusterStatus>(kStatusPath);
+}
+
+void ControlClient::cancel_calls() { transport_->cancel_calls(); }
+
+}  // namespace keel::control

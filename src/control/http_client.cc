@@ -1,0 +1,131 @@
+#include "control/http_client.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <csignal>
+#include <regex>
+
+#include "keel/status.h"
+
+namespace keel::control {
+namespace {
+
+constexpr std::size_t kIdleConnectionCountMax = 64;
+
+// httplib sends without MSG_NOSIGNAL, and a library must not change its process's signal handlers.
+// This discards the SIGPIPE that the calling thread raises during its lifetime.
+class SigpipeBlocker {
+ public:
+  SigpipeBlocker() {
+    sigemptyset(&sigpipe_);
+    sigaddset(&sigpipe_, SIGPIPE);
+    pthread_sigmask(SIG_BLOCK, &sigpipe_, &previous_mask_);
+  }
+  ~SigpipeBlocker() {
+    const timespec timeout{};
+    sigtimedwait(&sigpipe_, nullptr, &timeout);
+    pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
+  }
+
+ private:
+  sigset_t sigpipe_;
+  sigset_t previous_mask_;
+};
+
+std::string describe_failure(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout:
+      return "cannot connect";
+    case httplib::Error::Read:
+    case httplib::Error::Write:
+      return "the connection closed or timed out";
+    default:
+      return fmt::format("HTTP error {}", httplib::to_string(error));
+  }
+}
+
+void exchange_messages(httplib::Client& connection, const HttpRequest& request,
+                       HttpResponse& response) {
+  httplib::Request message;
+  message.method = request.method;
+  message.path = request.query.empty() ? request.path
+                                       : httplib::append_query_params(request.path, request.query);
+  message.body = request.body;
+  message.set_header("Content-Type", "application/json");
+  message.set_header("Accept-Encoding", "identity");
+  if (request.on_data) {
+    message.content_receiver = [&](const char* data, std::size_t size, auto, auto) {
+      return request.on_data({data, size});
+    };
+  }
+  httplib::Result result = connection.send(message);
+  response.status = result ? result->status : 0;
+  response.body = result ? std::move(result->body) : describe_failure(result.error());
+}
+
+}  // namespace
+
+HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options)) {
+  if (options_.urls.empty())
+    throw Error(StatusCode::kInvalidArgument, "the list of server URLs is empty");
+  const std::regex pattern(R"(https?://(\[[0-9a-fA-F:]+\]|[\w.-]{1,255})(:\d{1,5})?)");
+  for (const std::string& url : options_.urls) {
+    if (!std::regex_match(url, pattern)) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("invalid URL \"{}\"; expected the form http://host:port", url));
+    }
+  }
+}
+
+HttpClient::~HttpClient() {
+  const SigpipeBlocker sigpipe_blocker;  // Closing a TLS connection writes to it.
+  idle_connections_.clear();
+}
+
+HttpResponse HttpClient::send_request(const HttpRequest& request) {
+  const SigpipeBlocker sigpipe_blocker;
+  std::unique_lock lock(mutex_);
+  const std::size_t server_index = server_index_;
+  HttpResponse response{.url = options_.urls[server_index], .body = "the request was cancelled"};
+  if (is_cancelled_) return response;
+  if (idle_connections_.empty()) idle_connections_.push_back(create_connection(server_index));
+  std::unique_ptr<httplib::Client> connection = std::move(idle_connections_.back());
+  idle_connections_.pop_back();
+  active_connections_.insert(connection.get());
+
+  lock.unlock();
+  exchange_messages(*connection, request, response);
+  lock.lock();
+
+  active_connections_.erase(connection.get());
+  if (server_index != server_index_) return response;
+  if (response.is_server_failure()) {
+    server_index_ = (server_index + 1) % get_server_count();
+    idle_connections_.clear();
+  } else if (idle_connections_.size() < kIdleConnectionCountMax) {
+    idle_connections_.push_back(std::move(connection));
+  }
+  return response;
+}
+
+void HttpClient::cancel_requests() {
+  const std::lock_guard lock(mutex_);
+  is_cancelled_ = true;
+  for (httplib::Client* connection : active_connections_) connection->stop();
+}
+
+std::unique_ptr<httplib::Client> HttpClient::create_connection(std::size_t server_index) const {
+  auto connection = std::make_unique<httplib::Client>(options_.urls[server_index]);
+  connection->set_keep_alive(true);
+  connection->set_tcp_nodelay(true);
+  connection->set_connection_timeout(options_.timeout);
+  connection->set_read_timeout(options_.timeout);
+  connection->set_write_timeout(options_.timeout);
+  if (!options_.bearer_token.empty()) connection->set_bearer_token_auth(options_.bearer_token);
+  if (!options_.ca_file.empty()) connection->set_ca_cert_path(options_.ca_file);
+  return connection;
+}
+
+}  // namespace keel::control

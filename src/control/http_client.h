@@ -1,0 +1,70 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace keel::control {
+
+struct HttpClientOptions {
+  std::vector<std::string> urls;
+  std::string bearer_token;
+  std::filesystem::path ca_file;
+  Duration timeout{};  // For connecting, and for each read and write.
+};
+
+struct HttpRequest {
+  std::string method;
+  std::string path;
+  std::string body;  // JSON
+  std::multimap<std::string, std::string> query;
+  // If set, receives the response body in pieces until it returns false.
+  std::function<bool(std::string_view)> on_data;
+};
+
+struct HttpResponse {
+  std::string url;  // The server that was tried.
+  int status = 0;   // Zero if it did not answer. The body then describes the failure.
+  std::string body;
+
+  bool is_server_failure() const { return status == 0 || status >= 500; }
+};
+
+// Thread-safe, keep-alive access to a set of equivalent HTTP servers.
+class HttpClient {
+ public:
+  // Throws Error with kInvalidArgument unless there is a URL and each is a scheme, host and port.
+  explicit HttpClient(HttpClientOptions options);
+  ~HttpClient();
+
+  // Makes one attempt. After a server failure, later attempts go to the next server.
+  HttpResponse send_request(const HttpRequest& request);
+  std::size_t get_server_count() const { return options_.urls.size(); }
+
+  // Fails the requests in progress and all later ones.
+  void cancel_requests();
+
+ private:
+  std::unique_ptr<httplib::Client> create_connection(std::size_t server_index) const;
+
+  const HttpClientOptions options_;
+
+  std::mutex mutex_;
+  bool is_cancelled_ = false;
+  std::size_t server_index_ = 0;
+  std::vector<std::unique_ptr<httplib::Client>> idle_connections_;  // All to server_index_.
+  std::set<httplib::Client*> active_connections_;
+};
+
+}  // namespace keel::control

@@ -1,0 +1,88 @@
+#include "control/json.h"
+
+#include "control/json_fields.h"
+#include "control/lease.h"
+#include "control/protocol.h"
+
+namespace keel::control {
+
+KEEL_JSON_ENUMERATORS(Health, "clean", "unconfirmed", "degraded", "unavailable");
+KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
+KEEL_JSON_ENUMERATORS(store::MemberRole, "replica", "witness");
+
+KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us);
+KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
+                 limit_bytes_per_second, weight, stripe_count, request_id);
+KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
+KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
+KEEL_JSON_FIELDS(VolumeInfo, name, volume_id, size_bytes, tier, qos, p99_budget_us, stripe_count,
+                 health, holder, is_held_for_repair, lease_epoch, stripes);
+KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
+
+KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
+KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
+                 stripe_count, replaced_slot, volume_block_count, qos, members);
+KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
+                 needs_inspection);
+KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes);
+KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
+                 swap_membership_version);
+KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes);
+KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
+                 expected_volume_id, request_id);
+KEEL_JSON_FIELDS(HolderReport, report, grants_revision);
+KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants);
+
+KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores);
+KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, known_revision);
+KEEL_JSON_FIELDS(MemberList, revision, records);
+KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
+KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget);
+KEEL_JSON_FIELDS(HeartbeatReply, stores);
+
+KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes);
+KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores);
+KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_count, up_node_count,
+                 volume_count, attached_volume_count, stripe_count, unconfirmed_stripe_count,
+                 degraded_stripe_count, unavailable_stripe_count, replacement_count, capacity_iops,
+                 reserved_iops, reservable_iops, capacity_bytes, booked_bytes, used_bytes);
+
+KEEL_JSON_FIELDS(NodeSelector, name);
+KEEL_JSON_FIELDS(ErrorBody, code, message);
+
+template <>
+inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
+
+std::string_view to_string(Health health) {
+  return JsonEnumerators<Health>::kNames.at(to_integer(health));
+}
+
+std::string_view to_string(SlotRole role) {
+  return JsonEnumerators<SlotRole>::kNames.at(to_integer(role));
+}
+
+std::string_view to_string(NodeState state) {
+  return JsonEnumerators<NodeState>::kNames.at(to_integer(state));
+}
+
+KEEL_JSON_INSTANTIATE(std::vector<Tier>);
+KEEL_JSON_INSTANTIATE(CreateVolumeRequest);
+KEEL_JSON_INSTANTIATE(VolumeInfo);
+KEEL_JSON_INSTANTIATE(std::vector<VolumeInfo>);
+KEEL_JSON_INSTANTIATE(VolumePage);
+KEEL_JSON_INSTANTIATE(AttachRequest);
+KEEL_JSON_INSTANTIATE(wire::Lease);
+KEEL_JSON_INSTANTIATE(wire::LeaseReport);
+KEEL_JSON_INSTANTIATE(std::vector<HolderReport>);
+KEEL_JSON_INSTANTIATE(std::vector<LeaseUpdate>);
+KEEL_JSON_INSTANTIATE(Heartbeat);
+KEEL_JSON_INSTANTIATE(HeartbeatReply);
+KEEL_JSON_INSTANTIATE(NodeInfo);
+KEEL_JSON_INSTANTIATE(std::vector<NodeInfo>);
+KEEL_JSON_INSTANTIATE(ClusterStatus);
+KEEL_JSON_INSTANTIATE(NodeSelector);
+KEEL_JSON_INSTANTIATE(ErrorBody);
+
+}  // namespace keel::control

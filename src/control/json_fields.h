@@ -1,0 +1,20 @@
+#pragma once
+
+#include "control/cluster.h"
+#include "control/json_codec.h"
+#include "control/volume.h"
+
+// The JSON form of the types that appear both in the API and in the controller's records.
+
+namespace keel::control {
+
+KEEL_JSON_ENUMERATORS(NodeState, "active", "draining", "removed");
+
+KEEL_JSON_FIELDS(qos::Settings, reservation_iops, limit_iops, limit_bytes_per_second, weight);
+KEEL_JSON_FIELDS(node::ShardStatistics, connection_count, read_count, write_count, busy_count,
+                 synced_bytes, forwarded_bytes, scrubbed_bytes, repaired_block_count,
+                 corrupt_member_ids);
+KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops, capacity_bytes,
+                 used_bytes, reconciled_revision, statistics);
+
+}  // namespace keel::control

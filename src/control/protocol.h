@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "keel/status.h"
+
+// The parts of the HTTP API that only ControlClient and the controller see.
+
+namespace keel::control {
+
+inline constexpr char kTiersPath[] = "/v1/tiers";
+inline constexpr char kVolumesPath[] = "/v1/volumes";
+inline constexpr char kVolumePath[] = "/v1/volume";
+inline constexpr char kAttachPath[] = "/v1/leases/attach";
+inline constexpr char kReportPath[] = "/v1/leases/report";
+inline constexpr char kDetachPath[] = "/v1/leases/detach";
+inline constexpr char kNodesPath[] = "/v1/nodes";
+inline constexpr char kHeartbeatPath[] = "/v1/nodes/heartbeat";
+inline constexpr char kDrainPath[] = "/v1/nodes/drain";
+inline constexpr char kActivatePath[] = "/v1/nodes/activate";
+inline constexpr char kRemovePath[] = "/v1/nodes/remove";
+inline constexpr char kStatusPath[] = "/v1/status";
+
+// The body of a request that changes a node's state.
+struct NodeSelector {
+  std::string name;
+};
+
+// The body of every response whose HTTP status is not 200.
+struct ErrorBody {
+  std::string code;  // to_string(StatusCode)
+  std::string message;
+};
+
+}  // namespace keel::control

@@ -1,0 +1,35 @@
+#include "control/volume.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "keel/status.h"
+
+namespace keel::control {
+namespace {
+
+bool is_utf8(std::string_view text) {
+  try {
+    return !nlohmann::json(text).dump().empty();
+  } catch (const nlohmann::json::type_error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+void validate_name(std::string_view parameter, std::string_view name) {
+  if (name.empty() || name.size() > kNameBytesMax) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("{} has {} bytes; expected 1 to {}",
+                                                          parameter, name.size(), kNameBytesMax));
+  }
+  if (std::any_of(name.begin(), name.end(), absl::ascii_iscntrl) || !is_utf8(name)) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("{} must be UTF-8 text without control characters", parameter));
+  }
+}
+
+}  // namespace keel::control
