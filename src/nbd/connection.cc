@@ -1,0 +1,249 @@
+#include "nbd/connection.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace keel::nbd {
+namespace {
+
+// The CPU time of a message or a system call, as the number of bytes that take as long to transfer.
+constexpr std::size_t kMessageCostBytes = 1 << 10;
+constexpr std::size_t kSystemCallCostBytes = 4 << 10;
+
+// From this size, a system call of its own is cheaper than a copy through the buffers.
+constexpr std::size_t kDirectTransferBytesMin = 32 << 10;
+
+Bytes get_first_slice(Bytes bytes) { return bytes.first(std::min(bytes.size(), kSliceBytes)); }
+
+}  // namespace
+
+Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socket)
+    : context_(context),
+      socket_(std::move(socket)),
+      negotiation_(context.name, context.volume),
+      negotiation_timer_([this] { close(); }) {
+  socket_->set_observer(*this);
+  TimerQueue& timers = context.server.get_timers();
+  timers.schedule(negotiation_timer_,
+                  timers.get_time() + context.server.get_options().negotiation_timeout);
+  copy_handshake_output();
+  Connection::wake();
+}
+
+std::size_t Connection::serve() {
+  // Replies go first, because sending them frees the memory that new requests need.
+  std::size_t cost = send_slice();
+  cost += parse_input();
+  if (input_state_ == InputState::kIncomplete && is_readable_) {
+    cost += receive_slice();
+    cost += parse_input();
+  }
+  update_read_interest();
+  if (input_state_ == InputState::kRunnable || (has_output() && is_writable_)) wake();
+  return cost;
+}
+
+void Connection::close() {
+  socket_.reset();
+  end_input();
+  discard_output();
+  wake();
+}
+
+bool Connection::is_finished() const {
+  return input_state_ == InputState::kEnded && !has_commands() && !has_output();
+}
+
+void Connection::wake() {
+  if (!ListNode<Connection>::is_linked()) context_.ready_connections.push_back(*this);
+  context_.server.schedule(context_.task);
+}
+
+void Connection::on_readable() {
+  is_readable_ = true;
+  wake();
+}
+
+void Connection::on_writable() {
+  is_writable_ = true;
+  wake();
+}
+
+void Connection::on_reply(Command& command) {
+  if (is_output_closed_) {
+    destroy_command(command);
+  } else {
+    replies_.push_back(command);
+  }
+  wake();
+}
+
+void Connection::on_resubmission(Command& command) { context_.flow_control.submit(*this, command); }
+
+std::size_t Connection::receive_slice() {
+  is_readable_ = false;
+  io::TransferResult result;
+  if (incoming_write_.remaining_bytes >= kDirectTransferBytesMin && !incoming_write_.error) {
+    const MutableBytes rest =
+        incoming_write_.command->get_payload().last(incoming_write_.remaining_bytes);
+    result = socket_->receive(rest.first(get_first_slice(rest).size()));
+    incoming_write_.remaining_bytes -= result.byte_count;
+  } else {
+    if (!input_.empty()) std::memmove(input_storage_.data(), input_.data(), input_.size());
+    result = socket_->receive(MutableBytes{input_storage_}.subspan(input_.size()));
+    input_ = {input_storage_.data(), input_.size() + result.byte_count};
+  }
+  if (result.is_closed) end_input();
+  return kSystemCallCostBytes + result.byte_count;
+}
+
+std::size_t Connection::parse_input() {
+  if (input_state_ == InputState::kEnded) return 0;
+  std::size_t cost = 0;
+  for (; cost < kSliceBytes; cost += kMessageCostBytes) {
+    if (incoming_write_.command != nullptr) {
+      input_state_ = parse_write_payload();
+    } else if (negotiation_.get_state() == Negotiation::State::kSucceeded) {
+      input_state_ = parse_request();
+    } else {
+      input_state_ = parse_handshake();
+    }
+    if (input_state_ != InputState::kRunnable) break;
+  }
+  return cost;
+}
+
+Connection::InputState Connection::parse_handshake() {
+  if (has_output()) return InputState::kBlocked;
+  if (!negotiation_.consume_message(input_)) return InputState::kIncomplete;
+  copy_handshake_output();
+  if (negotiation_.get_state() == Negotiation::State::kSucceeded) negotiation_timer_.cancel();
+  return negotiation_.get_state() == Negotiation::State::kEnded ? InputState::kEnded
+                                                                : InputState::kRunnable;
+}
+
+Connection::InputState Connection::parse_request() {
+  Bytes remainder = input_;
+  const auto header = take_object<RequestHeader>(remainder);
+  if (!header) return InputState::kIncomplete;
+  // After a wrong magic number the stream has no known message boundary, so no reply is possible.
+  if (header->magic != kRequestMagic || header->get_type() == CommandType::kDisconnect) {
+    return InputState::kEnded;
+  }
+  const Extensions& extensions = negotiation_.get_extensions();
+  const auto error = validate_request(*header, extensions, context_.volume);
+  const std::size_t payload_bytes = error ? 0 : get_payload_bytes(*header);
+  if (!context_.flow_control.try_reserve(*this, payload_bytes)) return InputState::kBlocked;
+
+  input_ = remainder;
+  CommandObserver& observer = *this;
+  Command& command = context_.commands.create(
+      *header, context_.server.get_payloads().allocate(payload_bytes), extensions, observer);
+  if (header->get_type() != CommandType::kWrite) {
+    start_command(command, error);
+    return InputState::kRunnable;
+  }
+  incoming_write_ = {&command, header->length_bytes, error};
+  return parse_write_payload();
+}
+
+Connection::InputState Connection::parse_write_payload() {
+  auto& [command, remaining_bytes, error] = incoming_write_;
+  const std::size_t byte_count = std::min(remaining_bytes, input_.size());
+  if (!error && byte_count > 0) {
+    std::memcpy(command->get_payload().last(remaining_bytes).data(), input_.data(), byte_count);
+  }
+  input_ = input_.subspan(byte_count);
+  remaining_bytes -= byte_count;
+  if (remaining_bytes > 0) return InputState::kIncomplete;
+  start_command(*std::exchange(command, nullptr), error);
+  return InputState::kRunnable;
+}
+
+void Connection::start_command(Command& command, const std::optional<CommandError>& error) {
+  if (error) {
+    command.fail(*error);
+  } else if (command.needs_submission()) {
+    context_.flow_control.submit(*this, command);
+  } else {
+    command.on_completion({});
+  }
+}
+
+void Connection::end_input() {
+  input_state_ = InputState::kEnded;
+  if (incoming_write_.command != nullptr) destroy_command(*incoming_write_.command);
+  incoming_write_ = {};
+  context_.flow_control.cancel_reservation(*this);
+}
+
+// Changing the interest is a system call, so it is suspended only once unneeded input is pending.
+void Connection::update_read_interest() {
+  if (socket_ == nullptr || input_state_ == InputState::kRunnable) return;
+  const bool needs_input = input_state_ == InputState::kIncomplete;
+  if (needs_input == has_read_interest_ || (!needs_input && !is_readable_)) return;
+  has_read_interest_ = needs_input;
+  socket_->set_read_interest(needs_input);
+}
+
+std::size_t Connection::send_slice() {
+  if (!is_writable_ || !has_output()) return 0;
+  std::size_t byte_count = 0;
+  if (output_.empty() && replies_.front().peek_reply().size() >= kDirectTransferBytesMin) {
+    byte_count = send_bytes(get_first_slice(replies_.front().peek_reply()));
+    consume_reply(byte_count);
+  } else {
+    if (output_.empty()) fill_output();
+    byte_count = send_bytes(output_);
+    output_ = output_.subspan(byte_count);
+  }
+  // The input stays open: a client may send requests and a disconnect, and close without waiting.
+  if (is_output_closed_) discard_output();
+  return kSystemCallCostBytes + byte_count;
+}
+
+std::size_t Connection::send_bytes(Bytes bytes) {
+  const io::TransferResult result = socket_->send(bytes);
+  is_output_closed_ = result.is_closed;
+  is_writable_ = result.byte_count == bytes.size();
+  return result.byte_count;
+}
+
+void Connection::fill_output() {
+  std::size_t size_bytes = 0;
+  while (!replies_.empty() && size_bytes < output_storage_.size()) {
+    const Bytes part = replies_.front().peek_reply();
+    const std::size_t byte_count = std::min(part.size(), output_storage_.size() - size_bytes);
+    std::memcpy(&output_storage_[size_bytes], part.data(), byte_count);
+    size_bytes += byte_count;
+    consume_reply(byte_count);
+  }
+  output_ = {output_storage_.data(), size_bytes};
+}
+
+void Connection::consume_reply(std::size_t byte_count) {
+  Command& command = replies_.front();
+  command.consume_reply(byte_count);
+  if (command.peek_reply().empty()) destroy_command(command);
+}
+
+void Connection::copy_handshake_output() {
+  const std::vector<std::byte> bytes = negotiation_.take_output();
+  if (is_output_closed_) return;
+  std::copy(bytes.begin(), bytes.end(), output_storage_.begin());
+  output_ = {output_storage_.data(), bytes.size()};
+}
+
+void Connection::discard_output() {
+  is_output_closed_ = true;
+  output_ = {};
+  while (!replies_.empty()) destroy_command(replies_.front());
+}
+
+void Connection::destroy_command(Command& command) {
+  context_.flow_control.release(*this, command.get_payload().size());
+  context_.commands.destroy(command);
+}
+
+}  // namespace keel::nbd

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+
+#include "io/network.h"
+#include "nbd/connection.h"
+#include "nbd/server.h"
+#include "nbd/volume.h"
+
+namespace keel::nbd {
+
+// Serves one volume to the clients of one listener. It gets the same share of the core as any other
+// export, however many connections it has.
+class Export : private Task, private io::SocketObserver {
+ public:
+  // `name` has at most kStringBytesMax. `server` and `volume` must outlive the export.
+  Export(Server& server, std::string name, Volume& volume, std::unique_ptr<io::Listener> listener);
+
+  // Frees the requests that are incomplete, so the volume must have completed or dropped them. Must
+  // not run inside Server::poll.
+  ~Export() override = default;
+
+  // Closes the listener and all connections. Incomplete requests get no reply, not even an error,
+  // so a client that reconnects sends them again.
+  void close();
+
+  // Includes closed connections whose requests are incomplete.
+  std::size_t get_connection_count() const { return connections_.size(); }
+
+ private:
+  void run_slice() override;
+  void on_readable() override;
+  void accept_connection();
+
+  ExportContext context_;
+  std::unique_ptr<io::Listener> listener_;
+  bool is_listener_ready_ = false;
+  std::list<Connection> connections_;
+};
+
+}  // namespace keel::nbd

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/intrusive_list.h"
+#include "base/timer_queue.h"
+#include "io/poller.h"
+#include "nbd/payload_pool.h"
+
+namespace keel::nbd {
+
+// What a connection receives or sends in one system call, and an export in one poll.
+inline constexpr std::size_t kSliceBytes = 64 << 10;
+
+struct ServerOptions {
+  // Further connections to an export are closed as soon as they are accepted.
+  std::size_t export_connection_count_max = 128;
+  // A connection is closed if its handshake takes longer.
+  Duration negotiation_timeout = 30s;
+  // A connection starts no request while its own requests, or those of all connections of its
+  // export, hold this much memory. The last request may exceed a limit by kTransferBytesMax.
+  std::size_t connection_memory_bytes_max = std::size_t{8} << 20;
+  std::size_t export_memory_bytes_max = std::size_t{64} << 20;
+  // See PayloadPool.
+  std::size_t preallocated_bytes = std::size_t{8} << 20;
+};
+
+// Work that a Server runs in round-robin order.
+class Task : public ListNode<Task> {
+ public:
+  virtual ~Task() = default;
+
+  // Does about kSliceBytes of work. It schedules itself again if more remains.
+  virtual void run_slice() = 0;
+};
+
+// Runs the Exports of one core and holds what they share. It must outlive them. Performs I/O only
+// through their sockets and reads no clock. Only the thread that polls it may use it or them.
+class Server : public io::Poller {
+ public:
+  explicit Server(const ServerOptions& options)
+      : options_(options), payloads_(options.preallocated_bytes) {}
+
+  // Runs one slice of each task that was scheduled before the call.
+  bool poll(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
+
+  void schedule(Task& task) {
+    if (!task.is_linked()) ready_tasks_.push_back(task);
+  }
+
+  const ServerOptions& get_options() const { return options_; }
+  TimerQueue& get_timers() { return timers_; }
+  PayloadPool& get_payloads() { return payloads_; }
+
+ private:
+  ServerOptions options_;
+  TimerQueue timers_;
+  PayloadPool payloads_;
+  IntrusiveList<Task, Task> ready_tasks_;
+};
+
+}  // namespace keel::nbd

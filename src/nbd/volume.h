@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "keel/request.h"
+
+namespace keel::nbd {
+
+// The storage behind an Export. A completed write must be durable and visible to all later reads:
+// that is what lets the server advertise multi-conn, and answer flush and FUA without any work.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+
+  // It never decreases.
+  virtual std::uint64_t get_size_bytes() const = 0;
+
+  // Whether all I/O fails with kFenced. Commands that need no Request then fail too.
+  virtual bool is_fenced() const = 0;
+
+  // Returns kOk if request.on_completion will be called. The range is non-empty and inside the
+  // volume, and has any alignment. After kBusy the server submits the request again.
+  virtual Status submit(Request& request) = 0;
+};
+
+}  // namespace keel::nbd
