@@ -19,6 +19,7 @@
 // be handed to another thread. Attach and detach are control operations: that same thread calls
 // them, and never from Request::on_completion. They block it, but keep polling its IoContext, so
 // the requests of its volumes continue to complete. They throw keel::Error.
+// Request::on_completion must not throw.
 
 namespace keel {
 
@@ -68,7 +69,8 @@ class Volume {
   static constexpr std::chrono::milliseconds kDetachTimeout = std::chrono::seconds{10};
 
   Volume(Volume&& other) noexcept;
-  // Calls detach() and ignores its errors.
+  // Both call detach() on the volume that they discard, and only log its errors.
+  Volume& operator=(Volume&& other) noexcept;
   ~Volume();
 
   // Never blocks. Returns kOk if request.on_completion will be called, and otherwise kBusy,
@@ -78,8 +80,8 @@ class Volume {
 
   // Completes the accepted requests, fails those that are incomplete after `timeout` with
   // kDetached, and releases the lease. Throws kUnavailable if no controller confirms the release;
-  // I/O has stopped nevertheless, and the next attach may need is_forced. Does nothing if the
-  // volume is already detached or fenced.
+  // I/O has stopped nevertheless, and the next attach may need is_forced. Succeeds for a fenced
+  // volume, and does nothing when it is repeated.
   void detach(std::chrono::milliseconds timeout = kDetachTimeout);
 
   const std::string& get_name() const;

@@ -140,6 +140,8 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   add_weight_debt(flow, request.cost, request.cost);
 
   schedule_flow(flow, now, now);
+  // Service that nobody competed for leaves no debt.
+  if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_;
   return &request;
 }
 

@@ -23,6 +23,9 @@ class Reactor;
 
 namespace keel::runtime {
 
+class LeaseReleaser;
+class LeaseReporter;
+
 // Reports all leases of a process from its own thread, in batches: about every second, at once when
 // a report changes, and with exponential backoff and full jitter while no controller answers. It
 // returns grants and fencing through Reactor::post. A reactor thread shares only constant-time
@@ -31,14 +34,15 @@ class LeaseManager {
  public:
   // `control_client` must outlive the manager.
   explicit LeaseManager(control::ControlClient& control_client);
-  // Every HeldVolume must already be destroyed. Waits for a call to a controller in progress.
+  // Every HeldVolume must already be destroyed. Waits for calls to a controller in progress, which
+  // ControlClient::cancel_calls shortens.
   ~LeaseManager();
 
  private:
   friend class HeldVolume;
-  class Reporter;
 
-  std::unique_ptr<Reporter> reporter_;
+  std::unique_ptr<LeaseReporter> reporter_;
+  std::unique_ptr<LeaseReleaser> releaser_;
 };
 
 // An attached volume whose lease a LeaseManager reports. Only the thread that polls `engine` may
@@ -71,11 +75,13 @@ class HeldVolume {
   const qos::Settings& get_qos() const;
 
   // Refuses new requests, gives the accepted ones `timeout` to complete, sends the last report, and
-  // calls `on_detached`. The release is retried for 5 s. Call it at most once, in any state.
+  // calls `on_detached`. The release is retried for the ControlClient's retry_timeout. Call it at
+  // most once, in any state.
   void start_detach(Duration timeout, DetachCallback on_detached);
 
  private:
   class Holder;
+  class Mailbox;
 
   std::shared_ptr<Holder> holder_;
 };

@@ -1,0 +1,185 @@
+#include "runtime/lease_manager.h"
+
+#include <mutex>
+#include <utility>
+
+#include "base/assert.h"
+#include "reactor/reactor.h"
+#include "runtime/lease_releaser.h"
+#include "runtime/lease_reporter.h"
+
+namespace keel::runtime {
+
+using client::VolumeState;
+
+LeaseManager::LeaseManager(control::ControlClient& control_client)
+    : reporter_(std::make_unique<LeaseReporter>(control_client)),
+      releaser_(std::make_unique<LeaseReleaser>(control_client)) {}
+
+LeaseManager::~LeaseManager() = default;
+
+// The only part of a held volume that other threads refer to. It may outlive the volume and the
+// reactor, and then drops what it receives.
+class HeldVolume::Mailbox final : public LeaseListener {
+ public:
+  Mailbox(reactor::Reactor& reactor, std::weak_ptr<Holder> holder)
+      : reactor_(&reactor), holder_(std::move(holder)) {}
+
+  // Runs `task` on the reactor's thread, if the mailbox is still open then.
+  template <typename Task>
+  void post_task(Task task);
+
+  void close() {
+    const std::scoped_lock lock(mutex_);
+    reactor_ = nullptr;
+  }
+
+  void on_lease_update(control::LeaseUpdate update) override;
+
+ private:
+  std::mutex mutex_;
+  reactor::Reactor* reactor_;
+  std::weak_ptr<Holder> holder_;
+};
+
+// The state of a HeldVolume. A running task shares its ownership, because the task's callback may
+// destroy the HeldVolume. Each function therefore runs a callback as its last step.
+class HeldVolume::Holder final : public client::VolumeObserver,
+                                 public std::enable_shared_from_this<Holder> {
+ public:
+  Holder(LeaseManager& manager, const wire::Lease& lease, std::function<void()> on_change)
+      : manager_(manager), size_bytes_(lease.size_bytes), on_change_(std::move(on_change)) {
+    record_grants(lease.stripes);
+  }
+
+  void open(reactor::Reactor& reactor, client::Engine& engine, const wire::Lease& lease,
+            const client::VolumeOptions& options) {
+    mailbox_ = std::make_shared<Mailbox>(reactor, weak_from_this());
+    volume_ = engine.attach(lease, options, *this);
+    on_volume_change();
+  }
+
+  void close() {
+    volume_.reset();
+    mailbox_->close();
+    manager_.reporter_->remove_report(mailbox_);
+  }
+
+  client::AttachedVolume& get_volume() const { return *volume_; }
+  std::uint64_t get_size_bytes() const { return size_bytes_; }
+  const qos::Settings& get_qos() const { return qos_; }
+
+  void start_detach(Duration timeout, DetachCallback on_detached) {
+    KEEL_ASSERT(!is_detach_requested_);
+    is_detach_requested_ = true;
+    on_detached_ = std::move(on_detached);
+    if (!is_stopped()) volume_->start_detach(timeout);
+    on_volume_change();
+  }
+
+  void apply_update(const control::LeaseUpdate& update) {
+    if (is_stopped()) return;
+    if (update.is_fenced) {
+      volume_->fence();
+    } else {
+      record_grants(update.grants);
+      volume_->update_grants(update.grants);
+    }
+  }
+
+  void on_volume_change() override {
+    if (std::exchange(is_change_posted_, true)) return;
+    mailbox_->post_task([](Holder& holder) { holder.handle_change(); });
+  }
+
+ private:
+  bool is_stopped() const {
+    const VolumeState state = volume_->get_state();
+    return state == VolumeState::kDetached || state == VolumeState::kFenced;
+  }
+
+  void record_grants(std::span<const wire::StripeGrant> grants) {
+    for (const wire::StripeGrant& grant : grants) {
+      if (grant.capability.issued_revision < grants_revision_) continue;
+      grants_revision_ = grant.capability.issued_revision;
+      qos_ = grant.capability.qos;
+    }
+  }
+
+  void handle_change() {
+    is_change_posted_ = false;
+    if (is_stopped()) {
+      manager_.reporter_->remove_report(mailbox_);
+      if (is_detach_requested_ && !std::exchange(is_release_started_, true)) start_release();
+    } else {
+      manager_.reporter_->set_report(mailbox_, {volume_->get_report(), grants_revision_});
+    }
+    if (on_change_) on_change_();
+  }
+
+  void start_release() {
+    manager_.releaser_->start_release(
+        volume_->get_report(), [mailbox = mailbox_](const std::optional<Error>& error) {
+          mailbox->post_task([error](Holder& holder) { holder.finish_detach(error); });
+        });
+  }
+
+  void finish_detach(const std::optional<Error>& error) {
+    const bool is_fenced = volume_->get_state() == VolumeState::kFenced;
+    if (on_detached_) on_detached_(is_fenced ? std::nullopt : error);
+  }
+
+  LeaseManager& manager_;
+  std::uint64_t size_bytes_;
+  qos::Settings qos_;
+  Revision grants_revision_{};
+  std::function<void()> on_change_;
+  DetachCallback on_detached_;
+  bool is_change_posted_ = false;
+  bool is_detach_requested_ = false;
+  bool is_release_started_ = false;
+  std::shared_ptr<Mailbox> mailbox_;
+  std::unique_ptr<client::AttachedVolume> volume_;
+};
+
+template <typename Task>
+void HeldVolume::Mailbox::post_task(Task task) {
+  reactor::Reactor::Task guarded_task = [weak_holder = holder_, task = std::move(task)] {
+    if (const std::shared_ptr<Holder> holder = weak_holder.lock()) task(*holder);
+  };
+  const std::scoped_lock lock(mutex_);
+  if (reactor_ != nullptr) reactor_->post(std::move(guarded_task));
+}
+
+void HeldVolume::Mailbox::on_lease_update(control::LeaseUpdate update) {
+  post_task([update = std::move(update)](Holder& holder) { holder.apply_update(update); });
+}
+
+HeldVolume::HeldVolume(LeaseManager& manager, reactor::Reactor& reactor, client::Engine& engine,
+                       const wire::Lease& lease, const client::VolumeOptions& options,
+                       std::function<void()> on_change)
+    : holder_(std::make_shared<Holder>(manager, lease, std::move(on_change))) {
+  holder_->open(reactor, engine, lease, options);
+}
+
+HeldVolume::~HeldVolume() { holder_->close(); }
+
+Status HeldVolume::submit(Request& request) { return holder_->get_volume().submit(request); }
+
+VolumeState HeldVolume::get_state() const { return holder_->get_volume().get_state(); }
+
+client::VolumeStatistics HeldVolume::get_statistics() const {
+  return holder_->get_volume().get_statistics();
+}
+
+wire::LeaseReport HeldVolume::get_report() const { return holder_->get_volume().get_report(); }
+
+std::uint64_t HeldVolume::get_size_bytes() const { return holder_->get_size_bytes(); }
+
+const qos::Settings& HeldVolume::get_qos() const { return holder_->get_qos(); }
+
+void HeldVolume::start_detach(Duration timeout, DetachCallback on_detached) {
+  holder_->start_detach(timeout, std::move(on_detached));
+}
+
+}  // namespace keel::runtime

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+#include "control/control_client.h"
+
+namespace keel::runtime {
+
+// Receives the controller's answers about one lease, on the reporter's thread.
+class LeaseListener {
+ public:
+  virtual ~LeaseListener() = default;
+
+  // Called only if `update` fences the lease or has grants.
+  virtual void on_lease_update(control::LeaseUpdate update) = 0;
+};
+
+// The thread that sends LeaseReports: all of them periodically, and the changed ones at once. Its
+// functions are thread-safe, and only append to a queue.
+class LeaseReporter {
+ public:
+  explicit LeaseReporter(control::ControlClient& control_client);
+  ~LeaseReporter();
+
+  // Starts to report the lease of `listener`, or replaces its report.
+  void set_report(std::shared_ptr<LeaseListener> listener, control::HolderReport report);
+  // A report that is being sent may still cause one call to `listener`.
+  void remove_report(std::shared_ptr<LeaseListener> listener);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Change {
+    std::shared_ptr<LeaseListener> listener;
+    std::optional<control::HolderReport> report;  // Absent for a removal.
+  };
+  struct Entry {
+    control::HolderReport report;
+    bool is_changed = false;
+  };
+
+  void add_change(Change change);
+  void run_loop();
+  bool wait_for_changes(Clock::time_point earliest_time, Clock::time_point latest_time);
+  void send_reports(bool is_periodic);
+  void send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners);
+  Duration get_random_duration(Duration minimum, Duration maximum);
+
+  // Used by the thread alone.
+  control::ControlClient& control_client_;
+  absl::flat_hash_map<std::shared_ptr<LeaseListener>, Entry> entries_;
+  std::mt19937_64 random_engine_{std::random_device{}()};
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::vector<Change> changes_;
+  bool is_stopping_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace keel::runtime
