@@ -38,7 +38,9 @@ Duration clamp_timeout(Timeout timeout) {
 control::ControlClientOptions load_control_options(const std::filesystem::path& config_path) {
   config::ClientConfig config =
       config_path.empty() ? config::load_client_config() : config::load_client_config(config_path);
-  return {.controller_urls = std::move(config.controller_urls), .token = std::move(config.token)};
+  return {.controller_urls = std::move(config.controller_urls),
+          .token = std::move(config.token),
+          .ca_file = std::move(config.ca_file)};
 }
 
 client::VolumeOptions to_volume_options(const AttachOptions& options) {
