@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/time.h"
+#include "io/device.h"
 
 namespace keel::media {
 
@@ -21,5 +23,10 @@ inline constexpr DeviceProfile kNvmeProfile{.read_latency = 80us,
                                             .write_latency = 20us,
                                             .channel_count = 16,
                                             .bytes_per_second = 2'000'000'000};
+
+// Returns a device that passes requests to `device`, and completes each when both `device` and the
+// profile have. `profile` needs at least one channel and a bandwidth.
+std::unique_ptr<io::Device> apply_profile(std::unique_ptr<io::Device> device,
+                                          const DeviceProfile& profile);
 
 }  // namespace keel::media

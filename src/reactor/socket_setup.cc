@@ -76,12 +76,17 @@ FileDescriptor create_socket(const SocketAddress& address) {
   return descriptor;
 }
 
-FileDescriptor open_listener(const SocketAddress& address, const std::string& name) {
+FileDescriptor bind_socket(const SocketAddress& address, const std::string& name) {
   FileDescriptor descriptor = create_socket(address);
-  if (!descriptor.is_valid() || bind(descriptor.get(), &address.generic, get_size(address)) != 0 ||
-      listen(descriptor.get(), kListenBacklog) != 0) {
+  if (!descriptor.is_valid() || bind(descriptor.get(), &address.generic, get_size(address)) != 0) {
     throw_system_error("listen on", name);
   }
+  return descriptor;
+}
+
+FileDescriptor open_listener(const SocketAddress& address, const std::string& name) {
+  FileDescriptor descriptor = bind_socket(address, name);
+  if (listen(descriptor.get(), kListenBacklog) != 0) throw_system_error("listen on", name);
   return descriptor;
 }
 
@@ -100,6 +105,10 @@ FileDescriptor start_tcp_connection(const Endpoint& endpoint) {
     return {};
   }
   return descriptor;
+}
+
+FileDescriptor reserve_tcp_port(const Endpoint& endpoint) {
+  return bind_socket(make_address(endpoint), to_string(endpoint));
 }
 
 FileDescriptor open_tcp_listener(const Endpoint& endpoint) {

@@ -17,6 +17,13 @@ constexpr std::size_t kThreadNameBytesMax = 15;
 
 }  // namespace
 
+cpu_set_t make_cpu_set(std::span<const unsigned> cpus) {
+  cpu_set_t cpu_set;
+  CPU_ZERO(&cpu_set);
+  for (const unsigned cpu : cpus) CPU_SET(cpu, &cpu_set);
+  return cpu_set;
+}
+
 std::vector<unsigned> get_allowed_cpus() {
   cpu_set_t cpu_set;
   if (sched_getaffinity(0, sizeof cpu_set, &cpu_set) != 0)
@@ -29,9 +36,7 @@ std::vector<unsigned> get_allowed_cpus() {
 }
 
 void set_allowed_cpus(std::span<const unsigned> cpus) {
-  cpu_set_t cpu_set;
-  CPU_ZERO(&cpu_set);
-  for (const unsigned cpu : cpus) CPU_SET(cpu, &cpu_set);
+  const cpu_set_t cpu_set = make_cpu_set(cpus);
   if (sched_setaffinity(0, sizeof cpu_set, &cpu_set) != 0) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("cannot pin a thread to CPU {}: this process may use CPUs {}",
@@ -47,13 +52,19 @@ std::vector<unsigned> get_background_cpus(std::span<const unsigned> polling_cpus
 
 std::jthread start_thread(const std::string& name, std::optional<unsigned> cpu,
                           absl::AnyInvocable<void()> function) {
+  return start_thread_on_cpus(name, cpu ? std::vector{*cpu} : std::vector<unsigned>{},
+                              std::move(function));
+}
+
+std::jthread start_thread_on_cpus(const std::string& name, const std::vector<unsigned>& cpus,
+                                  absl::AnyInvocable<void()> function) {
   std::promise<void> started;
   std::future<void> start_result = started.get_future();
-  std::jthread thread([name = name.substr(0, kThreadNameBytesMax), cpu,
+  std::jthread thread([name = name.substr(0, kThreadNameBytesMax), cpus,
                        started = std::move(started), function = std::move(function)]() mutable {
     pthread_setname_np(pthread_self(), name.c_str());
     try {
-      if (cpu) set_allowed_cpus({&*cpu, 1});
+      if (!cpus.empty()) set_allowed_cpus(cpus);
     } catch (const Error&) {
       started.set_exception(std::current_exception());
       return;

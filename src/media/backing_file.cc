@@ -1,0 +1,85 @@
+#include "media/backing_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/geometry.h"
+#include "keel/status.h"
+
+namespace keel::media {
+namespace {
+
+using reactor::FileDescriptor;
+using reactor::throw_system_error;
+
+// Returns an invalid descriptor if the file is in use.
+FileDescriptor try_open_exclusively(const std::filesystem::path& path, int open_flags) {
+  // On a block device, O_EXCL fails while it is mounted or belongs to another device.
+  std::error_code ignored;
+  open_flags |= O_RDWR | O_CLOEXEC | (is_block_file(path, ignored) ? O_EXCL : O_CREAT);
+  FileDescriptor descriptor{open(path.c_str(), open_flags, S_IRUSR | S_IWUSR)};
+  if (descriptor.is_valid() && flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  if (errno == EBUSY || errno == EWOULDBLOCK) return {};
+  throw_system_error((open_flags & O_DIRECT) != 0 ? "open for direct I/O" : "open", path.native());
+}
+
+FileDescriptor open_exclusively(const DeviceOptions& options, int open_flags) {
+  const TimePoint deadline = BootClock::now() + options.lock_timeout;
+  while (true) {
+    FileDescriptor descriptor = try_open_exclusively(options.path, open_flags);
+    if (descriptor.is_valid()) return descriptor;
+    if (BootClock::now() >= deadline) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("{} is in use: stop the process that has it open, or give each "
+                              "shard a path of its own",
+                              options.path.native()));
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+// A killed predecessor may have created or extended the file without syncing it.
+void sync_file_and_directories(const FileDescriptor& file, const std::filesystem::path& path) {
+  if (fsync(file.get()) != 0) throw_system_error("sync", path.native());
+  for (auto directory = canonical(path); directory.has_relative_path();) {
+    directory = directory.parent_path();
+    const FileDescriptor descriptor{open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+    // An ancestor that is unreadable or on a read-only image was not created for this file.
+    if (descriptor.is_valid() && fsync(descriptor.get()) != 0 && errno != EINVAL) {
+      throw_system_error("sync", directory.native());
+    }
+  }
+}
+
+std::uint64_t get_usable_bytes(std::uint64_t bytes) {
+  return std::min(bytes, kDeviceBytesMax) / kBlockBytes * kBlockBytes;
+}
+
+}  // namespace
+
+BackingFile open_backing_file(const DeviceOptions& options, int open_flags) {
+  const std::filesystem::path& path = options.path;
+  BackingFile file{.descriptor = open_exclusively(options, open_flags)};
+  if (!is_block_file(path) && !is_regular_file(path)) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("{} is neither a regular file nor a block device", path.native()));
+  }
+  const off_t size_bytes = lseek(file.descriptor.get(), 0, SEEK_END);
+  if (size_bytes < 0) throw_system_error("get the size of", path.native());
+  sync_file_and_directories(file.descriptor, path);
+
+  file.size_bytes = get_usable_bytes(size_bytes);
+  // A block device ignores the limit: a lower one after a restart would cut off stored data.
+  const std::uint64_t limit_bytes =
+      is_block_file(path) ? size_bytes
+                          : options.size_limit_bytes.value_or(size_bytes + space(path).available);
+  file.size_limit_bytes = std::max(file.size_bytes, get_usable_bytes(limit_bytes));
+  return file;
+}
+
+}  // namespace keel::media

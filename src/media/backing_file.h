@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "reactor/file_descriptor.h"
+
+namespace keel::media {
+
+inline constexpr std::uint64_t kDeviceBytesMax = std::uint64_t{16} << 40;
+
+struct DeviceOptions {
+  std::filesystem::path path;
+  // How far a file may grow; by default, by the free space of its file system. A block device, and
+  // a file that is already larger, are used whole. At most kDeviceBytesMax are used.
+  std::optional<std::uint64_t> size_limit_bytes;
+  // Where background threads run. If it is empty, they inherit the caller's CPUs.
+  std::vector<unsigned> background_cpus;
+  // A killed process holds its lock until the kernel has finished its writes.
+  Duration lock_timeout = 5s;
+};
+
+// An open file or block device that no other BackingFile uses.
+struct BackingFile {
+  reactor::FileDescriptor descriptor;
+  // Both are multiples of kBlockBytes. They are equal for a block device.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t size_limit_bytes = 0;
+};
+
+// Creates the file if it is missing. Its name and contents are durable on return. `open_flags` are
+// added to those of open(2). Throws Error, with kConflict if the file is in use.
+BackingFile open_backing_file(const DeviceOptions& options, int open_flags);
+
+}  // namespace keel::media

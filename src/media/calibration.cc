@@ -1,0 +1,182 @@
+#include "media/calibration.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "base/buffer_pool.h"
+#include "config/files.h"
+#include "keel/status.h"
+#include "media/file_device.h"
+
+namespace keel::media {
+namespace {
+
+constexpr Duration kPhaseDuration = 60ms;
+constexpr std::uint64_t kScratchBytes = std::uint64_t{16} << 20;
+constexpr unsigned kSaturatingQueueDepth = 32;
+// An assumption for devices that may not be written: a durable write costs three reads.
+constexpr int kEstimatedWriteFactor = 3;
+
+struct Workload {
+  bool is_write = false;
+  std::uint32_t block_count = 1;
+  unsigned queue_depth = 1;
+};
+
+struct Probe final : io::DeviceRequest {
+  void on_completion(bool is_success) override {
+    is_outstanding = false;
+    has_failed |= !is_success;
+  }
+
+  Buffer buffer;
+  MutableBytes segment;
+  bool is_outstanding = false;
+  bool has_failed = false;
+};
+
+// Runs closed-loop workloads at random offsets.
+class LoadGenerator {
+ public:
+  LoadGenerator(io::Device& device, const PollFunction& poll) : device_(device), poll_(poll) {
+    for (Probe& probe : probes_) {
+      probe.buffer = buffer_pool_.allocate(kChunkBlockCount);
+      // Random bytes, because some devices compress or deduplicate.
+      std::ranges::generate(probe.buffer.get_bytes(),
+                            [this] { return static_cast<std::byte>(random_()); });
+      probe.segments = {&probe.segment, 1};
+    }
+  }
+
+  // Returns the elapsed time divided by the number of requests.
+  Duration measure_request_time(const Workload& workload) {
+    const std::span probes = std::span{probes_}.first(workload.queue_depth);
+    const TimePoint start_time = poll_();
+    TimePoint now = start_time;
+    Duration::rep request_count = 0;
+    for (; now < start_time + kPhaseDuration; now = poll_()) {
+      for (Probe& probe : probes) {
+        if (probe.is_outstanding) continue;
+        submit_probe(probe, workload);
+        ++request_count;
+      }
+    }
+    while (std::ranges::any_of(probes, &Probe::is_outstanding)) now = poll_();
+    if (std::ranges::any_of(probes, &Probe::has_failed)) {
+      throw Error(StatusCode::kInternal, "a device request failed during calibration");
+    }
+    return (now - start_time) / request_count;
+  }
+
+ private:
+  void submit_probe(Probe& probe, const Workload& workload) {
+    probe.segment = probe.buffer.get_bytes().first(workload.block_count * kBlockBytes);
+    probe.offset_bytes =
+        random_() % (device_.get_size_bytes() / probe.segment.size()) * probe.segment.size();
+    probe.is_write = workload.is_write;
+    probe.is_outstanding = true;
+    device_.submit(probe);
+  }
+
+  io::Device& device_;
+  const PollFunction& poll_;
+  std::mt19937_64 random_;
+  BufferPool buffer_pool_;
+  std::array<Probe, kSaturatingQueueDepth> probes_;
+};
+
+struct OperationCosts {
+  Duration idle_latency;
+  Duration per_request;
+  Duration per_block;
+};
+
+OperationCosts measure_operation(LoadGenerator& generator, bool is_write) {
+  return {generator.measure_request_time({is_write, 1, 1}),
+          generator.measure_request_time({is_write, 1, kSaturatingQueueDepth}),
+          generator.measure_request_time({is_write, kChunkBlockCount, kSaturatingQueueDepth}) /
+              kChunkBlockCount};
+}
+
+MediaCosts measure_file(const DeviceOptions& options, bool is_scratch) {
+  reactor::Reactor reactor;
+  const std::unique_ptr<io::Device> device = open_file_device(reactor, options);
+  reactor.add_poller(*device);
+  if (is_scratch) {
+    remove(options.path);
+    device->request_size(kScratchBytes);
+    while (device->get_size_bytes() < device->get_size_limit_bytes()) reactor.run_once(1s);
+  }
+  if (device->get_size_bytes() < kChunkBytes) {
+    throw Error(StatusCode::kNoSpace,
+                fmt::format("cannot calibrate on {}: it needs {} bytes of space",
+                            options.path.native(), kScratchBytes));
+  }
+  return measure_device(*device, is_scratch, [&] {
+    reactor.run_once(1ms);
+    return BootClock::now();
+  });
+}
+
+constexpr std::array<std::pair<const char*, Duration MediaCosts::*>, 5> kCacheFields{{
+    {"read_ns", &MediaCosts::read},
+    {"write_ns", &MediaCosts::write},
+    {"read_per_block_ns", &MediaCosts::read_per_block},
+    {"write_per_block_ns", &MediaCosts::write_per_block},
+    {"idle_latency_ns", &MediaCosts::idle_latency},
+}};
+
+std::optional<MediaCosts> load_costs(const std::filesystem::path& path) {
+  if (!exists(path)) return std::nullopt;
+  auto document = nlohmann::json::parse(config::read_text_file(path), nullptr, false);
+  MediaCosts costs;
+  for (const auto& [key, field] : kCacheFields) {
+    if (!document.is_object() || !document[key].is_number_unsigned() ||
+        document[key] > Duration{1s}.count()) {
+      spdlog::warn("{} has no valid \"{}\"; calibrating again", path.native(), key);
+      return std::nullopt;
+    }
+    costs.*field = Duration{document[key].get<Duration::rep>()};
+  }
+  return costs;
+}
+
+void save_costs(const std::filesystem::path& path, const MediaCosts& costs) {
+  nlohmann::json document;
+  for (const auto& [key, field] : kCacheFields) document[key] = (costs.*field).count();
+  config::write_private_file(path, document.dump(2) + "\n");
+}
+
+}  // namespace
+
+MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction& poll) {
+  LoadGenerator generator(device, poll);
+  const OperationCosts read = measure_operation(generator, false);
+  const OperationCosts write = may_write ? measure_operation(generator, true)
+                                         : OperationCosts{read.idle_latency * kEstimatedWriteFactor,
+                                                          read.per_request * kEstimatedWriteFactor,
+                                                          read.per_block * kEstimatedWriteFactor};
+  return {.read = read.per_request,
+          .write = write.per_request,
+          .read_per_block = read.per_block,
+          .write_per_block = write.per_block,
+          .idle_latency = std::max(read.idle_latency, write.idle_latency)};
+}
+
+MediaCosts calibrate_file_media(const DeviceOptions& options) {
+  if (is_block_file(options.path)) return measure_file(options, false);
+
+  const std::filesystem::path cache_path = options.path.native() + ".calibration";
+  if (const std::optional<MediaCosts> costs = load_costs(cache_path)) return *costs;
+  DeviceOptions scratch_options = options;
+  scratch_options.path += ".calibration-scratch";
+  scratch_options.size_limit_bytes = kScratchBytes;
+  const MediaCosts costs = measure_file(scratch_options, true);
+  save_costs(cache_path, costs);
+  return costs;
+}
+
+}  // namespace keel::media

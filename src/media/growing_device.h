@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <thread>
+
+#include "io/device.h"
+#include "media/backing_file.h"
+#include "reactor/reactor.h"
+
+namespace keel::media {
+
+// The size management of a device on a BackingFile. A background thread allocates space and has it
+// prepared, so that the polling core never waits for the file system.
+class GrowingDevice : public io::Device {
+ public:
+  // Makes an allocated range fast to use. Returns zero or an errno value.
+  using Preparer = std::function<int(std::uint64_t offset_bytes, std::uint64_t length_bytes)>;
+
+  ~GrowingDevice() override { stop_growth(); }
+
+  std::uint64_t get_size_bytes() const final { return size_bytes_.load(std::memory_order_acquire); }
+  std::uint64_t get_size_limit_bytes() const final {
+    return size_limit_bytes_.load(std::memory_order_relaxed);
+  }
+  void request_size(std::uint64_t size_bytes) final;
+
+ protected:
+  GrowingDevice(const DeviceOptions& options, int open_flags);
+
+  int get_descriptor() const { return file_.descriptor.get(); }
+
+  // `prepare` runs on the background thread until stop_growth() returns.
+  void start_growth(reactor::Reactor& reactor, Preparer prepare);
+  void stop_growth();
+
+ private:
+  static constexpr std::uint64_t kStopRequest = UINT64_MAX;
+
+  void grow_on_request(reactor::Reactor& reactor, const Preparer& prepare);
+  void extend_file(std::uint64_t new_size_bytes, const Preparer& prepare);
+
+  DeviceOptions options_;
+  BackingFile file_;
+  // Written only when the device grows, so reading them causes no cache traffic.
+  std::atomic<std::uint64_t> size_bytes_;
+  std::atomic<std::uint64_t> size_limit_bytes_;
+  std::atomic<std::uint64_t> requested_bytes_{0};
+  std::jthread thread_;
+};
+
+}  // namespace keel::media

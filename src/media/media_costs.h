@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "media/device_profile.h"
+#include "qos/cost_model.h"
+
+namespace keel::media {
+
+// What one layer of a device contributes to a qos::CostModel. The times are the reciprocals of
+// its peak rates.
+struct MediaCosts {
+  Duration read{};
+  Duration write{};
+  Duration read_per_block{};
+  Duration write_per_block{};
+  Duration idle_latency{};  // Of the slower 4 KiB operation.
+
+  bool operator==(const MediaCosts&) const = default;
+};
+
+MediaCosts compute_profile_costs(const DeviceProfile& profile);
+
+// Returns the model of a shard whose requests pass through all of `layers`, such as a disk and its
+// profile. Without layers, only the CPU limits it. If there is a `capacity_iops`, all costs are
+// scaled to that capacity.
+qos::CostModel build_cost_model(std::span<const MediaCosts> layers,
+                                std::optional<std::uint64_t> capacity_iops);
+
+}  // namespace keel::media

@@ -1,0 +1,124 @@
+#include "media/ram_device.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
+
+#include <cstring>
+
+#include "base/assert.h"
+#include "base/geometry.h"
+#include "keel/status.h"
+#include "media/growing_device.h"
+#include "media/request_queue.h"
+
+namespace keel::media {
+namespace {
+
+// Bounds one poll to about 50 µs of copying.
+constexpr std::uint64_t kPollBytesMax = std::uint64_t{256} << 10;
+
+struct Unmapper {
+  std::size_t length_bytes = 0;
+  void operator()(std::byte* address) const { munmap(address, length_bytes); }
+};
+
+class RamDevice final : public GrowingDevice {
+ public:
+  RamDevice(reactor::Reactor& reactor, const DeviceOptions& options) : GrowingDevice(options, 0) {
+    require_tmpfs(options.path);
+    map_file(options.path);
+    fault_in(0, get_size_bytes());
+    start_growth(reactor, [this](std::uint64_t offset_bytes, std::uint64_t length_bytes) {
+      fault_in(offset_bytes, length_bytes);
+      return 0;
+    });
+  }
+
+  ~RamDevice() override { stop_growth(); }
+
+  void submit(io::DeviceRequest& request) override {
+    // Starts the page walk, so that those of a batch overlap. Prefetching more lines is slower:
+    // see journal/media-growth-and-copy.md.
+    __builtin_prefetch(mapping_.get() + request.offset_bytes);
+    requests_.push(request);
+  }
+
+  bool poll(TimePoint) override {
+    if (requests_.is_empty()) return false;
+    for (std::uint64_t copied_bytes = 0; copied_bytes < kPollBytesMax && !requests_.is_empty();) {
+      io::DeviceRequest& request = requests_.pop();
+      copied_bytes += copy_segments(request);
+      request.on_completion(true);
+    }
+    return true;
+  }
+
+  TimePoint get_next_deadline() const override {
+    return requests_.is_empty() ? kNever : kImmediately;
+  }
+
+ private:
+  // On any other file system, writes would be acknowledged from the page cache of a disk.
+  void require_tmpfs(const std::filesystem::path& path) const {
+    struct statfs file_system {};
+    if (fstatfs(get_descriptor(), &file_system) != 0 || file_system.f_type != TMPFS_MAGIC ||
+        !is_regular_file(path)) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("{} is not a file on tmpfs: choose a path such as /dev/shm/..., or "
+                              "the media \"file\"",
+                              path.native()));
+    }
+  }
+
+  // Maps up to the size limit at once, so that growth never takes the address space's write lock.
+  void map_file(const std::filesystem::path& path) {
+    // A hole, as in a sparse copy of the file, would raise SIGBUS on a full file system.
+    if (get_size_bytes() > 0 && fallocate(get_descriptor(), 0, 0, get_size_bytes()) != 0) {
+      reactor::throw_system_error("allocate", path.native());
+    }
+    const std::size_t length_bytes = std::max<std::size_t>(get_size_limit_bytes(), kBlockBytes);
+    void* address =
+        mmap(nullptr, length_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, get_descriptor(), 0);
+    if (address == MAP_FAILED) reactor::throw_system_error("map", path.native());
+    mapping_ = {static_cast<std::byte*>(address), Unmapper{length_bytes}};
+  }
+
+  // tmpfs maps a page writable on a read fault. MADV_POPULATE_WRITE would hold mmap_lock for the
+  // whole range, and stall any thread whose allocator calls mmap.
+  void fault_in(std::uint64_t offset_bytes, std::uint64_t length_bytes) const {
+    const volatile std::byte* start = mapping_.get() + offset_bytes;
+    for (std::uint64_t index = 0; index < length_bytes; index += kBlockBytes) {
+      [[maybe_unused]] const std::byte value = start[index];
+    }
+  }
+
+  std::uint64_t copy_segments(const io::DeviceRequest& request) {
+    const std::uint64_t length_bytes = get_length_bytes(request);
+    KEEL_ASSERT(request.offset_bytes + length_bytes <= get_size_bytes());
+    std::byte* position = mapping_.get() + request.offset_bytes;
+    for (const MutableBytes segment : request.segments) {
+      if (request.is_write) {
+        std::memcpy(position, segment.data(), segment.size());
+      } else {
+        std::memcpy(segment.data(), position, segment.size());
+      }
+      position += segment.size();
+    }
+    return length_bytes;
+  }
+
+  std::unique_ptr<std::byte, Unmapper> mapping_;
+  RequestQueue requests_;
+};
+
+}  // namespace
+
+std::unique_ptr<io::Device> open_ram_device(reactor::Reactor& reactor,
+                                            const DeviceOptions& options) {
+  return std::make_unique<RamDevice>(reactor, options);
+}
+
+}  // namespace keel::media
