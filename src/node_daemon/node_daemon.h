@@ -19,11 +19,12 @@ class NodeDaemon {
 
   // Returns when every store is open, and throws Error if one cannot be opened. It does not wait
   // for the controller: each shard starts to serve once the controller has accepted its store.
-  explicit NodeDaemon(const NodeConfig& config, FailureHandler on_failure = exit_after_failure);
+  explicit NodeDaemon(const NodeConfig& config,
+                      const FailureHandler& on_failure = exit_after_failure);
   ~NodeDaemon();
 
  private:
-  class State;
+  struct State;
   std::unique_ptr<State> state_;
 };
 

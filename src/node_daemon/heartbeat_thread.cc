@@ -1,0 +1,88 @@
+#include "node_daemon/heartbeat_thread.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "node_daemon/random.h"
+#include "reactor/thread.h"
+
+namespace keel::node_daemon {
+namespace {
+
+// While a shard waits to serve, heartbeats follow each other after a delay that doubles from this
+// value up to the configured interval.
+constexpr Duration kStartupDelayMin = 5ms;
+
+}  // namespace
+
+HeartbeatThread::HeartbeatThread(const NodeConfig& node, std::deque<ShardThread>& shards,
+                                 const std::vector<unsigned>& cpus)
+    : interval_(node.heartbeat_interval),
+      shards_(shards),
+      client_({.controller_urls = node.controller_access.controller_urls,
+               .token = node.controller_access.token,
+               .retry_timeout = 0s,
+               .ca_file = node.controller_access.ca_file}),
+      heartbeat_{.node_name = node.name,
+                 .failure_domain = node.failure_domain,
+                 .instance_id = generate_random<std::uint64_t>()},
+      stop_signal_(stop_request_.get_future()),
+      thread_(
+          reactor::start_thread_on_cpus("keel-heartbeat", cpus, [this] { send_heartbeats(); })) {}
+
+HeartbeatThread::~HeartbeatThread() {
+  stop_request_.set_value();
+  client_.cancel_calls();
+}
+
+void HeartbeatThread::send_heartbeats() {
+  std::minstd_rand random(heartbeat_.instance_id);
+  std::uniform_real_distribution jitter(0.8, 1.2);
+  Duration startup_delay = kStartupDelayMin;
+  Duration delay{};
+  while (stop_signal_.wait_for(delay * jitter(random)) == std::future_status::timeout) {
+    const bool is_serving = collect_reports();
+    const bool has_reconnected = exchange_heartbeat();
+    startup_delay =
+        is_serving || has_reconnected ? kStartupDelayMin : std::min(2 * startup_delay, interval_);
+    delay = is_serving ? interval_ : startup_delay;
+  }
+}
+
+bool HeartbeatThread::collect_reports() {
+  for (ShardThread& shard : shards_) shard.request_report();
+  const auto deadline = std::chrono::steady_clock::now() + interval_ / 2;
+  bool is_serving = true;
+  heartbeat_.stores.clear();
+  for (ShardThread& shard : shards_) {
+    const ShardReport& report = shard.wait_for_report(deadline);
+    heartbeat_.stores.push_back(report.heartbeat);
+    is_serving &= report.is_serving;
+  }
+  return is_serving;
+}
+
+bool HeartbeatThread::exchange_heartbeat() {
+  ++heartbeat_.heartbeat_number;
+  try {
+    control::HeartbeatReply reply = client_.send_heartbeat(heartbeat_);
+    for (std::size_t index = 0; index < std::min(reply.stores.size(), shards_.size()); ++index) {
+      shards_[index].apply_directive(std::move(reply.stores[index]));
+    }
+  } catch (const Error& error) {
+    const bool is_stopping = stop_signal_.wait_for(0s) == std::future_status::ready;
+    if (last_error_ != error.what() && !is_stopping) {
+      spdlog::warn("heartbeat failed, retrying: {}", error.what());
+    }
+    last_error_ = error.what();
+    return false;
+  }
+  if (last_error_.empty()) return false;
+  spdlog::info("the controller accepts heartbeats again");
+  last_error_.clear();
+  return true;
+}
+
+}  // namespace keel::node_daemon

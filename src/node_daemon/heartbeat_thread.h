@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <future>
+#include <string>
+#include <thread>
+
+#include "control/control_client.h"
+#include "node_daemon/shard_thread.h"
+
+namespace keel::node_daemon {
+
+// Sends the shards' reports to the controller, and passes its directives to them. It retries for as
+// long as no controller answers.
+class HeartbeatThread {
+ public:
+  // The shards must be open, and they and `node` must outlive the thread.
+  HeartbeatThread(const NodeConfig& node, std::deque<ShardThread>& shards,
+                  const std::vector<unsigned>& cpus);
+  ~HeartbeatThread();
+
+ private:
+  void send_heartbeats();
+  // Returns whether every shard serves.
+  bool collect_reports();
+  // Returns whether the heartbeat is the first to succeed after a failure.
+  bool exchange_heartbeat();
+
+  Duration interval_;
+  std::deque<ShardThread>& shards_;
+  control::ControlClient client_;
+  control::Heartbeat heartbeat_;
+  std::string last_error_;
+  std::promise<void> stop_request_;
+  std::future<void> stop_signal_;
+  std::jthread thread_;
+};
+
+}  // namespace keel::node_daemon

@@ -1,0 +1,126 @@
+#include "node_daemon/node_config.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "config/units.h"
+#include "control/heartbeat.h"
+#include "control/volume.h"
+#include "media/backing_file.h"
+#include "wire/cluster_secret.h"
+
+namespace keel::node_daemon {
+namespace {
+
+constexpr std::uint64_t kShardBytesMin = std::uint64_t{64} << 20;
+constexpr std::uint64_t kMapCacheBytesMin = std::uint64_t{1} << 20;
+constexpr std::uint64_t kBandwidthMin = std::uint64_t{4} << 10;
+constexpr std::uint64_t kTebibyte = std::uint64_t{1} << 40;
+constexpr std::uint64_t kChannelCountMax = 4096;
+constexpr std::uint64_t kCapacityIopsMax = 10'000'000;
+
+// Returns `value`, which was read from `key`, if it is within the inclusive bounds.
+template <typename T>
+T require_range(const config::Table& table, std::string_view key, T value, T minimum, T maximum,
+                std::string (*format)(T)) {
+  if (value < minimum || value > maximum) {
+    table.reject_value(key, fmt::format("{} is out of range; expected {} to {}", format(value),
+                                        format(minimum), format(maximum)));
+  }
+  return value;
+}
+
+Duration read_duration(const config::Table& table, std::string_view key, Duration minimum,
+                       Duration maximum, Duration fallback) {
+  return require_range(table, key, table.get_duration(key, fallback), minimum, maximum,
+                       config::format_duration);
+}
+
+std::uint64_t read_size(const config::Table& table, std::string_view key, std::uint64_t minimum,
+                        std::uint64_t maximum, std::optional<std::uint64_t> fallback = {}) {
+  return require_range(table, key, table.get_size(key, fallback), minimum, maximum,
+                       config::format_size);
+}
+
+std::optional<media::DeviceProfile> read_profile(const config::Table& root) {
+  const bool has_custom_values = root.has_key("profile");
+  if (!root.get_choice<bool>("device_profile", {{"none", false}, {"nvme", true}},
+                             has_custom_values)) {
+    if (has_custom_values) root.reject_value("device_profile", "\"none\" excludes [profile]");
+    return std::nullopt;
+  }
+  const config::Table table = root.get_table("profile");
+  media::DeviceProfile profile = media::kNvmeProfile;
+  profile.read_latency = read_duration(table, "read_latency", 0s, 1s, profile.read_latency);
+  profile.write_latency = read_duration(table, "write_latency", 0s, 1s, profile.write_latency);
+  profile.channel_count = table.get_integer("channels", 1, kChannelCountMax, profile.channel_count);
+  profile.bytes_per_second =
+      require_range(table, "bandwidth", table.get_bandwidth("bandwidth", profile.bytes_per_second),
+                    kBandwidthMin, kTebibyte, config::format_size);
+  return profile;
+}
+
+bool is_wildcard(Endpoint endpoint) {
+  endpoint.port = 0;
+  return endpoint == Endpoint{} || endpoint == parse_endpoint("0.0.0.0:0");
+}
+
+ShardConfig read_shard(const config::Table& table, std::span<const ShardConfig> earlier_shards) {
+  ShardConfig shard{.path = table.get_path("path"), .endpoint = table.get_endpoint("listen")};
+  if (table.has_key("size")) {
+    shard.size_bytes = read_size(table, "size", kShardBytesMin, media::kDeviceBytesMax);
+  }
+  if (table.has_key("cpu")) shard.cpu = table.get_integer("cpu", 0, config::kCpuCountMax - 1);
+  if (is_wildcard(shard.endpoint)) {
+    table.reject_value("listen", "clients connect to this address, so it cannot be a wildcard");
+  }
+  for (const ShardConfig& other : earlier_shards) {
+    if (other.path == shard.path) table.reject_value("path", "another shard has this path");
+    if (other.endpoint == shard.endpoint && shard.endpoint.port != 0) {
+      table.reject_value("listen", "another shard has this endpoint");
+    }
+  }
+  return shard;
+}
+
+std::vector<ShardConfig> read_shards(const config::Table& root) {
+  const std::vector<config::Table> tables = root.get_tables("shard");
+  if (tables.empty() || tables.size() > control::kNodeShardCountMax) {
+    root.reject_value("shard", fmt::format("found {} [[shard]] tables; expected 1 to {}",
+                                           tables.size(), control::kNodeShardCountMax));
+  }
+  std::vector<ShardConfig> shards;
+  shards.reserve(tables.size());
+  for (const config::Table& table : tables) shards.push_back(read_shard(table, shards));
+  return shards;
+}
+
+}  // namespace
+
+NodeConfig load_node_config(const std::filesystem::path& path) {
+  const config::Table root = config::Table::load_file(path);
+  NodeConfig node;
+  node.name = root.get_string("name");
+  control::validate_name("name", node.name);
+  node.failure_domain = root.get_string("failure_domain", node.name);
+  control::validate_name("failure_domain", node.failure_domain);
+  node.controller_access = config::read_controller_access(root);
+  node.cluster_secret = wire::derive_cluster_secret(root.get_secret("cluster_secret"));
+  node.media = root.get_choice<MediaKind>(
+      "media", {{"file", MediaKind::kFile}, {"ram", MediaKind::kRam}}, node.media);
+  node.device_profile = read_profile(root);
+  node.is_spinning = root.get_boolean("spin", node.is_spinning);
+  if (root.has_key("capacity_iops")) {
+    node.capacity_iops = root.get_integer("capacity_iops", 1, kCapacityIopsMax);
+  }
+  node.map_cache_bytes =
+      read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, node.map_cache_bytes);
+  node.heartbeat_interval =
+      read_duration(root, "heartbeat_interval", 10ms, 1min, node.heartbeat_interval);
+  node.shards = read_shards(root);
+  root.reject_unknown_keys();
+  return node;
+}
+
+}  // namespace keel::node_daemon

@@ -1,0 +1,64 @@
+#include "node_daemon/node_daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <cstdlib>
+#include <deque>
+
+#include "node_daemon/heartbeat_thread.h"
+#include "node_daemon/shard_thread.h"
+#include "reactor/thread.h"
+
+namespace keel::node_daemon {
+namespace {
+
+// The usual soft limit of 1,024 descriptors is below the number of a node's connections.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::vector<unsigned> list_polling_cpus(const NodeConfig& config) {
+  std::vector<unsigned> cpus;
+  for (const ShardConfig& shard : config.shards) {
+    if (shard.cpu) cpus.push_back(*shard.cpu);
+  }
+  return cpus;
+}
+
+}  // namespace
+
+void exit_after_failure(const std::string& message) {
+  spdlog::critical("{}", message);
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+struct NodeDaemon::State {
+  NodeConfig config;
+  std::deque<ShardThread> shards;
+  std::optional<HeartbeatThread> heartbeat;
+};
+
+NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failure)
+    : state_(std::make_unique<State>()) {
+  raise_descriptor_limit();
+  state_->config = config;
+  const std::vector<unsigned> background_cpus =
+      reactor::get_background_cpus(list_polling_cpus(config));
+  // The shards start together, so that those that share a disk calibrate their shares of it.
+  for (std::size_t index = 0; index < config.shards.size(); ++index) {
+    state_->shards.emplace_back(state_->config, index, background_cpus, on_failure);
+  }
+  for (ShardThread& shard : state_->shards) shard.wait_until_open();
+  spdlog::info("node {} has opened {} store(s), and serves once the controller accepts them",
+               config.name, config.shards.size());
+  state_->heartbeat.emplace(state_->config, state_->shards, background_cpus);
+}
+
+NodeDaemon::~NodeDaemon() = default;
+
+}  // namespace keel::node_daemon

@@ -1,0 +1,167 @@
+#include "node_daemon/shard_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "keel/status.h"
+#include "media/calibration.h"
+#include "media/file_device.h"
+#include "media/ram_device.h"
+#include "node_daemon/random.h"
+#include "reactor/socket_setup.h"
+
+namespace keel::node_daemon {
+namespace {
+
+constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
+
+qos::CostModel determine_cost_model(const NodeConfig& node, const media::DeviceOptions& options) {
+  std::vector<media::MediaCosts> layers;
+  if (node.media == MediaKind::kFile) layers.push_back(media::calibrate_file_media(options));
+  if (node.device_profile) layers.push_back(media::compute_profile_costs(*node.device_profile));
+  return media::build_cost_model(layers, node.capacity_iops);
+}
+
+}  // namespace
+
+ShardRunner::ShardRunner(reactor::Reactor& reactor, const NodeConfig& node,
+                         const ShardConfig& shard, const std::vector<unsigned>& background_cpus)
+    : reactor_(reactor),
+      node_(node),
+      device_options_{.path = shard.path,
+                      .size_limit_bytes = shard.size_bytes,
+                      .background_cpus = background_cpus},
+      port_reservation_(reactor::reserve_tcp_port(shard.endpoint)),
+      endpoint_{shard.endpoint.address, reactor::get_local_port(port_reservation_)},
+      cost_model_(determine_cost_model(node, device_options_)),
+      buffer_pool_(kPreallocatedBufferBytes) {
+  open_store(false);
+}
+
+ShardRunner::~ShardRunner() { close_store(); }
+
+void ShardRunner::request_report(std::promise<ShardReport> promise) {
+  report_promise_ = std::move(promise);
+}
+
+void ShardRunner::apply_directive(const control::StoreDirective& directive,
+                                  std::uint64_t reported_generation) {
+  // The store may have been formatted since the report.
+  if (store_->get_status() != store::StoreStatus::kReady ||
+      store_->get_store_id() != directive.store_id) {
+    return;
+  }
+  if (directive.is_refused) {
+    format_store("the controller refused it: " + directive.refusal_reason);
+    return;
+  }
+  if (!first_accepted_generation_) first_accepted_generation_ = reported_generation;
+  if (reported_generation == *first_accepted_generation_) return;
+
+  if (shard_ == nullptr) start_serving(directive.recovery_budget);
+  shard_->set_recovery_budget(directive.recovery_budget);
+  if (directive.members) {
+    shard_->reconcile_members(directive.members->revision, directive.members->records);
+  }
+}
+
+bool ShardRunner::poll(TimePoint now) {
+  const bool has_worked = shard_ != nullptr ? shard_->poll(now) : store_->poll(now);
+  const store::StoreStatus status = store_->get_status();
+  if (status == store::StoreStatus::kOpening) return has_worked;
+  if (status == store::StoreStatus::kReady) {
+    is_formatting_ = false;
+    return advance_report() || has_worked;
+  }
+  if (status == store::StoreStatus::kDamaged && !is_formatting_) {
+    format_store("it is damaged: " + store_->get_error());
+    return true;
+  }
+  const std::string_view remedy =
+      status == store::StoreStatus::kUnsupported
+          ? "it is unchanged; check the path, or run the version of Keel that wrote it"
+          : "check the device and its free space, then restart the node";
+  throw Error(StatusCode::kInternal,
+              fmt::format("cannot use the store at {}: {}; {}", device_options_.path.native(),
+                          store_->get_error(), remedy));
+}
+
+TimePoint ShardRunner::get_next_deadline() const {
+  return shard_ != nullptr ? shard_->get_next_deadline() : store_->get_next_deadline();
+}
+
+void ShardRunner::open_store(bool is_format_forced) {
+  device_ = node_.media == MediaKind::kFile ? media::open_file_device(reactor_, device_options_)
+                                            : media::open_ram_device(reactor_, device_options_);
+  if (node_.device_profile) device_ = apply_profile(std::move(device_), *node_.device_profile);
+  store_ = store::open_store(*device_, buffer_pool_,
+                             {.new_store_id = generate_random<StoreId>(),
+                              .is_format_forced = is_format_forced,
+                              .map_cache_bytes = node_.map_cache_bytes});
+  is_formatting_ = is_format_forced;
+  reactor_.add_poller(*device_);
+  reactor_.add_poller(*this);
+}
+
+void ShardRunner::close_store() {
+  if (device_ == nullptr) return;
+  reactor_.remove_poller(*this);
+  reactor_.remove_poller(*device_);
+  shard_.reset();
+  device_.reset();  // Before the store, whose requests the kernel may still be serving.
+  store_.reset();
+  first_accepted_generation_.reset();
+  report_commit_index_.reset();
+}
+
+void ShardRunner::format_store(std::string_view reason) {
+  spdlog::error("discarding the store at {} because {}; its members are rebuilt from other nodes",
+                device_options_.path.native(), reason);
+  close_store();
+  open_store(true);
+}
+
+void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
+  shard_ =
+      node::create_shard(reactor_.listen_tcp(endpoint_).listener, reactor_, *store_, buffer_pool_,
+                         {.cluster_secret = node_.cluster_secret,
+                          .random_seed = generate_random<wire::Digest>(),
+                          .cost_model = cost_model_,
+                          .recovery_budget = recovery_budget});
+  spdlog::info("serving {} on {}: store_id={:016x} generation={} capacity_iops={}",
+               device_options_.path.native(), to_string(endpoint_),
+               to_integer(store_->get_store_id()), store_->get_generation(),
+               build_report().heartbeat.capacity_iops);
+}
+
+bool ShardRunner::advance_report() {
+  if (!report_promise_) return false;
+  if (first_accepted_generation_ && !report_commit_index_) {
+    store_->raise_generation();
+    report_commit_index_ = store_->request_commit();
+    return true;
+  }
+  if (report_commit_index_ && store_->get_durable_index() < *report_commit_index_) return false;
+  report_promise_->set_value(build_report());
+  report_promise_.reset();
+  report_commit_index_.reset();
+  return true;
+}
+
+ShardReport ShardRunner::build_report() const {
+  const store::StoreUsage usage = store_->get_usage();
+  return {
+      .heartbeat =
+          {
+              .store_id = store_->get_store_id(),
+              .generation = store_->get_generation(),
+              .endpoint = endpoint_,
+              .capacity_iops = node_.capacity_iops.value_or(cost_model_.get_capacity_iops()),
+              .capacity_bytes = usage.capacity_block_count * kBlockBytes,
+              .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
+              .reconciled_revision = store_->get_reconciled_revision(),
+              .statistics = shard_ != nullptr ? shard_->get_statistics() : node::ShardStatistics{},
+          },
+      .is_serving = shard_ != nullptr};
+}
+
+}  // namespace keel::node_daemon

@@ -1,0 +1,73 @@
+#include "node_daemon/shard_thread.h"
+
+#include <fmt/core.h>
+
+#include "reactor/thread.h"
+
+namespace keel::node_daemon {
+
+ShardThread::ShardThread(const NodeConfig& node, std::size_t shard_index,
+                         const std::vector<unsigned>& background_cpus,
+                         NodeDaemon::FailureHandler on_failure)
+    : reactor_({.is_spinning = node.is_spinning && node.shards[shard_index].cpu.has_value()}),
+      on_failure_(std::move(on_failure)),
+      pending_report_(first_report_.get_future()),
+      thread_(reactor::start_thread(fmt::format("keel-shard-{}", shard_index),
+                                    node.shards[shard_index].cpu,
+                                    [this, &node, shard_index, background_cpus] {
+                                      run_shard(node, node.shards[shard_index], background_cpus);
+                                    })) {}
+
+void ShardThread::wait_until_open() { report_ = pending_report_.get(); }
+
+void ShardThread::request_report() {
+  if (pending_report_.valid()) return;
+  std::promise<ShardReport> promise;
+  pending_report_ = promise.get_future();
+  reactor_.post([this, promise = std::move(promise)]() mutable {
+    runner_->request_report(std::move(promise));
+  });
+}
+
+const ShardReport& ShardThread::wait_for_report(std::chrono::steady_clock::time_point deadline) {
+  if (pending_report_.wait_until(deadline) == std::future_status::ready) {
+    try {
+      report_ = pending_report_.get();
+    } catch (const std::future_error&) {
+      // The shard failed before it could answer, and has told on_failure_.
+    }
+  }
+  return report_;
+}
+
+void ShardThread::apply_directive(control::StoreDirective directive) {
+  reactor_.post(
+      [this, directive = std::move(directive), generation = report_.heartbeat.generation] {
+        runner_->apply_directive(directive, generation);
+      });
+}
+
+void ShardThread::run_shard(const NodeConfig& node, const ShardConfig& shard,
+                            const std::vector<unsigned>& background_cpus) {
+  bool is_open = false;
+  try {
+    runner_.emplace(reactor_, node, shard, background_cpus);
+    std::promise<ShardReport> promise;
+    std::future<ShardReport> report = promise.get_future();
+    runner_->request_report(std::move(promise));
+    while (report.wait_for(0s) != std::future_status::ready) reactor_.run_once(Duration::max());
+    first_report_.set_value(report.get());
+    is_open = true;
+    reactor_.run();
+    runner_.reset();
+  } catch (const std::exception& error) {
+    runner_.reset();
+    if (is_open) {
+      on_failure_(error.what());
+    } else {
+      first_report_.set_exception(std::current_exception());
+    }
+  }
+}
+
+}  // namespace keel::node_daemon
