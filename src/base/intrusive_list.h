@@ -22,4 +22,11 @@ typename List::reference take_front(List& list) {
   return front;
 }
 
+// Appends `item`, unless it is already in a list of this kind.
+template <typename List>
+void link_once(List& list, typename List::reference item) {
+  const auto node = List::value_traits::to_node_ptr(item);
+  if (List::node_algorithms::inited(node)) list.push_back(item);
+}
+
 }  // namespace keel

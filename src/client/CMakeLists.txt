@@ -1,0 +1,1 @@
+keel_add_library(client keel_replication PkgConfig::gcrypt)

@@ -1,0 +1,76 @@
+#include "client/engine.h"
+
+#include <algorithm>
+
+#include "client/volume.h"
+
+namespace keel::client {
+namespace {
+
+// The work of one iteration, which is what another tenant's request may have to wait for.
+constexpr Duration kIssueCostPerPollMax = 50us;
+constexpr unsigned kHoldersPerPollMax = 128;
+constexpr unsigned kTimersPerPollMax = 32;
+
+class PollingEngine final : public Engine {
+ public:
+  PollingEngine(io::Network& network, const EngineOptions& options) : context_(network, options) {}
+
+  std::unique_ptr<AttachedVolume> attach(const wire::Lease& lease, const VolumeOptions& options,
+                                         VolumeObserver& observer) override {
+    return std::make_unique<LeasedVolume>(context_, lease, options, observer);
+  }
+
+  // Leases rely on this order. What a completion callback submits and what a reply reveals is acted
+  // on in the next poll, so with a time that was read after it, even if the process was paused.
+  bool poll(TimePoint now) override {
+    context_.timers.set_time(now);
+    bool has_worked = issue_slices(now);
+    has_worked |= run_holders();
+    has_worked |= context_.connections.flush();
+    has_worked |= context_.connections.receive();
+    has_worked |= context_.timers.run_due_timers(kTimersPerPollMax);
+    return has_worked;
+  }
+
+  TimePoint get_next_deadline() const override {
+    if (!context_.woken_pipelines.empty() || !context_.holders.runnable.empty() ||
+        context_.connections.has_work()) {
+      return kImmediately;
+    }
+    return std::min(context_.timers.get_next_deadline(),
+                    context_.scheduler.get_next_dispatch_time());
+  }
+
+ private:
+  bool issue_slices(TimePoint now) {
+    while (!context_.woken_pipelines.empty())
+      take_front(context_.woken_pipelines).schedule_next_slice();
+    Duration cost{};
+    while (cost < kIssueCostPerPollMax) {
+      auto* const pipeline = static_cast<RequestPipeline*>(context_.scheduler.dispatch(now));
+      if (pipeline == nullptr) break;
+      cost += pipeline->cost;
+      pipeline->issue_slice();
+    }
+    return cost > Duration{};
+  }
+
+  bool run_holders() {
+    unsigned count = 0;
+    for (; count < kHoldersPerPollMax && !context_.holders.runnable.empty(); ++count) {
+      take_front(context_.holders.runnable).run();
+    }
+    return count > 0;
+  }
+
+  EngineContext context_;
+};
+
+}  // namespace
+
+std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options) {
+  return std::make_unique<PollingEngine>(network, options);
+}
+
+}  // namespace keel::client

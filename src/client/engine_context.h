@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/object_pool.h"
+#include "client/engine.h"
+#include "client/piece.h"
+#include "qos/scheduler.h"
+#include "transport/connection_pool.h"
+
+namespace keel::client {
+
+class RequestPipeline;
+
+// What the volumes of one core share.
+struct EngineContext {
+  EngineContext(io::Network& network, const EngineOptions& options)
+      : buffer_pool(options.preallocated_bytes),
+        connection_pool(network, connections, timers,
+                        {.random_seed = options.random_seed,
+                         .ping_timeout = options.ping_timeout,
+                         .is_connection_per_volume = options.is_connection_per_volume}),
+        holders{.connection_pool = connection_pool,
+                .buffer_pool = buffer_pool,
+                .read_lease = options.read_lease} {}
+
+  BufferPool buffer_pool;
+  TimerQueue timers;
+  transport::ConnectionSet connections;
+  transport::ConnectionPool connection_pool;
+  replication::HolderContext holders;
+  // Tenants share the core's time for encrypting and sending, as they share a shard.
+  qos::Scheduler scheduler;
+  // Pipelines that may have a piece to schedule. A submission does not know the time.
+  IntrusiveList<RequestPipeline, RequestPipeline> woken_pipelines;
+  ObjectPool<PendingRequest> requests;
+  ObjectPool<Piece> pieces;
+};
+
+}  // namespace keel::client

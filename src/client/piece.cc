@@ -1,0 +1,136 @@
+#include "client/piece.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/checksum.h"
+
+namespace keel::client {
+
+Piece::Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& holder,
+             std::uint32_t stripe_index, std::uint64_t offset_bytes, std::uint64_t length_bytes)
+    : owner_(owner),
+      pending_(pending),
+      holder_(holder),
+      stripe_index_(stripe_index),
+      offset_bytes_(offset_bytes),
+      end_bytes_(offset_bytes + length_bytes),
+      operation_(pending.request.operation),
+      is_mutation_(operation_ == Operation::kWrite || operation_ == Operation::kTrim),
+      is_read_modify_write_(is_mutation_ && length_bytes < kBlockBytes) {
+  store::Extent& extent = write.extent;
+  extent.first_block = owner.layout.count_stripe_blocks(stripe_index, offset_bytes / kBlockBytes);
+  extent.block_count =
+      owner.layout.count_stripe_blocks(stripe_index, divide_rounding_up(end_bytes_, kBlockBytes)) -
+      extent.first_block;
+  if (operation_ == Operation::kTrim) extent.kind = store::ExtentKind::kTrim;
+  if (operation_ == Operation::kBlockStatus) kind = Kind::kList;
+  if (is_mutation_ && !is_read_modify_write_) kind = Kind::kWrite;
+}
+
+void Piece::start() {
+  is_started_ = true;
+  if (kind == Kind::kWrite && operation_ == Operation::kWrite) {
+    write.data = owner_.buffer_pool.allocate(write.extent.block_count);
+    encrypt_blocks(get_request_data(offset_bytes_));
+  }
+  holder_.submit(*this);
+}
+
+std::uint32_t Piece::get_transfer_bytes() const {
+  const bool has_data = operation_ == Operation::kRead || operation_ == Operation::kWrite;
+  return has_data ? end_bytes_ - offset_bytes_ : 0;
+}
+
+std::uint32_t Piece::get_transfer_block_count() const {
+  return get_transfer_bytes() > 0 ? write.extent.block_count : 1;
+}
+
+bool Piece::overlaps(const Piece& other) const {
+  return stripe_index_ == other.stripe_index_ &&
+         write.extent.first_block < other.write.extent.get_end_block() &&
+         other.write.extent.first_block < write.extent.get_end_block();
+}
+
+bool Piece::conflicts_with(const Piece& earlier) const {
+  if ((!is_mutation_ && !earlier.is_mutation_) || !overlaps(earlier)) return false;
+  // The holder sequences writes in the order in which they start, so one need not wait for another.
+  return !(kind == Kind::kWrite && earlier.kind == Kind::kWrite && earlier.is_started_);
+}
+
+void Piece::on_blocks(std::span<const wire::ReceivedBlock> blocks) {
+  is_read_modify_write_ ? modify_block(blocks.front()) : copy_to_request(blocks);
+}
+
+void Piece::on_list(const wire::ReceivedList& list) {
+  pending_.allocation_map->add_listing(owner_.layout, stripe_index_, list,
+                                       write.extent.get_end_block());
+}
+
+void Piece::on_completion(StatusCode code, qos::Phase phase) {
+  owner_.service_counters.record_completion(get_transfer_block_count(), phase);
+  if (std::exchange(is_first_part, false)) ++owner_.service_counters.request_count;
+  if (code == StatusCode::kOk && is_read_modify_write_ && kind == Kind::kRead) {
+    kind = Kind::kWrite;
+    return holder_.submit(*this);
+  }
+  if (code != StatusCode::kOk) pending_.code = code;
+  write.data = {};
+  owner_.on_piece_completion(*this);
+}
+
+std::byte* Piece::get_request_data(std::uint64_t offset_bytes) const {
+  return pending_.request.data + (offset_bytes - pending_.request.offset_bytes);
+}
+
+void Piece::decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
+                          std::byte* destination) {
+  if (block.data.empty()) {
+    std::memset(destination, 0, kBlockBytes);
+  } else {
+    owner_.cipher.decrypt(volume_block, block.data.data(), destination);
+  }
+}
+
+void Piece::encrypt_blocks(const std::byte* source) {
+  for (std::uint32_t index = 0; index < write.extent.block_count; ++index) {
+    const MutableBytes block = write.data.get_block(index);
+    owner_.cipher.encrypt(offset_bytes_ / kBlockBytes + index, source + index * kBlockBytes,
+                          block.data());
+    write.checksums[index] = compute_checksum(block);
+  }
+}
+
+void Piece::copy_to_request(std::span<const wire::ReceivedBlock> blocks) {
+  std::uint64_t offset = offset_bytes_;
+  for (const wire::ReceivedBlock& block : blocks) {
+    const std::uint64_t volume_block = offset / kBlockBytes;
+    const std::uint64_t length = std::min(end_bytes_, (volume_block + 1) * kBlockBytes) - offset;
+    if (length == kBlockBytes) {
+      decrypt_block(volume_block, block, get_request_data(offset));
+    } else {
+      std::array<std::byte, kBlockBytes> plaintext;
+      decrypt_block(volume_block, block, plaintext.data());
+      std::memcpy(get_request_data(offset), &plaintext[offset % kBlockBytes], length);
+    }
+    offset += length;
+  }
+}
+
+void Piece::modify_block(const wire::ReceivedBlock& block) {
+  // Trimming part of a block that holds nothing must not allocate it.
+  if (operation_ == Operation::kTrim && block.data.empty()) return;
+  write.extent.kind = store::ExtentKind::kData;
+  write.data = owner_.buffer_pool.allocate(1);
+  std::byte* const plaintext = write.data.get_bytes().data();
+  decrypt_block(offset_bytes_ / kBlockBytes, block, plaintext);
+  std::byte* const range = plaintext + offset_bytes_ % kBlockBytes;
+  if (operation_ == Operation::kTrim) {
+    std::memset(range, 0, end_bytes_ - offset_bytes_);
+  } else {
+    std::memcpy(range, get_request_data(offset_bytes_), end_bytes_ - offset_bytes_);
+  }
+  encrypt_blocks(plaintext);
+}
+
+}  // namespace keel::client

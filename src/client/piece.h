@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "client/allocation_map.h"
+#include "client/block_cipher.h"
+#include "keel/request.h"
+#include "replication/holder.h"
+
+namespace keel::client {
+
+// An application request between its submission and its completion.
+struct PendingRequest : ListNode<PendingRequest> {
+  explicit PendingRequest(Request& submitted) : request(submitted) {}
+
+  Request& request;
+  std::uint64_t issued_bytes = 0;  // The prefix that has been split into pieces.
+  std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
+  StatusCode code = StatusCode::kOk;
+  std::unique_ptr<AllocationMap> allocation_map;  // kBlockStatus only
+};
+
+class Piece;
+
+// What the pieces of one volume share.
+class PieceOwner {
+ public:
+  PieceOwner(const wire::Lease& lease, BufferPool& core_buffer_pool)
+      : layout{static_cast<std::uint32_t>(lease.stripes.size())},
+        cipher(lease.volume_key),
+        buffer_pool(core_buffer_pool) {}
+  virtual ~PieceOwner() = default;
+
+  // May destroy the piece.
+  virtual void on_piece_completion(Piece& piece) = 0;
+
+  const StripeLayout layout;
+  BlockCipher cipher;
+  BufferPool& buffer_pool;
+  qos::ServiceCounters service_counters;
+};
+
+struct OverlapTag;
+
+// The part of a request that one stripe serves. A piece of a read or write lies within one chunk;
+// one of a write or trim is either whole blocks, or part of one block, which it first reads.
+class Piece : public replication::StripeOperation,
+              public ListNode<Piece>,
+              public ListNode<OverlapTag> {
+ public:
+  // The piece is the stripe's part of the volume's bytes [offset_bytes, offset_bytes +
+  // length_bytes).
+  Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& holder,
+        std::uint32_t stripe_index, std::uint64_t offset_bytes, std::uint64_t length_bytes);
+
+  // Encrypts the data, if any, and submits the piece to its holder.
+  void start();
+
+  PendingRequest& get_pending_request() const { return pending_; }
+  // The bytes that count against the bandwidth cap, and the blocks that it occupies in queues.
+  std::uint32_t get_transfer_bytes() const;
+  std::uint32_t get_transfer_block_count() const;
+
+  bool overlaps(const Piece& other) const;
+  // Whether this piece must wait for `earlier` to complete.
+  bool conflicts_with(const Piece& earlier) const;
+  bool spans_chunks() const {
+    return offset_bytes_ / kChunkBytes != (end_bytes_ - 1) / kChunkBytes;
+  }
+  std::uint64_t get_chunk_index() const { return offset_bytes_ / kChunkBytes; }
+
+  std::uint64_t number = 0;  // Rises with the order of submission.
+
+ private:
+  void on_blocks(std::span<const wire::ReceivedBlock> blocks) override;
+  void on_list(const wire::ReceivedList& list) override;
+  void on_completion(StatusCode code, qos::Phase phase) override;
+
+  // Returns the address in the request's data of the volume's byte `offset_bytes`.
+  std::byte* get_request_data(std::uint64_t offset_bytes) const;
+  void decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
+                     std::byte* destination);
+  void encrypt_blocks(const std::byte* source);
+  void copy_to_request(std::span<const wire::ReceivedBlock> blocks);
+  void modify_block(const wire::ReceivedBlock& block);
+
+  PieceOwner& owner_;
+  PendingRequest& pending_;
+  replication::Holder& holder_;
+  const std::uint32_t stripe_index_;
+  const std::uint64_t offset_bytes_;
+  const std::uint64_t end_bytes_;
+  const Operation operation_;
+  const bool is_mutation_;
+  const bool is_read_modify_write_;
+  bool is_started_ = false;
+};
+
+}  // namespace keel::client

@@ -1,0 +1,220 @@
+#include "client/request_pipeline.h"
+
+#include <algorithm>
+
+namespace keel::client {
+namespace {
+
+// The core's time for one slice: a write is encrypted once and sent twice.
+constexpr Duration kSliceCost = 1us;
+constexpr Duration kReadBlockCost = 1us;
+constexpr Duration kWriteBlockCost = 2us;
+
+constexpr Duration kRetryDelayMin = 100us;
+
+bool has_data(const Request& request) {
+  return request.operation == Operation::kRead || request.operation == Operation::kWrite;
+}
+
+// The next part of a request that passes the gate and the scheduler as one.
+struct Slice {
+  std::uint64_t offset_bytes = 0;
+  std::uint64_t length_bytes = 0;
+  std::uint32_t request_count = 0;  // One for the first slice.
+  std::uint32_t transfer_bytes = 0;
+};
+
+Slice get_next_slice(const PendingRequest& pending) {
+  const Request& request = pending.request;
+  const std::uint64_t offset = request.offset_bytes + pending.issued_bytes;
+  std::uint64_t length = request.length_bytes - pending.issued_bytes;
+  if (has_data(request))
+    length = std::min<std::uint64_t>(length, kChunkBytes - offset % kChunkBytes);
+  if (request.operation == Operation::kWrite || request.operation == Operation::kTrim) {
+    if (offset % kBlockBytes != 0) {
+      length = std::min<std::uint64_t>(length, kBlockBytes - offset % kBlockBytes);
+    } else if (length > kBlockBytes) {
+      length -= length % kBlockBytes;
+    }
+  }
+  return {.offset_bytes = offset,
+          .length_bytes = length,
+          .request_count = pending.issued_bytes == 0 ? 1U : 0U,
+          .transfer_bytes = static_cast<std::uint32_t>(has_data(request) ? length : 0)};
+}
+
+}  // namespace
+
+RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& lease,
+                                 const VolumeOptions& options,
+                                 std::deque<replication::Holder>& holders)
+    : PieceOwner(lease, context.buffer_pool),
+      context_(context),
+      holders_(holders),
+      options_(options),
+      size_bytes_(lease.size_bytes),
+      active_block_count_max_(2 * wire::kCreditWindowMax * layout.stripe_count),
+      submission_gate_(lease.stripes.front().capability.qos, qos::CapGate::kSubmissionBurst),
+      submission_timer_([this] { schedule_next_slice(); }),
+      completion_gate_(lease.stripes.front().capability.qos, qos::CapGate::kCompletionBurst),
+      completion_timer_([this] { release_completions(); }) {
+  set_settings(lease.stripes.front().capability.qos);
+}
+
+RequestPipeline::~RequestPipeline() {
+  discard_pieces();
+  while (!issued_.empty()) context_.requests.destroy(issued_.front());
+}
+
+void RequestPipeline::set_settings(const qos::Settings& settings) {
+  submission_gate_.set_settings(settings);
+  completion_gate_.set_settings(settings);
+  // The gates enforce the caps, so the core's scheduler only orders.
+  context_.scheduler.set_policy(
+      flow_,
+      {.base_iops = static_cast<double>(settings.reservation_iops),
+       .settings = {.reservation_iops = settings.reservation_iops, .weight = settings.weight}},
+      context_.timers.get_time());
+  link_once(context_.woken_pipelines, *this);
+}
+
+Status RequestPipeline::submit(Request& request) {
+  if (!is_valid(request)) return {StatusCode::kInvalidArgument};
+  if (const Status status = check_backlog(); !status.is_ok()) return status;
+  PendingRequest& pending = context_.requests.create(request);
+  if (request.operation == Operation::kBlockStatus) {
+    pending.allocation_map = std::make_unique<AllocationMap>();
+  }
+  queued_.push_back(pending);
+  ++request_count_;
+  ++queued_request_count_;
+  if (has_data(request)) queued_bytes_ += request.length_bytes;
+  link_once(context_.woken_pipelines, *this);
+  return {};
+}
+
+bool RequestPipeline::is_valid(const Request& request) const {
+  return request.operation <= Operation::kBlockStatus && request.length_bytes > 0 &&
+         request.offset_bytes < size_bytes_ &&
+         request.length_bytes <= size_bytes_ - request.offset_bytes &&
+         (!has_data(request) ||
+          (request.data != nullptr && request.length_bytes <= kTransferBytesMax));
+}
+
+Status RequestPipeline::check_backlog() const {
+  const Duration wait = queued_.empty()
+                            ? Duration{}
+                            : submission_gate_.get_drain_time(queued_request_count_, queued_bytes_);
+  if (request_count_ < options_.request_count_max && wait <= options_.queue_deadline) return {};
+  // By then a good part of the backlog has left, so that the retry is likely to be accepted.
+  const Duration delay = std::max({kRetryDelayMin, wait / 16, wait - options_.queue_deadline});
+  return {StatusCode::kBusy, std::chrono::ceil<std::chrono::microseconds>(delay)};
+}
+
+void RequestPipeline::schedule_next_slice() {
+  if (is_scheduled_ || queued_.empty() || active_block_count_ >= active_block_count_max_) return;
+  const TimePoint now = context_.timers.get_time();
+  const Slice slice = get_next_slice(queued_.front());
+  const TimePoint release_time =
+      submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
+  if (release_time > now) return context_.timers.schedule(submission_timer_, release_time);
+  submission_gate_.charge(slice.request_count, slice.transfer_bytes, now);
+
+  const bool is_write = queued_.front().request.operation == Operation::kWrite;
+  block_count = std::max<std::uint32_t>(1, divide_rounding_up(slice.transfer_bytes, kBlockBytes));
+  cost = kSliceCost + block_count * (is_write ? kWriteBlockCost : kReadBlockCost);
+  is_scheduled_ = true;
+  context_.scheduler.enqueue(flow_, *this, now);
+}
+
+void RequestPipeline::issue_slice() {
+  is_scheduled_ = false;
+  PendingRequest& pending = queued_.front();
+  const Slice slice = get_next_slice(pending);
+  const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
+  const std::uint64_t chunk_count =
+      divide_rounding_up(slice.offset_bytes + slice.length_bytes, kChunkBytes) - first_chunk;
+  // Interleaving keeps a range contiguous within each stripe, so each needs at most one piece.
+  for (std::uint64_t index = 0; index < std::min<std::uint64_t>(chunk_count, layout.stripe_count);
+       ++index) {
+    const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
+    Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
+                                          slice.offset_bytes, slice.length_bytes);
+    piece.is_first_part = slice.request_count > 0 && index == 0;
+    ++pending.piece_count;
+    active_block_count_ += piece.get_transfer_block_count();
+    active_pieces_.push_back(piece);
+    overlaps_.add(piece);
+  }
+  pending.issued_bytes += slice.length_bytes;
+  queued_bytes_ -= slice.transfer_bytes;
+  if (pending.issued_bytes == pending.request.length_bytes) {
+    issued_.push_back(take_front(queued_));
+    --queued_request_count_;
+  }
+  schedule_next_slice();
+}
+
+void RequestPipeline::on_piece_completion(Piece& piece) {
+  overlaps_.remove(piece);
+  piece.ListNode<Piece>::unlink();
+  completed_pieces_.push_back(piece);
+  release_completions();
+}
+
+// After a stall, the requests in flight complete together. This gate spreads them, so that no
+// window exceeds the caps at completion either; at other times it holds nothing.
+void RequestPipeline::release_completions() {
+  const TimePoint now = context_.timers.get_time();
+  while (!completed_pieces_.empty()) {
+    Piece& piece = completed_pieces_.front();
+    PendingRequest& pending = piece.get_pending_request();
+    const bool is_last =
+        pending.piece_count == 1 && pending.issued_bytes == pending.request.length_bytes;
+    const std::uint32_t request_count = is_last ? 1 : 0;
+    const TimePoint release_time =
+        completion_gate_.get_release_time(request_count, piece.get_transfer_bytes());
+    if (release_time > now) return context_.timers.schedule(completion_timer_, release_time);
+    completion_gate_.charge(request_count, piece.get_transfer_bytes(), now);
+
+    active_block_count_ -= piece.get_transfer_block_count();
+    --pending.piece_count;
+    context_.pieces.destroy(piece);
+    if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
+    if (is_last) complete_request(pending);
+  }
+}
+
+void RequestPipeline::complete_request(PendingRequest& pending) {
+  Request& request = pending.request;
+  const Status status{pending.code};
+  if (pending.allocation_map && status.is_ok()) {
+    request.extents =
+        pending.allocation_map->get_extents(request.offset_bytes, request.length_bytes);
+  }
+  context_.requests.destroy(pending);
+  if (--request_count_ == 0 && idle_timer_ != nullptr) {
+    context_.timers.schedule(*idle_timer_, kImmediately);
+  }
+  request.on_completion(status);
+}
+
+void RequestPipeline::fail_requests(StatusCode code) {
+  discard_pieces();
+  while (!issued_.empty()) {
+    issued_.front().code = code;
+    complete_request(issued_.front());
+  }
+}
+
+// Afterwards every request is in issued_.
+void RequestPipeline::discard_pieces() {
+  if (std::exchange(is_scheduled_, false)) {
+    context_.scheduler.cancel(flow_, *this, context_.timers.get_time());
+  }
+  active_pieces_.splice(active_pieces_.end(), completed_pieces_);
+  while (!active_pieces_.empty()) context_.pieces.destroy(active_pieces_.front());
+  issued_.splice(issued_.end(), queued_);
+}
+
+}  // namespace keel::client

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "client/engine_context.h"
+#include "client/overlap_tracker.h"
+#include "qos/cap_gate.h"
+
+namespace keel::client {
+
+// The path of one volume's requests through the client:
+//
+//   queue -> submission gate -> the core's scheduler -> pieces -> holders -> completion gate
+//
+// The pipeline itself is the scheduler's request: it stands for the next slice of its first
+// request.
+class RequestPipeline final : public qos::ScheduledRequest,
+                              public ListNode<RequestPipeline>,
+                              public PieceOwner {
+ public:
+  RequestPipeline(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
+                  std::deque<replication::Holder>& holders);
+  ~RequestPipeline() override;
+
+  void set_settings(const qos::Settings& settings);
+
+  Status submit(Request& request);
+  bool is_idle() const { return request_count_ == 0; }
+  // Schedules `timer` when the pipeline becomes idle.
+  void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
+  // Completes every request with `code`. The holders must have been stopped.
+  void fail_requests(StatusCode code);
+
+  // Enters the scheduler if the first request can proceed.
+  void schedule_next_slice();
+  // Called when the scheduler dispatches the pipeline.
+  void issue_slice();
+
+ private:
+  void on_piece_completion(Piece& piece) override;
+
+  bool is_valid(const Request& request) const;
+  Status check_backlog() const;
+  void release_completions();
+  void complete_request(PendingRequest& pending);
+  void discard_pieces();
+
+  EngineContext& context_;
+  std::deque<replication::Holder>& holders_;
+  const VolumeOptions options_;
+  const std::uint64_t size_bytes_;
+  // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.
+  const std::uint32_t active_block_count_max_;
+
+  IntrusiveList<PendingRequest, PendingRequest> queued_;  // Not yet split completely.
+  IntrusiveList<PendingRequest, PendingRequest> issued_;
+  std::uint32_t request_count_ = 0;
+  std::uint32_t queued_request_count_ = 0;
+  std::uint64_t queued_bytes_ = 0;
+
+  qos::CapGate submission_gate_;
+  Timer submission_timer_;
+  qos::Flow flow_;
+  bool is_scheduled_ = false;
+
+  IntrusiveList<Piece, Piece> active_pieces_;
+  IntrusiveList<Piece, Piece> completed_pieces_;  // Waiting for the completion gate.
+  std::uint32_t active_block_count_ = 0;          // Of both lists.
+  OverlapTracker overlaps_;
+
+  qos::CapGate completion_gate_;
+  Timer completion_timer_;
+  Timer* idle_timer_ = nullptr;
+};
+
+}  // namespace keel::client

@@ -1,0 +1,121 @@
+#include "client/volume.h"
+
+#include <algorithm>
+
+namespace keel::client {
+namespace {
+
+// The flush only spares the next holder some work, so a detach does not wait long for it.
+constexpr Duration kFlushTimeout = 1s;
+
+}  // namespace
+
+using replication::Holder;
+
+LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
+                           const VolumeOptions& options, VolumeObserver& observer)
+    : context_(context),
+      observer_(observer),
+      timer_([this] { step(); }),
+      pipeline_(context, lease, options, holders_),
+      report_{.volume_id = lease.volume_id, .lease_epoch = lease.lease_epoch} {
+  HolderObserver& holder_observer = *this;
+  for (const wire::StripeGrant& grant : lease.stripes) {
+    holders_.emplace_back(context.holders, holder_observer, pipeline_.service_counters, grant,
+                          lease.is_takeover);
+    settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
+  }
+  update_report();
+}
+
+Status LeasedVolume::submit(Request& request) {
+  if (is_fenced_) return {StatusCode::kFenced};
+  if (state_ == VolumeState::kDetaching || is_stopped()) return {StatusCode::kDetached};
+  return pipeline_.submit(request);
+}
+
+void LeasedVolume::start_detach(Duration timeout) {
+  if (state_ == VolumeState::kDetaching || is_stopped()) return;
+  state_ = VolumeState::kDetaching;
+  detach_timeout_ = timeout;
+  pipeline_.set_idle_timer(timer_);
+  on_stripe_change();
+}
+
+VolumeStatistics LeasedVolume::get_statistics() const {
+  VolumeStatistics statistics;
+  for (const Holder& holder : holders_) statistics.failover_count += holder.get_failover_count();
+  return statistics;
+}
+
+void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
+  for (const wire::StripeGrant& grant : grants) {
+    const wire::Capability& capability = grant.capability;
+    if (capability.volume_id != report_.volume_id ||
+        capability.lease_epoch != report_.lease_epoch ||
+        capability.stripe_index >= holders_.size()) {
+      continue;
+    }
+    holders_[capability.stripe_index].update_grant(grant);
+    if (capability.issued_revision > settings_revision_) {
+      settings_revision_ = capability.issued_revision;
+      pipeline_.set_settings(capability.qos);
+    }
+  }
+}
+
+void LeasedVolume::fence() {
+  if (is_stopped()) return;
+  is_fenced_ = true;
+  on_stripe_change();
+}
+
+void LeasedVolume::step() {
+  if (is_stopped()) return;
+  is_fenced_ |= std::ranges::any_of(holders_, &Holder::is_fenced);
+  if (is_fenced_) {
+    stop(VolumeState::kFenced, StatusCode::kFenced);
+  } else if (state_ == VolumeState::kDetaching) {
+    continue_detach();
+  } else if (std::ranges::all_of(holders_, &Holder::has_taken_over)) {
+    state_ = VolumeState::kAttached;
+  }
+  const bool has_report_changed = update_report();
+  if (std::exchange(notified_state_, state_) != state_ || has_report_changed) {
+    observer_.on_volume_change();
+  }
+}
+
+void LeasedVolume::continue_detach() {
+  const TimePoint now = context_.timers.get_time();
+  TimePoint deadline = detach_deadline_.value_or(now + detach_timeout_);
+  if (pipeline_.is_idle() && !std::exchange(is_flushing_, true)) {
+    deadline = std::min(deadline, now + kFlushTimeout);
+    for (Holder& holder : holders_) holder.start_flush();
+  }
+  detach_deadline_ = deadline;
+  if (now < deadline && !std::ranges::all_of(holders_, &Holder::is_flushed)) {
+    return context_.timers.schedule(timer_, deadline);
+  }
+  // If this holder's own wait has not ended, its predecessor may still read.
+  report_.is_releasable = std::ranges::all_of(
+      holders_, [&](const Holder& holder) { return holder.get_exclusive_time() <= now; });
+  ++report_.report_number;
+  stop(VolumeState::kDetached, StatusCode::kDetached);
+}
+
+void LeasedVolume::stop(VolumeState state, StatusCode code) {
+  for (Holder& holder : holders_) holder.stop();
+  pipeline_.fail_requests(code);
+  state_ = state;
+}
+
+bool LeasedVolume::update_report() {
+  if (std::ranges::equal(report_.stripes, holders_, {}, {}, &Holder::get_report)) return false;
+  report_.stripes.clear();
+  for (const Holder& holder : holders_) report_.stripes.push_back(holder.get_report());
+  ++report_.report_number;
+  return true;
+}
+
+}  // namespace keel::client

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "client/request_pipeline.h"
+
+namespace keel::client {
+
+// The life cycle of one attachment: its holders, its state and its report to the controller.
+class LeasedVolume final : public AttachedVolume, private replication::HolderObserver {
+ public:
+  LeasedVolume(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
+               VolumeObserver& observer);
+
+  Status submit(Request& request) override;
+  void start_detach(Duration timeout) override;
+  VolumeState get_state() const override { return state_; }
+  VolumeStatistics get_statistics() const override;
+  wire::LeaseReport get_report() const override { return report_; }
+  void update_grants(std::span<const wire::StripeGrant> grants) override;
+  void fence() override;
+
+ private:
+  void on_stripe_change() override { context_.timers.schedule(timer_, kImmediately); }
+
+  bool is_stopped() const {
+    return state_ == VolumeState::kDetached || state_ == VolumeState::kFenced;
+  }
+  void step();
+  void continue_detach();
+  void stop(VolumeState state, StatusCode code);
+  // Returns whether the report changed.
+  bool update_report();
+
+  EngineContext& context_;
+  VolumeObserver& observer_;
+  Timer timer_;
+  std::deque<replication::Holder> holders_;
+  RequestPipeline pipeline_;
+
+  VolumeState state_ = VolumeState::kAttaching;
+  VolumeState notified_state_ = VolumeState::kAttaching;
+  bool is_fenced_ = false;
+  Revision settings_revision_{};
+  Duration detach_timeout_{};
+  std::optional<TimePoint> detach_deadline_;
+  bool is_flushing_ = false;
+  wire::LeaseReport report_;
+};
+
+}  // namespace keel::client

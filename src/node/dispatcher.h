@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/intrusive_list.h"
+#include "base/timer_queue.h"
+#include "qos/device_queue.h"
+#include "qos/scheduler.h"
+#include "store/store.h"
+
+namespace keel::node {
+
+// Work that uses the shard's media or CPU, and therefore waits for the scheduler.
+class Task : public qos::ScheduledRequest {
+ public:
+  virtual ~Task() = default;
+
+  // From here until Dispatcher::release, the task's cost counts as outstanding in the device.
+  virtual void run() = 0;
+
+ private:
+  friend class Dispatcher;
+
+  qos::Flow* flow_ = nullptr;  // While the task is queued.
+  bool is_outstanding_ = false;
+};
+
+class CommitWaiter : public ListNode<CommitWaiter> {
+ public:
+  virtual ~CommitWaiter() = default;
+  virtual void on_commit() = 0;
+
+ private:
+  friend class Dispatcher;
+
+  store::CommitIndex commit_index_{};
+};
+
+// The only way to a shard's store: starts tasks in tag order while the device queue has room, and
+// reports group commits.
+class Dispatcher {
+ public:
+  Dispatcher(store::Store& store, const TimerQueue& timers, const qos::CostModel& cost_model)
+      : store_(store), timers_(timers), device_queue_(cost_model) {}
+
+  qos::Scheduler& get_scheduler() { return scheduler_; }
+
+  // `flow` must outlive the task's time in the queue.
+  void enqueue(qos::Flow& flow, Task& task);
+  // Withdraws a queued task, or returns the cost of one that has run. Otherwise does nothing.
+  void release(Task& task);
+
+  // Calls waiter.on_commit from a later poll, once all mutations so far are durable.
+  void wait_for_commit(CommitWaiter& waiter);
+
+  // Each returns whether it did any work.
+  bool complete_commits();
+  bool run_tasks();
+
+  TimePoint get_next_deadline() const;
+
+ private:
+  bool has_durable_waiter() const;
+
+  store::Store& store_;
+  const TimerQueue& timers_;
+  qos::Scheduler scheduler_;
+  qos::DeviceQueue device_queue_;
+  IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.
+};
+
+}  // namespace keel::node

@@ -1,0 +1,164 @@
+#include "node/member_table.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace keel::node {
+namespace {
+
+// The credit that the busy members share, which bounds the shard's queued data to about 64 MiB.
+constexpr std::uint32_t kShardCredit = 16384;
+// Far above what a holder and the peers that it directs use together.
+constexpr std::uint32_t kMemberCreditMax = 8 * wire::kCreditWindowMax;
+
+// A holder that has not yet heard that the store is full sends at most one window of writes, and a
+// view change stages them once more beside the old tail.
+constexpr std::uint64_t kReservedBlocksPerMember = 2 * (wire::kCreditWindowMax + kChunkBlockCount);
+// In a nearly full store, a witness stops at this size, so that it leaves the rest to replicas.
+constexpr std::uint64_t kSmallWitnessBlockCount = 1024;
+
+}  // namespace
+
+std::shared_ptr<HostedMember> MemberTable::find_member(MemberId member_id) {
+  store::MemberStore* const member_store = store_.find_member(member_id);
+  if (member_store == nullptr) return nullptr;
+  auto& member = members_[member_id];
+  if (!member) member = std::make_shared<HostedMember>(*member_store);
+  return member;
+}
+
+std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
+                                                       const wire::Capability& capability) {
+  const wire::MemberLocation location{member_id, store_.get_store_id()};
+  if (std::ranges::count(capability.members, location) != 1) return nullptr;
+  create_if_new(member_id, capability);
+  auto member = find_member(member_id);
+  if (!member) return nullptr;
+
+  if (!member->volume) {
+    auto& entry = volumes_[capability.volume_id];
+    member->volume = entry.lock();
+    if (!member->volume) entry = member->volume = std::make_shared<HostedVolume>();
+  }
+  HostedVolume& volume = *member->volume;
+  if (capability.lease_epoch > volume.lease_epoch) {
+    volume.lease_epoch = capability.lease_epoch;
+    volume.counters = {};
+    scheduler_.reset_counters(volume.flow);
+  }
+  if (capability.issued_revision >= volume.issued_revision) {
+    volume.issued_revision = capability.issued_revision;
+    volume.settings = capability.qos;
+    volume.stripe_count = capability.stripe_count;
+    update_policy(volume);
+  }
+  if (!member->get_protocol().is_witness()) set_serving(*member, true);
+  return member;
+}
+
+void MemberTable::create_if_new(MemberId member_id, const wire::Capability& capability) {
+  if (store_.find_member(member_id) != nullptr ||
+      capability.issued_revision <= store_.get_reconciled_revision()) {
+    return;
+  }
+  const auto is_in_slot = [&](std::uint32_t slot) {
+    return capability.members[slot].member_id == member_id;
+  };
+  const bool is_witness =
+      is_in_slot(wire::kWitnessSlot) ||
+      (is_in_slot(wire::kCandidateSlot) && capability.replaced_slot == wire::kWitnessSlot);
+  store_.create_member(
+      {.member_id = member_id,
+       .volume_id = capability.volume_id,
+       .stripe_index = capability.stripe_index,
+       .role = is_witness ? store::MemberRole::kWitness : store::MemberRole::kReplica,
+       .known_revision = capability.issued_revision});
+}
+
+void MemberTable::reconcile(Revision revision, std::span<const store::MemberRecord> records) {
+  if (revision <= store_.get_reconciled_revision()) return;
+  absl::flat_hash_set<MemberId> listed_ids;
+  listed_ids.reserve(records.size());
+  for (const store::MemberRecord& record : records) {
+    listed_ids.insert(record.member_id);
+    if (store_.find_member(record.member_id) == nullptr) store_.create_member(record);
+  }
+  // The revision precedes the deletions in the log. Otherwise a crash between them would let an old
+  // capability create a deleted member again, without its promise.
+  store_.set_reconciled_revision(revision);
+  for (const store::MemberStore* const member : store_.list_members()) {
+    const store::MemberRecord& record = member->get_record();
+    if (record.known_revision <= revision && !listed_ids.contains(record.member_id)) {
+      delete_member(record.member_id);
+    }
+  }
+  store_.request_commit();
+}
+
+void MemberTable::delete_member(MemberId member_id) {
+  if (auto entry = members_.extract(member_id)) {
+    HostedMember& member = *entry.mapped();
+    const VolumeId volume_id = member.get_store().get_record().volume_id;
+    set_serving(member, false);
+    member.mark_deleted();
+    if (member.volume.use_count() == 1) volumes_.erase(volume_id);
+  }
+  store_.delete_member(member_id);
+}
+
+void MemberTable::set_serving(HostedMember& member, bool is_serving) {
+  if (member.is_serving == is_serving) return;
+  member.is_serving = is_serving;
+  member.volume->serving_member_count += is_serving ? 1 : -1;
+  update_policy(*member.volume);
+}
+
+void MemberTable::update_policy(HostedVolume& volume) {
+  // A witness gets its share before it is in a pair, for the view change that puts it there.
+  const double share = static_cast<double>(std::max(volume.serving_member_count, 1U)) /
+                       std::max(volume.stripe_count, 1U);
+  scheduler_.set_policy(
+      volume.flow,
+      {.base_iops = std::min(share, 1.0) * static_cast<double>(volume.settings.reservation_iops),
+       .settings = volume.settings},
+      timers_.get_time());
+}
+
+bool MemberTable::take_credit(HostedMember& member, std::uint32_t credit) {
+  if (member.unanswered_credit + credit > kMemberCreditMax) return false;
+  if (member.unanswered_credit == 0) ++busy_member_count_;
+  member.unanswered_credit += credit;
+  return true;
+}
+
+void MemberTable::return_credit(HostedMember& member, std::uint32_t credit) {
+  member.unanswered_credit -= credit;
+  if (member.unanswered_credit == 0) --busy_member_count_;
+}
+
+std::uint32_t MemberTable::get_credit_window() const {
+  return std::clamp(kShardCredit / (busy_member_count_ + 1), wire::kCreditWindowMin,
+                    wire::kCreditWindowMax);
+}
+
+bool MemberTable::is_full(HostedMember& member) const {
+  const store::StoreUsage usage = store_.get_usage();
+  std::uint64_t reserved_block_count =
+      std::min(members_.size() * kReservedBlocksPerMember, usage.capacity_block_count / 4);
+  if (member.get_protocol().is_witness() &&
+      member.get_store().get_allocated_block_count() > kSmallWitnessBlockCount) {
+    reserved_block_count += usage.capacity_block_count / 16;
+  }
+  return usage.free_block_count < reserved_block_count;
+}
+
+std::vector<MemberId> MemberTable::list_corrupt_members() const {
+  std::vector<MemberId> member_ids;
+  for (const auto& [member_id, member] : members_) {
+    if (!member->corrupt_blocks.empty()) member_ids.push_back(member_id);
+  }
+  return member_ids;
+}
+
+}  // namespace keel::node

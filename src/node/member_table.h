@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "node/hosted_member.h"
+#include "wire/capability.h"
+
+namespace keel::node {
+
+// The members of one shard, and what the shard grants each of them: a base share, credit and space.
+class MemberTable {
+ public:
+  MemberTable(store::Store& store, qos::Scheduler& scheduler, const TimerQueue& timers)
+      : store_(store), scheduler_(scheduler), timers_(timers) {}
+
+  // Returns null if the store does not have the member.
+  std::shared_ptr<HostedMember> find_member(MemberId member_id);
+  // Like find_member, but creates a member that is newer than the store's list, and applies the
+  // capability's QoS settings. The capability must be verified.
+  std::shared_ptr<HostedMember> open_member(MemberId member_id, const wire::Capability& capability);
+  // See Shard::reconcile_members.
+  void reconcile(Revision revision, std::span<const store::MemberRecord> records);
+
+  void set_serving(HostedMember& member, bool is_serving);
+
+  // Returns false, and takes nothing, if the member's clients ignore their credit windows.
+  [[nodiscard]] bool take_credit(HostedMember& member, std::uint32_t credit);
+  void return_credit(HostedMember& member, std::uint32_t credit);
+  std::uint32_t get_credit_window() const;
+
+  // Whether the member's holder must sequence no more data.
+  bool is_full(HostedMember& member) const;
+
+  std::vector<MemberId> list_corrupt_members() const;
+
+ private:
+  void create_if_new(MemberId member_id, const wire::Capability& capability);
+  void delete_member(MemberId member_id);
+  void update_policy(HostedVolume& volume);
+
+  store::Store& store_;
+  qos::Scheduler& scheduler_;
+  const TimerQueue& timers_;
+  std::map<MemberId, std::shared_ptr<HostedMember>> members_;
+  std::map<VolumeId, std::weak_ptr<HostedVolume>> volumes_;
+  std::uint32_t busy_member_count_ = 0;  // Those with unanswered credit.
+};
+
+}  // namespace keel::node

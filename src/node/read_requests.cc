@@ -1,0 +1,127 @@
+#include "node/read_requests.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace keel::node {
+
+using wire::MessageType;
+using wire::Result;
+
+void ReadRequest::start(const wire::Frame& frame) {
+  if (header_.type == MessageType::kReadTail) {
+    if (admit(true, kChunkBlockCount)) {
+      enqueue(get_context().options.cost_model.get_read_cost(kChunkBlockCount), 1);
+    }
+    return;
+  }
+  const bool is_valid =
+      header_.type == MessageType::kRead ? parse_range(frame) : parse_block_indexes(frame);
+  if (admit(is_valid, read_.block_count))
+    enqueue(get_context().get_read_cost(read_), read_.block_count);
+}
+
+bool ReadRequest::parse_range(const wire::Frame& frame) {
+  const auto range = wire::read_body<wire::ReadRequest>(frame);
+  if (!range || !wire::is_valid_extent({Sequence{1}, range->first_block, range->block_count},
+                                       session_->stripe_block_count)) {
+    return false;
+  }
+  read_.block_count = range->block_count;
+  std::iota(read_.block_indexes.data(), read_.block_indexes.data() + read_.block_count,
+            range->first_block);
+  return true;
+}
+
+bool ReadRequest::parse_block_indexes(const wire::Frame& frame) {
+  wire::BodyReader reader{frame.body};
+  wire::PullBlocksRequest body;
+  if (!reader.read(body)) return false;
+  const std::size_t count = reader.count_remaining<std::uint64_t>();
+  if (count == 0 || count > kChunkBlockCount) return false;
+  after_sequence_ = body.after_sequence;
+  read_.block_count = count;
+  const std::span indexes{read_.block_indexes.data(), count};
+  return reader.read_array(indexes) && indexes.back() < session_->stripe_block_count &&
+         std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end();
+}
+
+std::optional<std::size_t> ReadRequest::find_tail_index() const {
+  const store::MemberStore& store = get_member().get_store();
+  for (std::size_t index = 0; index < store.get_tail_size(); ++index) {
+    const store::Extent& extent = store.get_tail_extent(index);
+    if (extent.sequence == Sequence{header_.request_id} &&
+        extent.kind == store::ExtentKind::kData) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+void ReadRequest::execute() {
+  replication::Member& protocol = get_member().get_protocol();
+  if (header_.type == MessageType::kReadTail) {
+    const auto tail_index = find_tail_index();
+    if (!tail_index) return finish_with_status(Result::kBehind);
+    return protocol.get_store().read_tail(*tail_index, read_);
+  }
+  const Result result =
+      header_.type == MessageType::kRead ? protocol.check_read(header_) : Result::kOk;
+  if (result != Result::kOk) return finish_with_status(result);
+  ++get_context().statistics.read_count;
+  protocol.get_store().read(read_);
+}
+
+void ReadRequest::send_blocks() {
+  HostedMember& member = get_member();
+  if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
+  if (header_.type != MessageType::kReadTail) member.record_read(read_);
+  const bool is_pull = header_.type == MessageType::kPullBlocks;
+  // A witness may have dropped blocks during the read.
+  if (is_pull && member.get_protocol().check_pull(after_sequence_) != Result::kOk) {
+    return finish_with_status(Result::kBehind);
+  }
+  std::array<Bytes, kChunkBlockCount> data;
+  std::size_t data_block_count = 0;
+  for (std::uint32_t index = 0; index < read_.block_count; ++index) {
+    const store::BlockState state = read_.blocks[index].state;
+    if (state == store::BlockState::kCorrupt && !is_pull)
+      return finish_with_status(Result::kCorrupt);
+    if (state == store::BlockState::kData) data[data_block_count++] = read_.data.get_block(index);
+  }
+  session_->copy_member_state(header_);
+  finish(Result::kOk, {std::as_bytes(std::span{read_.blocks.data(), read_.block_count})},
+         {data.data(), data_block_count});
+}
+
+void ListRequest::start(const wire::Frame& frame) {
+  const auto body = wire::read_body<wire::ListRequest>(frame);
+  const bool is_valid = body && body->first_block < body->end_block &&
+                        body->end_block <= session_->stripe_block_count;
+  if (!admit(is_valid, 1)) return;
+  after_sequence = body->after_sequence;
+  first_block = body->first_block;
+  end_block = body->end_block;
+  enqueue(get_context().get_list_cost(), 1);
+}
+
+void ListRequest::execute() {
+  replication::Member& protocol = get_member().get_protocol();
+  const Result result =
+      header_.type == MessageType::kList ? protocol.check_read(header_) : Result::kOk;
+  if (result != Result::kOk) return finish_with_status(result);
+  // The listing is complete only for what is settled when it starts.
+  session_->copy_member_state(header_);
+  protocol.get_store().list(*this);
+}
+
+void ListRequest::on_completion() {
+  const Result result = get_member().is_deleted()
+                            ? Result::kUnknownMember
+                            : get_member().get_protocol().check_pull(after_sequence);
+  if (result != Result::kOk) return finish_with_status(result);
+  finish(Result::kOk,
+         {get_object_bytes(wire::ListReply{next_block}), std::as_bytes(std::span{extents})});
+}
+
+}  // namespace keel::node

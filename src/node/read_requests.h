@@ -1,0 +1,42 @@
+#pragma once
+
+#include "node/request.h"
+
+namespace keel::node {
+
+// kRead, kReadTail and kPullBlocks.
+class ReadRequest : public Request {
+ public:
+  using Request::Request;
+  void start(const wire::Frame& frame) override;
+
+ private:
+  struct StoreRead final : store::ReadOperation {
+    explicit StoreRead(ReadRequest& owner) : request(owner) {}
+    void on_completion() override { request.send_blocks(); }
+    ReadRequest& request;
+  };
+
+  bool parse_range(const wire::Frame& frame);
+  bool parse_block_indexes(const wire::Frame& frame);
+  // Returns the position in the tail of the requested write, if it is there and has data.
+  std::optional<std::size_t> find_tail_index() const;
+  void execute() override;
+  void send_blocks();
+
+  StoreRead read_{*this};
+  Sequence after_sequence_{};
+};
+
+// kList and kPullList.
+class ListRequest : public Request, private store::ListOperation {
+ public:
+  using Request::Request;
+  void start(const wire::Frame& frame) override;
+
+ private:
+  void execute() override;
+  void on_completion() override;
+};
+
+}  // namespace keel::node

@@ -1,0 +1,76 @@
+#include "node/request.h"
+
+#include <algorithm>
+
+namespace keel::node {
+namespace {
+
+using wire::MessageType;
+
+bool is_from_peer(MessageType type) {
+  return type == MessageType::kPullList || type == MessageType::kPullBlocks;
+}
+
+}  // namespace
+
+qos::Flow& Request::get_flow() const {
+  const bool is_recovery = is_from_peer(header_.type) || header_.type == MessageType::kSync ||
+                           header_.type == MessageType::kRepair;
+  return is_recovery && (header_.flags & wire::kFlagUrgent) == 0 ? get_context().recovery_flow
+                                                                 : get_member().volume->flow;
+}
+
+wire::Result Request::check_member() const {
+  if (get_member().is_deleted()) return wire::Result::kUnknownMember;
+  return get_member().get_protocol().is_stale(header_.view_id) ? wire::Result::kStaleView
+                                                               : wire::Result::kOk;
+}
+
+bool Request::admit(bool is_valid, std::uint32_t credit) {
+  credit = std::max(credit, 1U);
+  if (is_valid && get_context().members.take_credit(get_member(), credit)) {
+    credit_ = credit;
+    return true;
+  }
+  finish_with_status(is_valid ? wire::Result::kBusy : wire::Result::kInvalid);
+  return false;
+}
+
+void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) {
+  HostedVolume& volume = *get_member().volume;
+  qos::Flow& flow = get_flow();
+  if (!is_from_peer(header_.type)) volume.counters = header_.counters;
+  if (&flow == &volume.flow) counters = volume.counters;
+  cost = request_cost;
+  block_count = std::max(request_block_count, 1U);
+  is_first_part = (header_.flags & wire::kFlagFirstPart) != 0;
+  get_member().queued_requests.push_back(*this);
+  get_context().dispatcher.enqueue(flow, *this);
+}
+
+void Request::run() {
+  QueuedRequest::unlink();
+  header_.phase = phase;
+  const wire::Result result = check_member();
+  if (result != wire::Result::kOk) return finish_with_status(result);
+  execute();
+}
+
+void Request::finish_with_status(wire::Result result) {
+  session_->send_status(header_, result);
+  release();
+}
+
+void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
+                     transport::Segments data) {
+  session_->send_reply(header_, result, body, data);
+  release();
+}
+
+void Request::release() {
+  get_context().dispatcher.release(*this);
+  if (credit_ > 0) get_context().members.return_credit(get_member(), credit_);
+  destroy();
+}
+
+}  // namespace keel::node

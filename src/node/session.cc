@@ -1,0 +1,34 @@
+#include "node/session.h"
+
+namespace keel::node {
+
+void Session::copy_member_state(wire::FrameHeader& header) const {
+  const store::MemberState state =
+      has_member() ? member->get_protocol().get_state() : store::MemberState{};
+  header.settled_through = state.settled_through;
+  header.delta_base = state.delta_base;
+}
+
+void Session::send_reply(wire::FrameHeader header, wire::Result result,
+                         std::initializer_list<Bytes> body, transport::Segments data) const {
+  if (connection == nullptr) return;
+  header.result = result;
+  header.counters = {};
+  header.credit_window = context.members.get_credit_window();
+  header.flags &= wire::kRequestFlags;
+  if (context.is_media_slow) header.flags |= wire::kFlagSlowMedia;
+  if (has_member()) {
+    if (context.members.is_full(*member)) header.flags |= wire::kFlagFull;
+    if (!member->corrupt_blocks.empty()) header.flags |= wire::kFlagCorruptBlocks;
+  }
+  if (result == wire::Result::kBusy) ++context.statistics.busy_count;
+  connection->send(header, body, data);
+}
+
+void Session::send_status(wire::FrameHeader header, wire::Result result) const {
+  copy_member_state(header);
+  const auto status = has_member() ? member->get_protocol().get_status() : wire::MemberStatus{};
+  send_reply(header, result, {get_object_bytes(status)});
+}
+
+}  // namespace keel::node

@@ -1,0 +1,128 @@
+#include "node/shard.h"
+
+#include <algorithm>
+#include <map>
+
+#include "node/client_connection.h"
+#include "node/scrubber.h"
+
+namespace keel::node {
+namespace {
+
+constexpr unsigned kAcceptsPerPollMax = 2;
+constexpr unsigned kTimersPerPollMax = 16;
+
+constexpr qos::FlowPolicy kHandshakePolicy{
+    .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
+
+// Slow media is reported for this long after the last slow request, so that holders do not return
+// to a device that is slow for most requests.
+constexpr Duration kSlowMediaHoldTime = 1s;
+
+class PollingShard final : public Shard, private io::SocketObserver {
+ public:
+  PollingShard(std::unique_ptr<io::Listener> listener, io::Network& network, store::Store& store,
+               BufferPool& buffer_pool, const ShardOptions& options)
+      : context_(network, store, buffer_pool, options),
+        listener_(std::move(listener)),
+        scrubber_(context_) {
+    listener_->set_observer(*this);
+    set_policy(context_.handshake_flow, kHandshakePolicy);
+    set_recovery_budget(options.recovery_budget);
+  }
+
+  // Replies leave before new requests are read, and the store commits the new writes as one group.
+  bool poll(TimePoint now) override {
+    context_.timers.set_time(now);
+    bool has_worked = context_.store.poll(now);
+    if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
+    check_media(now);
+    has_worked |= context_.dispatcher.complete_commits();
+    has_worked |= context_.connections.flush();
+    has_worked |= accept_connections();
+    has_worked |= context_.connections.receive();
+    has_worked |= context_.timers.run_due_timers(kTimersPerPollMax);
+    has_worked |= context_.dispatcher.run_tasks();
+    return context_.store.poll(now) || has_worked;
+  }
+
+  TimePoint get_next_deadline() const override {
+    if (context_.store.get_status() != store::StoreStatus::kReady) {
+      return listener_ ? kImmediately : kNever;
+    }
+    if (is_listener_readable_ || context_.connections.has_work()) return kImmediately;
+    return std::min({context_.store.get_next_deadline(), context_.timers.get_next_deadline(),
+                     context_.dispatcher.get_next_deadline()});
+  }
+
+  void reconcile_members(Revision revision, std::span<const store::MemberRecord> records) override {
+    context_.members.reconcile(revision, records);
+  }
+
+  void set_recovery_budget(const RecoveryBudget& budget) override {
+    set_policy(context_.recovery_flow,
+               {.base_iops = static_cast<double>(budget.reservation_iops),
+                .settings = {.reservation_iops = budget.reservation_iops,
+                             .limit_bytes_per_second = budget.limit_iops * kBlockBytes}});
+  }
+
+  ShardStatistics get_statistics() const override {
+    ShardStatistics statistics = context_.statistics;
+    statistics.connection_count = connections_.size();
+    statistics.corrupt_member_ids = context_.members.list_corrupt_members();
+    return statistics;
+  }
+
+ private:
+  void on_readable() override { is_listener_readable_ = true; }
+
+  void set_policy(qos::Flow& flow, const qos::FlowPolicy& policy) {
+    context_.dispatcher.get_scheduler().set_policy(flow, policy, context_.timers.get_time());
+  }
+
+  void check_media(TimePoint now) {
+    if (context_.store.get_oldest_request_time() < now - context_.options.slow_media_threshold) {
+      slow_media_end_ = now + kSlowMediaHoldTime;
+    }
+    context_.is_media_slow = now < slow_media_end_;
+  }
+
+  bool accept_connections() {
+    if (!std::exchange(is_listener_readable_, false)) return false;
+    for (unsigned count = 0; count < kAcceptsPerPollMax; ++count) {
+      auto socket = listener_->accept();
+      if (!socket) break;
+      const std::uint64_t number = ++accepted_count_;
+      connections_.try_emplace(number, context_, router_, std::move(socket),
+                               wire::derive_challenge(context_.options.random_seed, number),
+                               [this, number] { connections_.erase(number); });
+    }
+    return true;
+  }
+
+  // A failed store completes nothing, so its clients should fail over at once.
+  bool close_connections() {
+    listener_.reset();
+    connections_.clear();
+    return false;
+  }
+
+  ShardContext context_;
+  RequestRouter router_;
+  std::unique_ptr<io::Listener> listener_;
+  bool is_listener_readable_ = false;
+  std::uint64_t accepted_count_ = 0;
+  std::map<std::uint64_t, ClientConnection> connections_;
+  Scrubber scrubber_;
+  TimePoint slow_media_end_;
+};
+
+}  // namespace
+
+std::unique_ptr<Shard> create_shard(std::unique_ptr<io::Listener> listener, io::Network& network,
+                                    store::Store& store, BufferPool& buffer_pool,
+                                    const ShardOptions& options) {
+  return std::make_unique<PollingShard>(std::move(listener), network, store, buffer_pool, options);
+}
+
+}  // namespace keel::node

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "node/dispatcher.h"
+#include "node/member_table.h"
+#include "node/shard.h"
+#include "transport/connection_pool.h"
+
+namespace keel::node {
+
+// What the parts of one shard share.
+struct ShardContext {
+  // Peers only copy data, so a false alarm is worse than a slow one. The holder has its own
+  // timeout.
+  static constexpr Duration kPeerPingTimeout = 1s;
+
+  ShardContext(io::Network& network, store::Store& shard_store, BufferPool& shard_buffer_pool,
+               const ShardOptions& shard_options)
+      : options(shard_options),
+        store(shard_store),
+        buffer_pool(shard_buffer_pool),
+        dispatcher(store, timers, options.cost_model),
+        members(store, dispatcher.get_scheduler(), timers),
+        peer_pool(
+            network, connections, timers,
+            {.random_seed = to_integer(store.get_store_id()), .ping_timeout = kPeerPingTimeout}) {}
+
+  // Returns the cost of reading the blocks of `read`: one device request for each contiguous run.
+  Duration get_read_cost(const store::ReadOperation& read) const {
+    Duration cost{};
+    std::uint32_t run_start = 0;
+    for (std::uint32_t index = 1; index <= read.block_count; ++index) {
+      if (index < read.block_count &&
+          read.block_indexes[index] == read.block_indexes[index - 1] + 1) {
+        continue;
+      }
+      cost += options.cost_model.get_read_cost(index - std::exchange(run_start, index));
+    }
+    return cost;
+  }
+  // A listing may read a few map pages.
+  Duration get_list_cost() const { return 4 * options.cost_model.get_read_cost(1); }
+
+  // Queues work on `member` that is not part of an application request.
+  void enqueue_background(const HostedMember& member, qos::Flow& flow, Task& task) {
+    task.is_first_part = false;
+    if (member.volume && &flow == &member.volume->flow) task.counters = member.volume->counters;
+    dispatcher.enqueue(flow, task);
+  }
+
+  const ShardOptions options;
+  store::Store& store;
+  BufferPool& buffer_pool;
+  TimerQueue timers;
+  transport::ConnectionSet connections;
+  Dispatcher dispatcher;
+  MemberTable members;
+  transport::ConnectionPool peer_pool;
+  qos::Flow recovery_flow;
+  qos::Flow handshake_flow;
+  bool is_media_slow = false;
+  ShardStatistics statistics;
+};
+
+}  // namespace keel::node

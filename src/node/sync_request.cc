@@ -1,0 +1,117 @@
+#include "node/sync_request.h"
+
+#include <algorithm>
+
+namespace keel::node {
+namespace {
+
+using wire::Result;
+
+// The next listing starts while this many blocks remain to be pulled, so the pipeline stays full.
+constexpr std::size_t kMissingBlockCountLow = 128;
+
+}  // namespace
+
+SyncRequest::SyncRequest(Session& session, const wire::FrameHeader& header)
+    : PullRequest(session, header),
+      sync_number_(++session.member->sync_count),
+      after_sequence_(session.member->get_protocol().get_state().settled_through),
+      local_list_(session.context, timer_) {}
+
+void SyncRequest::advance() {
+  if (CommitWaiter::is_linked()) return;
+  if (get_member().sync_count != sync_number_) return set_result(Result::kBusy);
+  if (has_local_listing_ && !local_list_.is_pending()) compare_listings();
+  pull_missing_blocks();
+  if (is_source_listing_ || has_local_listing_ || missing_blocks_.size() > kMissingBlockCountLow)
+    return;
+  if (!source_extents_.empty() || listed_end_ < session_->stripe_block_count)
+    return start_next_listing();
+  if (is_pulling()) return;
+
+  get_member().get_store().advance(complete_through_);
+  reply_state_ = get_member().get_protocol().get_state();
+  get_context().dispatcher.wait_for_commit(*this);
+}
+
+void SyncRequest::on_commit() {
+  set_result(Result::kOk);
+  request_step();
+}
+
+wire::ListRequest SyncRequest::make_list_request() const {
+  return {after_sequence_, listed_end_, session_->stripe_block_count};
+}
+
+void SyncRequest::start_next_listing() {
+  if (source_extents_.empty()) {
+    is_source_listing_ = true;
+    return send_to_source({.type = wire::MessageType::kPullList},
+                          {get_object_bytes(make_list_request())});
+  }
+  store::ListOperation& list = local_list_.get_operation();
+  list.after_sequence = after_sequence_;
+  list.first_block = source_extents_.front().first_block;
+  list.end_block = source_extents_.back().get_end_block();
+  list.extents.clear();
+  has_local_listing_ = true;
+  local_list_.start(session_->member, get_flow());
+}
+
+void SyncRequest::handle_list_reply(const wire::Frame& frame) {
+  const auto list = wire::parse_list(frame, make_list_request());
+  if (!list || !std::exchange(is_source_listing_, false)) return set_result(Result::kSourceFailed);
+  complete_through_ = std::min(complete_through_, frame.header.settled_through);
+  listed_end_ = list->next_block;
+  reply_.listed_extent_count += list->extents.size();
+  for (const store::Extent& extent : list->extents) {
+    if (extent.kind == store::ExtentKind::kData) {
+      source_extents_.push_back(extent);
+    } else if (!get_member().get_store().merge({.extent = extent})) {
+      set_result(Result::kNoSpace);
+    }
+  }
+}
+
+void SyncRequest::compare_listings() {
+  has_local_listing_ = false;
+  const store::ListOperation& list = local_list_.get_operation();
+  auto local = list.extents.begin();
+  while (!source_extents_.empty() && source_extents_.front().first_block < list.next_block) {
+    store::Extent& source = source_extents_.front();
+    const std::uint64_t block = source.first_block++;
+    while (local != list.extents.end() && local->get_end_block() <= block) ++local;
+    if (local == list.extents.end() || block < local->first_block ||
+        local->sequence < source.sequence) {
+      missing_blocks_.push_back(block);
+    }
+    if (--source.block_count == 0) source_extents_.pop_front();
+  }
+}
+
+void SyncRequest::pull_missing_blocks() {
+  while (!missing_blocks_.empty() && can_pull()) {
+    std::array<std::uint64_t, kChunkBlockCount> blocks;
+    const std::size_t count = std::min(blocks.size(), missing_blocks_.size());
+    std::copy_n(missing_blocks_.begin(), count, blocks.begin());
+    missing_blocks_.erase(missing_blocks_.begin(), missing_blocks_.begin() + count);
+    pull_blocks({blocks.data(), count}, after_sequence_);
+  }
+}
+
+bool SyncRequest::handle_corrupt_source(std::uint64_t block) {
+  if (block == body_.lost_block) return true;
+  // Replies come in any order. The lowest block is the one that the next sync meets first.
+  reply_.corrupt_block = std::min(reply_.corrupt_block, block);
+  set_result(Result::kCorrupt);
+  return false;
+}
+
+bool SyncRequest::store_write(store::Write write) {
+  const bool may_use_reserve =
+      (header_.flags & wire::kFlagUrgent) != 0 || write.extent.kind == store::ExtentKind::kTrim;
+  return (may_use_reserve || !get_context().members.is_full(get_member())) &&
+         get_member().get_store().merge(std::move(write));
+}
+
+}  // namespace keel::node

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "node/background_operation.h"
+#include "node/pull_request.h"
+
+namespace keel::node {
+
+// kSync, the one copy primitive: brings a member up to the source's settled_through. It lists what
+// changed at the source, compares that with what changed here, and pulls only the difference, so
+// forwarded writes and the progress of an interrupted sync are never copied again.
+class SyncRequest : public PullRequest, private CommitWaiter {
+ public:
+  SyncRequest(Session& session, const wire::FrameHeader& header);
+
+ private:
+  void advance() override;
+  bool has_pending_operation() const override {
+    return local_list_.is_pending() || CommitWaiter::is_linked();
+  }
+  void handle_list_reply(const wire::Frame& frame) override;
+  bool handle_corrupt_source(std::uint64_t block) override;
+  bool store_write(store::Write write) override;
+  void on_commit() override;
+
+  wire::ListRequest make_list_request() const;
+  void start_next_listing();
+  void compare_listings();
+  void pull_missing_blocks();
+
+  const std::uint64_t sync_number_;
+  const Sequence after_sequence_;
+  // The lowest settled_through in the source's listings: they are complete up to it.
+  Sequence complete_through_{UINT64_MAX};
+
+  // The source has listed the blocks below listed_end_; those of its extents that have not yet been
+  // compared are in source_extents_.
+  std::uint64_t listed_end_ = 0;
+  std::deque<store::Extent> source_extents_;
+  bool is_source_listing_ = false;
+  BackgroundOperation<store::ListOperation> local_list_;
+  bool has_local_listing_ = false;
+  std::deque<std::uint64_t> missing_blocks_;
+};
+
+}  // namespace keel::node

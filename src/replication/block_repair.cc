@@ -1,0 +1,89 @@
+#include "replication/block_repair.h"
+
+namespace keel::replication {
+
+bool BlockRepair::step() {
+  const TimePoint now = group_.get_time();
+  if (!is_running_) {
+    if (!has_corrupt_member()) return false;
+    if (now < next_round_time_) {
+      group_.step_at(next_round_time_);
+      return false;
+    }
+    is_running_ = true;
+    is_exhaustive_ = true;
+    attempt_index_ = 0;
+    ++started_round_count_;
+  }
+  if (pending_request_id_ != 0 && !get_target().is_available(now)) end_attempt(false);
+  while (pending_request_id_ == 0 && attempt_index_ < kAttemptCount) start_attempt();
+  if (pending_request_id_ != 0) return false;
+
+  is_running_ = false;
+  if (is_exhaustive_) last_exhaustive_round_ = started_round_count_;
+  if (has_corrupt_member()) {
+    next_round_time_ = now + 1ms + round_backoff_.draw_delay(group_.get_random());
+    group_.step_at(next_round_time_);
+  } else {
+    round_backoff_.reset();
+  }
+  return true;
+}
+
+void BlockRepair::handle_reply(const wire::Frame& frame) {
+  if (frame.header.request_id == pending_request_id_ && pending_request_id_ != 0) {
+    end_attempt(frame.header.result == wire::Result::kOk);
+  }
+}
+
+void BlockRepair::handle_reset(const MemberLink& link) {
+  if (pending_request_id_ != 0 && &link == &get_target()) end_attempt(false);
+}
+
+void BlockRepair::abandon_attempt() {
+  if (pending_request_id_ != 0) end_attempt(false);
+}
+
+wire::PullRequest BlockRepair::make_pull_request(std::uint32_t source_slot) const {
+  return {.source_id = group_.get_link(source_slot).member_id,
+          .source_endpoint = group_.get_grant().endpoints[source_slot]};
+}
+
+bool BlockRepair::has_corrupt_member() const {
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    const MemberLink& link = group_.get_link(slot);
+    if (link.has_corrupt_blocks && !is_gone(link)) return true;
+  }
+  return false;
+}
+
+bool BlockRepair::is_gone(const MemberLink& link) const {
+  const wire::Capability& capability = group_.get_grant().capability;
+  const transport::Health health = link.channel.get_health();
+  const bool is_being_replaced =
+      capability.has_candidate() && capability.replaced_slot == link.slot;
+  return link.is_lost || health == transport::Health::kGone ||
+         (is_being_replaced && health == transport::Health::kSilent);
+}
+
+void BlockRepair::start_attempt() {
+  MemberLink& target = get_target();
+  const MemberLink& source = group_.get_link(attempt_index_ % wire::kMemberCount);
+  if (&source == &target || !target.has_corrupt_blocks || is_gone(target) || is_gone(source)) {
+    ++attempt_index_;
+  } else if (!target.is_available(group_.get_time()) || !source.is_available(group_.get_time())) {
+    end_attempt(false);
+  } else {
+    pending_request_id_ = ++last_request_id_;
+    group_.send(target, {.type = wire::MessageType::kRepair, .request_id = pending_request_id_},
+                {get_object_bytes(make_pull_request(source.slot))});
+  }
+}
+
+void BlockRepair::end_attempt(bool has_asked_source) {
+  is_exhaustive_ &= has_asked_source;
+  pending_request_id_ = 0;
+  ++attempt_index_;
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,318 @@
+#include "replication/holder.h"
+
+#include <algorithm>
+
+#include "transport/connection_pool.h"
+
+namespace keel::replication {
+namespace {
+
+using wire::MessageType;
+
+// A clean stripe without I/O closes its channels after this time.
+constexpr Duration kIdleTimeout = 30s;
+
+// How long I/O waits for a member's sync while a pair exists that needs none. It doubles with each
+// abandoned view, so that a rejoin also succeeds on slow media or a slow network.
+constexpr Duration kRejoinTimeoutMin = 30ms;
+constexpr Duration kRejoinTimeoutMax = 4s;
+
+// The clocks of two holders may differ in rate by this fraction.
+constexpr int kClockDriftDivisor = 64;
+
+}  // namespace
+
+Holder::Holder(HolderContext& context, HolderObserver& observer,
+               const qos::ServiceCounters& counters, const wire::StripeGrant& grant, bool must_wait)
+    : context_(context),
+      observer_(observer),
+      timer_([this] { request_step(); }),
+      group_(context.connection_pool, *this, timer_, counters, grant),
+      repair_(group_),
+      recovery_(group_, repair_),
+      reads_(group_, repair_, context.read_lease),
+      writes_(group_, recovery_),
+      takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
+      exclusive_time_(must_wait ? kNever : kImmediately),
+      rejoin_timeout_(kRejoinTimeoutMin) {
+  request_step();
+}
+
+void Holder::submit(StripeOperation& operation) {
+  if (operation.kind == StripeOperation::Kind::kWrite) {
+    writes_.enqueue(operation);
+  } else {
+    reads_.enqueue(operation);
+  }
+  activity_time_ = group_.get_time();
+  needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left();
+  link_once(context_.runnable, *this);
+}
+
+void Holder::run() {
+  if (is_stopped_ || is_fenced_) return;
+  if (std::exchange(needs_step_, false)) step();
+  if (is_view_broken_) return;
+  if (view_change_) return view_change_->send_requests();
+  // Reads and writes take turns at the credit that they share.
+  for (bool has_started = true; has_started;) {
+    has_started = reads_.start_next();
+    has_started |= writes_.start_next();
+  }
+}
+
+void Holder::update_grant(const wire::StripeGrant& grant) {
+  const wire::StripeGrant& current = group_.get_grant();
+  if (is_stopped_ || grant.capability.lease_epoch != current.capability.lease_epoch ||
+      grant.capability.issued_revision < current.capability.issued_revision ||
+      grant.membership_version < current.membership_version) {
+    return;
+  }
+  const bool has_new_membership = grant.membership_version > current.membership_version;
+  if (has_new_membership) {
+    // The requested swap was conditional on the old version, so its outcome is now definite.
+    recovery_.end_swap();
+    repair_.abandon_attempt();
+    if (!view_change_) recovery_.restart();
+  }
+  group_.set_grant(grant);
+  if (grant.needs_inspection) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      group_.renew(group_.get_link(slot));
+  }
+  needs_connection_ =
+      !group_.is_connected() && (needs_connection_ || grant.needs_inspection || has_new_membership);
+  request_step();
+}
+
+void Holder::start_flush() {
+  is_flush_requested_ = true;
+  is_flushed_ = report_.is_clean && !group_.is_connected();
+  request_step();
+}
+
+void Holder::stop() {
+  is_stopped_ = true;
+  timer_.cancel();
+  view_change_.reset();
+  reads_.clear();
+  writes_.clear();
+  group_.disconnect();
+}
+
+void Holder::request_step() {
+  needs_step_ = true;
+  link_once(context_.runnable, *this);
+}
+
+void Holder::step() {
+  if (!writes_.has_sequences_left()) return on_fenced();
+  if (!group_.is_connected()) {
+    if (!std::exchange(needs_connection_, false) && reads_.is_idle() && writes_.is_idle()) {
+      return update_report();
+    }
+    activity_time_ = group_.get_time();
+    group_.connect();
+  }
+  if (takeover_) step_takeover();
+  if (!takeover_) {
+    check_view();
+    if (repair_.step()) reads_.retry_corrupt();
+  }
+  if (is_serving()) {
+    if (const auto pair = recovery_.step()) propose_view(*pair);
+  }
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    const TimePoint retry_time = group_.get_link(slot).retry_time;
+    if (retry_time > group_.get_time()) group_.step_at(retry_time);
+  }
+  // The witness learns from any message of a clean view that it may drop its blocks.
+  MemberLink& witness = group_.get_link(wire::kWitnessSlot);
+  if (is_serving() && group_.pair.is_clean() && witness.committed_view_id != group_.view_id) {
+    group_.renew(witness, wire::kFlagCommit);
+  }
+  update_report();
+  check_idle();
+}
+
+void Holder::step_takeover() {
+  auto writes = takeover_->step();
+  if (!writes) return;
+  takeover_.reset();
+  if (exclusive_time_ == kNever) {
+    exclusive_time_ =
+        group_.get_time() + context_.read_lease + context_.read_lease / kClockDriftDivisor;
+  }
+  writes_.adopt(std::move(*writes), exclusive_time_);
+  observer_.on_stripe_change();
+}
+
+void Holder::check_view() {
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    is_view_broken_ |= group_.get_link(slot).is_lost;
+  }
+  const std::optional<Pair> best = group_.choose_pair();
+  if (!best || recovery_.get_requested_swap()) return;
+
+  const bool is_best_healthy = group_.count_healthy(*best) == 2;
+  if (is_view_broken_ || (is_best_healthy && group_.count_healthy(group_.pair) < 2)) {
+    if (has_served_) {
+      ++failover_count_;
+      recovery_.handle_failover();
+    }
+    propose_view(*best);
+  } else if (view_change_ && is_best_healthy &&
+             group_.count_current(*best) > group_.count_current(group_.pair)) {
+    const TimePoint deadline = view_change_->get_start_time() + rejoin_timeout_;
+    if (group_.get_time() < deadline) return group_.step_at(deadline);
+    rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
+    propose_view(*best);
+  }
+}
+
+void Holder::propose_view(Pair pair) {
+  is_view_broken_ = false;
+  recovery_.restart();
+  reads_.retry_in_flight();
+  view_change_.emplace(group_, writes_, recovery_, pair);
+}
+
+void Holder::enter_accepted_view(TimePoint proposal_time) {
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    reads_.extend_lease(group_.get_link(slot), proposal_time);
+  }
+  view_change_.reset();
+  has_served_ = true;
+  // In a clean view, delta_base follows settled_through, so the witness misses nothing.
+  group_.get_link(group_.pair.excluded_slot).is_current = group_.pair.is_clean();
+  if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
+  writes_.acknowledge(qos::Phase::kWeight);
+  recovery_.handle_accepted_view();
+}
+
+void Holder::check_idle() {
+  const TimePoint idle_time = activity_time_ + kIdleTimeout;
+  const bool is_idle = is_serving() && reads_.is_idle() && writes_.is_idle();
+  if (is_flush_requested_) {
+    if (!is_flushed_ && is_idle && flush_members()) {
+      is_flushed_ = true;
+      observer_.on_stripe_change();
+    }
+  } else if (group_.get_time() < idle_time) {
+    group_.step_at(idle_time);
+  } else if (!is_idle || !report_.is_clean || repair_.is_running() ||
+             group_.get_grant().capability.has_candidate()) {
+    group_.step_at(group_.get_time() + kIdleTimeout);
+  } else if (flush_members()) {
+    group_.disconnect();
+  }
+}
+
+// Returns whether the pair has settled everything durably, and a reachable witness knows that it is
+// not needed.
+bool Holder::flush_members() {
+  bool is_flushed = true;
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    MemberLink& link = group_.get_link(slot);
+    if (link.committed_through >= group_.settled_through) continue;
+    is_flushed = false;
+    group_.renew(link, wire::kFlagCommit);
+  }
+  const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
+  return is_flushed && (!group_.pair.is_clean() || witness.committed_view_id == group_.view_id ||
+                        !witness.is_healthy(group_.get_time()));
+}
+
+void Holder::update_report() {
+  wire::StripeReport report{.is_available = is_serving(),
+                            .swap_membership_version = recovery_.get_requested_swap()};
+  report.is_clean = is_serving() && group_.pair.is_clean() &&
+                    group_.get_link(wire::kWitnessSlot).committed_view_id == group_.view_id;
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    const MemberLink& link = group_.get_link(slot);
+    if (link.is_lost) report.lost_member_ids.push_back(link.member_id);
+    if (slot < wire::kMemberCount) report.is_clean &= !link.is_lost && !link.has_corrupt_blocks;
+  }
+  if (report == report_) return;
+  report_ = std::move(report);
+  observer_.on_stripe_change();
+}
+
+void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
+  if (is_fenced_) return;
+  const wire::FrameHeader& header = frame.header;
+  // The reply has returned credit.
+  if (view_change_ || reads_.has_queued() || writes_.has_queued())
+    link_once(context_.runnable, *this);
+  switch (header.type) {
+    case MessageType::kPromise:
+    case MessageType::kReadTail:
+      if (takeover_ && link.slot < wire::kMemberCount) takeover_->handle_reply(link, frame);
+      return request_step();
+    case MessageType::kRenew:
+      handle_renewal(link, header);
+      return request_step();
+    case MessageType::kRepair:
+      repair_.handle_reply(frame);
+      return request_step();
+    case MessageType::kForward:
+      return;  // A forwarded write only shortens the next sync, so its failure does not matter.
+    default:
+      if (header.view_id != group_.view_id || handle_view_reply(link, frame)) return;
+      group_.penalize(link);
+      is_view_broken_ |= group_.pair.contains(link.slot);
+  }
+}
+
+void Holder::handle_renewal(MemberLink& link, const wire::FrameHeader& header) {
+  link.is_renewing = false;
+  if (header.result == wire::Result::kStaleView) return;
+  if (header.result != wire::Result::kOk) return group_.penalize(link);
+  reads_.extend_lease(link, std::min(TimePoint{Duration{header.request_id}}, group_.get_time()));
+  if ((header.flags & wire::kFlagCommit) != 0) {
+    link.committed_view_id = header.view_id;
+    link.committed_through = header.settled_through;
+  }
+}
+
+bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  if (header.type == MessageType::kSync) {
+    request_step();
+    if (!recovery_.handle_sync_reply(frame)) return true;
+    if (!view_change_) return header.result == wire::Result::kOk;
+  }
+  if (!group_.pair.contains(link.slot)) return false;
+  if (view_change_) {
+    if (is_view_broken_) return true;
+    if (!view_change_->handle_reply(link, frame)) return false;
+    if (view_change_->is_accepted()) enter_accepted_view(view_change_->get_start_time());
+    if (header.type == MessageType::kAccept) request_step();
+    return true;
+  }
+  if (header.type == MessageType::kRead || header.type == MessageType::kList) {
+    return reads_.handle_reply(link, frame);
+  }
+  const auto status = wire::read_body<wire::MemberStatus>(frame);
+  if (header.type != MessageType::kAppend || header.result != wire::Result::kOk || !status) {
+    return false;
+  }
+  writes_.record_stored(link.slot, status->last_sequence);
+  writes_.acknowledge(header.phase);
+  return true;
+}
+
+void Holder::on_reset(MemberLink& link) {
+  if (takeover_) takeover_->handle_reset(link);
+  repair_.handle_reset(link);
+  recovery_.handle_reset(link);
+  is_view_broken_ |= group_.pair.contains(link.slot);
+  request_step();
+}
+
+void Holder::on_fenced() {
+  is_fenced_ = true;
+  observer_.on_stripe_change();
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/read_path.h"
+#include "replication/takeover.h"
+#include "replication/view_change.h"
+#include "replication/write_path.h"
+
+namespace keel::replication {
+
+class Holder;
+
+// What the holders of one core share.
+struct HolderContext {
+  transport::ConnectionPool& connection_pool;
+  BufferPool& buffer_pool;
+  Duration read_lease;
+  // Holders that may have something to send. The core calls Holder::run on each, and unlinks it.
+  IntrusiveList<Holder, Holder> runnable;
+};
+
+class HolderObserver {
+ public:
+  virtual ~HolderObserver() = default;
+
+  // The holder's report, is_fenced, has_taken_over or is_flushed may have changed. The observer
+  // must not call the holder's mutating functions from here.
+  virtual void on_stripe_change() = 0;
+};
+
+// The lease holder's side of one stripe, and the only proposer of its views. It fails over without
+// the control plane. docs/replication.md states the rules.
+class Holder final : public ListNode<Holder>, private LinkObserver {
+ public:
+  // With `must_wait`, the first write waits until a previous holder's read lease has ended.
+  Holder(HolderContext& context, HolderObserver& observer, const qos::ServiceCounters& counters,
+         const wire::StripeGrant& grant, bool must_wait);
+
+  // Queues `operation`. Writes take effect in the order of submission.
+  void submit(StripeOperation& operation);
+  // Sends what it can. The core's time must have been read after the application submitted the
+  // queued reads, because the read lease is checked against it.
+  void run();
+
+  void update_grant(const wire::StripeGrant& grant);
+  const wire::StripeReport& get_report() const { return report_; }
+  std::uint64_t get_failover_count() const { return failover_count_; }
+
+  // The previous holder can no longer have a write acknowledged.
+  bool has_taken_over() const { return !takeover_; }
+  // Another holder has taken over, or this lease has used all its sequences.
+  bool is_fenced() const { return is_fenced_; }
+  // The time from which no previous holder reads, or kNever if it is not known yet.
+  TimePoint get_exclusive_time() const { return exclusive_time_; }
+
+  // Has the members settle their tails durably, so that the next holder has nothing to adopt.
+  void start_flush();
+  bool is_flushed() const { return is_flushed_; }
+
+  // Closes the channels and forgets all operations, without completing them.
+  void stop();
+
+ private:
+  void on_reply(MemberLink& link, const wire::Frame& frame) override;
+  void on_reset(MemberLink& link) override;
+  void on_link_change() override { request_step(); }
+  void on_fenced() override;
+
+  bool is_serving() const { return !takeover_ && !view_change_ && !is_view_broken_; }
+  void request_step();
+  // Everything but reads and writes. It runs after each event that is not a successful reply to
+  // one.
+  void step();
+  void step_takeover();
+  void check_view();
+  void propose_view(Pair pair);
+  void check_idle();
+  bool flush_members();
+  void update_report();
+
+  void handle_renewal(MemberLink& link, const wire::FrameHeader& header);
+  // Returns false if a working member does not give this reply.
+  bool handle_view_reply(MemberLink& link, const wire::Frame& frame);
+  void enter_accepted_view(TimePoint proposal_time);
+
+  HolderContext& context_;
+  HolderObserver& observer_;
+  Timer timer_;
+  StripeGroup group_;
+  BlockRepair repair_;
+  Recovery recovery_;
+  ReadPath reads_;
+  WritePath writes_;
+  std::unique_ptr<Takeover> takeover_;
+  std::optional<ViewChange> view_change_;
+
+  // A request of the current view was lost or refused. Nothing is resent within a view.
+  bool is_view_broken_ = true;
+  bool needs_step_ = true;
+  bool needs_connection_ = true;
+  bool has_served_ = false;
+  bool is_fenced_ = false;
+  bool is_stopped_ = false;
+  bool is_flush_requested_ = false;
+  bool is_flushed_ = false;
+  TimePoint exclusive_time_;
+  TimePoint activity_time_;
+  Duration rejoin_timeout_;
+  std::uint64_t failover_count_ = 0;
+  wire::StripeReport report_;
+};
+
+}  // namespace keel::replication

@@ -1,0 +1,78 @@
+#include "replication/member_link.h"
+
+#include <algorithm>
+
+#include "transport/connection_pool.h"
+
+namespace keel::replication {
+
+using wire::MessageType;
+
+MemberLink::MemberLink(transport::ConnectionPool& pool, LinkObserver& observer,
+                       LeaseEpoch lease_epoch, MemberId id)
+    : member_id(id),
+      channel(pool, *this),
+      timers_(pool.get_timers()),
+      observer_(observer),
+      lease_epoch_(lease_epoch) {}
+
+void MemberLink::on_reply(const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  record_flags(header.flags);
+  if (header.type == MessageType::kOpen || header.result == wire::Result::kStaleView) {
+    const auto status = wire::read_body<wire::MemberStatus>(frame).value_or(wire::MemberStatus{});
+    if (get_epoch(status.promised_view_id) > lease_epoch_) return observer_.on_fenced();
+    if (header.type == MessageType::kOpen) {
+      is_lost |= has_rolled_back(header, status);
+      return observer_.on_link_change();
+    }
+  }
+  if (header.result == wire::Result::kOk) record_confirmation(frame);
+  if (!is_lost) observer_.on_reply(*this, frame);
+}
+
+void MemberLink::on_reset() {
+  is_renewing = false;
+  observer_.on_reset(*this);
+}
+
+void MemberLink::record_flags(std::uint8_t flags) {
+  reply_time = timers_.get_time();
+  is_full = (flags & wire::kFlagFull) != 0;
+  const bool reports_corrupt_blocks = (flags & wire::kFlagCorruptBlocks) != 0;
+  if (std::exchange(has_corrupt_blocks, reports_corrupt_blocks) != reports_corrupt_blocks) {
+    observer_.on_link_change();
+  }
+}
+
+void MemberLink::record_confirmation(const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  switch (header.type) {
+    case MessageType::kAccept:
+    case MessageType::kAppend:
+      if (const auto status = wire::read_body<wire::MemberStatus>(frame)) {
+        confirmed_.accepted_view_id = status->accepted_view_id;
+        confirmed_.last_sequence = status->last_sequence;
+      }
+      [[fallthrough]];
+    case MessageType::kSync:
+      confirmed_settled_through_ = std::max(confirmed_settled_through_, header.settled_through);
+      [[fallthrough]];
+    case MessageType::kPromise:
+    case MessageType::kRenew:
+      confirmed_.promised_view_id = std::max(confirmed_.promised_view_id, header.view_id);
+      return;
+    default:
+      return;
+  }
+}
+
+bool MemberLink::has_rolled_back(const wire::FrameHeader& header,
+                                 const wire::MemberStatus& status) const {
+  return status.promised_view_id < confirmed_.promised_view_id ||
+         header.settled_through < confirmed_settled_through_ ||
+         std::pair{status.accepted_view_id, status.last_sequence} <
+             std::pair{confirmed_.accepted_view_id, confirmed_.last_sequence};
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+
+#include "transport/channel.h"
+
+namespace keel::replication {
+
+class MemberLink;
+
+class LinkObserver {
+ public:
+  virtual ~LinkObserver() = default;
+
+  // A reply to a request of the holder, from a member that is not lost.
+  virtual void on_reply(MemberLink& link, const wire::Frame& frame) = 0;
+  // The link's unanswered requests will never be answered.
+  virtual void on_reset(MemberLink& link) = 0;
+  // The link opened, or its health or its flags changed.
+  virtual void on_link_change() = 0;
+  // The member has promised a holder with a higher lease epoch.
+  virtual void on_fenced() = 0;
+};
+
+// The holder's channel to one member, and what the holder knows about that member.
+class MemberLink final : private transport::ChannelObserver {
+ public:
+  MemberLink(transport::ConnectionPool& pool, LinkObserver& observer, LeaseEpoch lease_epoch,
+             MemberId id);
+
+  // Requests can be sent, though perhaps nobody answers.
+  bool is_usable(TimePoint now) const { return channel.is_open() && !is_lost && now >= retry_time; }
+  bool is_healthy(TimePoint now) const {
+    return channel.get_health() == transport::Health::kGood && !is_lost && now >= retry_time;
+  }
+  bool is_available(TimePoint now) const { return channel.is_open() && is_healthy(now); }
+
+  const MemberId member_id;
+  std::uint32_t slot = 0;
+  transport::Channel channel;
+
+  // The member no longer has a write or a promise that it confirmed, so it is never used again.
+  bool is_lost = false;
+  // The member has every settled write, so it can accept a view without a sync.
+  bool is_current = false;
+  // After an error, the member is left alone until this time.
+  TimePoint retry_time;
+
+  // From the member's last reply.
+  bool is_full = false;
+  bool has_corrupt_blocks = false;
+  TimePoint reply_time;
+
+  bool is_renewing = false;
+  // Until this time, no later holder can have acknowledged a write through this member.
+  TimePoint read_lease_end;
+  // The view and the member's settled_through at its last renewal with kFlagCommit.
+  ViewId committed_view_id{};
+  Sequence committed_through{};
+
+ private:
+  void on_reply(const wire::Frame& frame) override;
+  void on_reset() override;
+  void on_health_change() override { observer_.on_link_change(); }
+
+  void record_flags(std::uint8_t flags);
+  void record_confirmation(const wire::Frame& frame);
+  bool has_rolled_back(const wire::FrameHeader& header, const wire::MemberStatus& status) const;
+
+  const TimerQueue& timers_;
+  LinkObserver& observer_;
+  const LeaseEpoch lease_epoch_;
+  // What the member has reported as durable.
+  wire::MemberStatus confirmed_;
+  Sequence confirmed_settled_through_{};
+};
+
+}  // namespace keel::replication

@@ -1,0 +1,148 @@
+#include "replication/read_path.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+namespace {
+
+wire::ListRequest make_list_request(const StripeOperation& operation) {
+  const store::Extent& range = operation.write.extent;
+  return {.first_block = range.first_block, .end_block = range.get_end_block()};
+}
+
+// Returns false if the reply is malformed.
+bool deliver_result(StripeOperation& operation, const wire::Frame& frame) {
+  if (operation.kind == StripeOperation::Kind::kList) {
+    const auto list = wire::parse_list(frame, make_list_request(operation));
+    if (list) operation.on_list(*list);
+    return list.has_value();
+  }
+  wire::ReceivedBlocks storage;
+  const std::span blocks{storage.data(), operation.write.extent.block_count};
+  const auto is_corrupt = [](const wire::ReceivedBlock& block) {
+    return block.info.state == store::BlockState::kCorrupt;
+  };
+  if (!wire::parse_blocks(frame, blocks.size(), storage) ||
+      std::ranges::any_of(blocks, is_corrupt)) {
+    return false;
+  }
+  operation.on_blocks(blocks);
+  return true;
+}
+
+}  // namespace
+
+bool ReadPath::start_next() {
+  if (queued_.empty() || !has_read_lease()) return false;
+  MemberLink* const replica = choose_replica(queued_.front());
+  if (replica == nullptr) return false;
+
+  StripeOperation& operation = take_front(queued_);
+  if (free_ids_.empty()) {
+    free_ids_.push_back(in_flight_.size());
+    in_flight_.push_back(nullptr);
+  }
+  wire::FrameHeader header{.flags = operation.get_request_flags(), .request_id = free_ids_.back()};
+  free_ids_.pop_back();
+  in_flight_[header.request_id] = &operation;
+
+  if (operation.kind == StripeOperation::Kind::kList) {
+    header.type = wire::MessageType::kList;
+    group_.send(*replica, header, {get_object_bytes(make_list_request(operation))});
+  } else {
+    const store::Extent& range = operation.write.extent;
+    header.type = wire::MessageType::kRead;
+    header.credit = range.block_count;
+    group_.send(*replica, header,
+                {get_object_bytes(wire::ReadRequest{range.first_block, range.block_count})});
+  }
+  return true;
+}
+
+// A later holder needs the promise of a member of this pair, and then waits for one read lease
+// before it writes. So a read that starts within both members' leases misses no write.
+bool ReadPath::has_read_lease() {
+  const TimePoint now = group_.get_time();
+  bool is_valid = true;
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    MemberLink& link = group_.get_link(slot);
+    if (now + read_lease_ / 2 >= link.read_lease_end) group_.renew(link);
+    is_valid &= now < link.read_lease_end;
+  }
+  return is_valid;
+}
+
+void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
+  link.read_lease_end = std::max(link.read_lease_end, send_time + read_lease_);
+}
+
+// Returns the replica with the least unanswered work, and alternates between equal ones.
+MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
+  preferred_slot_ ^= 1;
+  MemberLink* best = nullptr;
+  for (const std::uint32_t slot : {preferred_slot_, preferred_slot_ ^ 1}) {
+    MemberLink& link = group_.get_link(slot);
+    if (group_.pair.contains(slot) && (operation.corrupt_slot_mask_ >> slot & 1) == 0 &&
+        link.channel.has_credit() &&
+        (best == nullptr || link.channel.get_used_credit() < best->channel.get_used_credit())) {
+      best = &link;
+    }
+  }
+  return best;
+}
+
+bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  if (header.request_id >= in_flight_.size() || in_flight_[header.request_id] == nullptr)
+    return false;
+  StripeOperation& operation = *in_flight_[header.request_id];
+  const bool is_corrupt = header.result == wire::Result::kCorrupt;
+  if (!is_corrupt && (header.result != wire::Result::kOk || !deliver_result(operation, frame))) {
+    return false;
+  }
+  in_flight_[header.request_id] = nullptr;
+  free_ids_.push_back(header.request_id);
+  if (is_corrupt) {
+    link.has_corrupt_blocks = true;
+    handle_corruption(operation, link);
+  } else {
+    operation.corrupt_slot_mask_ = 0;
+    operation.on_completion(StatusCode::kOk, header.phase);
+  }
+  return true;
+}
+
+void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& link) {
+  group_.step_at(group_.get_time());
+  operation.corrupt_slot_mask_ |= 1U << link.slot;
+  if (group_.pair.is_clean() && operation.corrupt_slot_mask_ != 0b11) {
+    return queued_.push_front(operation);
+  }
+  operation.corrupt_slot_mask_ = 0;
+  const BlockRepair::Ticket ticket = operation.repair_ticket_.value_or(repair_.get_ticket());
+  if (repair_.is_exhausted(ticket)) {
+    return operation.on_completion(StatusCode::kCorrupt, qos::Phase::kWeight);
+  }
+  operation.repair_ticket_ = ticket;
+  awaiting_repair_.push_back(operation);
+}
+
+void ReadPath::retry_in_flight() {
+  for (StripeOperation* const operation : in_flight_) {
+    if (operation != nullptr) queued_.push_front(*operation);
+  }
+  in_flight_.clear();
+  free_ids_.clear();
+  // The next pair may not contain the replica that a read has yet to try.
+  for (StripeOperation& operation : queued_) operation.corrupt_slot_mask_ = 0;
+}
+
+void ReadPath::retry_corrupt() { queued_.splice(queued_.begin(), awaiting_repair_); }
+
+void ReadPath::clear() {
+  retry_in_flight();
+  retry_corrupt();
+  queued_.clear();
+}
+
+}  // namespace keel::replication

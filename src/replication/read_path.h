@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/stripe_group.h"
+#include "replication/stripe_operation.h"
+
+namespace keel::replication {
+
+// The reads and listings of one stripe: the read lease, the choice of a replica, and retries.
+class ReadPath {
+ public:
+  ReadPath(StripeGroup& group, BlockRepair& repair, Duration read_lease)
+      : group_(group), repair_(repair), read_lease_(read_lease) {}
+
+  void enqueue(StripeOperation& operation) { queued_.push_back(operation); }
+  bool has_queued() const { return !queued_.empty(); }
+  bool is_idle() const {
+    return queued_.empty() && awaiting_repair_.empty() && free_ids_.size() == in_flight_.size();
+  }
+
+  // Sends the first queued read if it can, and returns whether it did. Requires an accepted view.
+  bool start_next();
+  // Requires a reply in the current view. Returns false if a working member does not give it.
+  [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
+  // Records that `link` had no later holder's promise at `send_time`.
+  void extend_lease(MemberLink& link, TimePoint send_time) const;
+
+  void retry_in_flight();
+  void retry_corrupt();
+  void clear();
+
+ private:
+  bool has_read_lease();
+  MemberLink* choose_replica(const StripeOperation& operation);
+  void handle_corruption(StripeOperation& operation, const MemberLink& link);
+
+  StripeGroup& group_;
+  BlockRepair& repair_;
+  const Duration read_lease_;
+  OperationList queued_;
+  OperationList awaiting_repair_;
+  std::vector<StripeOperation*> in_flight_;  // By request_id, which is unique within a view.
+  std::vector<std::uint32_t> free_ids_;
+  std::uint32_t preferred_slot_ = 0;
+};
+
+}  // namespace keel::replication

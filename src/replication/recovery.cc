@@ -1,0 +1,141 @@
+#include "replication/recovery.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+namespace {
+
+// The delay between a failover and the rejoin doubles while failovers recur.
+constexpr Duration kRejoinDelayMin = 50ms;
+constexpr Duration kRejoinDelayMax = 8s;
+constexpr Duration kStablePeriod = 10s;
+// Spreads the handshakes of the many stripes that see one node return.
+constexpr Duration kStartJitter = 100ms;
+
+// After a sync this small, the last one takes a few round trips, and I/O can wait for it.
+constexpr std::uint64_t kShortSyncExtentCount = 512;
+constexpr std::uint64_t kShortSyncBlockCount = 64;
+// If syncs do not get shorter, try the view change anyway: the holder abandons a slow one.
+constexpr std::uint32_t kSyncCountMax = 16;
+
+}  // namespace
+
+std::optional<Pair> Recovery::step() {
+  if (requested_swap_) return std::nullopt;
+  const TimePoint now = group_.get_time();
+  if (target_ != nullptr && !target_->is_available(now)) restart();
+
+  const wire::Capability& capability = group_.get_grant().capability;
+  const Pair pair = group_.pair;
+  if (capability.has_candidate() && group_.get_link(wire::kCandidateSlot).is_available(now)) {
+    // Only the member outside the pair is replaced, so that the pair is a majority of the old and
+    // of the new membership.
+    if (capability.replaced_slot == wire::kWitnessSlot) {
+      if (pair.is_clean()) requested_swap_ = group_.get_grant().membership_version;
+    } else if (pair.is_clean() || pair.excluded_slot == capability.replaced_slot) {
+      return replace_replica(capability.replaced_slot);
+    }
+  }
+  if (pair.is_clean()) return std::nullopt;
+  return rejoin(group_.get_link(pair.excluded_slot));
+}
+
+std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
+  const std::uint32_t source_slot = 1 - replaced_slot;
+  if (!continue_sync(group_.get_link(wire::kCandidateSlot), source_slot)) return std::nullopt;
+  if (group_.pair.is_clean()) {
+    if (group_.get_link(wire::kWitnessSlot).is_available(group_.get_time())) {
+      return Pair{replaced_slot};
+    }
+  } else if (synced_through_ >= fill_through_) {
+    requested_swap_ = group_.get_grant().membership_version;
+  } else {
+    start_next_sync(source_slot);
+  }
+  return std::nullopt;
+}
+
+std::optional<Pair> Recovery::rejoin(MemberLink& replica) {
+  const std::uint32_t source_slot = 1 - replica.slot;
+  if (!replica.is_available(group_.get_time()) || !continue_sync(replica, source_slot)) {
+    return std::nullopt;
+  }
+  const bool is_short = last_sync_.listed_extent_count <= kShortSyncExtentCount &&
+                        last_sync_.pulled_block_count <= kShortSyncBlockCount;
+  if (is_short || sync_count_ >= kSyncCountMax) return Pair{wire::kWitnessSlot};
+  start_next_sync(source_slot);
+  return std::nullopt;
+}
+
+bool Recovery::continue_sync(MemberLink& target, std::uint32_t source_slot) {
+  if (target_ == &target) return !is_syncing_;
+  if (target_ != nullptr) restart();
+  const TimePoint now = group_.get_time();
+  if (start_time_ == TimePoint{})
+    start_time_ = now + draw_duration(group_.get_random(), kStartJitter);
+  const TimePoint start_time = std::max(start_time_, stable_time_ - kStablePeriod);
+  if (now < start_time) {
+    group_.step_at(start_time);
+  } else {
+    start_time_ = {};
+    target_ = &target;
+    start_next_sync(source_slot);
+  }
+  return false;
+}
+
+void Recovery::start_next_sync(std::uint32_t source_slot) {
+  is_syncing_ = true;
+  send_sync(*target_, source_slot, 0);
+}
+
+void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags) {
+  source_slot_ = source_slot;
+  wire::PullRequest request = repair_.make_pull_request(source_slot);
+  if (repair_.is_exhausted(corrupt_ticket_)) request.lost_block = corrupt_block_;
+  group_.send(target,
+              {.type = wire::MessageType::kSync, .flags = flags, .request_id = ++sync_request_id_},
+              {get_object_bytes(request)});
+}
+
+bool Recovery::handle_sync_reply(const wire::Frame& frame) {
+  if (frame.header.request_id != sync_request_id_) return false;
+  const auto reply = wire::read_body<wire::PullReply>(frame).value_or(wire::PullReply{});
+  if (frame.header.result == wire::Result::kCorrupt) {
+    group_.get_link(source_slot_).has_corrupt_blocks = true;
+    if (std::exchange(corrupt_block_, reply.corrupt_block) != reply.corrupt_block) {
+      corrupt_ticket_ = repair_.get_ticket();
+    }
+  } else if (frame.header.result == wire::Result::kOk) {
+    corrupt_block_ = wire::kNoBlock;
+  }
+  is_syncing_ = false;
+  if (frame.header.result != wire::Result::kOk) {
+    restart();
+  } else if (target_ != nullptr) {
+    ++sync_count_;
+    last_sync_ = reply;
+    synced_through_ = frame.header.settled_through;
+  }
+  return true;
+}
+
+void Recovery::restart() {
+  target_ = nullptr;
+  is_syncing_ = false;
+  sync_count_ = 0;
+  ++sync_request_id_;
+}
+
+void Recovery::handle_failover() {
+  const TimePoint now = group_.get_time();
+  rejoin_delay_ =
+      now < stable_time_ ? std::min(2 * rejoin_delay_, kRejoinDelayMax) : kRejoinDelayMin;
+  stable_time_ = now + rejoin_delay_ + kStablePeriod;
+}
+
+void Recovery::handle_reset(const MemberLink& link) {
+  if (&link == target_) restart();
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,121 @@
+#include "replication/stripe_group.h"
+
+#include <algorithm>
+
+#include "transport/connection_pool.h"
+
+namespace keel::replication {
+namespace {
+
+constexpr Duration kErrorPenalty = 100ms;
+
+}  // namespace
+
+StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
+                         const qos::ServiceCounters& counters, const wire::StripeGrant& grant)
+    : view_id(get_first_of_epoch<ViewId>(grant.capability.lease_epoch)),
+      pool_(pool),
+      timers_(pool.get_timers()),
+      observer_(observer),
+      timer_(timer),
+      counters_(counters) {
+  set_grant(grant);
+}
+
+RandomEngine& StripeGroup::get_random() const { return pool_.get_random(); }
+
+void StripeGroup::set_grant(const wire::StripeGrant& grant) {
+  grant_ = grant;
+  auto old_links = std::move(links_);
+  for (std::uint32_t slot = 0; slot < wire::kSlotCount; ++slot) {
+    if (slot == wire::kCandidateSlot && !grant.capability.has_candidate()) continue;
+    const MemberId member_id = grant.capability.members[slot].member_id;
+    const auto old_link = std::ranges::find_if(
+        old_links, [&](const auto& link) { return link && link->member_id == member_id; });
+    links_[slot] = old_link != old_links.end()
+                       ? std::move(*old_link)
+                       : std::make_unique<MemberLink>(pool_, observer_,
+                                                      grant.capability.lease_epoch, member_id);
+    links_[slot]->slot = slot;
+  }
+  if (is_connected_) connect();
+}
+
+void StripeGroup::connect() {
+  is_connected_ = true;
+  for (const auto& link : links_) {
+    if (!link) continue;
+    link->channel.open({.endpoint = grant_.endpoints[link->slot],
+                        .member_id = link->member_id,
+                        .capability = grant_.capability,
+                        .signature = grant_.signature});
+  }
+}
+
+void StripeGroup::disconnect() {
+  is_connected_ = false;
+  for (const auto& link : links_) {
+    if (!link) continue;
+    link->channel.close();
+    link->is_renewing = false;
+  }
+}
+
+std::optional<Pair> StripeGroup::choose_pair() const {
+  const auto get_rank = [&](Pair option) {
+    return std::pair{count_healthy(option), count_current(option)};
+  };
+  std::optional<Pair> best;
+  for (const Pair option : {Pair{wire::kWitnessSlot}, Pair{0}, Pair{1}}) {
+    const bool is_usable = std::ranges::all_of(option.get_slots(), [&](std::uint32_t slot) {
+      return links_[slot]->is_usable(get_time());
+    });
+    if (is_usable && (!best || get_rank(option) > get_rank(*best))) best = option;
+  }
+  return best;
+}
+
+unsigned StripeGroup::count_healthy(Pair candidate) const {
+  return std::ranges::count_if(candidate.get_slots(), [&](std::uint32_t slot) {
+    return links_[slot]->is_healthy(get_time());
+  });
+}
+
+unsigned StripeGroup::count_current(Pair candidate) const {
+  return std::ranges::count_if(candidate.get_slots(),
+                               [&](std::uint32_t slot) { return links_[slot]->is_current; });
+}
+
+void StripeGroup::penalize(MemberLink& link) {
+  link.retry_time = get_time() + kErrorPenalty + draw_duration(get_random(), kErrorPenalty);
+  step_at(get_time());
+}
+
+void StripeGroup::send(MemberLink& link, wire::FrameHeader header,
+                       std::initializer_list<Bytes> body, Bytes data) {
+  header.view_id = view_id;
+  header.settled_through = settled_through;
+  header.delta_base = delta_base;
+  header.counters = counters_;
+  link.channel.send(header, body, data);
+}
+
+void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const store::Write& write,
+                             Sequence previous_sequence) {
+  const wire::WriteRequest request{write.extent, previous_sequence};
+  const std::uint32_t block_count = write.extent.get_data_block_count();
+  header.credit = block_count;
+  send(link, header,
+       {get_object_bytes(request), std::as_bytes(std::span{write.checksums.data(), block_count})},
+       write.data.get_bytes());
+}
+
+void StripeGroup::renew(MemberLink& link, std::uint8_t flags) {
+  if (link.is_renewing || !link.is_usable(get_time())) return;
+  link.is_renewing = true;
+  send(link, {.type = wire::MessageType::kRenew,
+              .flags = flags,
+              .request_id = static_cast<std::uint64_t>(get_time().time_since_epoch().count())});
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/intrusive_list.h"
+#include "keel/status.h"
+#include "replication/block_repair.h"
+#include "wire/messages.h"
+
+namespace keel::replication {
+
+// One read, write, trim or listing of consecutive blocks of a stripe. Its submitter keeps it alive
+// until on_completion or Holder::stop, and never has two in flight that overlap, unless both are
+// reads or both are writes. Callbacks may submit operations.
+class StripeOperation : public ListNode<StripeOperation> {
+ public:
+  enum class Kind : std::uint8_t { kRead, kList, kWrite };
+
+  virtual ~StripeOperation() = default;
+
+  // One of these precedes the successful completion of kRead and kList. No block is kCorrupt.
+  virtual void on_blocks(std::span<const wire::ReceivedBlock> /*blocks*/) {}
+  virtual void on_list(const wire::ReceivedList& /*list*/) {}
+  // `code` is kOk, kNoSpace or kCorrupt. `phase` is that in which the shard served the operation.
+  virtual void on_completion(StatusCode code, qos::Phase phase) = 0;
+
+  Kind kind = Kind::kRead;
+  bool is_first_part = false;  // Of an application request.
+  // The range of any kind of operation, and the data of a write. The holder sets the sequence.
+  store::Write write;
+
+  std::uint8_t get_request_flags() const { return is_first_part ? wire::kFlagFirstPart : 0; }
+
+ private:
+  friend class ReadPath;
+
+  std::uint8_t corrupt_slot_mask_ = 0;
+  std::optional<BlockRepair::Ticket> repair_ticket_;
+};
+
+using OperationList = IntrusiveList<StripeOperation, StripeOperation>;
+
+}  // namespace keel::replication

@@ -1,0 +1,69 @@
+#include "replication/view_change.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+
+using wire::MessageType;
+using wire::Result;
+
+ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, Pair pair)
+    : group_(group), writes_(writes), recovery_(recovery), start_time_(group.get_time()) {
+  group.view_id = get_successor(group.view_id);
+  group.pair = pair;
+  writes.begin_view();
+  for (MemberProgress& member : members_) member.next_write = writes.get_unsettled().begin();
+}
+
+void ViewChange::send_requests() {
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    MemberProgress& member = members_[slot];
+    MemberLink& link = group_.get_link(slot);
+    if (member.step != Step::kStaging) continue;
+    const auto end = writes_.get_unsettled().end();
+    for (; member.next_write != end && link.channel.has_credit(); ++member.next_write) {
+      group_.send_write(link, {.type = MessageType::kStage}, member.next_write->write);
+      ++member.staged_write_count;
+    }
+    if (member.next_write == end) send_accept(link, Step::kAccepting);
+  }
+}
+
+void ViewChange::send_accept(MemberLink& link, Step step) {
+  MemberProgress& member = members_[link.slot];
+  member.step = step;
+  group_.send(link, {.type = MessageType::kAccept},
+              {get_object_bytes(wire::AcceptRequest{member.staged_write_count})});
+}
+
+bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {
+  MemberProgress& member = members_[link.slot];
+  const wire::FrameHeader& header = frame.header;
+  if (header.type == MessageType::kAccept && header.result == Result::kBehind &&
+      member.step == Step::kAccepting) {
+    link.is_current = false;
+    const std::uint32_t source_slot = group_.pair.get_partner(link.slot);
+    if (members_[source_slot].step == Step::kSyncing) return false;
+    member.step = Step::kSyncing;
+    recovery_.send_sync(link, source_slot, wire::kFlagUrgent);
+    return true;
+  }
+  if (header.result != Result::kOk) return false;
+  if (header.type == MessageType::kSync) send_accept(link, Step::kAcceptingAfterSync);
+  if (header.type == MessageType::kAccept) {
+    const auto status = wire::read_body<wire::MemberStatus>(frame);
+    if (!status) return false;
+    writes_.record_stored(link.slot, status->last_sequence);
+    member.step = Step::kAccepted;
+    link.is_current = true;
+  }
+  return true;
+}
+
+bool ViewChange::is_accepted() const {
+  return std::ranges::all_of(group_.pair.get_slots(), [&](std::uint32_t slot) {
+    return members_[slot].step == Step::kAccepted;
+  });
+}
+
+}  // namespace keel::replication

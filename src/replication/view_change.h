@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "replication/recovery.h"
+#include "replication/write_path.h"
+
+namespace keel::replication {
+
+// Has both members of a proposed pair replace their tails with the holder's unsettled writes. A
+// member that is behind first syncs from the other one.
+class ViewChange {
+ public:
+  // Proposes `pair` under the group's next view_id. The unsettled writes must not change until the
+  // view is accepted or abandoned.
+  ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, Pair pair);
+
+  // Sends what the members' credit allows.
+  void send_requests();
+  // Requires a reply in this view from a member of the pair. Returns false if the view has failed.
+  [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
+
+  bool is_accepted() const;
+  TimePoint get_start_time() const { return start_time_; }
+
+ private:
+  enum class Step : std::uint8_t { kStaging, kAccepting, kSyncing, kAcceptingAfterSync, kAccepted };
+
+  struct MemberProgress {
+    Step step = Step::kStaging;
+    OperationList::const_iterator next_write;
+    std::uint64_t staged_write_count = 0;
+  };
+
+  void send_accept(MemberLink& link, Step step);
+
+  StripeGroup& group_;
+  WritePath& writes_;
+  Recovery& recovery_;
+  const TimePoint start_time_;
+  std::array<MemberProgress, wire::kMemberCount> members_;
+};
+
+}  // namespace keel::replication

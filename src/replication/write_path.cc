@@ -1,0 +1,115 @@
+#include "replication/write_path.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+namespace {
+
+// How long a member's report that it is full is believed.
+constexpr Duration kFullReportLifetime = 10ms;
+
+}  // namespace
+
+WritePath::WritePath(StripeGroup& group, Recovery& recovery)
+    : group_(group),
+      recovery_(recovery),
+      last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {}
+
+void WritePath::adopt(std::vector<store::Write> writes, TimePoint first_write_time) {
+  first_write_time_ = first_write_time;
+  for (store::Write& write : writes) {
+    ++unsettled_write_count_;
+    unsettled_block_count_ += write.extent.get_data_block_count();
+    adopted_.emplace_back().write = std::move(write);
+    unsettled_.push_back(adopted_.back());
+  }
+}
+
+bool WritePath::has_sequences_left() const {
+  return (to_integer(last_assigned_) & kEpochCounterMax) != kEpochCounterMax;
+}
+
+bool WritePath::start_next() {
+  if (queued_.empty() || !has_sequences_left()) return false;
+  if (group_.get_time() < first_write_time_) {
+    group_.step_at(first_write_time_);
+    return false;
+  }
+  StripeOperation& operation = queued_.front();
+  store::Extent& extent = operation.write.extent;
+  if (!has_window(extent)) return false;
+  const auto slots = group_.pair.get_slots();
+  for (const std::uint32_t slot : slots) {
+    MemberLink& link = group_.get_link(slot);
+    if (link.is_full && extent.kind == store::ExtentKind::kData) return handle_full(link);
+  }
+
+  const Sequence previous_sequence =
+      unsettled_.empty() ? group_.settled_through : unsettled_.back().write.extent.sequence;
+  extent.sequence = last_assigned_ = get_successor(last_assigned_);
+  unsettled_.push_back(take_front(queued_));
+  ++unsettled_write_count_;
+  unsettled_block_count_ += extent.get_data_block_count();
+  for (const std::uint32_t slot : slots) {
+    group_.send_write(group_.get_link(slot),
+                      {.type = wire::MessageType::kAppend, .flags = operation.get_request_flags()},
+                      operation.write, previous_sequence);
+  }
+  return true;
+}
+
+bool WritePath::has_window(const store::Extent& extent) const {
+  const auto [first_slot, second_slot] = group_.pair.get_slots();
+  // A member that is catching up paces the writes too, or it might never finish.
+  const MemberLink* const forward_target = recovery_.get_forward_target();
+  return unsettled_write_count_ < store::kTailWriteCountMax &&
+         unsettled_block_count_ + extent.get_data_block_count() <= store::kTailBlockCountMax &&
+         group_.get_link(first_slot).channel.has_credit() &&
+         group_.get_link(second_slot).channel.has_credit() &&
+         (forward_target == nullptr || forward_target->channel.has_credit());
+}
+
+// Space is checked before a write has a sequence, because afterwards it could not be withdrawn, and
+// would block the trims behind it. Members keep room for the writes that are already in flight.
+bool WritePath::handle_full(MemberLink& link) {
+  const TimePoint expiry_time = link.reply_time + kFullReportLifetime;
+  if (group_.get_time() >= expiry_time) {
+    group_.renew(link);
+    return false;
+  }
+  // A full witness empties when the stale replica rejoins, so the write waits.
+  if (link.slot == wire::kWitnessSlot) {
+    group_.step_at(expiry_time);
+    return false;
+  }
+  take_front(queued_).on_completion(StatusCode::kNoSpace, qos::Phase::kWeight);
+  return true;
+}
+
+void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
+  stored_through_[slot] = std::max(stored_through_[slot], last_sequence);
+}
+
+void WritePath::acknowledge(qos::Phase phase) {
+  const auto [first_slot, second_slot] = group_.pair.get_slots();
+  const Sequence stored_by_both =
+      std::min(stored_through_[first_slot], stored_through_[second_slot]);
+  while (!unsettled_.empty() && unsettled_.front().write.extent.sequence <= stored_by_both) {
+    StripeOperation& operation = take_front(unsettled_);
+    --unsettled_write_count_;
+    unsettled_block_count_ -= operation.write.extent.get_data_block_count();
+    group_.settled_through = operation.write.extent.sequence;
+    if (MemberLink* const target = recovery_.get_forward_target()) {
+      group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write);
+    }
+    operation.on_completion(StatusCode::kOk, phase);
+  }
+  if (group_.pair.is_clean()) group_.delta_base = group_.settled_through;
+}
+
+void WritePath::clear() {
+  queued_.clear();
+  unsettled_.clear();
+}
+
+}  // namespace keel::replication

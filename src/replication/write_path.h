@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <vector>
+
+#include "replication/recovery.h"
+#include "replication/stripe_group.h"
+#include "replication/stripe_operation.h"
+
+namespace keel::replication {
+
+// The writes and trims of one stripe: assigns sequences, sends each write to both members of the
+// pair, and acknowledges in sequence order. A write that has a sequence is never withdrawn.
+class WritePath {
+ public:
+  WritePath(StripeGroup& group, Recovery& recovery);
+
+  // Starts with the unsettled writes of earlier holders. New writes wait for `first_write_time`.
+  void adopt(std::vector<store::Write> writes, TimePoint first_write_time);
+
+  void enqueue(StripeOperation& operation) { queued_.push_back(operation); }
+  bool has_queued() const { return !queued_.empty(); }
+  bool is_idle() const { return queued_.empty() && unsettled_.empty(); }
+  bool has_sequences_left() const;
+  const OperationList& get_unsettled() const { return unsettled_; }
+
+  // Sends or fails the first queued write if it can, and returns whether it did. Requires an
+  // accepted view.
+  bool start_next();
+
+  // Forgets what the members have stored, because a new view replaces their tails.
+  void begin_view() { stored_through_ = {}; }
+  void record_stored(std::uint32_t slot, Sequence last_sequence);
+  // Settles the writes that both members have stored. Requires an accepted view.
+  void acknowledge(qos::Phase phase);
+
+  void clear();
+
+ private:
+  struct AdoptedWrite final : StripeOperation {
+    void on_completion(StatusCode /*code*/, qos::Phase /*phase*/) override { write.data = {}; }
+  };
+
+  bool has_window(const store::Extent& extent) const;
+  // Fails the first queued write or leaves it waiting. Returns whether it failed it.
+  bool handle_full(MemberLink& link);
+
+  StripeGroup& group_;
+  Recovery& recovery_;
+  OperationList queued_;
+  OperationList unsettled_;
+  std::uint32_t unsettled_write_count_ = 0;
+  std::uint32_t unsettled_block_count_ = 0;
+  Sequence last_assigned_;
+  std::array<Sequence, wire::kMemberCount> stored_through_{};
+  TimePoint first_write_time_ = kNever;
+  std::list<AdoptedWrite> adopted_;
+};
+
+}  // namespace keel::replication

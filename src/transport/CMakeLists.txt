@@ -1,0 +1,1 @@
+keel_add_library(transport keel_wire)

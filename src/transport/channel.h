@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/backoff.h"
+#include "base/timer_queue.h"
+#include "transport/connection.h"
+#include "wire/messages.h"
+
+namespace keel::transport {
+
+class ConnectionPool;
+class ShardConnection;
+
+struct ChannelTarget {
+  Endpoint endpoint;
+  MemberId member_id{};
+  wire::Capability capability;
+  wire::Digest signature{};
+};
+
+// An observer may close its own channel in a callback, but no other, and may not destroy any.
+class ChannelObserver {
+ public:
+  virtual ~ChannelObserver() = default;
+
+  // Any reply, including the one to kOpen that makes the channel open.
+  virtual void on_reply(const wire::Frame& frame) = 0;
+  // The channel was open and is not any more. Its unanswered requests will never be answered.
+  virtual void on_reset() = 0;
+  // The channel's Health may have changed.
+  virtual void on_health_change() = 0;
+};
+
+enum class Health : std::uint8_t {
+  kGood,       // Nothing is known against the member.
+  kSlowMedia,  // The shard answers, and reports that its device does not.
+  kSilent,     // The shard missed a ping timeout, or the last connection to it failed.
+  kGone,       // The shard answers, and does not have the member or rejects the capability.
+};
+
+// A client's ordered, flow-controlled stream of requests to one member. From open() to close(), it
+// reconnects by itself.
+class Channel : public ListNode<Channel> {
+ public:
+  Channel(ConnectionPool& pool, ChannelObserver& observer);
+  ~Channel() { close(); }
+
+  // Calling it again with the same endpoint and member replaces the capability without a reset.
+  void open(const ChannelTarget& target);
+  void close();
+
+  bool is_open() const { return is_open_; }
+  Health get_health() const;
+  std::uint32_t get_used_credit() const { return used_credit_; }
+  bool has_credit() const { return is_open_ && used_credit_ < credit_window_; }
+
+  // Requires is_open(). The caller checks has_credit() before a request that moves data.
+  void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Bytes data = {});
+
+ private:
+  friend class ShardConnection;
+
+  void send_open();
+  void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data);
+  bool handle_reply(const wire::Frame& frame);
+  void handle_disconnect();
+  void reset();
+
+  ConnectionPool& pool_;
+  ChannelObserver& observer_;
+  ShardConnection* connection_ = nullptr;
+  std::uint32_t id_ = 0;  // Zero until kOpen is sent. It changes with each reset.
+  std::uint32_t used_credit_ = 0;
+  std::uint32_t credit_window_ = wire::kCreditWindowMin;
+  bool is_open_ = false;
+  bool is_refused_ = false;
+  ChannelTarget target_;
+  Backoff open_backoff_{10ms, 1s};
+  Timer open_timer_;
+};
+
+}  // namespace keel::transport

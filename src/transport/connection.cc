@@ -1,0 +1,154 @@
+#include "transport/connection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace keel::transport {
+namespace {
+
+// Together these bound one iteration's time in system calls and frame handlers.
+constexpr std::size_t kReceiveBytesMax = 128 << 10;
+constexpr std::size_t kSendBytesMax = 256 << 10;
+constexpr unsigned kConnectionsPerPollMax = 16;
+
+constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
+
+std::uint32_t compute_frame_checksum(Bytes header_and_body) {
+  return compute_checksum(header_and_body.subspan(sizeof(wire::FrameHeader::checksum)));
+}
+
+void append(std::vector<std::byte>& output, Bytes bytes) {
+  output.insert(output.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+Connection::Connection(ConnectionSet& set, std::size_t unsent_bytes_max)
+    : set_(set), unsent_bytes_max_(unsent_bytes_max) {}
+
+void Connection::attach_socket(std::unique_ptr<io::Socket> socket) {
+  socket_ = std::move(socket);
+  socket_->set_observer(*this);
+}
+
+void Connection::disconnect() {
+  socket_.reset();
+  ListNode<ReadableTag>::unlink();
+  ListNode<UnflushedTag>::unlink();
+  partial_frame_.clear();
+  output_.clear();
+  sent_bytes_ = 0;
+  is_socket_full_ = false;
+  is_receiving_ = true;
+  on_disconnect();
+}
+
+void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> body, Segments data) {
+  if (!socket_) return;
+  std::size_t body_bytes = 0;
+  std::size_t data_bytes = 0;
+  for (const Bytes segment : body) body_bytes += segment.size();
+  for (const Bytes segment : data) data_bytes += segment.size();
+  header.body_bytes = body_bytes;
+  header.data_block_count = data_bytes / kBlockBytes;
+
+  const std::size_t frame_offset = output_.size();
+  append(output_, get_object_bytes(header));
+  for (const Bytes segment : body) append(output_, segment);
+  const std::uint32_t checksum = compute_frame_checksum(Bytes{output_}.subspan(frame_offset));
+  std::memcpy(&output_[frame_offset], &checksum, sizeof(checksum));
+  for (const Bytes segment : data) append(output_, segment);
+
+  if (!is_socket_full_) link_once(set_.unflushed_, *this);
+  update_read_interest();
+}
+
+void Connection::on_readable() { link_once(set_.readable_, *this); }
+
+void Connection::on_writable() {
+  is_socket_full_ = false;
+  link_once(set_.unflushed_, *this);
+}
+
+void Connection::receive(MutableBytes scratch) {
+  const std::size_t partial_bytes = partial_frame_.size();
+  const io::TransferResult result =
+      socket_->receive(scratch.subspan(partial_bytes, kReceiveBytesMax));
+  if (result.byte_count > 0) {
+    on_receive();
+    std::ranges::copy(partial_frame_, scratch.begin());
+    Bytes input = scratch.first(partial_bytes + result.byte_count);
+    if (!handle_frames(input)) return disconnect();
+    partial_frame_.assign(input.begin(), input.end());
+  }
+  if (result.is_closed) disconnect();
+}
+
+bool Connection::handle_frames(Bytes& input) {
+  while (input.size() >= sizeof(wire::FrameHeader)) {
+    wire::Frame frame;
+    std::memcpy(&frame.header, input.data(), sizeof(frame.header));
+    const wire::FrameHeader& header = frame.header;
+    if (header.body_bytes > wire::kBodyBytesMax || header.data_block_count > kChunkBlockCount) {
+      return false;
+    }
+    const std::size_t data_offset = sizeof(header) + header.body_bytes;
+    const std::size_t data_bytes = std::size_t{header.data_block_count} * kBlockBytes;
+    if (input.size() < data_offset + data_bytes) break;
+    if (compute_frame_checksum(input.first(data_offset)) != header.checksum) return false;
+    frame.body = input.subspan(sizeof(header), header.body_bytes);
+    frame.data = input.subspan(data_offset, data_bytes);
+    input = input.subspan(data_offset + data_bytes);
+    if (!on_frame(frame)) return false;
+  }
+  return true;
+}
+
+void Connection::flush() {
+  const Bytes unsent = Bytes{output_}.subspan(sent_bytes_);
+  if (unsent.empty()) return;
+  const Bytes slice = unsent.first(std::min(unsent.size(), kSendBytesMax));
+  const io::TransferResult result = socket_->send(slice);
+  if (result.is_closed) return disconnect();
+  sent_bytes_ += result.byte_count;
+  is_socket_full_ = result.byte_count < slice.size();
+  // Moving the rest down only after half has been sent keeps the copying linear.
+  if (2 * sent_bytes_ >= output_.size()) {
+    output_.erase(output_.begin(), output_.begin() + std::exchange(sent_bytes_, 0));
+  }
+  if (!output_.empty() && !is_socket_full_) link_once(set_.unflushed_, *this);
+  update_read_interest();
+}
+
+void Connection::update_read_interest() {
+  const bool should_receive = output_.size() - sent_bytes_ <= unsent_bytes_max_;
+  if (should_receive == is_receiving_) return;
+  is_receiving_ = should_receive;
+  socket_->set_read_interest(should_receive);
+}
+
+ConnectionSet::ConnectionSet()
+    : scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
+
+bool ConnectionSet::receive() {
+  unsigned count = 0;
+  for (; count < kConnectionsPerPollMax && !readable_.empty(); ++count) {
+    take_front(readable_).receive({scratch_.get(), kScratchBytes});
+  }
+  return count > 0;
+}
+
+bool ConnectionSet::flush() {
+  // A connection with more than one slice to send goes to the back, and waits for the next call.
+  IntrusiveList<Connection, UnflushedTag> batch;
+  for (unsigned count = 0; count < kConnectionsPerPollMax && !unflushed_.empty(); ++count) {
+    batch.push_back(take_front(unflushed_));
+  }
+  const bool has_flushed = !batch.empty();
+  while (!batch.empty()) take_front(batch).flush();
+  return has_flushed;
+}
+
+}  // namespace keel::transport

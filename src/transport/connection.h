@@ -1,0 +1,84 @@
+#pragma once
+
+#include <initializer_list>
+#include <memory>
+#include <vector>
+
+#include "base/intrusive_list.h"
+#include "io/network.h"
+#include "wire/frame.h"
+
+namespace keel::transport {
+
+class ConnectionSet;
+struct ReadableTag;
+struct UnflushedTag;
+
+using Segments = std::span<const Bytes>;
+
+// Frames over one socket. Frames that are sent in one iteration share one system call.
+class Connection : private io::SocketObserver,
+                   public ListNode<ReadableTag>,
+                   public ListNode<UnflushedTag> {
+ public:
+  // The connection stops receiving while more than `unsent_bytes_max` wait for the peer to read.
+  Connection(ConnectionSet& set, std::size_t unsent_bytes_max);
+
+  // Copies the frame, and fills in its sizes and checksum. Drops it if there is no socket.
+  void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Segments data = {});
+
+ protected:
+  bool has_socket() const { return socket_ != nullptr; }
+  void attach_socket(std::unique_ptr<io::Socket> socket);
+  // Closes the socket and calls on_disconnect. It must not be called from on_frame.
+  void disconnect();
+
+  virtual void on_receive() {}
+  // Returns false if the frame violates the protocol, which disconnects.
+  virtual bool on_frame(const wire::Frame& frame) = 0;
+  // May destroy the connection.
+  virtual void on_disconnect() = 0;
+
+ private:
+  friend class ConnectionSet;
+
+  void on_readable() final;
+  void on_writable() final;
+
+  void receive(MutableBytes scratch);
+  // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
+  bool handle_frames(Bytes& input);
+  void flush();
+  void update_read_interest();
+
+  ConnectionSet& set_;
+  const std::size_t unsent_bytes_max_;
+  std::unique_ptr<io::Socket> socket_;
+  std::vector<std::byte> partial_frame_;
+  std::vector<std::byte> output_;
+  std::size_t sent_bytes_ = 0;  // The prefix of output_ that the socket has taken.
+  bool is_socket_full_ = false;
+  bool is_receiving_ = true;
+};
+
+// The connections of one core. They share one receive buffer, which therefore stays in the cache,
+// and an idle connection needs none.
+class ConnectionSet {
+ public:
+  ConnectionSet();
+
+  // Each serves a bounded number of connections in FIFO order, and returns whether it served any.
+  bool receive();
+  bool flush();
+
+  bool has_work() const { return !readable_.empty() || !unflushed_.empty(); }
+
+ private:
+  friend class Connection;
+
+  std::unique_ptr<std::byte[]> scratch_;
+  IntrusiveList<Connection, ReadableTag> readable_;
+  IntrusiveList<Connection, UnflushedTag> unflushed_;
+};
+
+}  // namespace keel::transport

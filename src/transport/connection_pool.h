@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "transport/shard_connection.h"
+
+namespace keel::transport {
+
+// The outgoing connections of one core. It must outlive its channels.
+class ConnectionPool {
+ public:
+  struct Options {
+    std::uint64_t random_seed = 0;
+    Duration ping_timeout{};
+    bool is_connection_per_volume = false;
+  };
+
+  ConnectionPool(io::Network& network, ConnectionSet& connection_set, TimerQueue& timers,
+                 const Options& options)
+      : network_(network),
+        connection_set_(connection_set),
+        timers_(timers),
+        options_(options),
+        random_(options.random_seed) {}
+
+  ShardConnection& get_connection(const Endpoint& endpoint, VolumeId volume_id) {
+    const ConnectionKey key{endpoint, options_.is_connection_per_volume ? volume_id : VolumeId{}};
+    return connections_.try_emplace(key, *this, key).first->second;
+  }
+  void destroy_connection(ConnectionKey key) { connections_.erase(key); }
+
+  io::Network& get_network() { return network_; }
+  ConnectionSet& get_connection_set() { return connection_set_; }
+  TimerQueue& get_timers() { return timers_; }
+  RandomEngine& get_random() { return random_; }
+  Duration get_ping_timeout() const { return options_.ping_timeout; }
+
+ private:
+  io::Network& network_;
+  ConnectionSet& connection_set_;
+  TimerQueue& timers_;
+  const Options options_;
+  RandomEngine random_;
+  std::map<ConnectionKey, ShardConnection> connections_;
+};
+
+}  // namespace keel::transport

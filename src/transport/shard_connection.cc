@@ -1,0 +1,134 @@
+#include "transport/shard_connection.h"
+
+#include "transport/connection_pool.h"
+
+namespace keel::transport {
+namespace {
+
+// A silent connection is kept this long, because a false alarm then costs no handshake. After a
+// partition, a new connection is quicker than TCP's retransmission backoff.
+constexpr Duration kDisconnectSilence = 3s;
+
+// A connection outlives its last channel, so that consecutive syncs share it.
+constexpr Duration kLinger = 2s;
+
+}  // namespace
+
+ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
+    : Connection(pool.get_connection_set(), SIZE_MAX),
+      pool_(pool),
+      key_(key),
+      detector_(pool.get_ping_timeout()),
+      connect_timer_([this] { connect(); }),
+      check_timer_([this] { check_liveness(); }),
+      release_timer_([this] { pool_.destroy_connection(key_); }) {
+  connect();
+}
+
+void ShardConnection::add_channel(Channel& channel) {
+  channels_.push_back(channel);
+  release_timer_.cancel();
+}
+
+void ShardConnection::remove_channel(Channel& channel) {
+  channel.unlink();
+  if (!channels_.empty()) return;
+  TimerQueue& timers = pool_.get_timers();
+  timers.schedule(release_timer_, timers.get_time() + (is_established_ ? kLinger : Duration{}));
+}
+
+std::uint32_t ShardConnection::register_channel(Channel& channel) {
+  do {
+    ++last_channel_id_;
+  } while (last_channel_id_ == 0 ||
+           !channels_by_id_.try_emplace(last_channel_id_, &channel).second);
+  return last_channel_id_;
+}
+
+void ShardConnection::unregister_channel(std::uint32_t channel_id) {
+  channels_by_id_.erase(channel_id);
+  send({.type = wire::MessageType::kClose, .channel_id = channel_id});
+}
+
+void ShardConnection::record_request(std::uint32_t credit) {
+  unanswered_credit_ += credit;
+  start_checks();
+}
+
+bool ShardConnection::on_frame(const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  if (!is_established_) return handle_hello(frame);
+  set_health((header.flags & wire::kFlagSlowMedia) != 0 ? Health::kSlowMedia : Health::kGood);
+  if (header.type == wire::MessageType::kPing) {
+    if (!ping_time_) return false;
+    detector_.record_round_trip(pool_.get_timers().get_time() - *ping_time_);
+    ping_time_.reset();
+    connect_backoff_.reset();
+    return true;
+  }
+  // The replies to a channel that has been closed or reset are dropped.
+  const auto entry = channels_by_id_.find(header.channel_id);
+  return entry == channels_by_id_.end() || entry->second->handle_reply(frame);
+}
+
+bool ShardConnection::handle_hello(const wire::Frame& frame) {
+  const auto hello = wire::read_body<wire::Hello>(frame);
+  if (frame.header.type != wire::MessageType::kHello || !hello ||
+      hello->protocol_version != wire::kProtocolVersion) {
+    return false;
+  }
+  challenge_ = hello->challenge;
+  is_established_ = true;
+  send_ping();  // The first sample of the round-trip time.
+  for (Channel& channel : channels_) channel.send_open();
+  return true;
+}
+
+void ShardConnection::on_disconnect() {
+  is_established_ = false;
+  ping_time_.reset();
+  check_timer_.cancel();
+  health_ = Health::kSilent;
+  TimerQueue& timers = pool_.get_timers();
+  timers.schedule(connect_timer_,
+                  timers.get_time() + connect_backoff_.draw_delay(pool_.get_random()));
+  if (channels_.empty()) timers.schedule(release_timer_, timers.get_time());
+  for (auto next = channels_.begin(); next != channels_.end();) next++->handle_disconnect();
+}
+
+void ShardConnection::connect() {
+  attach_socket(pool_.get_network().connect(key_.first));
+  start_checks();
+}
+
+void ShardConnection::start_checks() {
+  if (check_timer_.is_linked()) return;
+  TimerQueue& timers = pool_.get_timers();
+  detector_.restart(timers.get_time());
+  timers.schedule(check_timer_, timers.get_time() + FailureDetector::kCheckInterval);
+}
+
+void ShardConnection::check_liveness() {
+  // Only a reply clears kSlowMedia, so pings continue while it is set.
+  if (is_established_ && unanswered_credit_ == 0 && !ping_time_ && health_ == Health::kGood) return;
+  TimerQueue& timers = pool_.get_timers();
+  if (detector_.check(timers.get_time()) && is_established_ && !ping_time_) send_ping();
+  if (detector_.get_silence() >= kDisconnectSilence) return disconnect();
+  timers.schedule(check_timer_, timers.get_time() + FailureDetector::kCheckInterval);
+  if (detector_.has_timed_out()) set_health(Health::kSilent);
+}
+
+void ShardConnection::send_ping() {
+  ping_time_ = pool_.get_timers().get_time();
+  send({.type = wire::MessageType::kPing});
+}
+
+void ShardConnection::set_health(Health health) {
+  if (health == health_) return;
+  health_ = health;
+  start_checks();
+  for (auto next = channels_.begin(); next != channels_.end();)
+    next++->observer_.on_health_change();
+}
+
+}  // namespace keel::transport

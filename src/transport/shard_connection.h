@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <utility>
+
+#include "transport/channel.h"
+#include "transport/failure_detector.h"
+
+namespace keel::transport {
+
+using ConnectionKey = std::pair<Endpoint, VolumeId>;
+
+// The client's end of a connection to a shard, shared by channels. While it has channels, it
+// reconnects with backoff and tracks the shard's health for all of them.
+class ShardConnection final : public Connection {
+ public:
+  ShardConnection(ConnectionPool& pool, const ConnectionKey& key);
+
+  void add_channel(Channel& channel);
+  void remove_channel(Channel& channel);
+
+  Health get_health() const { return health_; }
+  bool is_established() const { return is_established_; }
+  const wire::Challenge& get_challenge() const { return challenge_; }
+
+  // Returns a new channel_id, whose replies go to `channel` until it is unregistered.
+  std::uint32_t register_channel(Channel& channel);
+  void unregister_channel(std::uint32_t channel_id);
+
+  void record_request(std::uint32_t credit);
+  void record_reply(std::uint32_t credit) { unanswered_credit_ -= credit; }
+
+ private:
+  void on_receive() override { detector_.record_receive(); }
+  bool on_frame(const wire::Frame& frame) override;
+  void on_disconnect() override;
+
+  bool handle_hello(const wire::Frame& frame);
+  void connect();
+  void start_checks();
+  void check_liveness();
+  void send_ping();
+  void set_health(Health health);
+
+  ConnectionPool& pool_;
+  const ConnectionKey key_;
+  IntrusiveList<Channel, Channel> channels_;
+  absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
+  std::uint32_t last_channel_id_ = 0;
+  std::uint64_t unanswered_credit_ = 0;
+
+  bool is_established_ = false;
+  wire::Challenge challenge_{};
+  Health health_ = Health::kGood;
+  FailureDetector detector_;
+  std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
+  Backoff connect_backoff_{20ms, 1s};
+  Timer connect_timer_;
+  Timer check_timer_;
+  Timer release_timer_;
+};
+
+}  // namespace keel::transport

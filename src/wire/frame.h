@@ -1,0 +1,136 @@
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/geometry.h"
+#include "base/ids.h"
+#include "qos/service.h"
+
+// A frame is a FrameHeader, a body (see messages.h) and whole data blocks. Every request except
+// kClose has exactly one reply, of the same type, unless its channel or connection closes first.
+
+namespace keel::wire {
+
+enum class MessageType : std::uint8_t {
+  // Connections and channels. A channel is one client's access to one member.
+  kHello = 1,  // The shard's first frame, and its only one that is not a reply.
+  kPing,
+  kOpen,
+  kClose,
+
+  // From the lease holder to a member.
+  kPromise,   // Returns the tail's extents, for a takeover.
+  kReadTail,  // Returns the data of the tail's write whose sequence is request_id.
+  kRenew,     // Only applies the header. Its reply renews the read lease.
+  kStage,     // One unsettled write of the view that is being proposed.
+  kAccept,    // Replaces the tail with the staged writes and records the view.
+  kAppend,
+  kForward,  // A settled write, for a replica that is catching up.
+  kRead,
+  kList,
+  kSync,    // Pull what changed from another member.
+  kRepair,  // Pull the blocks that are corrupt here from another member.
+
+  // From the target of kSync or kRepair to the source.
+  kPullList,
+  kPullBlocks,
+};
+
+enum class Result : std::uint8_t {
+  kOk,
+  kBusy,           // Over the credit window or the handshake budget.
+  kInvalid,        // Malformed, or outside what the capability allows.
+  kDenied,         // The proof does not match the capability.
+  kUnknownMember,  // This store does not have the member, and may not create it.
+  kStaleView,      // view_id is below the member's promise.
+  kBehind,         // The member lacks a write that the request depends on.
+  kNoSpace,
+  kCorrupt,
+  kSourceFailed,  // The source of kSync or kRepair is unreachable or refused.
+};
+
+// Flags of requests. A reply repeats them.
+inline constexpr std::uint8_t kFlagFirstPart = 1U << 0;  // Starts an application request.
+inline constexpr std::uint8_t kFlagUrgent = 1U
+                                            << 1;  // A sync that I/O waits for: the volume's class.
+inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member's state durable.
+inline constexpr std::uint8_t kRequestFlags = kFlagFirstPart | kFlagUrgent | kFlagCommit;
+// Flags of replies.
+inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
+inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.
+inline constexpr std::uint8_t kFlagCorruptBlocks = 1U << 5;
+
+// Credit is counted in blocks, and a request without data costs one. A channel sends requests while
+// its unanswered credit is below the window that the shard last granted.
+inline constexpr std::uint32_t kCreditWindowMin = kChunkBlockCount;
+inline constexpr std::uint32_t kCreditWindowMax = 128;
+
+inline constexpr std::size_t kBodyBytesMax = 20 << 10;
+
+struct FrameHeader {
+  std::uint32_t checksum = 0;  // CRC32C of the rest of the header and the body
+  std::uint16_t body_bytes = 0;
+  std::uint8_t data_block_count = 0;  // The body has each block's checksum.
+  MessageType type{};
+  std::uint32_t channel_id = 0;
+  std::uint8_t flags = 0;
+  std::uint8_t credit = 0;  // A reply returns its request's credit.
+  Result result = Result::kOk;
+  qos::Phase phase = qos::Phase::kWeight;  // Replies: the phase that served the request.
+  std::uint64_t request_id = 0;            // A reply repeats it.
+  ViewId view_id{};                        // A reply repeats it.
+  Sequence settled_through{};              // The sender's.
+  Sequence delta_base{};                   // The sender's.
+  qos::ServiceCounters counters;           // Requests only.
+  std::uint32_t credit_window = 0;         // Replies only.
+};
+static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 64);
+
+inline constexpr std::size_t kFrameBytesMax = sizeof(FrameHeader) + kBodyBytesMax + kChunkBytes;
+
+// A received frame. Its spans are valid until its handler returns.
+struct Frame {
+  FrameHeader header;
+  Bytes body;
+  Bytes data;
+};
+
+// Consumes a body from the front. Bodies are not aligned, so values are copied out.
+class BodyReader {
+ public:
+  explicit BodyReader(Bytes body) : body_(body) {}
+
+  // Each returns false if the body is too short.
+  template <Packed T>
+  [[nodiscard]] bool read(T& value) {
+    return read_array(std::span{&value, 1});
+  }
+  template <Packed T>
+  [[nodiscard]] bool read_array(std::span<T> values) {
+    if (body_.size() < values.size_bytes()) return false;
+    if (!values.empty()) std::memcpy(values.data(), body_.data(), values.size_bytes());
+    body_ = body_.subspan(values.size_bytes());
+    return true;
+  }
+
+  template <Packed T>
+  std::size_t count_remaining() const {
+    return body_.size() / sizeof(T);
+  }
+
+ private:
+  Bytes body_;
+};
+
+// Returns the start of the frame's body as a T, or nothing if the body is too short.
+template <Packed T>
+std::optional<T> read_body(const Frame& frame) {
+  T value;
+  if (!BodyReader{frame.body}.read(value)) return std::nullopt;
+  return value;
+}
+
+}  // namespace keel::wire

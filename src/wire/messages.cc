@@ -1,0 +1,93 @@
+#include "wire/messages.h"
+
+#include "base/checksum.h"
+
+namespace keel::wire {
+namespace {
+
+static_assert(sizeof(MemberStatus) + store::kTailWriteCountMax * sizeof(store::Extent) <=
+              kBodyBytesMax);
+
+template <Packed Prefix>
+bool read_prefix_and_extents(const Frame& frame, Prefix& prefix,
+                             std::vector<store::Extent>& extents) {
+  BodyReader reader{frame.body};
+  if (!reader.read(prefix)) return false;
+  extents.resize(reader.count_remaining<store::Extent>());
+  return reader.read_array(std::span{extents});
+}
+
+}  // namespace
+
+bool is_valid_extent(const store::Extent& extent, std::uint64_t end_block) {
+  const bool is_valid_kind =
+      extent.kind == store::ExtentKind::kTrim ||
+      (extent.kind == store::ExtentKind::kData && extent.block_count <= kChunkBlockCount);
+  return is_valid_kind && extent.layer == 0 && extent.sequence != Sequence{} &&
+         extent.block_count > 0 && extent.first_block < end_block &&
+         extent.block_count <= end_block - extent.first_block;
+}
+
+std::optional<ReceivedWrite> parse_write(const Frame& frame, std::uint64_t stripe_block_count) {
+  ReceivedWrite write{};
+  BodyReader reader{frame.body};
+  const std::uint32_t block_count = frame.header.data_block_count;
+  if (!reader.read(write.request) || !is_valid_extent(write.request.extent, stripe_block_count) ||
+      write.request.extent.get_data_block_count() != block_count ||
+      !reader.read_array(std::span{write.checksums.data(), block_count})) {
+    return std::nullopt;
+  }
+  for (std::uint32_t index = 0; index < block_count; ++index) {
+    const Bytes block = frame.data.subspan(index * kBlockBytes, kBlockBytes);
+    if (compute_checksum(block) != write.checksums[index]) return std::nullopt;
+  }
+  return write;
+}
+
+bool parse_blocks(const Frame& frame, std::uint32_t block_count, ReceivedBlocks& blocks) {
+  BodyReader reader{frame.body};
+  Bytes data = frame.data;
+  for (ReceivedBlock& block : std::span{blocks.data(), block_count}) {
+    if (!reader.read(block.info) || block.info.state > store::BlockState::kCorrupt) return false;
+    block.data = {};
+    if (block.info.state != store::BlockState::kData) continue;
+    if (data.empty()) return false;
+    block.data = data.first(kBlockBytes);
+    data = data.subspan(kBlockBytes);
+    if (compute_checksum(block.data) != block.info.checksum) return false;
+  }
+  return true;
+}
+
+std::optional<ReceivedList> parse_list(const Frame& frame, const ListRequest& request) {
+  ListReply reply;
+  ReceivedList list;
+  if (!read_prefix_and_extents(frame, reply, list.extents) ||
+      reply.next_block <= request.first_block || reply.next_block > request.end_block) {
+    return std::nullopt;
+  }
+  list.next_block = reply.next_block;
+  std::uint64_t previous_end = request.first_block;
+  for (const store::Extent& extent : list.extents) {
+    if (!is_valid_extent(extent, list.next_block) || extent.first_block < previous_end) {
+      return std::nullopt;
+    }
+    previous_end = extent.get_end_block();
+  }
+  return list;
+}
+
+std::optional<ReceivedPromise> parse_promise(const Frame& frame) {
+  ReceivedPromise promise;
+  if (!read_prefix_and_extents(frame, promise.status, promise.tail)) return std::nullopt;
+  Sequence previous_sequence = frame.header.settled_through;
+  for (const store::Extent& extent : promise.tail) {
+    if (!is_valid_extent(extent, kStripeBlockCountMax) || extent.sequence <= previous_sequence) {
+      return std::nullopt;
+    }
+    previous_sequence = extent.sequence;
+  }
+  return promise;
+}
+
+}  // namespace keel::wire

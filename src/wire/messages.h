@@ -1,0 +1,121 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "store/member_store.h"
+#include "wire/capability.h"
+#include "wire/frame.h"
+
+// The bodies of frames. A reply has no body unless one is named here.
+
+namespace keel::wire {
+
+inline constexpr std::uint64_t kProtocolVersion = 1;
+
+// kHello. Every later protocol version keeps this frame's layout.
+struct Hello {
+  std::uint64_t protocol_version = kProtocolVersion;
+  Challenge challenge{};
+};
+
+// kOpen. Repeating it on an open channel replaces the channel's capability.
+struct OpenRequest {
+  MemberId member_id{};
+  Capability capability;
+  Digest proof{};
+};
+
+// The reply to kOpen, kPromise, kAccept and kAppend, and with kStaleView to anything. The reply to
+// kPromise continues with the tail's extents.
+struct MemberStatus {
+  ViewId promised_view_id{};
+  ViewId accepted_view_id{};
+  Sequence last_sequence{};  // Of the tail, or settled_through if the tail is empty.
+};
+
+// kStage, kAppend and kForward. It continues with one checksum for each data block.
+struct WriteRequest {
+  store::Extent extent;
+  Sequence previous_sequence{};  // kAppend only
+};
+
+struct AcceptRequest {
+  std::uint64_t staged_write_count = 0;
+};
+
+// kRead. The reply is a store::BlockInfo for each block, and the data of those in state kData.
+struct ReadRequest {
+  std::uint64_t first_block = 0;
+  std::uint64_t block_count = 0;
+};
+
+// kPullBlocks. It continues with 1 to kChunkBlockCount ascending block indexes; the reply is that
+// of kRead. A witness answers kBehind if it has dropped blocks above after_sequence.
+struct PullBlocksRequest {
+  Sequence after_sequence{};
+};
+
+// kList and kPullList: see store::ListOperation.
+struct ListRequest {
+  Sequence after_sequence{};
+  std::uint64_t first_block = 0;
+  std::uint64_t end_block = 0;
+};
+
+// It continues with the extents.
+struct ListReply {
+  std::uint64_t next_block = 0;
+};
+
+inline constexpr std::uint64_t kNoBlock = UINT64_MAX;
+
+// kSync and kRepair.
+struct PullRequest {
+  MemberId source_id{};
+  // kSync: a block that no member can repair. It is copied as corrupt, instead of failing the sync.
+  std::uint64_t lost_block = kNoBlock;
+  Endpoint source_endpoint;
+  std::array<std::uint8_t, 6> reserved{};
+};
+
+struct PullReply {
+  std::uint64_t listed_extent_count = 0;
+  std::uint64_t pulled_block_count = 0;
+  std::uint64_t corrupt_block = kNoBlock;  // With kCorrupt: the block that the source cannot read.
+};
+
+// The parsers below return nothing for a malformed frame, and verify every data checksum.
+
+bool is_valid_extent(const store::Extent& extent, std::uint64_t end_block);
+
+struct ReceivedWrite {
+  WriteRequest request;
+  store::Checksums checksums;
+};
+std::optional<ReceivedWrite> parse_write(const Frame& frame, std::uint64_t stripe_block_count);
+
+struct ReceivedBlock {
+  store::BlockInfo info;
+  Bytes data;  // Empty unless info.state is kData.
+};
+using ReceivedBlocks = std::array<ReceivedBlock, kChunkBlockCount>;
+[[nodiscard]] bool parse_blocks(const Frame& frame, std::uint32_t block_count,
+                                ReceivedBlocks& blocks);
+
+struct ReceivedList {
+  std::uint64_t next_block = 0;
+  std::vector<store::Extent> extents;
+};
+std::optional<ReceivedList> parse_list(const Frame& frame, const ListRequest& request);
+
+struct ReceivedPromise {
+  MemberStatus status;
+  std::vector<store::Extent> tail;
+};
+std::optional<ReceivedPromise> parse_promise(const Frame& frame);
+
+}  // namespace keel::wire
