@@ -1,0 +1,109 @@
+#include "bench/backend.h"
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "bench/native_transport.h"
+#include "bench/nbd_transport.h"
+
+namespace keel::bench {
+
+Backend::Backend(const Scenario& scenario, const RunOptions& options) : options_(options) {
+  if (!options.cluster_directory.empty()) {
+    dev_cluster_.emplace(options.cluster_directory);
+  } else if (scenario.has_faults()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the scenario has faults, which need the --directory of `keel dev up`");
+  }
+  if (options.nbd_uris.empty()) {
+    connect_to_cluster();
+    return;
+  }
+  const std::size_t volume_count = plan_volumes(scenario).size();
+  if (options.nbd_uris.size() != volume_count) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the scenario has {} volumes, but --uri was given {} times",
+                            volume_count, options.nbd_uris.size()));
+  }
+}
+
+void Backend::connect_to_cluster() {
+  const std::filesystem::path config_path =
+      dev_cluster_ ? dev_cluster_->get_client_config_path() : "";
+  config_ = dev_cluster_ ? config::load_client_config(config_path) : config::load_client_config();
+  if (options_.interface == Interface::kNative) {
+    client_ = std::make_unique<Client>(config_path);
+  } else if (config_.agent_socket.empty()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "--interface nbd needs agent_socket in the client configuration");
+  }
+  control_ = std::make_unique<control::ControlClient>(
+      control::ControlClientOptions{.controller_urls = config_.controller_urls,
+                                    .token = config_.token,
+                                    .ca_file = config_.ca_file});
+  volumes_.emplace(*control_, fmt::format("bench.{:08x}.", std::random_device{}()));
+}
+
+void Backend::create_volume(VolumePlan& volume) {
+  if (!volumes_) {
+    volume.nbd_uri = options_.nbd_uris[used_uri_count_++];
+    return;
+  }
+  volumes_->create_volume(volume);
+  if (options_.interface == Interface::kNbd) {
+    const bool has_own_agent =
+        volume.group->role == Role::kAggressor && !options_.aggressor_agent_socket.empty();
+    volumes_->attach_volume(volume,
+                            has_own_agent ? options_.aggressor_agent_socket : config_.agent_socket);
+  }
+}
+
+std::unique_ptr<Transport> Backend::create_transport(const std::vector<const VolumePlan*>& volumes,
+                                                     bool is_spinning) const {
+  std::vector<std::string> names;
+  std::vector<NbdExport> exports;
+  for (const VolumePlan* volume : volumes) {
+    names.push_back(volume->cluster_name);
+    exports.push_back({.uri = volume->nbd_uri, .size_bytes_min = volume->group->working_set_bytes});
+  }
+  if (!client_) return std::make_unique<NbdTransport>(exports, is_spinning);
+  const IoContextOptions context_options{
+      .is_spinning = is_spinning, .is_connection_per_volume = options_.is_connection_per_volume};
+  return std::make_unique<NativeTransport>(*client_, context_options, names);
+}
+
+std::uint64_t Backend::count_storage_cores() const {
+  std::uint64_t core_count = 0;
+  if (control_) {
+    for (const control::NodeInfo& node : control_->list_nodes()) {
+      if (node.is_up) core_count += node.stores.size();
+    }
+  }
+  return core_count;
+}
+
+std::optional<std::string> Backend::find_health_problem() const {
+  if (!control_) return std::nullopt;
+  const control::ClusterStatus status = control_->get_cluster_status();
+  if (status.is_healthy) return std::nullopt;
+  return status.problems.empty() ? "no reason given" : status.problems.front();
+}
+
+void Backend::inject_fault(const Fault& fault) const {
+  const std::string node = std::to_string(fault.node_number);
+  switch (fault.action) {
+    case FaultAction::kKill:
+      return dev_cluster_->kill_process(node);
+    case FaultAction::kPause:
+      return dev_cluster_->pause_process(node);
+    case FaultAction::kResume:
+      return dev_cluster_->resume_process(node);
+    case FaultAction::kStart:
+      return dev_cluster_->start_process(node);
+    case FaultAction::kWipe:
+      return dev_cluster_->wipe_node(node);
+  }
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "bench/cluster_volumes.h"
+#include "bench/load/transport.h"
+#include "bench/runner.h"
+#include "bench/scenario/volume_plan.h"
+#include "config/client_config.h"
+#include "control/control_client.h"
+#include "dev/cluster.h"
+#include "keel/client.h"
+
+namespace keel::bench {
+
+// The storage that a run measures: a Keel cluster, or another server's NBD exports. It must outlive
+// its transports. Every method throws Error.
+class Backend {
+ public:
+  // Rejects a scenario that needs what `options` do not provide. `options` must outlive it.
+  Backend(const Scenario& scenario, const RunOptions& options);
+
+  // Makes `volume` exist. Throws kInsufficientCapacity if admission refuses it.
+  void create_volume(VolumePlan& volume);
+  // Thread-safe.
+  std::unique_ptr<Transport> create_transport(const std::vector<const VolumePlan*>& volumes,
+                                              bool is_spinning) const;
+
+  // Returns zero for other servers.
+  std::uint64_t count_storage_cores() const;
+  // Returns a reason why the cluster is not healthy, if there is one.
+  std::optional<std::string> find_health_problem() const;
+  void inject_fault(const Fault& fault) const;
+
+ private:
+  void connect_to_cluster();
+
+  const RunOptions& options_;
+  std::size_t used_uri_count_ = 0;
+  std::optional<dev::Cluster> dev_cluster_;
+  config::ClientConfig config_;
+  std::unique_ptr<control::ControlClient> control_;
+  std::optional<ClusterVolumes> volumes_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace keel::bench

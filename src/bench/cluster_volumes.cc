@@ -1,0 +1,62 @@
+#include "bench/cluster_volumes.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+namespace keel::bench {
+namespace {
+
+std::vector<std::string> list_replica_nodes(const control::VolumeInfo& info) {
+  std::set<std::string> node_names;
+  for (const control::StripeInfo& stripe : info.stripes) {
+    for (const control::MemberInfo& member : stripe.members) {
+      if (member.role == control::SlotRole::kReplica) node_names.insert(member.node_name);
+    }
+  }
+  return {node_names.begin(), node_names.end()};
+}
+
+}  // namespace
+
+ClusterVolumes::~ClusterVolumes() {
+  try {
+    delete_volumes();
+  } catch (const Error& error) {
+    fmt::print(stderr, "warning: {} volumes named {}* remain and must be deleted by hand: {}\n",
+               created_names_.size(), name_prefix_, error.what());
+  }
+}
+
+void ClusterVolumes::create_volume(VolumePlan& volume) {
+  const Group& group = *volume.group;
+  const control::VolumeInfo info = control_.create_volume(
+      {.name = fmt::format("{}{}.{}", name_prefix_, group.name, volume.index),
+       .size_bytes = group.size_bytes,
+       .tier = group.tier,
+       .reservation_iops = group.reservation_iops,
+       .limit_iops = group.limit_iops,
+       .limit_bytes_per_second = group.limit_bytes_per_second,
+       .weight = group.weight,
+       .stripe_count = group.stripe_count});
+  created_names_.push_back(info.name);
+  volume.cluster_name = info.name;
+  volume.qos = info.qos;
+  volume.p99_budget = std::chrono::microseconds{info.p99_budget_us};
+  volume.replica_node_names = list_replica_nodes(info);
+}
+
+void ClusterVolumes::attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket) {
+  const agent::AgentClient agent{agent_socket};
+  volume.nbd_uri = agent.attach_volume(volume.cluster_name, /*force=*/false).uri;
+  attachments_.emplace_back(agent, volume.cluster_name);
+}
+
+void ClusterVolumes::delete_volumes() {
+  for (const auto& [agent, name] : attachments_) agent.detach_volume(name);
+  for (; !created_names_.empty(); created_names_.pop_back()) {
+    control_.delete_volume(created_names_.back());
+  }
+}
+
+}  // namespace keel::bench

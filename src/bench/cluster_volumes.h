@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "agent/agent_client.h"
+#include "bench/scenario/volume_plan.h"
+#include "control/control_client.h"
+
+namespace keel::bench {
+
+// The volumes that one run creates in a cluster. The destructor detaches and deletes them, and
+// prints a warning for any that remain. The other methods throw Error.
+class ClusterVolumes {
+ public:
+  // `name_prefix` must be unique to the run.
+  ClusterVolumes(control::ControlClient& control, std::string name_prefix)
+      : control_(control), name_prefix_(std::move(name_prefix)) {}
+  ClusterVolumes(const ClusterVolumes&) = delete;
+  ClusterVolumes& operator=(const ClusterVolumes&) = delete;
+  ~ClusterVolumes();
+
+  // Sets the cluster_name, promises and placement of `volume`.
+  void create_volume(VolumePlan& volume);
+  // Sets the nbd_uri of `volume`.
+  void attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket);
+
+ private:
+  void delete_volumes();
+
+  control::ControlClient& control_;
+  std::string name_prefix_;
+  std::vector<std::string> created_names_;
+  std::vector<std::pair<agent::AgentClient, std::string>> attachments_;
+};
+
+}  // namespace keel::bench

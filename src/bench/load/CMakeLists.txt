@@ -1,0 +1,1 @@
+keel_add_library(bench_load keel_base)

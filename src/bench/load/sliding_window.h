@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace keel::bench {
+
+// Finds the extreme completion counts of a 1 s window that slides in steps of 1 ms, in constant
+// memory. Times must not decrease from call to call.
+class SlidingWindow {
+ public:
+  explicit SlidingWindow(TimePoint start = {}) : start_(start), backlog_start_(start) {}
+
+  void record_completion(TimePoint time);
+  // Evaluates the windows that end at or before `time`.
+  void advance(TimePoint time);
+  // Excludes the windows that start before `time` from the backlogged minimum, unless they have
+  // already been evaluated. `time` may be in the future.
+  void record_idle_until(TimePoint time);
+
+  std::uint64_t get_maximum() const { return maximum_; }
+  // Empty if the volume was never backlogged for a whole window.
+  std::optional<std::uint64_t> get_backlogged_minimum() const { return backlogged_minimum_; }
+
+ private:
+  static constexpr Duration kLength = 1s;
+  static constexpr Duration kStep = 1ms;
+
+  TimePoint start_;
+  TimePoint backlog_start_;
+  std::int64_t step_index_ = 0;
+  std::uint64_t completion_count_ = 0;  // The sum of step_counts_.
+  std::uint64_t maximum_ = 0;
+  std::optional<std::uint64_t> backlogged_minimum_;
+  std::array<std::uint32_t, kLength / kStep> step_counts_{};
+};
+
+}  // namespace keel::bench

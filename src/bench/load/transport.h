@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "keel/request.h"
+
+namespace keel::bench {
+
+// The connections of one worker thread to its volumes, which are indexed from zero. Destroying it
+// disconnects them. Only that thread may use it.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Returns kOk if request.on_completion will be called.
+  virtual Status submit(std::size_t volume_index, Request& request) = 0;
+
+  // Sends requests and runs completions. Waits up to `timeout` if there is no work.
+  virtual void poll(Duration timeout) = 0;
+
+  // Returns zero if the interface does not expose failovers.
+  virtual std::uint64_t get_failover_count(std::size_t volume_index) const = 0;
+};
+
+}  // namespace keel::bench

@@ -1,0 +1,218 @@
+#include "bench/load/volume_load.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace keel::bench {
+namespace {
+
+// A busy status without a retry_delay must not turn the worker into a retry loop.
+constexpr Duration kRetryDelayMin = 20us;
+constexpr double kIntervalSecondsMax = 1e9;
+
+MutableBytes get_block(const Request& request, std::uint32_t index) {
+  return {request.data + std::size_t{index} * kBlockBytes, kBlockBytes};
+}
+
+}  // namespace
+
+VolumeLoad::VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport& transport,
+                       std::size_t volume_index)
+    : workload_(workload),
+      ledger_(ledger),
+      transport_(transport),
+      volume_index_(volume_index),
+      blocks_(std::size_t{workload.depth} * workload.request_block_count),
+      slots_(workload.depth) {
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    slot.load = this;
+    slot.data = blocks_[index * workload.request_block_count].bytes.data();
+    slot.length_bytes = std::uint64_t{workload.request_block_count} * kBlockBytes;
+    slot.oldest_versions.resize(workload.request_block_count);
+    free_slots_.push_back(slot);
+  }
+}
+
+void VolumeLoad::start(const Schedule& schedule, RandomEngine& random,
+                       VolumeLoadList& completed_loads) {
+  schedule_ = schedule;
+  random_ = &random;
+  completed_loads_ = &completed_loads;
+  schedule_arrival(schedule.start);
+  measurement_.window = SlidingWindow{schedule.start};
+  measurement_.window.record_idle_until(std::max(schedule.measurement_start, next_arrival_));
+}
+
+void VolumeLoad::Slot::on_completion(Status completion_status) {
+  status = completion_status;
+  load->completed_slots_.push_back(*this);
+  load->unlink();
+  load->completed_loads_->push_back(*load);
+}
+
+void VolumeLoad::record_completions(TimePoint now) {
+  progress_time_ = now;
+  while (!completed_slots_.empty()) record_completion(take_front(completed_slots_), now);
+}
+
+std::uint32_t VolumeLoad::run_slice(TimePoint now) {
+  if (now >= schedule_.end && (workload_.drops_backlog || !is_open_loop())) next_arrival_ = kNever;
+  std::uint32_t block_count = 0;
+  while (block_count < kSliceBlockCount && get_next_deadline() <= now) {
+    const std::uint32_t block_count_max = kSliceBlockCount - block_count;
+    if (!unchecked_slots_.empty()) {
+      block_count += check_blocks(unchecked_slots_.front(), block_count_max, now);
+      continue;
+    }
+    if (pending_slot_ == nullptr) accept_arrival(now);
+    block_count += prepare_blocks(*pending_slot_, block_count_max);
+    if (pending_slot_->processed_block_count == workload_.request_block_count) submit_pending(now);
+  }
+  return block_count;
+}
+
+TimePoint VolumeLoad::get_next_deadline() const {
+  if (!unchecked_slots_.empty()) return kImmediately;
+  if (pending_slot_ != nullptr) return retry_time_;
+  return free_slots_.empty() ? kNever : next_arrival_;
+}
+
+Duration VolumeLoad::get_stall_duration(TimePoint now) const {
+  return used_slot_count_ == 0 ? Duration{} : now - progress_time_;
+}
+
+void VolumeLoad::schedule_arrival(TimePoint previous_arrival) {
+  next_arrival_ = previous_arrival;
+  if (is_open_loop()) {
+    const double seconds = std::exponential_distribution{workload_.rate_iops}(*random_);
+    // The bound keeps a rate near zero from overflowing the time.
+    const std::chrono::duration<double> interval{std::min(seconds, kIntervalSecondsMax)};
+    next_arrival_ += std::chrono::round<Duration>(interval);
+  }
+  if (next_arrival_ >= schedule_.end || arrival_count_ == workload_.request_count_max) {
+    next_arrival_ = kNever;
+  }
+}
+
+void VolumeLoad::accept_arrival(TimePoint now) {
+  Slot& slot = take_front(free_slots_);
+  pending_slot_ = &slot;
+  if (used_slot_count_++ == 0) progress_time_ = now;
+
+  const std::uint64_t offset =
+      workload_.offsets == nullptr
+          ? arrival_count_
+          : std::uint64_t{workload_.offsets->draw_index(*random_)} + workload_.offset_rotation;
+  const std::uint64_t offset_count = ledger_.get_block_count() / workload_.request_block_count;
+  const bool is_read = std::bernoulli_distribution{workload_.read_share}(*random_);
+  slot.operation = is_read ? Operation::kRead : Operation::kWrite;
+  slot.offset_bytes = offset % offset_count * slot.length_bytes;
+  slot.write_version = is_read ? 0 : ledger_.create_version();
+  slot.intended_time = is_open_loop() ? next_arrival_ : now;
+  slot.processed_block_count = 0;
+
+  if (is_open_loop() && slot.intended_time >= schedule_.measurement_start) {
+    measurement_.lateness.record(now - std::max(slot.intended_time, unblocked_time_));
+  }
+  ++arrival_count_;
+  schedule_arrival(slot.intended_time);
+}
+
+std::uint32_t VolumeLoad::prepare_blocks(Slot& slot, std::uint32_t block_count_max) {
+  const std::uint32_t begin = slot.processed_block_count;
+  const std::uint32_t end = std::min(begin + block_count_max, workload_.request_block_count);
+  for (std::uint32_t index = begin; index < end; ++index) {
+    const std::uint64_t block_index = slot.offset_bytes / kBlockBytes + index;
+    if (slot.operation == Operation::kRead) {
+      slot.oldest_versions[index] = ledger_.start_read(block_index, get_block(slot, index));
+    } else {
+      ledger_.start_write(block_index, slot.write_version, get_block(slot, index));
+    }
+  }
+  slot.processed_block_count = end;
+  return end - begin;
+}
+
+void VolumeLoad::submit_pending(TimePoint now) {
+  Slot& slot = *pending_slot_;
+  const Status status = transport_.submit(volume_index_, slot);
+  if (status.code == StatusCode::kBusy) {
+    ++measurement_.busy_count;
+    retry_time_ = now + std::max<Duration>(status.retry_delay, kRetryDelayMin);
+    unblocked_time_ = retry_time_;
+    return;
+  }
+  pending_slot_ = nullptr;
+  if (!status.is_ok()) {
+    slot.status = status;
+    record_completion(slot, now);
+  }
+}
+
+void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
+  if (!slot.status.is_ok()) {
+    record_error(slot, fmt::format("status={}", to_string(slot.status.code)));
+    next_arrival_ = kNever;
+    release_slot(slot, now);
+    return;
+  }
+
+  const bool is_read = slot.operation == Operation::kRead;
+  if (slot.intended_time >= schedule_.measurement_start) {
+    (is_read ? measurement_.read_latency : measurement_.write_latency)
+        .record(now - slot.intended_time);
+  }
+  if (now < schedule_.end) {
+    measurement_.window.record_completion(now);
+    if (now >= schedule_.measurement_start) ++measurement_.completion_count;
+  } else {
+    measurement_.window.advance(schedule_.end);
+  }
+
+  if (is_read) {
+    slot.processed_block_count = 0;
+    unchecked_slots_.push_back(slot);
+    return;
+  }
+  for (std::uint32_t index = 0; index < workload_.request_block_count; ++index) {
+    ledger_.acknowledge_write(slot.offset_bytes / kBlockBytes + index, slot.write_version);
+  }
+  release_slot(slot, now);
+}
+
+std::uint32_t VolumeLoad::check_blocks(Slot& slot, std::uint32_t block_count_max, TimePoint now) {
+  const std::uint32_t begin = slot.processed_block_count;
+  const std::uint32_t end = std::min(begin + block_count_max, workload_.request_block_count);
+  for (std::uint32_t index = begin; index < end; ++index) {
+    const std::uint64_t block_index = slot.offset_bytes / kBlockBytes + index;
+    const auto defect =
+        ledger_.check_read(block_index, slot.oldest_versions[index], get_block(slot, index));
+    if (defect) record_error(slot, fmt::format("block_index={}: {}", block_index, *defect));
+  }
+  measurement_.checked_block_count += end - begin;
+  slot.processed_block_count = end;
+  if (end == workload_.request_block_count) {
+    slot.unlink();
+    release_slot(slot, now);
+  }
+  return end - begin;
+}
+
+void VolumeLoad::release_slot(Slot& slot, TimePoint now) {
+  if (free_slots_.empty()) unblocked_time_ = now;
+  free_slots_.push_front(slot);
+  if (--used_slot_count_ == 0 && next_arrival_ > now) {
+    measurement_.window.record_idle_until(next_arrival_);
+  }
+}
+
+void VolumeLoad::record_error(const Slot& slot, std::string_view description) {
+  if (measurement_.error_count++ > 0) return;
+  measurement_.first_error = fmt::format("{} of offset_bytes={} length_bytes={}: {}",
+                                         slot.operation == Operation::kRead ? "read" : "write",
+                                         slot.offset_bytes, slot.length_bytes, description);
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/geometry.h"
+#include "base/intrusive_list.h"
+#include "bench/load/block_ledger.h"
+#include "bench/load/histogram.h"
+#include "bench/load/sliding_window.h"
+#include "bench/load/transport.h"
+#include "bench/load/zipf.h"
+
+namespace keel::bench {
+
+struct Workload {
+  // The mean rate of Poisson arrivals. Zero selects a closed loop.
+  double rate_iops = 0;
+  // The most requests in flight. Further arrivals wait, and the wait counts as latency.
+  std::uint32_t depth = 1;
+  std::uint32_t request_block_count = 1;
+  double read_share = 0;
+  // Draws offsets in units of the request size. Null selects sequential offsets.
+  const ZipfDistribution* offsets = nullptr;
+  // Added to each drawn offset, so that volumes which share `offsets` have different hot blocks.
+  std::uint32_t offset_rotation = 0;
+  std::uint64_t request_count_max = UINT64_MAX;
+  // Whether arrivals that are still waiting at Schedule::end are dropped. Dropping them omits the
+  // slowest samples, but a volume that offers more than its cap would otherwise run on and on.
+  bool drops_backlog = false;
+};
+
+// Requests arrive in [start, end). Those that arrive before measurement_start are the warm-up.
+struct Schedule {
+  TimePoint start;
+  TimePoint measurement_start;
+  TimePoint end = kNever;
+};
+
+struct Measurement {
+  // From the intended send time to the completion.
+  Histogram read_latency;
+  Histogram write_latency;
+  // Open loop only: how long the generator took to submit a request that it was free to submit.
+  Histogram lateness;
+  // The maximum includes the warm-up, and the backlogged minimum does not.
+  SlidingWindow window;
+  std::uint64_t completion_count = 0;  // In [measurement_start, end).
+  std::uint64_t busy_count = 0;
+  std::uint64_t checked_block_count = 0;
+  // Failed requests and wrong blocks.
+  std::uint64_t error_count = 0;
+  std::string first_error;
+};
+
+class VolumeLoad;
+using VolumeLoadList = IntrusiveList<VolumeLoad>;
+
+// Generates, checks and measures the requests of one volume in one phase. Reads no clock, and
+// allocates only in its constructor. It must outlive the requests that `transport` has accepted.
+class VolumeLoad : public ListNode<> {
+ public:
+  // The most blocks that one call of run_slice() fills or checks.
+  static constexpr std::uint32_t kSliceBlockCount = 16;
+
+  VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport& transport,
+             std::size_t volume_index);
+
+  // Whenever a request completes, the load moves itself to `completed_loads`.
+  void start(const Schedule& schedule, RandomEngine& random, VolumeLoadList& completed_loads);
+
+  // Records the requests that have completed since the previous call, with completion time `now`.
+  void record_completions(TimePoint now);
+  // Checks completed reads and submits due requests. Returns how many blocks it processed.
+  std::uint32_t run_slice(TimePoint now);
+
+  // Returns when run_slice() has work if no request completes.
+  TimePoint get_next_deadline() const;
+  bool is_finished() const { return used_slot_count_ == 0 && next_arrival_ == kNever; }
+  // Returns how long the load has had incomplete requests without a completion.
+  Duration get_stall_duration(TimePoint now) const;
+  std::size_t get_volume_index() const { return volume_index_; }
+
+  const Measurement& get_measurement() const { return measurement_; }
+
+ private:
+  struct Slot final : Request, ListNode<> {
+    void on_completion(Status completion_status) override;
+
+    VolumeLoad* load = nullptr;
+    TimePoint intended_time;
+    Status status;
+    std::uint32_t processed_block_count = 0;  // Progress of preparing, then of checking.
+    BlockLedger::Version write_version = 0;
+    std::vector<BlockLedger::Version> oldest_versions;  // For each block of a read.
+  };
+
+  struct alignas(kBlockBytes) Block {
+    std::array<std::byte, kBlockBytes> bytes;
+  };
+
+  bool is_open_loop() const { return workload_.rate_iops > 0; }
+  void schedule_arrival(TimePoint previous_arrival);
+  void accept_arrival(TimePoint now);
+  std::uint32_t prepare_blocks(Slot& slot, std::uint32_t block_count_max);
+  void submit_pending(TimePoint now);
+  void record_completion(Slot& slot, TimePoint now);
+  std::uint32_t check_blocks(Slot& slot, std::uint32_t block_count_max, TimePoint now);
+  void release_slot(Slot& slot, TimePoint now);
+  void record_error(const Slot& slot, std::string_view description);
+
+  Workload workload_;
+  BlockLedger& ledger_;
+  Transport& transport_;
+  std::size_t volume_index_;
+  Schedule schedule_;
+  RandomEngine* random_ = nullptr;
+  VolumeLoadList* completed_loads_ = nullptr;
+
+  // Arrivals are drawn one at a time, so a backlog of any length takes no memory.
+  TimePoint next_arrival_ = kNever;
+  std::uint64_t arrival_count_ = 0;
+  TimePoint retry_time_ = kImmediately;
+  TimePoint unblocked_time_;  // When a full queue or a busy status last stopped delaying arrivals.
+  TimePoint progress_time_;
+
+  std::vector<Block> blocks_;
+  std::vector<Slot> slots_;
+  std::uint32_t used_slot_count_ = 0;
+  IntrusiveList<Slot> free_slots_;  // Most recently used first, because its buffer is cached.
+  Slot* pending_slot_ = nullptr;    // Being prepared, or waiting for retry_time_.
+  IntrusiveList<Slot> completed_slots_;
+  IntrusiveList<Slot> unchecked_slots_;
+
+  Measurement measurement_;
+};
+
+}  // namespace keel::bench

@@ -1,0 +1,1 @@
+keel_add_library(bench_report keel_bench_scenario nlohmann_json::nlohmann_json)

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/load/volume_load.h"
+#include "bench/scenario/scenario.h"
+#include "bench/scenario/volume_plan.h"
+
+// The results of a run, and how measurements are reduced to them.
+
+namespace keel::bench {
+
+// A p99 of fewer samples is too noisy to judge, so slower volumes are pooled.
+inline constexpr std::uint64_t kPoolSampleCountMin = 10'000;
+// The most that a volume may complete in one second, as a multiple of its caps.
+inline constexpr double kCapRatioMax = 1.05;
+
+struct LatencySummary {
+  std::uint64_t sample_count = 0;
+  Duration p50{};
+  Duration p99{};
+  Duration p999{};
+  Duration maximum{};
+};
+
+// The result of one volume, or the total of several. Ratios and verdicts are those of the worst.
+struct LoadReport {
+  std::string name;
+  double offered_iops = 0;  // Zero in a closed loop.
+  double iops = 0;
+  double bytes_per_second = 0;
+  LatencySummary read_latency;
+  LatencySummary write_latency;
+  LatencySummary latency;  // Of both. Its maximum is the longest stall.
+
+  // The worst sliding 1 s window divided by the promised rate.
+  std::optional<double> iops_cap_ratio;
+  std::optional<double> bandwidth_cap_ratio;
+  std::optional<double> reservation_ratio;  // Empty unless the volume was backlogged.
+  // The higher p99 of the volume's read pool and write pool, divided by its budget.
+  std::optional<double> p99_budget_ratio;
+
+  std::uint64_t failover_count = 0;
+  std::uint64_t busy_count = 0;
+
+  // Returns those of "p99", "cap" and "reservation" that were not met.
+  std::vector<std::string_view> list_missed_promises() const;
+};
+
+// Victims of one group that share a p99 for one operation. A pool has kPoolSampleCountMin samples
+// unless the whole group has fewer.
+struct PoolReport {
+  std::string group_name;
+  Operation operation = Operation::kRead;
+  std::vector<std::string> volume_names;
+  LatencySummary latency;
+  Duration p99_budget{};  // Zero if there is none.
+  // Set for the group's worst pool: its p99 divided by that of the worst pool in the baseline.
+  std::optional<double> baseline_ratio;
+
+  std::optional<double> get_budget_ratio() const;
+};
+
+struct GroupReport {
+  Role role = Role::kVictim;
+  LoadReport total;
+  std::vector<LoadReport> volumes;
+  // For victims only, the highest p99 first.
+  std::vector<PoolReport> read_pools;
+  std::vector<PoolReport> write_pools;
+
+  const PoolReport* find_worst_pool(Operation operation) const;
+};
+
+struct FaultReport {
+  Fault fault;          // With the time at which it really started.
+  Duration duration{};  // How long the action took.
+};
+
+struct PhaseReport {
+  Phase phase;
+  Duration health_wait{};
+  std::vector<FaultReport> faults;
+  std::vector<GroupReport> groups;
+  LoadReport total;
+  LatencySummary generator_lateness;
+
+  // Returns the pool that is highest against its budget or, without budgets, in absolute terms.
+  const PoolReport* find_worst_pool(Operation operation) const;
+};
+
+struct Report {
+  std::string interface_name;
+  std::uint64_t random_seed = 0;
+  unsigned worker_count = 0;
+  std::vector<unsigned> worker_cpus;     // Empty if the workers were not pinned.
+  std::uint64_t storage_core_count = 0;  // Zero if unknown.
+  std::uint64_t volume_count = 0;
+  std::uint64_t refused_volume_count = 0;
+  std::string first_refusal;
+  std::uint64_t working_set_bytes = 0;
+  std::vector<PhaseReport> phases;
+
+  std::uint64_t checked_block_count = 0;
+  std::uint64_t error_count = 0;  // Failed requests and wrong blocks.
+  std::string first_error;
+};
+
+struct VolumeResult {
+  const VolumePlan* plan = nullptr;
+  const Measurement* measurement = nullptr;
+  std::uint64_t failover_count = 0;
+};
+
+// `results` has the volumes of each group next to each other. `baseline` may be null.
+PhaseReport summarize_phase(const Phase& phase, std::span<const VolumeResult> results,
+                            const PhaseReport* baseline);
+
+}  // namespace keel::bench

@@ -1,0 +1,158 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "bench/report/report_format.h"
+#include "config/units.h"
+
+namespace keel::bench {
+namespace {
+
+// A run with at most this many volumes always has a row for each.
+constexpr std::uint64_t kListedVolumeCountMax = 16;
+
+using Row = std::vector<std::string>;
+
+// Aligns the first column to the left and the others to the right.
+std::string align_columns(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    text += fmt::format("  {:<{}}", row.front(), widths.front());
+    for (std::size_t column = 1; column < row.size(); ++column) {
+      text += fmt::format("  {:>{}}", row[column], widths[column]);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string format_ratio(std::optional<double> ratio) {
+  return ratio ? fmt::format("{:.2f}", *ratio) : "-";
+}
+
+std::string format_microseconds(Duration duration) {
+  return duration == 0ns ? "-" : fmt::format("{:.0f}", duration / 1.0us);
+}
+
+std::string format_quantiles(const LatencySummary& latency) {
+  if (latency.sample_count == 0) return "-";
+  return fmt::format("{:.0f}/{:.0f}/{:.0f}", latency.p50 / 1.0us, latency.p99 / 1.0us,
+                     latency.p999 / 1.0us);
+}
+
+Row format_load(const std::string& name, const LoadReport& load) {
+  const std::vector<std::string_view> missed = load.list_missed_promises();
+  return {name,
+          fmt::format("{:.0f}", load.iops),
+          fmt::format("{:.1f}", load.bytes_per_second / (1 << 20)),
+          format_quantiles(load.read_latency),
+          format_quantiles(load.write_latency),
+          fmt::format("{:.1f}", load.latency.maximum / 1.0ms),
+          fmt::to_string(load.failover_count),
+          format_ratio(load.p99_budget_ratio),
+          format_ratio(load.iops_cap_ratio),
+          format_ratio(load.bandwidth_cap_ratio),
+          format_ratio(load.reservation_ratio),
+          missed.empty() ? "met" : fmt::format("MISSED {}", fmt::join(missed, ","))};
+}
+
+std::string format_load_table(const PhaseReport& report, bool lists_volumes) {
+  std::vector<Row> rows{
+      {"", "", "", "read us", "write us", "stall", "fail-", "p99 /", "IOPS", "MiB/s", "IOPS /", ""},
+      {"volume", "IOPS", "MiB/s", "p50/p99/p99.9", "p50/p99/p99.9", "ms", "overs", "budget",
+       "/ cap", "/ cap", "reserved", "promises"}};
+  for (const GroupReport& group : report.groups) {
+    if (lists_volumes) {
+      for (const LoadReport& volume : group.volumes)
+        rows.push_back(format_load(volume.name, volume));
+    } else {
+      const std::string name = fmt::format("{} x {}", group.volumes.size(), group.total.name);
+      rows.push_back(format_load(name, group.total));
+    }
+  }
+  rows.push_back(format_load(report.total.name, report.total));
+  return align_columns(rows);
+}
+
+Row format_pool(const PoolReport& pool) {
+  const bool has_few_samples = pool.latency.sample_count < kPoolSampleCountMin;
+  return {fmt::format("{} {}", pool.group_name,
+                      pool.operation == Operation::kRead ? "reads" : "writes"),
+          fmt::to_string(pool.volume_names.size()),
+          fmt::format("{}{}", has_few_samples ? "only " : "", pool.latency.sample_count),
+          format_microseconds(pool.latency.p99),
+          format_microseconds(pool.p99_budget),
+          format_ratio(pool.get_budget_ratio()),
+          format_ratio(pool.baseline_ratio),
+          format_microseconds(pool.latency.p999)};
+}
+
+std::string format_pool_table(const PhaseReport& report) {
+  const std::string& baseline = report.phase.baseline;
+  std::vector<Row> rows{{"worst pool", "volumes", "samples", "p99 us", "budget us", "/ budget",
+                         "/ " + (baseline.empty() ? "baseline" : baseline), "p99.9 us"}};
+  for (const GroupReport& group : report.groups) {
+    for (const Operation operation : {Operation::kRead, Operation::kWrite}) {
+      if (const PoolReport* pool = group.find_worst_pool(operation)) {
+        rows.push_back(format_pool(*pool));
+      }
+    }
+  }
+  return rows.size() == 1 ? "" : '\n' + align_columns(rows);
+}
+
+std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_count,
+                         bool lists_volumes) {
+  std::string text = fmt::format("\nPhase {}: {:g} s, {:.0f}% reads", report.phase.name,
+                                 report.phase.duration / 1.0s, report.phase.read_share * 100);
+  for (const FaultReport& fault : report.faults) {
+    text += fmt::format(", {} node {} at {:.1f} s", to_string(fault.fault.action),
+                        fault.fault.node_number, fault.fault.time / 1.0s);
+  }
+  text += '\n' + format_load_table(report, lists_volumes) + format_pool_table(report) + '\n';
+  if (storage_core_count > 0) {
+    text +=
+        fmt::format("  IOPS per storage core: {:.0f}\n", report.total.iops / storage_core_count);
+  }
+  if (report.generator_lateness.sample_count > 0) {
+    text += fmt::format("  Generator lateness, included above, p50/p99/p99.9: {} us\n",
+                        format_quantiles(report.generator_lateness));
+  }
+  return text;
+}
+
+std::string format_setup(const Report& report) {
+  std::string text = fmt::format(
+      "Interface: {}. Volumes: {}. Working set: {}. Storage cores: {}. Workers: {}, {}.\n",
+      report.interface_name, report.volume_count, config::format_size(report.working_set_bytes),
+      report.storage_core_count > 0 ? fmt::to_string(report.storage_core_count) : "unknown",
+      report.worker_count,
+      report.worker_cpus.empty() ? "not pinned"
+                                 : "on CPUs " + config::format_cpu_list(report.worker_cpus));
+  if (report.refused_volume_count > 0) {
+    text += fmt::format("Admission refused {} further volumes: {}\n", report.refused_volume_count,
+                        report.first_refusal);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_report_tables(const Report& report, bool lists_volumes) {
+  std::string text = format_setup(report);
+  for (const PhaseReport& phase : report.phases) {
+    text += format_phase(phase, report.storage_core_count,
+                         lists_volumes || report.volume_count <= kListedVolumeCountMax);
+  }
+  return text +
+         fmt::format("\nBlocks read and checked: {}. Wrong blocks and failed requests: {}.\n",
+                     report.checked_block_count, report.error_count);
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,223 @@
+#include "bench/runner.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "bench/backend.h"
+#include "bench/worker_pool.h"
+#include "config/units.h"
+#include "reactor/thread.h"
+
+namespace keel::bench {
+namespace {
+
+// How often a wait checks for an interruption.
+constexpr Duration kWaitStep = 50ms;
+// Lets every worker receive a phase before its first request is due.
+constexpr Duration kStartDelay = 20ms;
+
+class Runner {
+ public:
+  Runner(const Scenario& scenario, const RunOptions& options,
+         const std::atomic<bool>& is_interrupted)
+      : scenario_(scenario),
+        options_(options),
+        is_interrupted_(is_interrupted),
+        random_(options.random_seed),
+        backend_(scenario, options) {}
+
+  Report run();
+
+ private:
+  void create_volumes();
+  void start_workers();
+  void sweep_working_set(Operation operation);
+  void run_phase(const Phase& phase);
+  const ZipfDistribution* get_offsets(const Group& group);
+  Duration wait_until_healthy(Duration timeout) const;
+  std::vector<FaultReport> inject_faults(const Phase& phase, TimePoint start) const;
+  std::vector<VolumeResult> collect_results();
+  void wait_for_workers();
+  void check_interruption() const;
+  void print_progress(std::string_view step) const;
+
+  const Scenario& scenario_;
+  const RunOptions& options_;
+  const std::atomic<bool>& is_interrupted_;
+  const TimePoint start_time_ = BootClock::now();
+  RandomEngine random_;
+  Report report_;
+  Backend backend_;
+  std::vector<VolumePlan> volumes_;
+  std::map<const Group*, ZipfDistribution> offsets_;
+  std::optional<WorkerPool> workers_;
+};
+
+Report Runner::run() {
+  report_.interface_name = options_.interface == Interface::kNative ? "native" : "nbd";
+  report_.random_seed = options_.random_seed;
+  report_.storage_core_count = backend_.count_storage_cores();
+  print_progress("creating volumes");
+  create_volumes();
+  start_workers();
+  print_progress(fmt::format("prefilling {}", config::format_size(report_.working_set_bytes)));
+  sweep_working_set(Operation::kWrite);
+  for (const Phase& phase : scenario_.phases) {
+    if (report_.error_count == 0) run_phase(phase);
+  }
+  if (report_.error_count == 0) {
+    // Skewed reads rarely reach cold blocks, so a lost write could otherwise go unnoticed.
+    print_progress("reading the working set back");
+    sweep_working_set(Operation::kRead);
+  }
+  print_progress("cleaning up");
+  return report_;
+}
+
+void Runner::create_volumes() {
+  for (VolumePlan& volume : plan_volumes(scenario_)) {
+    check_interruption();
+    try {
+      backend_.create_volume(volume);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kInsufficientCapacity) throw;
+      if (report_.refused_volume_count++ == 0) report_.first_refusal = error.what();
+      continue;
+    }
+    validate_load(volume);
+    report_.working_set_bytes += volume.group->working_set_bytes;
+    volumes_.push_back(std::move(volume));
+  }
+  if (volumes_.empty()) throw Error(StatusCode::kInsufficientCapacity, report_.first_refusal);
+  report_.volume_count = volumes_.size();
+}
+
+void Runner::start_workers() {
+  const std::vector<unsigned>& cpus = options_.cpus;
+  report_.worker_count = scenario_.get_worker_count();
+  const bool is_spinning = cpus.size() >= report_.worker_count;
+  if (is_spinning) {
+    report_.worker_cpus.assign(cpus.begin(), cpus.begin() + report_.worker_count);
+  } else if (!cpus.empty()) {
+    reactor::set_allowed_cpus(cpus);
+  }
+  const auto write_order = options_.interface == Interface::kNative
+                               ? BlockLedger::WriteOrder::kSubmission
+                               : BlockLedger::WriteOrder::kUnspecified;
+  workers_.emplace(volumes_, WorkerPool::Options{.worker_count = report_.worker_count,
+                                                 .cpus = report_.worker_cpus,
+                                                 .mixes_groups = options_.mixes_groups,
+                                                 .write_order = write_order});
+  workers_->start_connecting([this, is_spinning](const std::vector<const VolumePlan*>& volumes) {
+    return backend_.create_transport(volumes, is_spinning);
+  });
+  wait_for_workers();
+}
+
+void Runner::sweep_working_set(Operation operation) {
+  workers_->prepare_loads(
+      [&](const VolumePlan& volume) { return create_sweep_workload(*volume.group, operation); },
+      random_);
+  const TimePoint now = BootClock::now();
+  workers_->start_loads({.start = now, .measurement_start = now});
+  collect_results();
+}
+
+void Runner::run_phase(const Phase& phase) {
+  const Duration health_wait = wait_until_healthy(phase.health_timeout);
+  print_progress("phase " + phase.name);
+  workers_->prepare_loads(
+      [&](const VolumePlan& volume) -> std::optional<Workload> {
+        if (!absl::c_linear_search(phase.group_names, volume.group->name)) return std::nullopt;
+        return create_phase_workload(volume, phase, get_offsets(*volume.group), random_);
+      },
+      random_);
+  const TimePoint start = BootClock::now() + kStartDelay;
+  const TimePoint measurement_start = start + phase.warm_up;
+  workers_->start_loads({start, measurement_start, measurement_start + phase.duration});
+  std::vector<FaultReport> faults = inject_faults(phase, measurement_start);
+
+  const auto baseline = absl::c_find_if(report_.phases, [&](const PhaseReport& previous) {
+    return previous.phase.name == phase.baseline;
+  });
+  PhaseReport report = summarize_phase(phase, collect_results(),
+                                       baseline == report_.phases.end() ? nullptr : &*baseline);
+  report.health_wait = health_wait;
+  report.faults = std::move(faults);
+  report_.phases.push_back(std::move(report));
+}
+
+const ZipfDistribution* Runner::get_offsets(const Group& group) {
+  if (group.is_sequential) return nullptr;
+  const std::uint32_t offset_count = group.working_set_bytes / group.request_bytes;
+  return &offsets_.try_emplace(&group, offset_count, group.block_skew, random_).first->second;
+}
+
+Duration Runner::wait_until_healthy(Duration timeout) const {
+  if (timeout == 0ns) return 0ns;
+  const TimePoint start = BootClock::now();
+  while (const std::optional<std::string> problem = backend_.find_health_problem()) {
+    if (BootClock::now() > start + timeout) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("the cluster is not healthy after wait_healthy={}: {}",
+                              config::format_duration(timeout), *problem));
+    }
+    check_interruption();
+    std::this_thread::sleep_for(kWaitStep);
+  }
+  return BootClock::now() - start;
+}
+
+std::vector<FaultReport> Runner::inject_faults(const Phase& phase, TimePoint start) const {
+  std::vector<FaultReport> reports;
+  for (Fault fault : phase.faults) {
+    for (Duration wait; (wait = start + fault.time - BootClock::now()) > 0ns;) {
+      check_interruption();
+      std::this_thread::sleep_for(std::min(wait, kWaitStep));
+    }
+    fault.time = BootClock::now() - start;
+    backend_.inject_fault(fault);
+    reports.push_back({.fault = fault, .duration = BootClock::now() - start - fault.time});
+  }
+  return reports;
+}
+
+std::vector<VolumeResult> Runner::collect_results() {
+  wait_for_workers();
+  std::vector<VolumeResult> results = workers_->get_results();
+  for (const VolumeResult& result : results) {
+    const Measurement& measurement = *result.measurement;
+    if (measurement.error_count > 0 && report_.error_count == 0) {
+      report_.first_error =
+          fmt::format("volume {}: {}", result.plan->get_name(), measurement.first_error);
+    }
+    report_.error_count += measurement.error_count;
+    report_.checked_block_count += measurement.checked_block_count;
+  }
+  return results;
+}
+
+void Runner::wait_for_workers() {
+  while (!workers_->wait_for_workers(BootClock::now() + kWaitStep)) check_interruption();
+}
+
+void Runner::check_interruption() const {
+  if (is_interrupted_) throw Error(StatusCode::kUnavailable, "the benchmark was interrupted");
+}
+
+void Runner::print_progress(std::string_view step) const {
+  fmt::print(stderr, "[{:5.1f} s] {}\n", (BootClock::now() - start_time_) / 1.0s, step);
+}
+
+}  // namespace
+
+Report run_scenario(const Scenario& scenario, const RunOptions& options,
+                    const std::atomic<bool>& is_interrupted) {
+  return Runner{scenario, options, is_interrupted}.run();
+}
+
+}  // namespace keel::bench

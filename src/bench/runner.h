@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "bench/report/report.h"
+#include "bench/scenario/scenario.h"
+
+namespace keel::bench {
+
+enum class Interface : std::uint8_t { kNative, kNbd };
+
+struct RunOptions {
+  Interface interface = Interface::kNative;
+  // Existing exports to overwrite, one for each volume, instead of creating volumes. Needs kNbd.
+  std::vector<std::string> nbd_uris;
+  // With kNbd, the control socket of the aggressors' agent. Empty selects the victims' agent.
+  std::filesystem::path aggressor_agent_socket;
+  bool is_connection_per_volume = false;
+
+  // The development cluster to inject faults into. Empty selects the cluster of KEEL_CONFIG.
+  std::filesystem::path cluster_directory;
+
+  // Workers are pinned to these and spin, if there is one for each. Otherwise they block when idle.
+  std::vector<unsigned> cpus;
+  // Deals all volumes to all workers, whatever their groups say.
+  bool mixes_groups = false;
+  std::uint64_t random_seed = 0;
+};
+
+// Creates and prefills the volumes, runs the phases, reads everything back and deletes the volumes.
+// Prints progress to stderr. It skips the remaining phases once Report::error_count is positive.
+// Throws Error if the run cannot continue, and soon after `is_interrupted` is set.
+Report run_scenario(const Scenario& scenario, const RunOptions& options,
+                    const std::atomic<bool>& is_interrupted);
+
+}  // namespace keel::bench

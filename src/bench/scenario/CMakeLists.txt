@@ -1,0 +1,1 @@
+keel_add_library(bench_scenario keel_bench_load keel_config)

@@ -1,0 +1,215 @@
+#include "bench/scenario/scenario.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/geometry.h"
+#include "config/units.h"
+#include "keel/request.h"
+#include "qos/settings.h"
+
+namespace keel::bench {
+namespace {
+
+using config::Table;
+
+constexpr std::size_t kNameBytesMax = 32;
+constexpr std::uint32_t kGroupVolumeCountMax = 100'000;
+constexpr std::uint32_t kDepthMax = 65'536;
+constexpr unsigned kNodeNumberMax = 999;
+constexpr double kSkewMax = 4;
+constexpr double kReservationShareMax = 1000;
+constexpr Duration kPhaseDurationMax = 168h;
+// BlockLedger takes 32 bytes for each block, or 8 GiB for this many bytes.
+constexpr std::uint64_t kGroupWorkingSetBytesMax = std::uint64_t{1} << 40;
+constexpr std::uint64_t kGroupBufferBytesMax = std::uint64_t{16} << 30;
+
+template <typename T>
+bool contains_name(const std::vector<T>& items, std::string_view name) {
+  return absl::c_any_of(items, [&](const T& item) { return item.name == name; });
+}
+
+template <typename T>
+std::string read_unique_name(const Table& table, const std::vector<T>& previous_items) {
+  std::string name = table.get_string("name");
+  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; };
+  if (name.empty() || name.size() > kNameBytesMax || !absl::c_all_of(name, is_allowed)) {
+    table.reject_value("name",
+                       fmt::format("must be 1 to {} letters, digits, '-' or '_'", kNameBytesMax));
+  }
+  if (contains_name(previous_items, name)) table.reject_value("name", "is used twice");
+  return name;
+}
+
+std::optional<std::uint64_t> read_optional_integer(const Table& table, std::string_view key,
+                                                   std::uint64_t minimum, std::uint64_t maximum) {
+  if (!table.has_key(key)) return std::nullopt;
+  return table.get_integer(key, minimum, maximum);
+}
+
+// Reads a size that is a positive multiple of `unit_bytes`.
+std::uint64_t read_size(const Table& table, std::string_view key, std::uint64_t unit_bytes,
+                        std::uint64_t maximum, std::optional<std::uint64_t> fallback) {
+  const std::uint64_t bytes = table.get_size(key, fallback);
+  if (bytes == 0 || bytes % unit_bytes != 0 || bytes > maximum) {
+    table.reject_value(key,
+                       fmt::format("is {} bytes, but must be a multiple of {} up to {}", bytes,
+                                   config::format_size(unit_bytes), config::format_size(maximum)));
+  }
+  return bytes;
+}
+
+Duration read_duration(const Table& table, std::string_view key, Duration minimum, Duration maximum,
+                       std::optional<Duration> fallback = {}) {
+  const Duration duration = table.get_duration(key, fallback);
+  if (duration < minimum || duration > maximum) {
+    table.reject_value(key, fmt::format("must be from {} to {}", config::format_duration(minimum),
+                                        config::format_duration(maximum)));
+  }
+  return duration;
+}
+
+void read_volume_settings(const Table& table, Group& group) {
+  group.tier = table.get_string("tier", "standard");
+  group.reservation_iops = read_optional_integer(table, "reservation_iops", 0, qos::kLimitIopsMax);
+  group.limit_iops = read_optional_integer(table, "limit_iops", 1, qos::kLimitIopsMax);
+  if (table.has_key("limit_bandwidth")) {
+    group.limit_bytes_per_second = table.get_bandwidth("limit_bandwidth");
+  }
+  group.weight = read_optional_integer(table, "weight", 1, qos::kWeightMax);
+  group.stripe_count = read_optional_integer(table, "stripes", 1, kStripeCountMax);
+}
+
+void read_sizes(const Table& table, Group& group) {
+  group.request_bytes = read_size(table, "request_size", kBlockBytes, kTransferBytesMax, 4096);
+  group.working_set_bytes = read_size(table, "working_set", kChunkBytes,
+                                      kGroupWorkingSetBytesMax / group.volume_count, {});
+  group.size_bytes =
+      read_size(table, "size", kBlockBytes, kVolumeBytesMax, group.working_set_bytes);
+  if (group.working_set_bytes < group.request_bytes || group.working_set_bytes > group.size_bytes) {
+    table.reject_value("working_set", fmt::format("must be from request_size={} to size={}",
+                                                  config::format_size(group.request_bytes),
+                                                  config::format_size(group.size_bytes)));
+  }
+}
+
+void read_load(const Table& table, Group& group) {
+  group.rate_iops = table.get_number("rate_iops", 0, qos::kLimitIopsMax, 0);
+  group.reservation_share = table.get_number("reservation_share", 0, kReservationShareMax, 0);
+  group.depth = read_optional_integer(table, "depth", 1, kDepthMax);
+  if (table.has_key("read_share")) group.read_share = table.get_number("read_share", 0, 1);
+  group.volume_skew = table.get_number("volume_skew", 0, kSkewMax, 0);
+  group.block_skew = table.get_number("block_skew", 0, kSkewMax, 0);
+  group.is_sequential = table.get_boolean("sequential", false);
+
+  if (group.depth.value_or(0) * group.request_bytes * group.volume_count > kGroupBufferBytesMax) {
+    table.reject_value("depth", fmt::format("count * depth * request_size exceeds {} of buffers",
+                                            config::format_size(kGroupBufferBytesMax)));
+  }
+  if (group.rate_iops > 0 && group.reservation_share > 0) {
+    table.reject_value("rate_iops", "cannot be combined with reservation_share");
+  }
+  if (group.is_sequential && group.block_skew > 0) {
+    table.reject_value("block_skew", "cannot be combined with sequential");
+  }
+  if (group.is_open_loop()) return;
+  if (!group.depth) table.reject_value("name", "needs rate_iops, reservation_share or depth");
+  if (group.volume_skew > 0) {
+    table.reject_value("volume_skew", "needs rate_iops or reservation_share");
+  }
+  if (group.role == Role::kVictim) {
+    table.reject_value("depth", "a closed loop has no bounded rate; set role = \"aggressor\"");
+  }
+}
+
+Group read_group(const Table& table, const Scenario& scenario) {
+  Group group;
+  group.name = read_unique_name(table, scenario.groups);
+  group.role = table.get_choice<Role>(
+      "role", {{"victim", Role::kVictim}, {"aggressor", Role::kAggressor}}, Role::kVictim);
+  group.volume_count = table.get_integer("count", 1, kGroupVolumeCountMax, 1);
+  group.worker_indexes = table.get_cpu_list("workers", std::vector<unsigned>{0});
+  if (group.worker_indexes.empty()) table.reject_value("workers", "must not be empty");
+  read_volume_settings(table, group);
+  read_sizes(table, group);
+  read_load(table, group);
+  return group;
+}
+
+Fault read_fault(const Table& table, const Phase& phase) {
+  const Duration earliest_time = phase.faults.empty() ? 0s : phase.faults.back().time;
+  return {.time = read_duration(table, "at", earliest_time, phase.duration),
+          .action = table.get_choice<FaultAction>("action", {{"kill", FaultAction::kKill},
+                                                             {"pause", FaultAction::kPause},
+                                                             {"resume", FaultAction::kResume},
+                                                             {"start", FaultAction::kStart},
+                                                             {"wipe", FaultAction::kWipe}}),
+          .node_number = static_cast<unsigned>(table.get_integer("node", 0, kNodeNumberMax))};
+}
+
+Phase read_phase(const Table& table, const Scenario& scenario) {
+  Phase phase;
+  phase.name = read_unique_name(table, scenario.phases);
+  phase.health_timeout = read_duration(table, "wait_healthy", 0s, kPhaseDurationMax, 0s);
+  phase.warm_up = read_duration(table, "warm_up", 0s, kPhaseDurationMax, 500ms);
+  phase.duration = read_duration(table, "duration", 1ms, kPhaseDurationMax);
+  phase.read_share = table.get_number("read_share", 0, 1, 0.7);
+
+  std::vector<std::string> all_names;
+  for (const Group& group : scenario.groups) all_names.push_back(group.name);
+  phase.group_names = table.get_strings("groups", all_names);
+  for (const std::string& name : phase.group_names) {
+    if (!contains_name(scenario.groups, name)) {
+      table.reject_value("groups", fmt::format("no group has the name {:?}", name));
+    }
+  }
+  phase.baseline = table.get_string("baseline", "");
+  if (!phase.baseline.empty() && !contains_name(scenario.phases, phase.baseline)) {
+    table.reject_value("baseline", "must name an earlier phase");
+  }
+  for (const Table& fault : table.get_tables("fault")) {
+    phase.faults.push_back(read_fault(fault, phase));
+  }
+  return phase;
+}
+
+}  // namespace
+
+std::string_view to_string(Role role) { return role == Role::kVictim ? "victim" : "aggressor"; }
+
+std::string_view to_string(FaultAction action) {
+  constexpr std::array kNames{"kill", "pause", "resume", "start", "wipe"};
+  return kNames[static_cast<std::size_t>(action)];
+}
+
+unsigned Scenario::get_worker_count() const {
+  unsigned worker_count = 0;
+  for (const Group& group : groups) {
+    worker_count = std::max(worker_count, *absl::c_max_element(group.worker_indexes) + 1);
+  }
+  return worker_count;
+}
+
+bool Scenario::has_faults() const {
+  return absl::c_any_of(phases, [](const Phase& phase) { return !phase.faults.empty(); });
+}
+
+Scenario read_scenario(const Table& root) {
+  Scenario scenario;
+  for (const Table& table : root.get_tables("group")) {
+    scenario.groups.push_back(read_group(table, scenario));
+  }
+  for (const Table& table : root.get_tables("phase")) {
+    scenario.phases.push_back(read_phase(table, scenario));
+  }
+  root.reject_unknown_keys();
+  if (scenario.groups.empty()) root.reject_value("group", "a scenario needs a [[group]]");
+  if (scenario.phases.empty()) root.reject_value("phase", "a scenario needs a [[phase]]");
+  return scenario;
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "config/table.h"
+
+// A scenario file. docs/bench.md describes the keys, their defaults and their limits.
+
+namespace keel::bench {
+
+enum class Role : std::uint8_t {
+  kVictim,     // Offers at most its reservation, and is judged against its p99 budget.
+  kAggressor,  // Offers any load.
+};
+
+std::string_view to_string(Role role);
+
+// Volumes with the same settings and the same kind of load.
+struct Group {
+  std::string name;
+  Role role = Role::kVictim;
+  std::uint32_t volume_count = 1;
+  std::vector<unsigned> worker_indexes;  // The volumes are dealt to these in turn.
+
+  std::uint64_t size_bytes = 0;
+  std::string tier;
+  std::optional<std::uint64_t> reservation_iops;
+  std::optional<std::uint64_t> limit_iops;
+  std::optional<std::uint64_t> limit_bytes_per_second;
+  std::optional<std::uint64_t> weight;
+  std::optional<std::uint32_t> stripe_count;
+
+  // The prefilled prefix of each volume, to which all requests go.
+  std::uint64_t working_set_bytes = 0;
+  std::uint64_t request_bytes = 0;
+  // The Poisson rate of the busiest volume. At most one is positive; neither in a closed loop.
+  double rate_iops = 0;
+  double reservation_share = 0;
+  std::optional<std::uint32_t> depth;  // Always set in a closed loop.
+  std::optional<double> read_share;    // Overrides Phase::read_share.
+  double volume_skew = 0;              // Zipf exponents.
+  double block_skew = 0;
+  bool is_sequential = false;
+
+  bool is_open_loop() const { return rate_iops > 0 || reservation_share > 0; }
+};
+
+enum class FaultAction : std::uint8_t { kKill, kPause, kResume, kStart, kWipe };
+
+std::string_view to_string(FaultAction action);
+
+struct Fault {
+  Duration time{};  // After the warm-up.
+  FaultAction action = FaultAction::kKill;
+  unsigned node_number = 0;
+};
+
+struct Phase {
+  std::string name;
+  // How long to wait for a healthy cluster before the phase starts. Zero does not wait.
+  Duration health_timeout{};
+  Duration warm_up{};
+  Duration duration{};
+  std::vector<std::string> group_names;
+  double read_share = 0;
+  std::string baseline;       // An earlier phase to compare p99 with, or empty.
+  std::vector<Fault> faults;  // In the order of time.
+};
+
+struct Scenario {
+  std::vector<Group> groups;
+  std::vector<Phase> phases;
+
+  // Returns one more than the highest worker index.
+  unsigned get_worker_count() const;
+  bool has_faults() const;
+};
+
+// Throws Error with kInvalidArgument.
+Scenario read_scenario(const config::Table& root);
+
+}  // namespace keel::bench

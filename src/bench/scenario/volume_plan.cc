@@ -1,0 +1,95 @@
+#include "bench/scenario/volume_plan.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace keel::bench {
+namespace {
+
+// The largest request to which a p99 budget applies.
+constexpr std::uint64_t kBudgetRequestBytesMax = 16 << 10;
+constexpr std::uint32_t kSweepDepth = 4;
+
+// An open loop needs room for the arrivals during a failover, so that they are in the product's
+// queue and not in the generator's.
+std::uint32_t get_default_depth(double rate_iops, std::uint64_t request_bytes) {
+  constexpr double kQueuedSeconds = 0.1;
+  constexpr double kBufferBytesMax = kTransferBytesMax;
+  const double depth = std::clamp(rate_iops * kQueuedSeconds, 16.0, 1024.0);
+  return static_cast<std::uint32_t>(std::min(depth, kBufferBytesMax / request_bytes));
+}
+
+}  // namespace
+
+std::string VolumePlan::get_name() const {
+  return group->volume_count == 1 ? group->name : fmt::format("{}-{}", group->name, index);
+}
+
+double VolumePlan::get_rate_iops() const {
+  const double busiest_rate_iops =
+      group->rate_iops + group->reservation_share * get_reserved_request_rate();
+  return busiest_rate_iops * get_zipf_weight(index, group->volume_skew);
+}
+
+double VolumePlan::get_reserved_request_rate() const {
+  return static_cast<double>(qos.reservation_iops) * kBlockBytes / group->request_bytes;
+}
+
+std::vector<VolumePlan> plan_volumes(const Scenario& scenario) {
+  std::vector<VolumePlan> volumes;
+  for (const Group& group : scenario.groups) {
+    const qos::Settings qos{.reservation_iops = group.reservation_iops.value_or(0),
+                            .limit_iops = group.limit_iops.value_or(0),
+                            .limit_bytes_per_second = group.limit_bytes_per_second.value_or(0)};
+    for (std::uint32_t index = 0; index < group.volume_count; ++index) {
+      volumes.push_back({.group = &group, .index = index, .qos = qos});
+    }
+  }
+  return volumes;
+}
+
+void validate_load(const VolumePlan& volume) {
+  const Group& group = *volume.group;
+  const auto reject = [&](const std::string& reason) {
+    throw Error(StatusCode::kInvalidArgument, fmt::format("group {}: {}", group.name, reason));
+  };
+  if (group.reservation_share > 0 && volume.qos.reservation_iops == 0) {
+    reject("reservation_share needs a reservation; set reservation_iops, or use rate_iops");
+  }
+  if (group.role != Role::kVictim || volume.p99_budget == 0ns) return;
+  if (volume.get_rate_iops() > volume.get_reserved_request_rate()) {
+    reject(
+        fmt::format("{:.0f} requests/s exceed the reservation of {:.0f}, so no p99 budget "
+                    "applies; lower the rate or set role = \"aggressor\"",
+                    volume.get_rate_iops(), volume.get_reserved_request_rate()));
+  }
+  if (group.request_bytes > kBudgetRequestBytesMax) {
+    reject(
+        fmt::format("no p99 budget applies to request_size={}, which is above {}; set role = "
+                    "\"aggressor\"",
+                    group.request_bytes, kBudgetRequestBytesMax));
+  }
+}
+
+Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
+                               const ZipfDistribution* offsets, RandomEngine& random) {
+  const Group& group = *volume.group;
+  const double rate_iops = volume.get_rate_iops();
+  return {.rate_iops = rate_iops,
+          .depth = group.depth.value_or(get_default_depth(rate_iops, group.request_bytes)),
+          .request_block_count = static_cast<std::uint32_t>(group.request_bytes / kBlockBytes),
+          .read_share = group.read_share.value_or(phase.read_share),
+          .offsets = offsets,
+          .offset_rotation = static_cast<std::uint32_t>(random()),
+          .drops_backlog = group.role == Role::kAggressor};
+}
+
+Workload create_sweep_workload(const Group& group, Operation operation) {
+  return {.depth = kSweepDepth,
+          .request_block_count = kChunkBlockCount,
+          .read_share = operation == Operation::kRead ? 1.0 : 0.0,
+          .request_count_max = group.working_set_bytes / kChunkBytes};
+}
+
+}  // namespace keel::bench

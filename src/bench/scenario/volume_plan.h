@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/load/volume_load.h"
+#include "bench/scenario/scenario.h"
+#include "qos/settings.h"
+
+namespace keel::bench {
+
+// One volume of a scenario, and what it is promised.
+struct VolumePlan {
+  const Group* group = nullptr;
+  std::uint32_t index = 0;  // In its group. It is also the volume's rank for Group::volume_skew.
+
+  std::string cluster_name;                     // Empty if the volume is another server's export.
+  std::string nbd_uri;                          // Empty with the native API.
+  qos::Settings qos;                            // A zero rate is not promised.
+  Duration p99_budget{};                        // Zero if there is none.
+  std::vector<std::string> replica_node_names;  // Sorted and distinct.
+
+  // Returns the name in reports: "<group>-<index>", or the group's name if it has one volume.
+  std::string get_name() const;
+  // Returns the Poisson rate, or zero for a closed loop.
+  double get_rate_iops() const;
+  // Returns the reservation in requests of the group's size.
+  double get_reserved_request_rate() const;
+};
+
+// Returns the volumes of all groups, with the rates that their groups override as `qos`.
+std::vector<VolumePlan> plan_volumes(const Scenario& scenario);
+
+// Throws Error with kInvalidArgument if the load contradicts the volume's role or reservation.
+void validate_load(const VolumePlan& volume);
+
+// `offsets` is the group's distribution, or null if the group is sequential.
+Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
+                               const ZipfDistribution* offsets, RandomEngine& random);
+
+// Returns a workload that reads or writes the whole working set once.
+Workload create_sweep_workload(const Group& group, Operation operation);
+
+}  // namespace keel::bench

@@ -1,0 +1,78 @@
+#include "bench/worker_pool.h"
+
+#include <fmt/core.h>
+
+#include <random>
+
+namespace keel::bench {
+
+WorkerPool::WorkerPool(std::span<const VolumePlan> volumes, const Options& options)
+    : worker_volumes_(options.worker_count) {
+  // Tags do not follow the run's seed, so that an earlier run's data never passes for this run's.
+  RandomEngine tag_random{std::random_device{}()};
+  for (const VolumePlan& volume : volumes) {
+    const std::vector<unsigned>& choices = volume.group->worker_indexes;
+    const std::size_t worker_index = options.mixes_groups
+                                         ? assignments_.size() % options.worker_count
+                                         : choices[volume.index % choices.size()];
+    assignments_.push_back({.volume = &volume,
+                            .worker_index = worker_index,
+                            .volume_index = worker_volumes_[worker_index].size(),
+                            .ledger = {tag_random(), volume.group->working_set_bytes / kBlockBytes,
+                                       options.write_order}});
+    worker_volumes_[worker_index].push_back(&volume);
+  }
+  for (std::size_t index = 0; index < options.worker_count; ++index) {
+    std::vector<std::string> names;
+    for (const VolumePlan* volume : worker_volumes_[index]) names.push_back(volume->get_name());
+    const auto cpu = options.cpus.empty() ? std::nullopt : std::optional{options.cpus[index]};
+    workers_.push_back(std::make_unique<Worker>(fmt::format("bench-{}", index), cpu, names));
+  }
+}
+
+void WorkerPool::start_connecting(const TransportFactory& create_transport) {
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    operations_.push_back(
+        workers_[index]->connect([create_transport, &volumes = worker_volumes_[index]] {
+          return create_transport(volumes);
+        }));
+  }
+}
+
+void WorkerPool::start_loads(const Schedule& schedule) {
+  for (const auto& worker : workers_) operations_.push_back(worker->run_loads(schedule));
+}
+
+bool WorkerPool::wait_for_workers(TimePoint deadline) {
+  std::erase_if(operations_, [&](std::future<void>& operation) {
+    if (operation.wait_for(deadline - BootClock::now()) != std::future_status::ready) return false;
+    operation.get();
+    return true;
+  });
+  return operations_.empty();
+}
+
+void WorkerPool::prepare_loads(const WorkloadFactory& create_workload, RandomEngine& random) {
+  for (const auto& worker : workers_) worker->reset_generator(random());
+  for (Assignment& assignment : assignments_) {
+    assignment.load = nullptr;
+    if (const std::optional<Workload> workload = create_workload(*assignment.volume)) {
+      assignment.load = &workers_[assignment.worker_index]->add_load(*workload, assignment.ledger,
+                                                                     assignment.volume_index);
+    }
+  }
+}
+
+std::vector<VolumeResult> WorkerPool::get_results() const {
+  std::vector<VolumeResult> results;
+  for (const Assignment& assignment : assignments_) {
+    if (assignment.load == nullptr) continue;
+    const Worker& worker = *workers_[assignment.worker_index];
+    results.push_back({.plan = assignment.volume,
+                       .measurement = &assignment.load->get_measurement(),
+                       .failover_count = worker.get_failover_count(assignment.volume_index)});
+  }
+  return results;
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,179 @@
+#include "bench/load/generator.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "bench/scenario/volume_plan.h"
+
+namespace keel::bench {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kLatency = 100us;
+constexpr Duration kTimeStep = 5us;
+constexpr std::uint32_t kBlockCount = 1024;
+constexpr std::size_t kVolumeCount = 2;
+
+// Volumes in memory that complete each request after kLatency of simulated time.
+struct FakeTransport final : Transport {
+  Status submit(std::size_t volume_index, Request& request) override {
+    if (now >= busy_start && now < busy_end) return {.code = StatusCode::kBusy, .retry_delay = 1ms};
+    std::byte* stored = &volumes[volume_index].at(request.offset_bytes);
+    if (request.operation == Operation::kRead) {
+      std::copy_n(stored, request.length_bytes, request.data);
+    } else if (!drops_writes) {
+      std::copy_n(request.data, request.length_bytes, stored);
+    }
+    pending.emplace_back(now + kLatency, &request);
+    return {};
+  }
+
+  void poll(Duration /*timeout*/) override {
+    if (now >= stall_start && now < stall_end) return;
+    for (; !pending.empty() && pending.front().first <= now; pending.pop_front()) {
+      pending.front().second->on_completion({.code = completion_code});
+    }
+  }
+
+  std::uint64_t get_failover_count(std::size_t /*volume_index*/) const override { return 0; }
+
+  TimePoint now{1s};
+  TimePoint busy_start, busy_end, stall_start, stall_end;
+  bool drops_writes = false;
+  StatusCode completion_code = StatusCode::kOk;
+  std::vector<std::vector<std::byte>> volumes{kVolumeCount,
+                                              std::vector<std::byte>(kBlockCount* kBlockBytes)};
+  std::deque<std::pair<TimePoint, Request*>> pending;
+};
+
+class GeneratorTest : public testing::Test {
+ protected:
+  GeneratorTest() {
+    for (std::size_t index = 0; index < kVolumeCount; ++index) {
+      ledgers.emplace_back(index + 1, kBlockCount, BlockLedger::WriteOrder::kSubmission);
+      add_load(create_sweep_workload(group, Operation::kWrite), index);
+    }
+    run_loads(1s);
+    generator.emplace(2);
+  }
+
+  const Measurement& add_load(const Workload& workload, std::size_t volume_index = 0) {
+    return generator->add_load(workload, ledgers[volume_index], transport, volume_index)
+        .get_measurement();
+  }
+
+  const Measurement& add_open_loop(double rate_iops) {
+    return add_load({.rate_iops = rate_iops, .depth = 16, .read_share = 0.7, .offsets = &offsets});
+  }
+
+  void run_loads(Duration duration, Duration warm_up = 0s) {
+    const TimePoint start = transport.now;
+    generator->start({start, start + warm_up, start + warm_up + duration});
+    while (!generator->is_finished()) {
+      transport.now += kTimeStep;
+      transport.poll(0ns);
+      generator->poll(transport.now);
+    }
+  }
+
+  const Group group{.working_set_bytes = kBlockCount * kBlockBytes};
+  RandomEngine random{1};
+  const ZipfDistribution offsets{kBlockCount, 0.99, random};
+  FakeTransport transport;
+  std::deque<BlockLedger> ledgers;
+  std::optional<Generator> generator{1};
+};
+
+TEST_F(GeneratorTest, OpenLoopHasItsRateAndReadShareAndOmitsWarmUp) {
+  const Measurement& measurement = add_open_loop(10'000);
+  run_loads(1s, /*warm_up=*/300ms);
+  EXPECT_EQ(measurement.first_error, "");
+  EXPECT_NEAR(measurement.completion_count, 10'000, 300);
+  EXPECT_NEAR(measurement.read_latency.get_sample_count(), 7000, 300);
+  EXPECT_NEAR(measurement.write_latency.get_sample_count(), 3000, 200);
+  EXPECT_LE(measurement.read_latency.get_maximum(), kLatency + kTimeStep);
+  EXPECT_LE(measurement.lateness.get_maximum(), kTimeStep);
+  EXPECT_EQ(measurement.window.get_backlogged_minimum(), std::nullopt);
+}
+
+TEST_F(GeneratorTest, StallCountsAgainstEveryArrivalEvenAtEndOfPhase) {
+  const Measurement& measurement = add_open_loop(5000);
+  transport.stall_start = transport.now + 800ms;
+  transport.stall_end = transport.now + 1s;
+  run_loads(1s);
+  // A fifth of the arrivals wait for 0 to 200 ms, although only 16 of them were in flight.
+  EXPECT_NEAR(measurement.read_latency.get_quantile(0.9) / 1ms, 100, 15);
+  EXPECT_NEAR(measurement.read_latency.get_maximum() / 1ms, 200, 2);
+  EXPECT_LE(measurement.lateness.get_maximum(), kTimeStep);
+}
+
+TEST_F(GeneratorTest, BusyRetriesCountAsLatency) {
+  const Measurement& measurement = add_open_loop(5000);
+  transport.busy_start = transport.now + 100ms;
+  transport.busy_end = transport.now + 150ms;
+  run_loads(300ms);
+  EXPECT_EQ(measurement.first_error, "");
+  EXPECT_NEAR(measurement.busy_count, 50, 2);
+  EXPECT_NEAR(measurement.read_latency.get_maximum() / 1ms, 50, 2);
+}
+
+TEST_F(GeneratorTest, ClosedLoopKeepsItsDepthAndIsBacklogged) {
+  const Measurement& measurement = add_load({.depth = 2, .read_share = 0.5});
+  run_loads(1200ms);
+  EXPECT_EQ(measurement.first_error, "");
+  EXPECT_EQ(measurement.window.get_maximum(), 2 * (1s / kLatency));
+  EXPECT_NEAR(measurement.window.get_backlogged_minimum().value_or(0), 2 * (1s / kLatency), 4);
+}
+
+TEST_F(GeneratorTest, LargeRequestsDoNotDelayOtherVolumes) {
+  const Measurement& victim = add_open_loop(20'000);
+  const Measurement& bulk =
+      add_load({.depth = 4, .request_block_count = 256, .read_share = 0.5}, /*volume_index=*/1);
+  run_loads(20ms);
+  EXPECT_EQ(bulk.first_error, "");
+  // One poll handles at most a quarter of a 1 MiB request, and a victim is served in every poll.
+  EXPECT_LE(bulk.completion_count, 4 * (20ms / (kLatency + 3 * kTimeStep)));
+  EXPECT_GT(bulk.checked_block_count, 0);
+  EXPECT_LE(victim.lateness.get_maximum(), kTimeStep);
+}
+
+TEST_F(GeneratorTest, ReportsLostWrites) {
+  const Measurement& measurement = add_open_loop(5000);
+  transport.drops_writes = true;
+  run_loads(100ms);
+  EXPECT_THAT(measurement.first_error, HasSubstr("stale block"));
+}
+
+TEST_F(GeneratorTest, SweepChecksEveryBlockOnce) {
+  const Measurement& measurement = add_load(create_sweep_workload(group, Operation::kRead));
+  transport.volumes[0].back() ^= std::byte{1};
+  run_loads(1s);
+  EXPECT_EQ(measurement.checked_block_count, kBlockCount);
+  EXPECT_EQ(measurement.error_count, 1);
+  EXPECT_THAT(measurement.first_error, HasSubstr("block_index=1023"));
+}
+
+TEST_F(GeneratorTest, FailedRequestStopsLoad) {
+  const Measurement& measurement = add_load({.depth = 4});
+  transport.completion_code = StatusCode::kFenced;
+  run_loads(1s);
+  EXPECT_EQ(measurement.error_count, 4);
+  EXPECT_THAT(measurement.first_error, HasSubstr("status=fenced"));
+}
+
+TEST_F(GeneratorTest, FindsLoadWithoutProgress) {
+  add_load({.depth = 1}, /*volume_index=*/1);
+  generator->start({transport.now, transport.now});
+  generator->poll(transport.now);
+  EXPECT_EQ(generator->find_stalled_load(transport.now + 1s, /*timeout=*/2s), nullptr);
+  const VolumeLoad* load = generator->find_stalled_load(transport.now + 3s, /*timeout=*/2s);
+  ASSERT_NE(load, nullptr);
+  EXPECT_EQ(load->get_volume_index(), 1);
+}
+
+}  // namespace
+}  // namespace keel::bench

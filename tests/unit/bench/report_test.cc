@@ -1,0 +1,109 @@
+#include "bench/report/report.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "bench/report/report_format.h"
+
+namespace keel::bench {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class ReportTest : public testing::Test {
+ protected:
+  Measurement& add_volume(const Group& group, std::vector<std::string> node_names = {}) {
+    plans.push_back(
+        {.group = &group,
+         .index = static_cast<std::uint32_t>(plans.size()),
+         .qos = {.reservation_iops = 1000, .limit_iops = 3000, .limit_bytes_per_second = 100 << 20},
+         .p99_budget = 1ms,
+         .replica_node_names = std::move(node_names)});
+    results.push_back({.plan = &plans.back(), .measurement = &measurements.emplace_back()});
+    return measurements.back();
+  }
+
+  void add_victim(int read_count, Duration latency, std::vector<std::string> node_names = {}) {
+    Measurement& measurement = add_volume(victims, std::move(node_names));
+    for (int index = 0; index < read_count; ++index) measurement.read_latency.record(latency);
+  }
+
+  // Returns the result of a volume that is backlogged for 2 s and completes `iops`.
+  LoadReport summarize_steady_volume(const Group& group, int iops) {
+    Measurement& measurement = add_volume(group);
+    for (int index = 0; index < 2 * iops; ++index) {
+      measurement.window.record_completion(TimePoint{Duration{1s} * index / iops});
+    }
+    return summarize_phase(phase, {&results.back(), 1}, nullptr).total;
+  }
+
+  const Phase phase{.name = "steady", .duration = 2s};
+  const Group victims{.name = "v", .volume_count = 9, .request_bytes = 4096, .rate_iops = 500};
+  const Group small_requests{.role = Role::kAggressor, .request_bytes = 4096};
+  const Group large_requests{.role = Role::kAggressor, .request_bytes = 1 << 20};
+  std::deque<VolumePlan> plans;
+  std::deque<Measurement> measurements;
+  std::vector<VolumeResult> results;
+};
+
+TEST_F(ReportTest, CapsAllowFivePercent) {
+  EXPECT_THAT(summarize_steady_volume(small_requests, 3140).list_missed_promises(), IsEmpty());
+  const LoadReport over_iops = summarize_steady_volume(small_requests, 3180);
+  EXPECT_EQ(over_iops.iops_cap_ratio, 1.06);
+  EXPECT_THAT(over_iops.list_missed_promises(), ElementsAre("cap"));
+  const LoadReport over_bandwidth = summarize_steady_volume(large_requests, 110);
+  EXPECT_EQ(over_bandwidth.bandwidth_cap_ratio, 1.1);
+  EXPECT_THAT(over_bandwidth.list_missed_promises(), ElementsAre("cap"));
+}
+
+TEST_F(ReportTest, ReservationCountsBlocksAndNeedsDemand) {
+  EXPECT_THAT(summarize_steady_volume(small_requests, 900).list_missed_promises(),
+              ElementsAre("reservation"));
+  EXPECT_EQ(summarize_steady_volume(large_requests, 5).reservation_ratio, 1.28);
+  EXPECT_EQ(summarize_steady_volume(victims, 500).reservation_ratio, std::nullopt);
+}
+
+TEST_F(ReportTest, SlowVolumesArePooledByNodeAndFastVolumesStandAlone) {
+  add_victim(6000, 2ms, {"a"});
+  add_victim(6000, 200us, {"b"});
+  add_victim(20'000, 300us, {"a"});
+  add_victim(6000, 100us, {"a"});
+  add_victim(6000, 200us, {"b"});
+  add_victim(100, 200us, {"c"});
+  const PhaseReport report = summarize_phase(phase, results, nullptr);
+
+  const GroupReport& group = report.groups.at(0);
+  ASSERT_EQ(group.read_pools.size(), 3);
+  EXPECT_THAT(group.read_pools[0].volume_names, UnorderedElementsAre("v-0", "v-3"));
+  EXPECT_THAT(group.read_pools[1].volume_names, ElementsAre("v-2"));
+  EXPECT_THAT(group.read_pools[2].volume_names, UnorderedElementsAre("v-1", "v-4", "v-5"));
+  EXPECT_THAT(group.volumes[0].list_missed_promises(), ElementsAre("p99"));
+  EXPECT_THAT(group.volumes[2].list_missed_promises(), IsEmpty());
+  EXPECT_EQ(report.find_worst_pool(Operation::kRead), &group.read_pools[0]);
+  EXPECT_EQ(report.find_worst_pool(Operation::kWrite), nullptr);
+}
+
+TEST_F(ReportTest, BothFormatsShowWorstPoolAgainstBudgetAndBaseline) {
+  add_victim(500, 400us);
+  const PhaseReport alone = summarize_phase(phase, results, nullptr);
+  results.clear();
+  add_victim(500, 1200us);
+  const Report report{.phases = {summarize_phase(phase, results, &alone)}};
+
+  const auto pool =
+      nlohmann::json::parse(format_report_json(report))["phases"][0]["worst_read_pool"];
+  EXPECT_NEAR(pool["budget_ratio"].get<double>(), 1.2, 0.02);
+  EXPECT_NEAR(pool["baseline_ratio"].get<double>(), 3, 0.05);
+  const std::string tables = format_report_tables(report, /*lists_volumes=*/true);
+  EXPECT_THAT(tables, HasSubstr("MISSED p99"));
+  EXPECT_THAT(tables, HasSubstr("only 500"));
+}
+
+}  // namespace
+}  // namespace keel::bench
