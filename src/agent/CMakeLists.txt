@@ -1,1 +1,3 @@
-keel_add_library(agent keel_base nlohmann_json::nlohmann_json)
+keel_add_library(agent keel_client keel_config keel_control keel_nbd keel_reactor keel_runtime
+                 absl::random_random nlohmann_json::nlohmann_json
+                 PkgConfig::httplib spdlog::spdlog)

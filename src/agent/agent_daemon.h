@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "config/client_config.h"
+
 namespace keel::agent {
 
 // The path of a Unix socket has at most 107 bytes, and the file name of an export takes 22 of them.
@@ -24,10 +26,9 @@ inline constexpr std::size_t kCoreCountMax = 256;
 //   control_socket = "/run/keel/agent.sock"  # default: agent.sock in socket_directory
 //   cpus = "2-3"                             # or: core_count = 2
 struct AgentConfig {
-  // The lease holder's name, unique in the cluster.
+  // Identifies the host to operators, as part of the lease holder's name.
   std::string name;
-  std::vector<std::string> controllers;
-  std::string token;
+  config::ClientConfig controller_access;  // The keys controllers, token and ca_file.
 
   // Holds the list of attachments. It must survive a restart. Created if missing.
   std::filesystem::path state_directory;
@@ -38,7 +39,7 @@ struct AgentConfig {
 
   // One pinned, spinning core for each entry. If it is empty, the agent runs core_count cores that
   // are not pinned and that block when idle.
-  std::vector<int> cpus;
+  std::vector<unsigned> cpus;
   std::size_t core_count = 1;
 };
 
@@ -51,7 +52,8 @@ class AgentDaemon {
   // Returns when the control socket accepts requests. The attachments of the previous run are
   // resumed in the background, as soon as a controller answers. Throws Error.
   explicit AgentDaemon(const AgentConfig& config);
-  // Completes the requests in flight and keeps the attachments for the next start.
+  // Keeps the leases and the list of attachments for the next start. Closes the NBD connections
+  // without failing any request, so that a client that reconnects sees no error.
   ~AgentDaemon();
 
  private:

@@ -1,0 +1,50 @@
+#include "agent/attachment.h"
+
+namespace keel::agent {
+
+Attachment::Attachment(Core& core, const AttachmentRecord& record,
+                       const std::filesystem::path& socket_path)
+    : core_(core), record_(record) {
+  core_.run([&] {
+    volume_ = std::make_unique<ExportedVolume>(core, record, socket_path);
+    attach_completion_ = volume_->get_attach_completion();
+  });
+}
+
+void Attachment::hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease) {
+  needs_lease_ = false;
+  core_.run([&] {
+    if (volume_) volume_->hold_lease(lease_manager, lease);
+  });
+}
+
+void Attachment::fence() {
+  needs_lease_ = false;
+  core_.run([this] {
+    if (volume_) volume_->fence();
+  });
+}
+
+std::optional<Error> Attachment::detach() {
+  auto promise = std::make_shared<std::promise<std::optional<Error>>>();
+  auto result = promise->get_future();
+  core_.run([&] {
+    if (!volume_) throw Error(StatusCode::kUnavailable, "the agent is stopping; detach again");
+    volume_->start_detach(
+        [promise](const std::optional<Error>& error) { promise->set_value(error); });
+  });
+  result.wait();
+  close();
+  return result.get();
+}
+
+void Attachment::close() {
+  needs_lease_ = false;
+  core_.run([this] { volume_.reset(); });
+}
+
+std::optional<AttachmentInfo> Attachment::get_info() const {
+  return core_.run([this] { return volume_ ? std::optional{volume_->get_info()} : std::nullopt; });
+}
+
+}  // namespace keel::agent

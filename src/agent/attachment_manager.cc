@@ -1,0 +1,261 @@
+#include "agent/attachment_manager.h"
+
+#include <absl/random/random.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/export_address.h"
+#include "reactor/thread.h"
+
+namespace keel::agent {
+namespace {
+
+constexpr auto kAttachTimeout = 60s;
+constexpr int kResumeDelayMillisecondsMax = 1000;
+
+std::filesystem::path create_socket_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  create_directories(directory, error);
+  if (error) reactor::throw_system_error("create", directory.native(), error.value());
+  return absolute(directory);
+}
+
+// Also keeps the calling thread, and the threads that it starts later, off the cores' CPUs.
+std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
+  const bool is_pinned = !config.cpus.empty();
+  std::vector<std::unique_ptr<Core>> cores(is_pinned ? config.cpus.size() : config.core_count);
+  for (std::uint32_t index = 0; index < cores.size(); ++index) {
+    cores[index] =
+        std::make_unique<Core>(index, is_pinned ? std::optional{config.cpus[index]} : std::nullopt);
+  }
+  reactor::set_allowed_cpus(reactor::get_background_cpus(config.cpus));
+  return cores;
+}
+
+AttachmentRecord make_record(const std::string& volume_name, const wire::Lease& lease) {
+  return {volume_name, lease.volume_id, lease.lease_epoch, lease.size_bytes};
+}
+
+}  // namespace
+
+// Excludes other operations on one volume.
+class AttachmentManager::VolumeLock {
+ public:
+  VolumeLock(AttachmentManager& manager, std::string volume_name)
+      : manager_(manager), volume_name_(std::move(volume_name)) {
+    std::unique_lock lock(manager_.mutex_);
+    manager_.condition_.wait(
+        lock, [this] { return manager_.locked_volume_names_.insert(volume_name_).second; });
+  }
+  VolumeLock(const VolumeLock&) = delete;
+  ~VolumeLock() {
+    const std::lock_guard lock(manager_.mutex_);
+    manager_.locked_volume_names_.erase(volume_name_);
+    manager_.condition_.notify_all();
+  }
+
+ private:
+  AttachmentManager& manager_;
+  std::string volume_name_;
+};
+
+AttachmentManager::AttachmentManager(const AgentConfig& config)
+    : socket_directory_(create_socket_directory(config.socket_directory)),
+      state_store_(config.state_directory),
+      cores_(start_cores(config)),
+      control_client_({.controller_urls = config.controller_access.controller_urls,
+                       .token = config.controller_access.token,
+                       .ca_file = config.controller_access.ca_file}),
+      lease_client_(control_client_,
+                    fmt::format("agent@{}/{}", config.name, state_store_.get_agent_id())),
+      lease_manager_(control_client_),
+      attachment_counts_(cores_.size()) {
+  for (const AttachmentRecord& record : state_store_.load_records()) add_attachment(record);
+  resume_thread_ =
+      std::jthread([this](const std::stop_token& stop_token) { resume_attachments(stop_token); });
+}
+
+AttachmentInfo AttachmentManager::attach_volume(const std::string& volume_name, bool force) {
+  const std::shared_ptr<Attachment> attachment = ensure_attachment(volume_name, force);
+  // Without the VolumeLock, so that a detach can end the wait.
+  attachment->wait_until_attached(kAttachTimeout);
+  const std::optional<AttachmentInfo> info = attachment->get_info();
+  if (!info) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("volume \"{}\" was detached, or the agent stopped, during the attach",
+                            volume_name));
+  }
+  if (info->state == AttachmentState::kFenced) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("another holder took volume \"{}\" during the attach", volume_name));
+  }
+  if (info->state == AttachmentState::kAttaching) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("the nodes of volume \"{}\" did not confirm the attach within {} s, "
+                            "and the agent keeps trying; check `keel cluster status`, then attach "
+                            "again or detach",
+                            volume_name, kAttachTimeout.count()));
+  }
+  return *info;
+}
+
+void AttachmentManager::detach_volume(const std::string& volume_name) {
+  const VolumeLock lock(*this, volume_name);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_name);
+  if (attachment == nullptr) {
+    if (lease_client_.release_unused_lease(volume_name)) return;
+    throw Error(StatusCode::kNotFound,
+                fmt::format("volume \"{}\" is not attached through this agent", volume_name));
+  }
+  if (attachment->needs_lease()) resume_attachment(*attachment);
+  // The record goes first: if it outlived the lease, a restart would attach the volume again.
+  remove_attachment(*attachment);
+  if (const std::optional<Error> error = attachment->detach()) {
+    throw Error(error->get_code(),
+                fmt::format("volume \"{}\" is no longer exported, but its lease was not released; "
+                            "detach it again: {}",
+                            volume_name, error->what()));
+  }
+  spdlog::info("detached volume \"{}\"", volume_name);
+}
+
+std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
+  std::vector<AttachmentInfo> infos;
+  for (const auto& attachment : get_attachments()) {
+    if (auto info = attachment->get_info()) infos.push_back(std::move(*info));
+  }
+  return infos;
+}
+
+void AttachmentManager::stop() {
+  resume_thread_.request_stop();
+  control_client_.cancel_calls();
+  for (const auto& attachment : get_attachments()) {
+    const VolumeLock lock(*this, attachment->get_record().volume_name);
+    attachment->close();
+  }
+}
+
+std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const std::string& volume_name,
+                                                                 bool force) {
+  const VolumeLock lock(*this, volume_name);
+  std::shared_ptr<Attachment> previous = find_attachment(volume_name);
+  if (previous != nullptr) {
+    if (previous->needs_lease()) resume_attachment(*previous);
+    if (has_current_lease(*previous)) return previous;
+  } else if (get_attachments().size() >= kAttachmentCountMax) {
+    throw Error(
+        StatusCode::kInsufficientCapacity,
+        fmt::format("this agent has its maximum of {} volumes; detach one", kAttachmentCountMax));
+  }
+
+  const wire::Lease lease = lease_client_.acquire_lease(volume_name, force);
+  if (previous != nullptr) {
+    remove_attachment(*previous);
+    previous->close();
+  }
+  return export_lease(volume_name, lease);
+}
+
+bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
+  const std::optional<AttachmentInfo> info = attachment.get_info();
+  if (!info || info->state == AttachmentState::kFenced) return false;
+  // An idle volume learns of a takeover only with its next report, so the controller decides.
+  try {
+    return lease_client_.find_held_volume(info->volume_name).has_value();
+  } catch (const Error& error) {
+    if (error.get_code() == StatusCode::kUnavailable) return true;
+    throw;
+  }
+}
+
+std::shared_ptr<Attachment> AttachmentManager::export_lease(const std::string& volume_name,
+                                                            const wire::Lease& lease) {
+  const AttachmentRecord record = make_record(volume_name, lease);
+  std::shared_ptr<Attachment> attachment;
+  try {
+    state_store_.save_record(record);
+    attachment = add_attachment(record);
+  } catch (const Error&) {
+    state_store_.remove_record(record.volume_id);
+    lease_client_.release_unused_lease(volume_name);
+    throw;
+  }
+  attachment->hold_lease(lease_manager_, lease);
+  spdlog::info("attached volume \"{}\" with lease_epoch={}", volume_name,
+               to_integer(lease.lease_epoch));
+  return attachment;
+}
+
+std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRecord& record) {
+  const std::lock_guard lock(mutex_);
+  const std::size_t core_index =
+      std::ranges::min_element(attachment_counts_) - attachment_counts_.begin();
+  auto attachment = std::make_shared<Attachment>(
+      *cores_[core_index], record, get_socket_path(socket_directory_, record.volume_id));
+  entries_[record.volume_name] = {attachment, core_index};
+  ++attachment_counts_[core_index];
+  return attachment;
+}
+
+void AttachmentManager::remove_attachment(const Attachment& attachment) {
+  state_store_.remove_record(attachment.get_record().volume_id);
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.extract(attachment.get_record().volume_name);
+  --attachment_counts_[entry.mapped().core_index];
+}
+
+std::shared_ptr<Attachment> AttachmentManager::find_attachment(
+    const std::string& volume_name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(volume_name);
+  return entry == entries_.end() ? nullptr : entry->second.attachment;
+}
+
+std::vector<std::shared_ptr<Attachment>> AttachmentManager::get_attachments() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Attachment>> attachments;
+  attachments.reserve(entries_.size());
+  for (const auto& [volume_name, entry] : entries_) attachments.push_back(entry.attachment);
+  return attachments;
+}
+
+void AttachmentManager::resume_attachments(const std::stop_token& stop_token) {
+  absl::BitGen random;
+  for (bool has_failed = true; has_failed && !stop_token.stop_requested();) {
+    has_failed = false;
+    for (const auto& attachment : get_attachments()) {
+      const std::string& volume_name = attachment->get_record().volume_name;
+      try {
+        const VolumeLock lock(*this, volume_name);
+        if (attachment->needs_lease()) resume_attachment(*attachment);
+      } catch (const Error& error) {
+        if (stop_token.stop_requested()) return;
+        spdlog::warn("cannot resume volume \"{}\" yet: {}", volume_name, error.what());
+        has_failed = true;
+        const std::chrono::milliseconds delay{
+            absl::Uniform(random, 0, kResumeDelayMillisecondsMax)};
+        std::unique_lock lock(mutex_);
+        condition_.wait_for(lock, stop_token, delay, [] { return false; });
+      }
+    }
+  }
+}
+
+void AttachmentManager::resume_attachment(Attachment& attachment) {
+  const AttachmentRecord& record = attachment.get_record();
+  const std::optional<wire::Lease> lease = lease_client_.resume_lease(record);
+  if (!lease) {
+    spdlog::warn("volume \"{}\" was deleted or has moved to another holder; it stays fenced",
+                 record.volume_name);
+    return attachment.fence();
+  }
+  state_store_.save_record(make_record(record.volume_name, *lease));
+  attachment.hold_lease(lease_manager_, *lease);
+  spdlog::info("resumed volume \"{}\" with lease_epoch={}", record.volume_name,
+               to_integer(lease->lease_epoch));
+}
+
+}  // namespace keel::agent

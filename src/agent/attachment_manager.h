@@ -1,0 +1,72 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "agent/agent_daemon.h"
+#include "agent/attachment.h"
+#include "agent/lease_client.h"
+
+namespace keel::agent {
+
+inline constexpr std::size_t kAttachmentCountMax = 4096;
+
+// The agent's attachments, and the cores that serve them. Any number of threads may call it at
+// once; operations on one volume run one at a time. See AgentClient for the operations.
+class AttachmentManager {
+ public:
+  // Exports the recorded volumes, and starts to resume their leases in the background.
+  explicit AttachmentManager(const AgentConfig& config);
+  // No other call may be in progress.
+  ~AttachmentManager() { stop(); }
+
+  AttachmentInfo attach_volume(const std::string& volume_name, bool force);
+  void detach_volume(const std::string& volume_name);
+  std::vector<AttachmentInfo> list_attachments() const;
+
+  // Closes every export, keeping its record and its lease, and makes calls in progress end soon.
+  void stop();
+
+ private:
+  class VolumeLock;
+
+  std::shared_ptr<Attachment> ensure_attachment(const std::string& volume_name, bool force);
+  bool has_current_lease(const Attachment& attachment) const;
+  std::shared_ptr<Attachment> export_lease(const std::string& volume_name,
+                                           const wire::Lease& lease);
+  std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record);
+  void remove_attachment(const Attachment& attachment);
+  std::shared_ptr<Attachment> find_attachment(const std::string& volume_name) const;
+  std::vector<std::shared_ptr<Attachment>> get_attachments() const;
+
+  void resume_attachments(const std::stop_token& stop_token);
+  void resume_attachment(Attachment& attachment);
+
+  std::filesystem::path socket_directory_;
+  StateStore state_store_;
+  std::vector<std::unique_ptr<Core>> cores_;
+  control::ControlClient control_client_;
+  LeaseClient lease_client_;
+  runtime::LeaseManager lease_manager_;
+
+  struct Entry {
+    std::shared_ptr<Attachment> attachment;
+    std::size_t core_index = 0;
+  };
+
+  mutable std::mutex mutex_;  // Guards the following. Never held during a call to a controller.
+  std::condition_variable_any condition_;
+  std::set<std::string> locked_volume_names_;
+  std::map<std::string, Entry> entries_;
+  std::vector<std::size_t> attachment_counts_;  // By core.
+
+  std::jthread resume_thread_;
+};
+
+}  // namespace keel::agent

@@ -1,0 +1,23 @@
+#include "agent/core.h"
+
+#include <absl/random/random.h>
+#include <fmt/core.h>
+
+#include "reactor/thread.h"
+
+namespace keel::agent {
+
+Core::Core(std::uint32_t index, std::optional<unsigned> cpu)
+    : index_(index),
+      reactor_({.is_spinning = cpu.has_value()}),
+      engine_(client::create_engine(
+          reactor_, {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{})})) {
+  // In this order a request is sent to its shards in the iteration that received it.
+  reactor_.add_poller(server_);
+  reactor_.add_poller(*engine_);
+  thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this] { reactor_.run(); });
+}
+
+Core::~Core() { reactor_.stop(); }
+
+}  // namespace keel::agent

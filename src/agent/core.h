@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <utility>
+
+#include "client/engine.h"
+#include "nbd/server.h"
+#include "reactor/reactor.h"
+
+namespace keel::agent {
+
+// One polling thread with its NBD server and its client engine.
+class Core {
+ public:
+  // With a `cpu`, the thread is pinned and spins. Throws Error if the CPU is not available.
+  Core(std::uint32_t index, std::optional<unsigned> cpu);
+  // All volumes of the core must already be closed.
+  ~Core();
+
+  std::uint32_t get_index() const { return index_; }
+
+  // Runs `function` on the core's thread, and returns its result or throws its exception.
+  template <typename Function>
+  auto run(Function function) {
+    return reactor_.call(std::move(function)).get();
+  }
+
+  // Only the core's thread may use these.
+  reactor::Reactor& get_reactor() { return reactor_; }
+  nbd::Server& get_server() { return server_; }
+  client::Engine& get_engine() { return *engine_; }
+
+ private:
+  std::uint32_t index_;
+  reactor::Reactor reactor_;
+  nbd::Server server_{nbd::ServerOptions{}};
+  std::unique_ptr<client::Engine> engine_;
+  std::jthread thread_;
+};
+
+}  // namespace keel::agent

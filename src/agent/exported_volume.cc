@@ -1,0 +1,64 @@
+#include "agent/exported_volume.h"
+
+#include <utility>
+
+#include "agent/export_address.h"
+
+namespace keel::agent {
+namespace {
+
+// How often a request checks whether the lease has arrived.
+constexpr auto kLeaseRetryDelay = 10ms;
+// How long a detach waits for requests in flight. Their clients are already disconnected.
+constexpr Duration kDetachTimeout = 5s;
+
+}  // namespace
+
+ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
+                               const std::filesystem::path& socket_path)
+    : core_(core),
+      info_{.volume_name = record.volume_name,
+            .uri = format_uri(socket_path),
+            .size_bytes = record.size_bytes,
+            .core_index = core.get_index()},
+      export_(core.get_server(), record.volume_name, *this,
+              core.get_reactor().listen_unix(socket_path)) {}
+
+void ExportedVolume::hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease) {
+  info_.size_bytes = lease.size_bytes;
+  held_volume_.emplace(lease_manager, core_.get_reactor(), core_.get_engine(), lease,
+                       client::VolumeOptions{}, [this] { handle_lease_change(); });
+  handle_lease_change();
+}
+
+void ExportedVolume::fence() { set_state(AttachmentState::kFenced); }
+
+void ExportedVolume::start_detach(runtime::HeldVolume::DetachCallback on_detached) {
+  export_.close();
+  if (!held_volume_) return on_detached(std::nullopt);
+  held_volume_->start_detach(kDetachTimeout, std::move(on_detached));
+}
+
+AttachmentInfo ExportedVolume::get_info() const {
+  AttachmentInfo info = info_;
+  info.connection_count = export_.get_connection_count();
+  if (held_volume_) info.failover_count = held_volume_->get_statistics().failover_count;
+  return info;
+}
+
+Status ExportedVolume::submit(Request& request) {
+  if (held_volume_) return held_volume_->submit(request);
+  return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
+}
+
+void ExportedVolume::handle_lease_change() {
+  const client::VolumeState state = held_volume_->get_state();
+  if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
+  if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);
+}
+
+void ExportedVolume::set_state(AttachmentState state) {
+  if (std::exchange(info_.state, state) == AttachmentState::kAttaching) attach_promise_.set_value();
+}
+
+}  // namespace keel::agent

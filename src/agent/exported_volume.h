@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <optional>
+
+#include "agent/agent_client.h"
+#include "agent/core.h"
+#include "agent/state_store.h"
+#include "nbd/export.h"
+#include "runtime/lease_manager.h"
+
+namespace keel::agent {
+
+// Joins a volume's NBD export to its lease. It accepts connections before it has a lease, and their
+// requests wait. Only the thread of `core` may construct, use and destroy it.
+class ExportedVolume final : private nbd::Volume {
+ public:
+  // Throws Error if it cannot listen on `socket_path`.
+  ExportedVolume(Core& core, const AttachmentRecord& record,
+                 const std::filesystem::path& socket_path);
+
+  // Call at most one of these, once.
+  void hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease);
+  void fence();
+
+  // Closes the export, and releases the lease if it has one.
+  void start_detach(runtime::HeldVolume::DetachCallback on_detached);
+
+  AttachmentInfo get_info() const;
+
+  // Becomes ready when the state leaves kAttaching, or this object is destroyed.
+  std::shared_future<void> get_attach_completion() const { return attach_completion_; }
+
+ private:
+  std::uint64_t get_size_bytes() const override { return info_.size_bytes; }
+  bool is_fenced() const override { return info_.state == AttachmentState::kFenced; }
+  Status submit(Request& request) override;
+
+  void handle_lease_change();
+  void set_state(AttachmentState state);
+
+  Core& core_;
+  AttachmentInfo info_;
+  std::promise<void> attach_promise_;
+  std::shared_future<void> attach_completion_{attach_promise_.get_future()};
+  nbd::Export export_;
+  // Destroyed before export_, which owns the requests.
+  std::optional<runtime::HeldVolume> held_volume_;
+};
+
+}  // namespace keel::agent

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "agent/state_store.h"
+#include "control/control_client.h"
+
+namespace keel::agent {
+
+// Acquires and releases leases under this agent's holder name. Any thread may use it. Methods throw
+// the errors of ControlClient.
+//
+// The agent can crash, or lose a reply, between a controller's decision and its own record of it.
+// The holder name is unique, so a lease under that name is this agent's whatever the records say.
+class LeaseClient {
+ public:
+  LeaseClient(control::ControlClient& control_client, std::string holder)
+      : control_client_(control_client), holder_(std::move(holder)) {}
+
+  wire::Lease acquire_lease(const std::string& volume_name, bool force) const;
+
+  // Returns a new lease, or nothing if the volume was deleted or has had another holder since
+  // `record` was saved.
+  std::optional<wire::Lease> resume_lease(const AttachmentRecord& record) const;
+
+  // Returns the volume if this agent is its holder.
+  std::optional<control::VolumeInfo> find_held_volume(const std::string& volume_name) const;
+
+  // Releases a lease that no engine uses. Returns false if this agent is not the holder.
+  bool release_unused_lease(const std::string& volume_name) const;
+
+ private:
+  wire::Lease attach_volume(control::AttachRequest request) const;
+
+  control::ControlClient& control_client_;
+  std::string holder_;
+};
+
+}  // namespace keel::agent

@@ -1,0 +1,83 @@
+#include "agent/state_store.h"
+
+#include <absl/random/random.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <nlohmann/json.hpp>
+
+#include "config/files.h"
+#include "control/volume.h"
+#include "keel/status.h"
+
+namespace keel::agent {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
+                                   size_bytes)
+
+namespace {
+
+constexpr std::string_view kRecordExtension = ".attachment";
+
+reactor::FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  create_directories(directory, error);
+  if (error) reactor::throw_system_error("create", directory.native(), error.value());
+  reactor::FileDescriptor descriptor{open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (!descriptor.is_valid()) reactor::throw_system_error("open", directory.native());
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  if (errno != EWOULDBLOCK) reactor::throw_system_error("lock", directory.native());
+  throw Error(StatusCode::kConflict,
+              fmt::format("another agent uses state_directory {}; stop it, or choose another one",
+                          directory.native()));
+}
+
+std::string load_or_create_agent_id(const std::filesystem::path& path) {
+  if (!exists(path)) {
+    config::write_private_file(
+        path, fmt::format("{:016x}\n", absl::Uniform<std::uint64_t>(absl::BitGen{})));
+  }
+  return config::read_secret_file(path);
+}
+
+}  // namespace
+
+StateStore::StateStore(const std::filesystem::path& directory)
+    : directory_(directory),
+      directory_descriptor_(lock_directory(directory)),
+      agent_id_(load_or_create_agent_id(directory / "agent-id")) {}
+
+std::vector<AttachmentRecord> StateStore::load_records() const {
+  std::vector<AttachmentRecord> records;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    if (entry.path().extension() != kRecordExtension) continue;
+    try {
+      AttachmentRecord record = nlohmann::json::parse(config::read_text_file(entry.path()));
+      control::validate_name("volume_name", record.volume_name);
+      records.push_back(std::move(record));
+    } catch (const std::exception& error) {
+      spdlog::error("{} is damaged; attach its volume again: {}", entry.path().native(),
+                    error.what());
+    }
+  }
+  return records;
+}
+
+void StateStore::save_record(const AttachmentRecord& record) const {
+  config::write_private_file(get_record_path(record.volume_id), nlohmann::json(record).dump());
+}
+
+void StateStore::remove_record(VolumeId volume_id) const {
+  const std::filesystem::path path = get_record_path(volume_id);
+  if ((unlink(path.c_str()) != 0 && errno != ENOENT) || fsync(directory_descriptor_.get()) != 0) {
+    reactor::throw_system_error("remove", path.native());
+  }
+}
+
+std::filesystem::path StateStore::get_record_path(VolumeId volume_id) const {
+  return directory_ / fmt::format("{:016x}{}", to_integer(volume_id), kRecordExtension);
+}
+
+}  // namespace keel::agent
