@@ -25,7 +25,7 @@ namespace keel::controller {
 //   node_timeout = "5s"
 //   replacement_timeout = "10m"
 //   holder_timeout = "30s"
-//   rebuilds_per_store = 4
+//   rebuilds_per_store = 16
 //   recovery_reservation_percent = 5
 //   recovery_limit_percent = 25
 //

@@ -34,7 +34,7 @@ struct Policy {
   // A volume that needs repair is taken from a holder that has not reported for this long.
   Duration holder_timeout = 30s;
   // How many replicas are rebuilt onto one store at once, and from one store.
-  std::uint32_t rebuilds_per_store = 4;
+  std::uint32_t rebuilds_per_store = 16;
   // How many volumes the leader holds for repair at once.
   std::uint32_t repair_lease_count_max = 64;
 };

@@ -1,0 +1,256 @@
+#include "controller/logic/cluster_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/assert.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+void resolve_revision(Revision& field, Revision commit_revision) {
+  if (field == kCommitRevision) field = commit_revision;
+}
+
+std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revision revision) {
+  resolve_revision(volume.lease.confirmed_revision, revision);
+  for (StripeRecord& stripe : volume.stripes) resolve_revision(stripe.grant_revision, revision);
+  return std::make_shared<const VolumeRecord>(std::move(volume));
+}
+
+bool is_unsettled(const VolumeRecord& volume) {
+  return volume.lease.holder_kind == HolderKind::kRepair ||
+         std::any_of(volume.stripes.begin(), volume.stripes.end(), [](const StripeRecord& stripe) {
+           return !stripe.is_clean || stripe.candidate.has_value();
+         });
+}
+
+// Returns whether the stripe makes the same entries in the stores' indexes in both records.
+bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
+                         std::uint32_t stripe_index) {
+  if (first == nullptr || second == nullptr || first->volume_id != second->volume_id) return false;
+  return first->qos == second->qos && first->size_bytes == second->size_bytes &&
+         first->stripes[stripe_index].membership_version ==
+             second->stripes[stripe_index].membership_version;
+}
+
+template <typename Counter>
+void adjust_counter(Counter& counter, std::uint64_t amount, bool is_added) {
+  counter = is_added ? counter + amount : counter - amount;
+}
+
+}  // namespace
+
+void ClusterState::apply_writes(Revision revision, const Transaction& writes, TimePoint now) {
+  KEEL_ASSERT(revision > revision_);
+  revision_ = revision;
+  for (const Write& write : writes) apply_record(write.key, revision, write.record, now);
+}
+
+void ClusterState::load_record(const std::string& key, Revision key_revision,
+                               const Record& record) {
+  apply_record(key, key_revision, record, std::nullopt);
+}
+
+void ClusterState::finish_snapshot(Revision revision, TimePoint now) {
+  revision_ = revision;
+  observation_start_ = now;
+  // A snapshot does not tell when a member was last deleted.
+  for (auto& [store_id, store] : stores_) store.members_revision = revision;
+}
+
+Revision ClusterState::get_key_revision(std::string_view key) const {
+  const auto entry = key_revisions_.find(absl::string_view{key.data(), key.size()});
+  return entry == key_revisions_.end() ? Revision{} : entry->second;
+}
+
+bool ClusterState::can_commit(const Transaction& transaction) const {
+  return std::all_of(transaction.begin(), transaction.end(), [&](const Write& write) {
+    return get_key_revision(write.key) == write.expected_revision;
+  });
+}
+
+Write ClusterState::make_write(std::string_view key, Record record) const {
+  return {std::string{key}, get_key_revision(key), std::move(record)};
+}
+
+Write ClusterState::make_write(VolumeRecord volume) const {
+  const std::string key = std::string{kVolumeKeyPrefix} + volume.name;
+  return make_write(key, std::move(volume));
+}
+
+Write ClusterState::make_write(NodeRecord node) const {
+  const std::string key = std::string{kNodeKeyPrefix} + node.name;
+  return make_write(key, std::move(node));
+}
+
+Write ClusterState::make_deletion(const VolumeRecord& volume) const {
+  return make_write(std::string{kVolumeKeyPrefix} + volume.name, std::monostate{});
+}
+
+const VolumeRecord* ClusterState::find_volume(std::string_view name) const {
+  const auto entry = volumes_.find(name);
+  return entry == volumes_.end() ? nullptr : entry->second.get();
+}
+
+const VolumeRecord* ClusterState::find_volume(VolumeId volume_id) const {
+  const auto entry = volumes_by_id_.find(volume_id);
+  return entry == volumes_by_id_.end() ? nullptr : entry->second.get();
+}
+
+const VolumeRecord& ClusterState::get_volume(std::string_view name) const {
+  control::validate_name("volume name", name);
+  if (const VolumeRecord* volume = find_volume(name)) return *volume;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("volume \"{}\" does not exist; see `keel volume list`", name));
+}
+
+const NodeEntry* ClusterState::find_node(std::string_view name) const {
+  const auto entry = nodes_.find(name);
+  return entry == nodes_.end() ? nullptr : &entry->second;
+}
+
+const NodeEntry& ClusterState::get_node(std::string_view name) const {
+  control::validate_name("node name", name);
+  if (const NodeEntry* node = find_node(name)) return *node;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("node \"{}\" does not exist; see `keel node list`", name));
+}
+
+std::uint64_t ClusterState::count_members(const NodeRecord& node) const {
+  std::uint64_t member_count = 0;
+  for (const auto* stores : {&node.stores, &node.former_stores})
+    for (const StoreRecord& store : *stores)
+      member_count += get_store(store.heartbeat.store_id).members.size();
+  return member_count;
+}
+
+const StoreEntry* ClusterState::find_store(StoreId store_id) const {
+  const auto entry = stores_.find(store_id);
+  return entry == stores_.end() ? nullptr : &entry->second;
+}
+
+Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
+                                       std::uint32_t slot) const {
+  Demand demand = get_demand(volume, slot);
+  if (demand.is_witness) {
+    demand.replica_domains = {get_store(stripe.members[0].store_id).failure_domain,
+                              get_store(stripe.members[1].store_id).failure_domain};
+  }
+  return demand;
+}
+
+void ClusterState::apply_record(const std::string& key, Revision revision, const Record& record,
+                                std::optional<TimePoint> now) {
+  if (std::holds_alternative<std::monostate>(record)) {
+    key_revisions_.erase(key);
+  } else {
+    key_revisions_[key] = revision;
+  }
+  if (key.starts_with(kVolumeKeyPrefix)) {
+    apply_volume(std::string_view{key}.substr(kVolumeKeyPrefix.size()),
+                 std::get_if<VolumeRecord>(&record), revision);
+  } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
+    apply_node(*node, revision, now);
+  } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
+    leader_ = *leader;
+  }
+}
+
+void ClusterState::apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now) {
+  NodeEntry& node = nodes_[record.name];
+  resolve_revision(record.start_revision, revision);
+  if (now && record.instance_id != node.record.instance_id) node.start_time = *now;
+  if (record.instance_id != node.record.instance_id ||
+      record.heartbeat_number != node.record.heartbeat_number) {
+    node.heartbeat_time = now;
+  }
+  for (auto* stores : {&record.stores, &record.former_stores}) {
+    for (std::uint32_t index = 0; index < stores->size(); ++index) {
+      StoreRecord& store_record = (*stores)[index];
+      resolve_revision(store_record.grant_revision, revision);
+      StoreEntry& store = get_or_create_store(store_record.heartbeat.store_id);
+      store.record = store_record;
+      store.node_name = record.name;
+      store.failure_domain = record.failure_domain;
+      store.node_state = record.state;
+      store.is_current = stores == &record.stores;
+      store.shard_index = store.is_current ? index : 0;
+      store.start_revision = record.start_revision;
+      store.start_time = node.start_time;
+      store.heartbeat_time = node.heartbeat_time;
+    }
+  }
+  node.record = std::move(record);
+}
+
+void ClusterState::apply_volume(std::string_view name, const VolumeRecord* record,
+                                Revision revision) {
+  const auto entry = volumes_.find(name);
+  const auto previous = entry == volumes_.end() ? nullptr : entry->second;
+  const auto next = record == nullptr ? nullptr : resolve_revisions(*record, revision);
+  if (previous) {
+    index_volume(*previous, false);
+    for (std::uint32_t index = 0; index < previous->stripes.size(); ++index)
+      if (!has_same_membership(previous.get(), next.get(), index))
+        index_stripe(*previous, index, false);
+    volumes_by_id_.erase(previous->volume_id);
+    volumes_.erase(entry);
+  }
+  if (next) {
+    index_volume(*next, true);
+    for (std::uint32_t index = 0; index < next->stripes.size(); ++index)
+      if (!has_same_membership(previous.get(), next.get(), index)) index_stripe(*next, index, true);
+    volumes_by_id_.emplace(next->volume_id, next);
+    volumes_.emplace(name, next);
+  }
+}
+
+void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
+  adjust_counter(volume_totals_.attached_count, volume.lease.holder_kind == HolderKind::kClient,
+                 is_added);
+  adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
+  adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
+  if (!is_added) {
+    unsettled_volume_ids_.erase(volume.volume_id);
+  } else if (is_unsettled(volume)) {
+    unsettled_volume_ids_.insert(volume.volume_id);
+  }
+}
+
+void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,
+                                bool is_added) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
+    StoreEntry& store = get_or_create_store(member.store_id);
+    const Demand demand = get_member_demand(volume, stripe, slot);
+    store.members_revision = revision_;
+    if (is_added) {
+      const auto role =
+          demand.is_witness ? store::MemberRole::kWitness : store::MemberRole::kReplica;
+      store.members[member.member_id] = {member.member_id, volume.volume_id, stripe_index, role};
+      store.booking.add_demand(demand);
+    } else {
+      store.members.erase(member.member_id);
+      store.booking.remove_demand(demand);
+    }
+  });
+  if (stripe.candidate && stripe.candidate->replaced_slot != wire::kWitnessSlot) {
+    const Member& source = stripe.members[1 - stripe.candidate->replaced_slot];
+    adjust_counter(stores_[source.store_id].outgoing_rebuild_count, 1, is_added);
+    adjust_counter(stores_[stripe.candidate->member.store_id].incoming_rebuild_count, 1, is_added);
+  }
+}
+
+StoreEntry& ClusterState::get_or_create_store(StoreId store_id) {
+  const auto [entry, is_new] = stores_.try_emplace(store_id);
+  if (is_new) {
+    store_ids_.push_back(store_id);
+    entry->second.members_revision = revision_;
+  }
+  return entry->second;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/time.h"
+#include "controller/logic/booking.h"
+#include "controller/logic/records.h"
+
+namespace keel::controller {
+
+// What ClusterState derives about one store from its node's record and from all volumes.
+struct StoreEntry {
+  StoreRecord record;
+  std::string node_name;
+  std::string failure_domain;
+  control::NodeState node_state = control::NodeState::kActive;
+  std::uint32_t shard_index = 0;
+  bool is_current = false;  // Its node lists it.
+
+  // The node's start_revision, and the local times at which it and the last heartbeat were applied.
+  Revision start_revision{};
+  TimePoint start_time;
+  std::optional<TimePoint> heartbeat_time;
+
+  absl::btree_map<MemberId, store::MemberRecord> members;  // Without known_revision.
+  Revision members_revision{};                             // `members` has not changed since.
+  Booking booking;
+  // Replicas that are being copied to and from the store.
+  std::uint32_t incoming_rebuild_count = 0;
+  std::uint32_t outgoing_rebuild_count = 0;
+};
+
+struct NodeEntry {
+  NodeRecord record;
+  TimePoint start_time;
+  std::optional<TimePoint> heartbeat_time;  // Absent if none was applied since the snapshot.
+};
+
+struct VolumeTotals {
+  std::uint64_t attached_count = 0;
+  std::uint64_t stripe_count = 0;
+  std::uint64_t reserved_iops = 0;
+};
+
+// All records at exactly one revision, with indexes. A controller keeps one as its cache of etcd.
+// With can_commit and apply_writes, a test can use one as the database, and copies as stale caches.
+class ClusterState {
+ public:
+  using VolumeMap = std::map<std::string, std::shared_ptr<const VolumeRecord>, std::less<>>;
+
+  // Applies the writes of one transaction, which this controller learned of at `now`.
+  void apply_writes(Revision revision, const Transaction& writes, TimePoint now);
+  // Builds a snapshot: call load_record for all nodes before any volume, then finish_snapshot.
+  void load_record(const std::string& key, Revision key_revision, const Record& record);
+  void finish_snapshot(Revision revision, TimePoint now);
+
+  // The state has followed the database without interruption since this time. Nothing counts as
+  // silent for the time before it, when the controller itself may have been the cause.
+  TimePoint get_observation_start() const { return observation_start_; }
+  void restart_observation(TimePoint now) { observation_start_ = now; }
+
+  Revision get_revision() const { return revision_; }
+  Revision get_key_revision(std::string_view key) const;  // Zero if the key does not exist.
+  bool can_commit(const Transaction& transaction) const;
+
+  // Return writes that are conditional on this state's version of the key.
+  Write make_write(std::string_view key, Record record) const;
+  Write make_write(VolumeRecord volume) const;
+  Write make_write(NodeRecord node) const;
+  Write make_admission_write() const { return make_write(kAdmissionKey, AdmissionRecord{}); }
+  Write make_deletion(const VolumeRecord& volume) const;
+
+  const VolumeMap& get_volumes() const { return volumes_; }
+  const VolumeRecord* find_volume(std::string_view name) const;
+  const VolumeRecord* find_volume(VolumeId volume_id) const;
+  // Throws Error with kNotFound.
+  const VolumeRecord& get_volume(std::string_view name) const;
+  // Volumes that are held for repair, or have a stripe with a candidate or that is not clean.
+  const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
+  const VolumeTotals& get_volume_totals() const { return volume_totals_; }
+
+  const std::map<std::string, NodeEntry, std::less<>>& get_nodes() const { return nodes_; }
+  const NodeEntry* find_node(std::string_view name) const;
+  // Throws Error with kNotFound.
+  const NodeEntry& get_node(std::string_view name) const;
+  std::uint64_t count_members(const NodeRecord& node) const;
+
+  // Every store that a node or a volume has named, in a deterministic order.
+  const std::vector<StoreId>& get_store_ids() const { return store_ids_; }
+  const StoreEntry* find_store(StoreId store_id) const;
+  const StoreEntry& get_store(StoreId store_id) const { return stores_.at(store_id); }
+  // Returns get_demand for `slot`, with the failure domains of the stripe's replicas.
+  Demand get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
+                           std::uint32_t slot) const;
+
+  const std::optional<LeaderRecord>& get_leader() const { return leader_; }
+
+ private:
+  void apply_record(const std::string& key, Revision revision, const Record& record,
+                    std::optional<TimePoint> now);
+  void apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now);
+  void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision);
+  void index_volume(const VolumeRecord& volume, bool is_added);
+  void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
+  StoreEntry& get_or_create_store(StoreId store_id);
+
+  Revision revision_{};
+  TimePoint observation_start_;
+  absl::flat_hash_map<std::string, Revision> key_revisions_;
+  VolumeMap volumes_;
+  absl::flat_hash_map<VolumeId, std::shared_ptr<const VolumeRecord>> volumes_by_id_;
+  std::set<VolumeId> unsettled_volume_ids_;
+  VolumeTotals volume_totals_;
+  std::map<std::string, NodeEntry, std::less<>> nodes_;
+  absl::node_hash_map<StoreId, StoreEntry> stores_;
+  std::vector<StoreId> store_ids_;
+  std::optional<LeaderRecord> leader_;
+};
+
+}  // namespace keel::controller

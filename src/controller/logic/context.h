@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "controller/logic/cluster_state.h"
+#include "controller/logic/policy.h"
+
+// The controller's decisions perform no I/O and read no clock. Each request has a plan_ function,
+// which returns the next transaction, and a function that builds the reply. A driver does this:
+//
+//   1. Bring the state up to a revision that is at least the database's at the request's arrival.
+//   2. Plan. If the transaction is empty, build the reply from the same state, and stop.
+//   3. Submit the transaction. Whether it succeeds, fails or times out, go back to step 1.
+//
+// Plans are idempotent, so a reply describes only committed state, and a request may be repeated at
+// any controller. Plans throw Error to refuse a request.
+
+namespace keel::controller {
+
+struct Context {
+  const ClusterState& state;
+  const Policy& policy;
+  const wire::ClusterSecret& cluster_secret;
+  TimePoint now;
+  // Returns 64 random bits. Identifiers and volume keys come from it.
+  std::function<std::uint64_t()> generate_random;
+
+  template <typename Id>
+  Id generate_id() const {
+    return Id{std::max<std::uint64_t>(generate_random(), 1)};
+  }
+
+  // Returns how much of the time since `time` this controller has observed.
+  Duration get_observed_time(std::optional<TimePoint> time) const {
+    return now - std::max(time.value_or(TimePoint{}), state.get_observation_start());
+  }
+
+  // A node that is neither up nor down has not had the time to reach this controller.
+  bool is_up(const NodeEntry& node) const { return is_recent(node.heartbeat_time); }
+  bool is_down(const NodeEntry& node) const {
+    return get_observed_time(node.heartbeat_time) >= policy.node_timeout;
+  }
+  bool is_up(const StoreEntry& store) const {
+    return store.is_current && is_recent(store.heartbeat_time);
+  }
+  bool is_reachable(const Member& member) const { return is_up(state.get_store(member.store_id)); }
+
+ private:
+  bool is_recent(std::optional<TimePoint> heartbeat_time) const {
+    return heartbeat_time && now - *heartbeat_time < policy.node_timeout;
+  }
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,248 @@
+#include "controller/logic/leases.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "base/geometry.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// A request that was delayed behind its own retry must not take the lease a second time.
+constexpr std::size_t kAttachRequestIdCountMax = 8;
+
+// The latest change of anything in the stripe's grant. The membership has been the same since, so
+// all its members existed at this revision.
+Revision get_issued_revision(const ClusterState& state, const StripeRecord& stripe) {
+  Revision revision = stripe.grant_revision;
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    revision = std::max(revision, state.get_store(member.store_id).record.grant_revision);
+  });
+  return revision;
+}
+
+wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume,
+                              std::uint32_t stripe_index) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  wire::StripeGrant grant;
+  grant.capability = {.volume_id = volume.volume_id,
+                      .issued_revision = get_issued_revision(context.state, stripe),
+                      .lease_epoch = volume.lease.epoch,
+                      .stripe_index = stripe_index,
+                      .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
+                      .replaced_slot = stripe.candidate ? stripe.candidate->replaced_slot : 0,
+                      .volume_block_count = divide_rounding_up(volume.size_bytes, kBlockBytes),
+                      .qos = volume.qos};
+  std::size_t index = 0;
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    grant.capability.members[index] = {member.member_id, member.store_id};
+    grant.endpoints[index++] = context.state.get_store(member.store_id).record.heartbeat.endpoint;
+  });
+  grant.signature = wire::sign_capability(context.cluster_secret, grant.capability);
+  grant.membership_version = stripe.membership_version;
+  grant.needs_inspection = needs_inspection(context.state, stripe);
+  return grant;
+}
+
+void check_attach_conditions(const VolumeRecord& volume, const control::AttachRequest& request) {
+  const LeaseRecord& lease = volume.lease;
+  std::string reason;
+  if (request.expected_volume_id && *request.expected_volume_id != volume.volume_id) {
+    reason = "it was deleted and created again";
+  } else if (request.expected_lease_epoch) {
+    if (*request.expected_lease_epoch == lease.attach_epoch) return;
+    reason = fmt::format("expected_lease_epoch={}, but its latest attach has lease_epoch={}",
+                         to_integer(*request.expected_lease_epoch), to_integer(lease.attach_epoch));
+  } else if (lease.holder_kind == HolderKind::kClient && !request.is_forced) {
+    reason = fmt::format(
+        "it is attached to \"{}\"; detach it there, or use --force to fence that "
+        "holder",
+        lease.holder);
+  } else {
+    return;
+  }
+  throw Error(StatusCode::kConflict,
+              fmt::format("cannot attach volume \"{}\": {}", volume.name, reason));
+}
+
+// Returns the volume if `report` is from its current holder.
+const VolumeRecord* find_held_volume(const ClusterState& state, const wire::LeaseReport& report) {
+  const VolumeRecord* volume = state.find_volume(report.volume_id);
+  if (volume == nullptr || volume->lease.holder_kind == HolderKind::kNone ||
+      volume->lease.epoch != report.lease_epoch) {
+    return nullptr;
+  }
+  if (!report.stripes.empty() && report.stripes.size() != volume->stripes.size()) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the report of volume \"{}\" has {} stripes; expected {}", volume->name,
+                            report.stripes.size(), volume->stripes.size()));
+  }
+  return volume;
+}
+
+// Raises the version even if there is nothing to swap in, because that is the holder's answer.
+void swap_candidate(const ClusterState& state, StripeRecord& stripe) {
+  if (const auto& candidate = stripe.candidate;
+      candidate && !candidate->member.is_lost &&
+      state.get_store(candidate->member.store_id).is_current) {
+    stripe.members[candidate->replaced_slot] = candidate->member;
+  }
+  stripe.candidate.reset();
+  stripe.raise_membership_version();
+}
+
+void apply_stripe_report(const ClusterState& state, const wire::StripeReport& report,
+                         StripeRecord& stripe) {
+  visit_members(stripe, [&](Member& member, std::uint32_t) {
+    member.is_lost |= absl::c_linear_search(report.lost_member_ids, member.member_id);
+  });
+  if (report.swap_membership_version == stripe.membership_version) swap_candidate(state, stripe);
+  // A holder that is waiting for the answer to a swap describes the previous membership.
+  stripe.is_clean = report.is_clean && !report.swap_membership_version &&
+                    absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
+  stripe.is_available = report.is_available;
+}
+
+void apply_report(const ClusterState& state, const wire::LeaseReport& report,
+                  VolumeRecord& volume) {
+  for (std::size_t index = 0; index < report.stripes.size(); ++index)
+    apply_stripe_report(state, report.stripes[index], volume.stripes[index]);
+  volume.lease.report_number = report.report_number;
+}
+
+bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
+  if (volume.lease.is_report_requested) return true;
+  for (const StripeRecord& stripe : volume.stripes)
+    for (const Member& member : stripe.members)
+      if (is_unconfirmed(volume, state.get_store(member.store_id))) return true;
+  return false;
+}
+
+}  // namespace
+
+Transaction plan_attach(const Context& context, const control::AttachRequest& request) {
+  control::validate_name("holder", request.holder);
+  control::validate_name("request_id", request.request_id.value_or(""));
+  VolumeRecord volume = context.state.get_volume(request.volume_name);
+  LeaseRecord& lease = volume.lease;
+  std::vector<std::string>& request_ids = lease.attach_request_ids;
+  if (absl::c_linear_search(request_ids, *request.request_id)) {
+    if (lease.holder_kind == HolderKind::kClient && request_ids.back() == *request.request_id)
+      return {};
+    throw Error(StatusCode::kConflict,
+                fmt::format("this request attached volume \"{}\", but its lease has already ended; "
+                            "attach again",
+                            volume.name));
+  }
+  check_attach_conditions(volume, request);
+
+  start_lease(volume, HolderKind::kClient, request.holder);
+  lease.attach_epoch = lease.epoch;
+  if (request_ids.size() >= kAttachRequestIdCountMax) request_ids.erase(request_ids.begin());
+  request_ids.push_back(*request.request_id);
+  return {context.state.make_write(std::move(volume))};
+}
+
+wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
+  wire::Lease lease{.volume_id = volume.volume_id,
+                    .lease_epoch = volume.lease.epoch,
+                    .size_bytes = volume.size_bytes,
+                    .volume_key = volume.volume_key,
+                    .is_takeover = volume.lease.is_takeover};
+  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
+    lease.stripes.push_back(build_grant(context, volume, index));
+  return lease;
+}
+
+Transaction plan_reports(const Context& context, std::span<const control::HolderReport> reports) {
+  const ClusterState& state = context.state;
+  if (reports.size() > control::kBatchReportCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the batch has {} reports; expected at most {}", reports.size(),
+                            control::kBatchReportCountMax));
+  }
+  Transaction transaction;
+  std::set<VolumeId> written_volume_ids;
+  for (const auto& [report, grants_revision] : reports) {
+    const VolumeRecord* current = find_held_volume(state, report);
+    if (current == nullptr || report.report_number < current->lease.report_number) continue;
+    const bool is_new = report.report_number != current->lease.report_number;
+    if (!is_new && !needs_confirmation(state, *current)) continue;
+    if (!written_volume_ids.insert(report.volume_id).second) continue;
+
+    VolumeRecord volume = *current;
+    if (is_new) apply_report(state, report, volume);
+    volume.lease.confirmed_revision = kCommitRevision;
+    volume.lease.is_report_requested = false;
+    transaction.push_back(state.make_write(std::move(volume)));
+    if (transaction.size() == kTransactionVolumeCountMax) break;
+  }
+  return transaction;
+}
+
+control::LeaseUpdate build_lease_update(const Context& context,
+                                        const control::HolderReport& report) {
+  const ClusterState& state = context.state;
+  control::LeaseUpdate update{report.report.volume_id, report.report.lease_epoch};
+  // The holder knows a later revision than this state, which therefore proves nothing.
+  if (report.grants_revision > state.get_revision()) return update;
+
+  const VolumeRecord* volume = find_held_volume(state, report.report);
+  if (volume == nullptr) {
+    volume = state.find_volume(update.volume_id);
+    update.is_fenced = volume == nullptr || volume->lease.epoch >= update.lease_epoch;
+    return update;
+  }
+  for (std::uint32_t index = 0; index < volume->stripes.size(); ++index)
+    if (get_issued_revision(state, volume->stripes[index]) > report.grants_revision)
+      update.grants.push_back(build_grant(context, *volume, index));
+  return update;
+}
+
+Transaction plan_detach(const Context& context, const wire::LeaseReport& report) {
+  const VolumeRecord* current = find_held_volume(context.state, report);
+  if (current == nullptr) return {};
+  VolumeRecord volume = *current;
+  apply_report(context.state, report, volume);
+  end_lease(volume, report.is_releasable);
+  return {context.state.make_write(std::move(volume))};
+}
+
+void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder) {
+  LeaseRecord& lease = volume.lease;
+  if (lease.epoch == kLeaseEpochMax) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("volume \"{}\" has reached the limit of {} attaches", volume.name,
+                            to_integer(kLeaseEpochMax)));
+  }
+  lease.is_takeover |= lease.holder_kind != HolderKind::kNone;
+  lease.epoch = get_successor(lease.epoch);
+  lease.holder_kind = holder_kind;
+  lease.holder = holder;
+  lease.report_number.reset();
+  lease.confirmed_revision = kCommitRevision;
+  lease.is_report_requested = false;
+  for (StripeRecord& stripe : volume.stripes) {
+    stripe.grant_revision = kCommitRevision;
+    // The previous holder may have failed over without reporting it.
+    stripe.is_clean &= !lease.is_takeover;
+  }
+}
+
+void end_lease(VolumeRecord& volume, bool is_releasable) {
+  volume.lease.holder_kind = HolderKind::kNone;
+  volume.lease.holder.clear();
+  volume.lease.is_takeover = !is_releasable;
+  volume.lease.is_report_requested = false;
+  for (StripeRecord& stripe : volume.stripes) stripe.is_available = true;
+}
+
+bool needs_inspection(const ClusterState& state, const StripeRecord& stripe) {
+  return absl::c_any_of(stripe.members, [&](const Member& member) {
+    const StoreRecord& store = state.get_store(member.store_id).record;
+    return absl::c_linear_search(store.heartbeat.statistics.corrupt_member_ids, member.member_id);
+  });
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+
+#include "control/lease.h"
+#include "controller/logic/context.h"
+
+namespace keel::controller {
+
+// `request` must have a request_id. The reply is build_lease of the volume.
+Transaction plan_attach(const Context& context, const control::AttachRequest& request);
+wire::Lease build_lease(const Context& context, const VolumeRecord& volume);
+
+// Applies changed reports and their swaps. A large batch takes several transactions.
+Transaction plan_reports(const Context& context, std::span<const control::HolderReport> reports);
+// Never fences a current lease, even if the state is stale.
+control::LeaseUpdate build_lease_update(const Context& context,
+                                        const control::HolderReport& report);
+
+Transaction plan_detach(const Context& context, const wire::LeaseReport& report);
+
+// Gives the volume's lease, under the next epoch, to `holder`. Throws Error if no epoch is left.
+void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder);
+void end_lease(VolumeRecord& volume, bool is_releasable);
+
+// Returns whether a node reports corrupt blocks in one of the stripe's three members.
+bool needs_inspection(const ClusterState& state, const StripeRecord& stripe);
+
+// Returns whether the store's node has started since the holder's state was last confirmed.
+inline bool is_unconfirmed(const VolumeRecord& volume, const StoreEntry& store) {
+  return volume.lease.holder_kind != HolderKind::kNone &&
+         store.start_revision > volume.lease.confirmed_revision;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,246 @@
+#include "controller/logic/nodes.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+using control::Heartbeat;
+using control::NodeState;
+using control::StoreHeartbeat;
+
+// A node's record keeps the former stores that have members, and this many recent ones.
+constexpr std::size_t kFormerStoreCountMax = 16;
+constexpr std::uint64_t kCapacityIopsMax = 1'000'000'000;
+
+[[noreturn]] void refuse_node(const std::string& node_name, std::string_view reason) {
+  throw Error(StatusCode::kConflict, fmt::format("node \"{}\" {}", node_name, reason));
+}
+
+const std::string& get_failure_domain(const Heartbeat& heartbeat) {
+  return heartbeat.failure_domain.empty() ? heartbeat.node_name : heartbeat.failure_domain;
+}
+
+bool lists_store(const Heartbeat& heartbeat, const StoreRecord& record) {
+  return absl::c_any_of(heartbeat.stores, [&](const StoreHeartbeat& store) {
+    return store.store_id == record.heartbeat.store_id;
+  });
+}
+
+void validate_heartbeat(const Heartbeat& heartbeat) {
+  control::validate_name("node_name", heartbeat.node_name);
+  control::validate_name("failure_domain", get_failure_domain(heartbeat));
+  std::set<StoreId> store_ids;
+  for (const StoreHeartbeat& store : heartbeat.stores) {
+    if (store.store_id == StoreId{} || !store_ids.insert(store.store_id).second ||
+        store.endpoint.port == 0 || store.capacity_bytes == 0 || store.capacity_iops == 0 ||
+        store.capacity_iops > kCapacityIopsMax) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("store {:016x} needs a unique store_id, an endpoint, capacity_bytes "
+                              "above 0 and capacity_iops from 1 to {}",
+                              to_integer(store.store_id), kCapacityIopsMax));
+    }
+  }
+  if (heartbeat.instance_id == 0 || store_ids.size() > control::kNodeShardCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("a heartbeat needs an instance_id above 0 and at most {} stores",
+                            control::kNodeShardCountMax));
+  }
+}
+
+bool is_recorded(const ClusterState& state, const Heartbeat& heartbeat) {
+  const NodeEntry* node = state.find_node(heartbeat.node_name);
+  return node != nullptr && node->record.instance_id == heartbeat.instance_id &&
+         node->record.heartbeat_number >= heartbeat.heartbeat_number;
+}
+
+// A stale state has a lower recorded generation, so it never causes a refusal. Neither does a
+// refusal write anything: the heartbeat may be a delayed one from before a restart.
+bool is_rolled_back(const ClusterState& state, const StoreHeartbeat& store) {
+  const StoreEntry* entry = state.find_store(store.store_id);
+  return entry != nullptr && store.generation < entry->record.heartbeat.generation;
+}
+
+// Accepting a foreign store would send it a list without its members, and so delete its data.
+void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat) {
+  for (const StoreHeartbeat& store : heartbeat.stores) {
+    const StoreEntry* entry = state.find_store(store.store_id);
+    const std::string subject = fmt::format("has store {:016x}", to_integer(store.store_id));
+    if (entry != nullptr && entry->node_name != heartbeat.node_name) {
+      refuse_node(heartbeat.node_name,
+                  fmt::format("{}, which belongs to node \"{}\"; use that name or empty the device",
+                              subject, entry->node_name));
+    }
+    if (store.reconciled_revision > (entry == nullptr ? Revision{} : state.get_revision())) {
+      refuse_node(heartbeat.node_name,
+                  fmt::format("{} with reconciled_revision={}, which this cluster's database did "
+                              "not issue; check the controller and etcd URLs, or empty the device",
+                              subject, to_integer(store.reconciled_revision)));
+    }
+  }
+}
+
+// Two processes with one name would keep retiring each other's stores. A node that was emptied and
+// restarted takes over its endpoints, which shows that its previous process has ended.
+void check_duplicate_name(const Context& context, const NodeEntry& node,
+                          const Heartbeat& heartbeat) {
+  if (node.record.instance_id == heartbeat.instance_id || !context.is_up(node)) return;
+  for (const StoreRecord& record : node.record.stores) {
+    if (lists_store(heartbeat, record)) return;
+    for (const StoreHeartbeat& store : heartbeat.stores)
+      if (store.endpoint == record.heartbeat.endpoint) return;
+  }
+  if (context.state.count_members(node.record) > 0) {
+    refuse_node(node.record.name,
+                "is already up with other stores and endpoints; give each node a unique name, or "
+                "wait for node_timeout after stopping the other process");
+  }
+}
+
+// Returns the state that a known node has after this heartbeat.
+NodeState check_known_node(const Context& context, const NodeEntry& node,
+                           const Heartbeat& heartbeat) {
+  const NodeRecord& record = node.record;
+  const std::uint64_t member_count = context.state.count_members(record);
+  check_duplicate_name(context, node, heartbeat);
+  if (record.failure_domain != get_failure_domain(heartbeat) && member_count > 0) {
+    refuse_node(record.name, fmt::format("has {} members in failure domain \"{}\"; drain it before "
+                                         "changing its failure domain",
+                                         member_count, record.failure_domain));
+  }
+  if (record.state != NodeState::kRemoved) return record.state;
+  const bool is_emptied = absl::c_none_of(heartbeat.stores, [&](const StoreHeartbeat& store) {
+    return context.state.find_store(store.store_id) != nullptr;
+  });
+  if (is_emptied) return NodeState::kActive;
+  // While it has members, it may hold the last copy of something.
+  if (member_count == 0) refuse_node(record.name, "is removed; empty its devices to add it again");
+  return NodeState::kRemoved;
+}
+
+StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& heartbeat) {
+  StoreRecord record{heartbeat};
+  std::vector<MemberId>& corrupt_ids = record.heartbeat.statistics.corrupt_member_ids;
+  absl::c_sort(corrupt_ids);
+  corrupt_ids.resize(std::min(corrupt_ids.size(), control::kCorruptMemberCountMax));
+  const StoreEntry* entry = state.find_store(heartbeat.store_id);
+  if (entry != nullptr && entry->record.heartbeat.endpoint == heartbeat.endpoint &&
+      entry->record.heartbeat.statistics.corrupt_member_ids == corrupt_ids) {
+    record.grant_revision = entry->record.grant_revision;
+  }
+  return record;
+}
+
+std::vector<StoreRecord> get_former_stores(const ClusterState& state, const NodeRecord& previous,
+                                           const Heartbeat& heartbeat) {
+  std::vector<StoreRecord> stores;
+  for (const auto* records : {&previous.former_stores, &previous.stores})
+    for (const StoreRecord& record : *records)
+      if (!lists_store(heartbeat, record)) stores.push_back(record);
+  // Stores that became former ones in this heartbeat may still receive members from a concurrent
+  // transaction, so only earlier ones are dropped.
+  std::size_t index = 0;
+  std::erase_if(stores, [&](const StoreRecord& record) {
+    return ++index + kFormerStoreCountMax <= previous.former_stores.size() &&
+           state.get_store(record.heartbeat.store_id).members.empty();
+  });
+  return stores;
+}
+
+control::StoreDirective build_directive(const Context& context, const StoreHeartbeat& store,
+                                        bool is_recorded) {
+  const ClusterState& state = context.state;
+  control::StoreDirective directive{
+      .store_id = store.store_id,
+      .recovery_budget = get_recovery_budget(context.policy, store.capacity_iops)};
+  const StoreEntry* entry = state.find_store(store.store_id);
+  if (entry == nullptr) return directive;
+  if (!is_recorded && is_rolled_back(state, store)) {
+    directive.is_refused = true;
+    directive.refusal_reason =
+        fmt::format("its generation={} is below the recorded generation={}, so it was rolled back",
+                    store.generation, entry->record.heartbeat.generation);
+  } else if (store.reconciled_revision < entry->members_revision) {
+    directive.members = {.revision = state.get_revision()};
+    for (const auto& [member_id, record] : entry->members)
+      directive.members->records.emplace_back(record).known_revision = state.get_revision();
+  }
+  return directive;
+}
+
+void check_drain(const ClusterState& state, const NodeRecord& node) {
+  std::set<std::string_view> domains;
+  for (const auto& [name, other] : state.get_nodes())
+    if (name != node.name && other.record.state == NodeState::kActive)
+      domains.insert(other.record.failure_domain);
+  if (domains.size() < wire::kMemberCount) {
+    refuse_node(node.name,
+                fmt::format("cannot be drained: its members need 3 other failure domains "
+                            "with an active node, and there are {}; add a node first",
+                            domains.size()));
+  }
+}
+
+}  // namespace
+
+Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
+  const ClusterState& state = context.state;
+  validate_heartbeat(heartbeat);
+  check_store_ownership(state, heartbeat);
+  if (is_recorded(state, heartbeat)) return {};
+  for (const StoreHeartbeat& store : heartbeat.stores)
+    if (is_rolled_back(state, store)) return {};
+
+  NodeRecord record{.name = heartbeat.node_name,
+                    .failure_domain = get_failure_domain(heartbeat),
+                    .instance_id = heartbeat.instance_id,
+                    .heartbeat_number = heartbeat.heartbeat_number};
+  for (const StoreHeartbeat& store : heartbeat.stores)
+    record.stores.push_back(build_store_record(state, store));
+
+  Transaction transaction;
+  if (const NodeEntry* node = state.find_node(record.name)) {
+    record.state = check_known_node(context, *node, heartbeat);
+    record.former_stores = get_former_stores(state, node->record, heartbeat);
+    if (record.instance_id == node->record.instance_id)
+      record.start_revision = node->record.start_revision;
+    if (record.failure_domain != node->record.failure_domain)
+      transaction.push_back(state.make_admission_write());
+  } else if (state.get_nodes().size() >= kNodeCountMax) {
+    refuse_node(record.name, fmt::format("exceeds the limit of {} nodes", kNodeCountMax));
+  }
+  transaction.push_back(state.make_write(std::move(record)));
+  return transaction;
+}
+
+control::HeartbeatReply build_heartbeat_reply(const Context& context, const Heartbeat& heartbeat) {
+  control::HeartbeatReply reply;
+  for (const StoreHeartbeat& store : heartbeat.stores)
+    reply.stores.push_back(build_directive(context, store, is_recorded(context.state, heartbeat)));
+  return reply;
+}
+
+Transaction plan_node_state(const Context& context, const std::string& node_name,
+                            NodeState node_state) {
+  const ClusterState& state = context.state;
+  const NodeEntry& node = state.get_node(node_name);
+  if (node.record.state == node_state) return {};
+  if (node.record.state == NodeState::kRemoved)
+    refuse_node(node_name, "is removed; start it with empty devices to add it again");
+
+  const std::uint64_t member_count = state.count_members(node.record);
+  if (member_count > 0 && node_state == NodeState::kDraining) check_drain(state, node.record);
+  if (member_count > 0 && node_state == NodeState::kRemoved && !context.is_down(node)) {
+    refuse_node(node_name, fmt::format("is not down and has {} members; run `keel node drain` and "
+                                       "wait until it has none",
+                                       member_count));
+  }
+  NodeRecord record = node.record;
+  record.state = node_state;
+  return {state.make_write(std::move(record)), state.make_admission_write()};
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "control/cluster.h"
+#include "controller/logic/context.h"
+
+namespace keel::controller {
+
+inline constexpr std::size_t kNodeCountMax = 10'000;
+
+// Records the heartbeat, unless it is a duplicate or one of its stores is refused.
+Transaction plan_heartbeat(const Context& context, const control::Heartbeat& heartbeat);
+control::HeartbeatReply build_heartbeat_reply(const Context& context,
+                                              const control::Heartbeat& heartbeat);
+
+// Drains, activates or removes a node. The reply is describe_node.
+Transaction plan_node_state(const Context& context, const std::string& node_name,
+                            control::NodeState node_state);
+
+}  // namespace keel::controller

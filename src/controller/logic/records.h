@@ -1,0 +1,138 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/cluster.h"
+#include "wire/lease.h"
+
+// The control plane's durable state, and the transactions that change it.
+
+namespace keel::controller {
+
+// A record cannot know the revision of the transaction that writes it. It stores this value
+// instead, and ClusterState substitutes the revision.
+inline constexpr Revision kCommitRevision{0};
+
+struct Member {
+  MemberId member_id{};
+  StoreId store_id{};
+  bool is_lost = false;  // A holder reported it. A later holder could not tell, so it stays set.
+
+  bool operator==(const Member&) const = default;
+};
+
+struct Candidate {
+  Member member;
+  std::uint32_t replaced_slot = 0;
+
+  bool operator==(const Candidate&) const = default;
+};
+
+struct StripeRecord {
+  std::array<Member, wire::kMemberCount> members;
+  std::optional<Candidate> candidate;
+  std::uint64_t membership_version = 1;
+  Revision grant_revision = kCommitRevision;  // The last change of the lease or the membership.
+  bool is_clean = true;
+  bool is_available = true;
+
+  // Must follow every change of `members` or `candidate`.
+  void raise_membership_version() {
+    ++membership_version;
+    grant_revision = kCommitRevision;
+  }
+};
+
+// Calls visitor(member, slot) for the three members, then for any candidate with the slot that it
+// replaces.
+void visit_members(auto& stripe, auto&& visitor) {
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    visitor(stripe.members[slot], slot);
+  if (stripe.candidate) visitor(stripe.candidate->member, stripe.candidate->replaced_slot);
+}
+
+enum class HolderKind : std::uint8_t { kNone, kClient, kRepair };
+
+struct LeaseRecord {
+  LeaseEpoch epoch{};
+  HolderKind holder_kind = HolderKind::kNone;
+  std::string holder;
+  // While held: the lease's is_takeover. Otherwise: that of the next lease.
+  bool is_takeover = false;
+  // The epoch of the latest client attach, and the request_id of recent ones, the latest last.
+  LeaseEpoch attach_epoch{};
+  std::vector<std::string> attach_request_ids;
+  std::optional<std::uint64_t> report_number;  // Of the last report that was applied.
+  // When the stripes' state was last known to be the holder's current view.
+  Revision confirmed_revision = kCommitRevision;
+  // An unchanged report writes nothing, and may go to any controller. The leader sets this flag to
+  // find out whether the holder still reports, and the next report clears it.
+  bool is_report_requested = false;
+};
+
+struct VolumeRecord {
+  std::string name;
+  VolumeId volume_id{};
+  std::uint64_t size_bytes = 0;
+  std::string tier;
+  qos::Settings qos;
+  std::uint64_t p99_budget_us = 0;
+  wire::VolumeKey volume_key{};
+  std::string create_request_id;
+  LeaseRecord lease;
+  std::vector<StripeRecord> stripes;
+};
+
+struct StoreRecord {
+  control::StoreHeartbeat heartbeat;
+  // The last change of what grants say about the store: its endpoint and its corrupt members.
+  Revision grant_revision = kCommitRevision;
+};
+
+struct NodeRecord {
+  std::string name;
+  std::string failure_domain;
+  control::NodeState state = control::NodeState::kActive;
+  std::uint64_t instance_id = 0;
+  std::uint64_t heartbeat_number = 0;
+  Revision start_revision = kCommitRevision;  // The first heartbeat of instance_id.
+  std::vector<StoreRecord> stores;
+  // Stores that the node no longer lists, the oldest first. One may return, for example if its
+  // device was merely not mounted, and its generation is then checked as usual.
+  std::vector<StoreRecord> former_stores;
+};
+
+struct LeaderRecord {
+  std::string name;
+};
+
+// Every transaction that books capacity, or withdraws it, rewrites this record. Two controllers
+// therefore cannot both admit a volume into the same free capacity.
+struct AdmissionRecord {};
+
+// std::monostate deletes the key.
+using Record =
+    std::variant<std::monostate, VolumeRecord, NodeRecord, LeaderRecord, AdmissionRecord>;
+
+inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
+inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
+inline constexpr std::string_view kLeaderKey = "leader";
+inline constexpr std::string_view kAdmissionKey = "admission";
+
+struct Write {
+  std::string key;
+  Revision expected_revision{};  // Of the key's last write. Zero if the key must not exist.
+  Record record;
+};
+
+// Applies at one revision if every expected_revision holds, and otherwise not at all.
+using Transaction = std::vector<Write>;
+
+// etcd accepts 128 operations and 1.5 MiB in a transaction, and a volume's record is below 20 KiB.
+inline constexpr std::size_t kTransactionVolumeCountMax = 50;
+
+}  // namespace keel::controller

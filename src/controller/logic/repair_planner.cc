@@ -1,0 +1,122 @@
+#include "controller/logic/repair_planner.h"
+
+#include "controller/logic/leases.h"
+#include "controller/logic/replacement.h"
+#include "controller/logic/status.h"
+
+namespace keel::controller {
+namespace {
+
+// A volume that was just detached is often attached again, and a repair would delay its first
+// write. This also paces the attempts on a volume whose repair fails.
+constexpr Duration kDetachedDelay = 1s;
+// An idle repair lease is kept for longer than the read lease, so that its release spares the next
+// holder that wait, and so that it can serve the volume's next replacement.
+constexpr Duration kIdleLeaseTimeout = 3s;
+// A stopped lease that its engine has not released by then is ended without a report.
+constexpr Duration kReleaseTimeout = 15s;
+// Bounds the time of one plan after a large failure. The next plan continues behind these volumes.
+constexpr std::size_t kPlacementVolumeCountMax = 1000;
+
+}  // namespace
+
+RepairPlan RepairPlanner::plan_repairs(const Context& context) {
+  const ClusterState& state = context.state;
+  const std::set<VolumeId> volume_ids = find_affected_volumes(state, [&](const StoreEntry& store) {
+    return get_urgency(context, store) != Urgency::kNone;
+  });
+  std::erase_if(progress_, [&](const auto& entry) { return !volume_ids.contains(entry.first); });
+  std::size_t lease_count = std::count_if(volume_ids.begin(), volume_ids.end(), [&](VolumeId id) {
+    return is_own_lease(state.find_volume(id)->lease);
+  });
+
+  RepairPlan plan;
+  for (const VolumeId volume_id : volume_ids) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    Progress& progress =
+        progress_.insert_or_assign(volume_id, update_progress(context, volume)).first->second;
+    std::optional<VolumeRecord> changed;
+    if (is_own_lease(volume.lease)) {
+      changed = plan_own_lease(context, volume, progress);
+      if (!progress.is_stopped) plan.leases.push_back(build_lease(context, volume));
+    } else if (lease_count < context.policy.repair_lease_count_max) {
+      changed = plan_takeover(context, volume, progress);
+      lease_count += changed && is_own_lease(changed->lease);
+    }
+    if (changed && plan.transaction.size() < kTransactionVolumeCountMax)
+      plan.transaction.push_back(state.make_write(std::move(*changed)));
+  }
+  if (plan.transaction.empty()) plan_candidates(context, volume_ids, plan.transaction);
+  return plan;
+}
+
+bool RepairPlanner::is_own_lease(const LeaseRecord& lease) const {
+  return lease.holder_kind == HolderKind::kRepair && lease.holder == holder_;
+}
+
+RepairPlanner::Progress RepairPlanner::update_progress(const Context& context,
+                                                       const VolumeRecord& volume) const {
+  const LeaseRecord& lease = volume.lease;
+  const Observation observation{lease.epoch, lease.holder_kind, lease.confirmed_revision,
+                                lease.is_report_requested, has_repair_work(context, volume)};
+  const auto entry = progress_.find(volume.volume_id);
+  if (entry == progress_.end()) return {observation, context.now};
+  const Progress& previous = entry->second;
+  if (previous.observation == observation) return previous;
+  return {observation, context.now,
+          previous.is_stopped && previous.observation.epoch == lease.epoch};
+}
+
+std::optional<VolumeRecord> RepairPlanner::plan_own_lease(const Context& context,
+                                                          const VolumeRecord& volume,
+                                                          Progress& progress) const {
+  const Duration elapsed = context.get_observed_time(progress.since);
+  progress.is_stopped |= !progress.observation.has_work && elapsed >= kIdleLeaseTimeout;
+  if (!progress.is_stopped || elapsed < kReleaseTimeout) return std::nullopt;
+  VolumeRecord changed = volume;
+  end_lease(changed, false);
+  return changed;
+}
+
+std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
+                                                         const VolumeRecord& volume,
+                                                         const Progress& progress) const {
+  const LeaseRecord& lease = volume.lease;
+  const bool is_client = lease.holder_kind == HolderKind::kClient;
+  // A previous leader's lease is taken even without work, in order to release it.
+  if (!progress.observation.has_work && lease.holder_kind != HolderKind::kRepair)
+    return std::nullopt;
+  if (lease.epoch == kLeaseEpochMax) return std::nullopt;
+  // A client has half of holder_timeout before the request for a report, and half to answer it.
+  const Duration delay = is_client ? context.policy.holder_timeout / 2 : kDetachedDelay;
+  if (context.get_observed_time(progress.since) < delay) return std::nullopt;
+
+  VolumeRecord changed = volume;
+  if (is_client && !lease.is_report_requested) {
+    changed.lease.is_report_requested = true;
+  } else {
+    start_lease(changed, HolderKind::kRepair, holder_);
+  }
+  return changed;
+}
+
+void RepairPlanner::plan_candidates(const Context& context, const std::set<VolumeId>& volume_ids,
+                                    Transaction& transaction) {
+  if (volume_ids.empty()) return;
+  Placer placer(context);
+  const std::size_t volume_count = std::min(volume_ids.size(), kPlacementVolumeCountMax);
+  // Without a limit in effect, every plan starts at the lowest identifier. That finishes one volume
+  // before it starts the next, so that each needs a repair lease only once.
+  if (volume_count == volume_ids.size()) last_visited_volume_id_ = {};
+  auto entry = volume_ids.upper_bound(last_visited_volume_id_);
+  for (std::size_t index = 0; index < volume_count; ++index, ++entry) {
+    if (entry == volume_ids.end()) entry = volume_ids.begin();
+    last_visited_volume_id_ = *entry;
+    if (auto changed = update_candidates(context, *context.state.find_volume(*entry), placer))
+      transaction.push_back(context.state.make_write(std::move(*changed)));
+    if (transaction.size() == kTransactionVolumeCountMax) break;
+  }
+  if (!transaction.empty()) transaction.push_back(context.state.make_admission_write());
+}
+
+}  // namespace keel::controller

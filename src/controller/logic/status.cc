@@ -1,0 +1,212 @@
+#include "controller/logic/status.h"
+
+#include <fmt/format.h>
+
+#include "controller/logic/leases.h"
+#include "controller/logic/placement.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+using control::ClusterStatus;
+using control::Health;
+using control::NodeState;
+
+constexpr std::size_t kProblemCountMax = 20;
+
+// After holder_timeout, a holder that has not confirmed is taken to be gone. Its last report is
+// then the best information there is.
+bool has_started_recently(const Context& context, const StoreEntry& store) {
+  return context.get_observed_time(store.start_time) < context.policy.holder_timeout;
+}
+
+Health get_stripe_health(const Context& context, const VolumeRecord& volume,
+                         const StripeRecord& stripe) {
+  std::uint32_t live_count = 0;
+  bool is_confirmed = true;
+  for (const Member& member : stripe.members) {
+    const StoreEntry& store = context.state.get_store(member.store_id);
+    live_count += context.is_up(store) && !member.is_lost;
+    is_confirmed &= !is_unconfirmed(volume, store) || !has_started_recently(context, store);
+  }
+  if (live_count < 2 || !stripe.is_available) return Health::kUnavailable;
+  if (live_count < wire::kMemberCount || !stripe.is_clean || stripe.candidate ||
+      needs_inspection(context.state, stripe)) {
+    return Health::kDegraded;
+  }
+  return is_confirmed ? Health::kClean : Health::kUnconfirmed;
+}
+
+control::StripeInfo describe_stripe(const Context& context, const VolumeRecord& volume,
+                                    const StripeRecord& stripe) {
+  using enum control::SlotRole;
+  constexpr std::array kRoles{kReplica, kReplica, kWitness, kCandidate};
+  control::StripeInfo info{get_stripe_health(context, volume, stripe), stripe.membership_version};
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    const StoreEntry& store = context.state.get_store(member.store_id);
+    info.members.push_back({member.member_id, kRoles[info.members.size()], member.store_id,
+                            store.node_name, store.shard_index,
+                            context.is_up(store) && !member.is_lost});
+  });
+  return info;
+}
+
+control::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume) {
+  control::VolumeInfo info{.name = volume.name,
+                           .volume_id = volume.volume_id,
+                           .size_bytes = volume.size_bytes,
+                           .tier = volume.tier,
+                           .qos = volume.qos,
+                           .p99_budget_us = volume.p99_budget_us,
+                           .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
+                           .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
+                           .lease_epoch = volume.lease.epoch};
+  if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;
+  for (const StripeRecord& stripe : volume.stripes)
+    info.health = std::max(info.health, get_stripe_health(context, volume, stripe));
+  return info;
+}
+
+void add_problem(ClusterStatus& status, std::string problem) {
+  if (status.problems.size() < kProblemCountMax) status.problems.push_back(std::move(problem));
+}
+
+void count_nodes(const Context& context, ClusterStatus& status) {
+  for (const auto& [name, node] : context.state.get_nodes()) {
+    if (node.record.state == NodeState::kRemoved) continue;
+    ++status.node_count;
+    if (context.is_up(node)) {
+      ++status.up_node_count;
+    } else {
+      add_problem(status,
+                  fmt::format("node \"{}\" {}", name,
+                              context.is_down(node) ? "is down" : "has sent no heartbeat yet"));
+    }
+  }
+  if (status.node_count == 0) add_problem(status, "no node has joined the cluster");
+}
+
+void count_stripes(const Context& context, ClusterStatus& status) {
+  const auto is_affected = [&](const StoreEntry& store) {
+    return !context.is_up(store) || has_started_recently(context, store);
+  };
+  for (const VolumeId volume_id : find_affected_volumes(context.state, is_affected)) {
+    const VolumeRecord& volume = *context.state.find_volume(volume_id);
+    Health worst_health = Health::kClean;
+    for (const StripeRecord& stripe : volume.stripes) {
+      const Health health = get_stripe_health(context, volume, stripe);
+      worst_health = std::max(worst_health, health);
+      status.unconfirmed_stripe_count += health == Health::kUnconfirmed;
+      status.degraded_stripe_count += health == Health::kDegraded;
+      status.unavailable_stripe_count += health == Health::kUnavailable;
+      status.replacement_count += stripe.candidate.has_value();
+    }
+    if (worst_health != Health::kClean)
+      add_problem(status, fmt::format("volume \"{}\" is {}", volume.name, to_string(worst_health)));
+  }
+}
+
+void sum_capacities(const Context& context, ClusterStatus& status) {
+  std::uint64_t free_iops = 0;
+  std::set<std::string_view> domains;
+  for (const StoreId store_id : context.state.get_store_ids()) {
+    const StoreEntry& store = context.state.get_store(store_id);
+    if (!context.is_up(store) || store.node_state != NodeState::kActive) continue;
+    const control::StoreHeartbeat& heartbeat = store.record.heartbeat;
+    status.capacity_iops += heartbeat.capacity_iops;
+    status.capacity_bytes += heartbeat.capacity_bytes;
+    status.used_bytes += heartbeat.used_bytes;
+    status.booked_bytes += store.booking.get_bytes();
+    free_iops += heartbeat.capacity_iops -
+                 std::min(heartbeat.capacity_iops, get_booked_iops(context.policy, store));
+    domains.insert(store.failure_domain);
+  }
+  // A reserved IOPS is booked on two replicas. Its witness books it too, under 2 of the D - 1 other
+  // failure domains, of which only the largest counts: 2 + 2 / (D - 1) = 2 D / (D - 1) in all.
+  status.reservable_iops = status.reserved_iops;
+  if (domains.size() >= wire::kMemberCount)
+    status.reservable_iops += free_iops * (domains.size() - 1) / (2 * domains.size());
+}
+
+}  // namespace
+
+control::VolumeInfo describe_volume(const Context& context, const VolumeRecord& volume) {
+  control::VolumeInfo info = summarize_volume(context, volume);
+  for (const StripeRecord& stripe : volume.stripes)
+    info.stripes.push_back(describe_stripe(context, volume, stripe));
+  return info;
+}
+
+control::VolumePage list_volumes(const Context& context, std::string_view start_after,
+                                 std::uint64_t volume_count_max) {
+  if (volume_count_max == 0 || volume_count_max > control::kPageVolumeCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("limit={} is out of range; expected 1 to {}", volume_count_max,
+                            control::kPageVolumeCountMax));
+  }
+  const ClusterState::VolumeMap& volumes = context.state.get_volumes();
+  control::VolumePage page;
+  auto entry = volumes.upper_bound(start_after);
+  for (; entry != volumes.end() && page.volumes.size() < volume_count_max; ++entry)
+    page.volumes.push_back(summarize_volume(context, *entry->second));
+  if (entry != volumes.end()) page.next_start_after = page.volumes.back().name;
+  return page;
+}
+
+control::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
+  const NodeRecord& record = node.record;
+  control::NodeInfo info{.name = record.name,
+                         .failure_domain = record.failure_domain,
+                         .state = record.state,
+                         .is_up = context.is_up(node),
+                         .instance_id = record.instance_id,
+                         .member_count = context.state.count_members(record)};
+  for (const StoreRecord& store_record : record.stores) {
+    const StoreEntry& store = context.state.get_store(store_record.heartbeat.store_id);
+    info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
+                           store.booking.get_witness_count(),
+                           get_booked_iops(context.policy, store), store.booking.get_bytes()});
+  }
+  return info;
+}
+
+std::vector<control::NodeInfo> list_nodes(const Context& context) {
+  std::vector<control::NodeInfo> nodes;
+  for (const auto& [name, node] : context.state.get_nodes())
+    if (node.record.state != NodeState::kRemoved || context.state.count_members(node.record) > 0)
+      nodes.push_back(describe_node(context, node));
+  return nodes;
+}
+
+ClusterStatus get_cluster_status(const Context& context) {
+  const ClusterState& state = context.state;
+  const VolumeTotals& totals = state.get_volume_totals();
+  ClusterStatus status{.revision = state.get_revision(),
+                       .volume_count = state.get_volumes().size(),
+                       .attached_volume_count = totals.attached_count,
+                       .stripe_count = totals.stripe_count,
+                       .reserved_iops = totals.reserved_iops};
+  if (state.get_leader()) status.leader = state.get_leader()->name;
+  count_nodes(context, status);
+  count_stripes(context, status);
+  sum_capacities(context, status);
+  status.is_healthy = status.problems.empty();
+  return status;
+}
+
+std::set<VolumeId> find_affected_volumes(
+    const ClusterState& state, const std::function<bool(const StoreEntry&)>& is_affected) {
+  std::set<VolumeId> volume_ids = state.get_unsettled_volume_ids();
+  for (const StoreId store_id : state.get_store_ids()) {
+    const StoreEntry& store = state.get_store(store_id);
+    if (is_affected(store))
+      for (const auto& [member_id, record] : store.members) volume_ids.insert(record.volume_id);
+    for (const MemberId member_id : store.record.heartbeat.statistics.corrupt_member_ids)
+      if (const auto member = store.members.find(member_id); member != store.members.end())
+        volume_ids.insert(member->second.volume_id);
+  }
+  return volume_ids;
+}
+
+}  // namespace keel::controller

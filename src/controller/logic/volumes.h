@@ -1,0 +1,19 @@
+#pragma once
+
+#include "control/volume.h"
+#include "controller/logic/context.h"
+
+namespace keel::controller {
+
+inline constexpr std::size_t kVolumeCountMax = 250'000;
+
+// Throws Error with kInvalidArgument unless the rates are within their limits and consistent.
+void validate_qos(const qos::Settings& qos);
+
+// `request` must have a request_id. The reply is describe_volume.
+Transaction plan_create(const Context& context, const control::CreateVolumeRequest& request);
+
+// A volume that does not exist counts as deleted.
+Transaction plan_delete(const Context& context, VolumeId volume_id);
+
+}  // namespace keel::controller
