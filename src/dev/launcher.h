@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "dev/layout.h"
+
+// Starts and stops the processes of services. Functions throw Error.
+namespace keel::dev {
+
+// Starts every service that is stopped, resumes those that are paused, and waits until the cluster
+// can serve a volume. If that fails, it kills the processes that it started.
+void start_all_services(const Layout& layout);
+
+// Starts `service` unless it runs, and waits until it is ready, as far as the services that it
+// depends on are running.
+void start_service(const Layout& layout, const Service& service);
+
+// Sends SIGKILL, and waits for the exit.
+void kill_service(const Service& service);
+
+// Lets each process shut down before those that it depends on, and kills any that takes too long.
+void stop_all_services(const Layout& layout);
+
+}  // namespace keel::dev

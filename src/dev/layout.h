@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dev/settings.h"
+
+namespace keel::dev {
+
+inline constexpr std::string_view kSettingsFileName = "dev-cluster.toml";
+inline constexpr std::string_view kClientConfigFileName = "client.toml";
+inline constexpr std::string_view kTokenFileName = "admin.token";
+inline constexpr std::string_view kSecretFileName = "cluster.secret";
+
+// In the order of starting.
+enum class Role { kEtcd, kController, kNode, kAgent };
+
+// One process of a cluster, whether or not it runs.
+struct Service {
+  Role role = Role::kEtcd;
+  std::string name;
+  std::filesystem::path directory;
+  // etcd has a client port and a peer port, a controller has one, and a node has one per shard.
+  std::vector<std::uint16_t> ports;
+  std::vector<unsigned> cpus;
+  std::vector<unsigned> polling_cpus;  // A subset of `cpus`. Empty if it blocks when idle.
+
+  std::filesystem::path get_config_file() const {
+    return directory / (role == Role::kEtcd ? "config.json" : "config.toml");
+  }
+  std::filesystem::path get_log_file() const { return directory / "log"; }
+  std::filesystem::path get_pid_file() const { return directory / "pid"; }
+  // A node's stores on file media; on ram media, the copy that `keel dev down` saves.
+  std::filesystem::path get_store_directory() const { return directory / "stores"; }
+};
+
+// The processes, ports and paths that follow from a cluster's settings. It performs no I/O.
+struct Layout {
+  Layout(std::filesystem::path absolute_directory, Settings cluster_settings);
+
+  // Takes a name or a node's number. Throws Error with kNotFound.
+  const Service& find_service(std::string_view name) const;
+  std::vector<Service> list_services(Role role) const;
+  // Returns the URL of each service of `role`, at its first port.
+  std::vector<std::string> list_urls(Role role) const;
+  unsigned count_ports() const;
+  // Returns the cluster's entries in `directory`, which may hold other files too.
+  std::vector<std::filesystem::path> list_entries() const;
+
+  std::filesystem::path get_ram_directory() const;
+  // The agent's directory, unless that path is too long for Unix sockets.
+  std::filesystem::path get_socket_directory() const;
+  std::filesystem::path get_agent_socket() const { return get_socket_directory() / "agent.sock"; }
+
+  std::filesystem::path directory;
+  Settings settings;
+  unsigned agent_core_count = 0;
+  std::vector<Service> services;  // Sorted by role.
+};
+
+std::string format_loopback_url(std::uint16_t port);
+
+}  // namespace keel::dev
