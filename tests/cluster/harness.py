@@ -1,0 +1,116 @@
+"""Drives the `keel` binary that the environment variable KEEL_BINARY names."""
+
+import json
+import os
+import re
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+KEEL_BINARY = Path(
+    os.environ.get("KEEL_BINARY", Path(__file__).parents[2] / "build/bin/keel")).resolve()
+
+KIB = 1 << 10
+MIB = 1 << 20
+GIB = 1 << 30
+
+# Generous, because it only ends a test that hangs. No test measures speed.
+TIMEOUT_SECONDS = 180
+
+CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|assertion.* failed|terminate called", re.I)
+
+
+def run_command(*arguments, expected_exit_code=0, **options):
+    """Returns the CompletedProcess, with its output as text."""
+    result = subprocess.run(
+        [str(argument) for argument in arguments], capture_output=True, text=True,
+        errors="replace", timeout=TIMEOUT_SECONDS, **options)
+    assert result.returncode == expected_exit_code, (
+        f"{result.args} exited with {result.returncode}, expected {expected_exit_code}\n"
+        f"{result.stdout}\n{result.stderr}")
+    assert not CRASH_PATTERN.search(result.stderr), result.stderr
+    return result
+
+
+def run_keel(*arguments, config_path=None, **options):
+    environment = {**os.environ, "KEEL_CONFIG": str(config_path or "")}
+    return run_command(KEEL_BINARY, *arguments, env=environment, **options)
+
+
+def wait_until(get_value, description):
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"timed out waiting until {description}"
+        time.sleep(0.05)
+    return value
+
+
+def format_flags(options):
+    """Turns {"limit_iops": 5} into ["--limit-iops=5"], and omits options that are None."""
+    return [f"--{name.replace('_', '-')}={value}"
+            for name, value in options.items() if value is not None]
+
+
+class DevCluster:
+    """A cluster of `keel dev`. A process is a node's number, or a name such as "agent"."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.config_path = self.directory / "client.toml"
+
+    def run_keel(self, *arguments, **options):
+        return run_keel(*arguments, config_path=self.config_path, **options)
+
+    def query_json(self, *arguments):
+        return json.loads(self.run_keel(*arguments, "--json").stdout)
+
+    def run_dev(self, *arguments, **options):
+        return self.run_keel("dev", *arguments, "--directory", self.directory, **options)
+
+    def get_processes(self):
+        status = json.loads(self.run_dev("status", "--json").stdout)
+        return {process["name"]: process for process in status["processes"]}
+
+    def get_cluster_id(self):
+        return tomllib.loads((self.directory / "dev-cluster.toml").read_text())["cluster_id"]
+
+    def create_volume(self, name, size, **options):
+        """Returns the volume. `options` are flags, and by default the caps are out of the way."""
+        options = {"limit_iops": 10_000_000, "limit_bandwidth": "64GiB", **options}
+        return self.query_json("volume", "create", name, f"--size={size}", *format_flags(options))
+
+    def attach_volume(self, name, *flags):
+        """Returns the NBD URI."""
+        return self.run_keel("volume", "attach", name, *flags).stdout.rstrip("\n")
+
+    def get_stripe_nodes(self, volume_name, stripe_index=0):
+        """Returns the node names of the two replicas, the witness and any candidate."""
+        stripe = self.query_json("volume", "show", volume_name)["stripes"][stripe_index]
+        return [member["node_name"] for member in stripe["members"]]
+
+    def get_node_counter(self, node_name, counter_name):
+        """Returns a ShardStatistics counter from the node's last heartbeat, summed over shards."""
+        node, = [node for node in self.query_json("node", "list") if node["name"] == node_name]
+        return sum(store["heartbeat"]["statistics"][counter_name] for store in node["stores"])
+
+    def wait_until_healthy(self):
+        self.run_keel("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
+
+    def destroy(self):
+        """Deletes the cluster, and fails if a log shows a crash or a sanitizer's report."""
+        if not (self.directory / "dev-cluster.toml").exists():
+            return
+        try:
+            # An orderly stop lets LeakSanitizer run.
+            self.run_dev("down")
+            logs = {path: path.read_text(errors="replace") for path in self.directory.glob("*/log")}
+        finally:
+            self.run_dev("down", "--delete")
+        for path, log in sorted(logs.items()):
+            # pytest shows this output only if the test failed.
+            print(f"==== {path}", *log.splitlines()[-30:], sep="\n")
+        for path, log in logs.items():
+            crash = CRASH_PATTERN.search(log)
+            assert not crash, f"{path}:\n{log[max(crash.start() - 500, 0):][:10_000]}"
