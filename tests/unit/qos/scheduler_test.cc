@@ -1,0 +1,231 @@
+#include "qos/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+#include <random>
+
+#include "base/geometry.h"
+#include "qos/cap_gate.h"
+
+namespace keel::qos {
+namespace {
+
+struct TestRequest : ScheduledRequest {
+  Flow* flow = nullptr;
+};
+
+class SchedulerTest : public testing::Test {
+ protected:
+  Flow& add_flow(const FlowPolicy& policy) {
+    scheduler_.set_policy(flows_.emplace_back(), policy, now_);
+    return flows_.back();
+  }
+
+  TestRequest& enqueue_request(Flow& flow, std::uint32_t block_count = 1,
+                               const ServiceCounters& counters = {}) {
+    TestRequest& request = requests_.emplace_back();
+    request.flow = &flow;
+    request.block_count = block_count;
+    request.cost = block_count * 5us;
+    request.counters = counters;
+    scheduler_.enqueue(flow, request, now_);
+    return request;
+  }
+
+  TestRequest* dispatch_request(Phase last_phase = Phase::kWeight) {
+    return static_cast<TestRequest*>(scheduler_.dispatch(now_, last_phase));
+  }
+
+  // Serves one second of cost per second, and enqueues each dispatched request again. Returns the
+  // blocks that each flow received.
+  std::map<const Flow*, double> serve_backlog(Duration duration,
+                                              Phase last_phase = Phase::kWeight) {
+    std::map<const Flow*, double> block_counts;
+    const TimePoint end = now_ + duration;
+    while ((now_ = std::max(now_, scheduler_.get_next_dispatch_time(last_phase))) < end) {
+      TestRequest& request = *dispatch_request(last_phase);
+      block_counts[request.flow] += request.block_count;
+      now_ += request.cost;
+      scheduler_.enqueue(*request.flow, request, now_);
+    }
+    now_ = end;
+    return block_counts;
+  }
+
+  Flow& add_backlogged_flow(const FlowPolicy& policy, std::uint32_t block_count = 1) {
+    Flow& flow = add_flow(policy);
+    enqueue_request(flow, block_count);
+    enqueue_request(flow, block_count);
+    return flow;
+  }
+
+  std::deque<Flow> flows_;
+  std::deque<TestRequest> requests_;
+  Scheduler scheduler_;
+  TimePoint now_;
+};
+
+TEST_F(SchedulerTest, DispatchesPhasesInOrderUpToLastPhase) {
+  const TestRequest& weighted = enqueue_request(add_flow({}));
+  const TestRequest& shifted = enqueue_request(add_flow({.settings = {.reservation_iops = 100}}));
+  const TestRequest& base = enqueue_request(add_flow({100, {.reservation_iops = 100}}));
+
+  for (const auto& [request, phase] :
+       {std::pair{&base, Phase::kBase}, {&shifted, Phase::kShifted}, {&weighted, Phase::kWeight}}) {
+    EXPECT_EQ(dispatch_request(phase), request);
+    EXPECT_EQ(request->phase, phase);
+    EXPECT_EQ(dispatch_request(phase), nullptr);
+    EXPECT_EQ(scheduler_.get_next_dispatch_time(phase), kNever);
+  }
+}
+
+TEST_F(SchedulerTest, BaseShareIsPartOfTheReservation) {
+  const Flow& small = add_backlogged_flow({250, {.reservation_iops = 1000}});
+  const Flow& large = add_backlogged_flow({250, {.reservation_iops = 250}}, kChunkBlockCount);
+  serve_backlog(1s, Phase::kShifted);
+  auto block_counts = serve_backlog(10s, Phase::kShifted);
+  EXPECT_NEAR(block_counts[&small], 10'500, 2);
+  EXPECT_NEAR(block_counts[&large], 2625, kChunkBlockCount);
+}
+
+TEST_F(SchedulerTest, WeightsShareCostWhateverTheRequestSize) {
+  const Flow& small = add_backlogged_flow({.settings = {.weight = 3}});
+  const Flow& large = add_backlogged_flow({.settings = {.weight = 1}}, kChunkBlockCount);
+  auto block_counts = serve_backlog(100ms);
+  EXPECT_NEAR(block_counts[&small], 15'000, 50);
+  EXPECT_NEAR(block_counts[&large], 5000, 50);
+}
+
+TEST_F(SchedulerTest, IdleFlowEarnsNoWeightCredit) {
+  Flow& late = add_flow({});
+  const Flow& early = add_backlogged_flow({});
+  serve_backlog(100ms);
+  enqueue_request(late);
+  enqueue_request(late);
+  auto block_counts = serve_backlog(1ms);
+  EXPECT_NEAR(block_counts[&late], block_counts[&early], 2);
+}
+
+TEST_F(SchedulerTest, WeightsSurviveWrappingOfVirtualTime) {
+  Flow& light = add_flow({.settings = {.weight = 1}});
+  Flow& heavy = add_flow({.settings = {.weight = 2}});
+  for (Flow* flow : {&light, &light, &heavy, &heavy}) enqueue_request(*flow).cost = 1s;
+  auto block_counts = serve_backlog(48h);
+  EXPECT_NEAR(block_counts[&heavy], 2 * block_counts[&light], 4);
+}
+
+TEST_F(SchedulerTest, BackgroundClassStaysBetweenItsReservationAndItsLimit) {
+  const Flow& recovery = add_backlogged_flow(
+      {10'000, {.reservation_iops = 10'000, .limit_bytes_per_second = 50'000 * kBlockBytes}},
+      kChunkBlockCount);
+  serve_backlog(200ms);
+  EXPECT_NEAR(serve_backlog(1s)[&recovery], 50'000, 2 * kChunkBlockCount);
+
+  add_backlogged_flow({.settings = {.weight = kWeightMax}});
+  serve_backlog(200ms);
+  EXPECT_NEAR(serve_backlog(1s)[&recovery], 10'500, 2 * kChunkBlockCount);
+}
+
+TEST_F(SchedulerTest, RequestLimitCountsOnlyFirstParts) {
+  Flow& flow = add_backlogged_flow({.settings = {.limit_iops = 1000}});
+  requests_.back().is_first_part = false;
+  serve_backlog(200ms);
+  EXPECT_NEAR(serve_backlog(1s)[&flow], 2000, 2);
+}
+
+TEST_F(SchedulerTest, RaisedLimitAppliesToQueuedRequests) {
+  Flow& flow = add_backlogged_flow({.settings = {.limit_bytes_per_second = 1}});
+  EXPECT_EQ(serve_backlog(1s)[&flow], 1);
+  scheduler_.set_policy(flow, {.settings = {.limit_iops = 1000}}, now_);
+  EXPECT_NEAR(serve_backlog(1s)[&flow], 1100, 2);  // Includes 100 ms of credit.
+}
+
+TEST_F(SchedulerTest, CancelledRequestIsNeitherDispatchedNorCharged) {
+  Flow& flow = add_flow({.settings = {.limit_iops = 1}});
+  TestRequest& first = enqueue_request(flow);
+  TestRequest& second = enqueue_request(flow);
+  TestRequest& third = enqueue_request(flow);
+  scheduler_.cancel(flow, first, now_);
+  EXPECT_EQ(dispatch_request(), &second);
+  scheduler_.cancel(flow, third, now_);
+  EXPECT_EQ(scheduler_.get_next_dispatch_time(), kNever);
+}
+
+TEST_F(SchedulerTest, ForgedCountersDelayOnlyTheirOwnFlowAndByABoundedTime) {
+  const FlowPolicy policy{100, {100, 1000, 1 << 20}};
+  Flow& forger = add_flow(policy);
+  for (std::uint32_t value = 0; requests_.size() < 100; value += 0x7fff'ffff) {
+    enqueue_request(forger, 1, {value, value, value});
+  }
+  ASSERT_NE(dispatch_request(), nullptr);
+  EXPECT_LE(scheduler_.get_next_dispatch_time(), now_ + 1100ms);
+
+  const TestRequest& honest_request = enqueue_request(add_flow(policy));
+  EXPECT_EQ(dispatch_request(Phase::kBase), &honest_request);
+}
+
+TEST_F(SchedulerTest, FirstCountersOfAHolderAreNotCharged) {
+  Flow& flow = add_flow({.settings = {.limit_iops = 1000}});
+  for (const std::uint32_t value : {1'000'000, 9'000'000}) {
+    scheduler_.reset_counters(flow);
+    const TestRequest& request = enqueue_request(flow, 1, {value, value, value});
+    EXPECT_EQ(dispatch_request(), &request);
+  }
+}
+
+TEST_F(SchedulerTest, LimitsNeverDelayAPacedClient) {
+  const Settings settings{250, 3000, 50 << 20};
+  Flow& flow = add_flow({62.5, settings});
+  CapGate gate(settings, CapGate::kSubmissionBurst);
+  std::mt19937 random(1);
+  // The counters lag by 64 requests, and wrap during the test.
+  std::deque<ServiceCounters> history(64, {0xffff'0000, 0, 0xffff'ff00});
+  for (int index = 0; index < 100'000; ++index) {
+    const std::uint32_t block_count = index / 10'000 % 2 == 0 ? 1 : 1 + random() % kChunkBlockCount;
+    if (random() % 5000 == 0) now_ += 1s;
+    now_ = std::max(now_, gate.get_release_time(1, block_count * kBlockBytes));
+    gate.charge(1, block_count * kBlockBytes, now_);
+    if (random() % 4 == 0) {
+      const TestRequest& request = enqueue_request(flow, block_count, history.front());
+      ASSERT_EQ(dispatch_request(), &request) << "index=" << index;
+    }
+    history.push_back(history.back());
+    history.pop_front();
+    history.back().record_completion(block_count, Phase::kWeight);
+    ++history.back().request_count;
+  }
+}
+
+TEST_F(SchedulerTest, NextDispatchTimeIsExactUnderRandomOperations) {
+  std::mt19937 random(1);
+  const auto make_policy = [&] {
+    return FlowPolicy{100.0 * (random() % 3),
+                      {200 * (random() % 3), 300 * (random() % 3), (random() % 3) << 20,
+                       1 + random() % kWeightMax}};
+  };
+  while (flows_.size() < 50) add_flow(make_policy());
+  for (std::uint32_t index = 0; index < 50'000; ++index) {
+    Flow& flow = flows_[random() % flows_.size()];
+    if (random() % 100 == 0) scheduler_.set_policy(flow, make_policy(), now_);
+    enqueue_request(flow, 1 + random() % kChunkBlockCount, {index / 8, index / 16, index / 32});
+    TestRequest& candidate = requests_[requests_.size() - 1 - random() % std::min(index + 1, 99U)];
+    if (random() % 4 == 0 && candidate.is_linked()) {
+      scheduler_.cancel(*candidate.flow, candidate, now_);
+    }
+
+    const auto last_phase = static_cast<Phase>(random() % 3);
+    const TimePoint time = scheduler_.get_next_dispatch_time(last_phase);
+    if (time == kNever) continue;
+    if (time > now_) {
+      now_ = time - 1ns;
+      ASSERT_EQ(dispatch_request(last_phase), nullptr) << "index=" << index;
+      now_ = time;
+    }
+    ASSERT_NE(dispatch_request(last_phase), nullptr) << "index=" << index;
+  }
+}
+
+}  // namespace
+}  // namespace keel::qos
