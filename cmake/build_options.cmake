@@ -14,6 +14,7 @@ endif()
 set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1 -DNDEBUG")
 
 option(BUILD_TESTING "Build the tests" ON)
+option(KEEL_FUZZ "Build the libFuzzer programs of tests/fuzz; needs clang" OFF)
 set(KEEL_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
@@ -22,4 +23,7 @@ if(KEEL_SANITIZERS)
   add_compile_options(-fsanitize=${KEEL_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${KEEL_SANITIZERS})
+endif()
+if(KEEL_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()

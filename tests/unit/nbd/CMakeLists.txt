@@ -1,0 +1,1 @@
+keel_add_test(nbd keel_nbd keel_reactor PkgConfig::nbd)

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string_view>
+
+#include "nbd/export.h"
+#include "unit/nbd/memory_socket.h"
+#include "unit/nbd/memory_volume.h"
+
+namespace keel::nbd {
+
+// An export named "disk" whose volume and clients are in memory.
+struct MemoryExport {
+  MemoryExport(Server& server, std::size_t size_bytes)
+      : volume(size_bytes), nbd_export(server, "disk", volume, clients.listen()) {}
+
+  MemoryClients clients;
+  MemoryVolume volume;
+  Export nbd_export;
+};
+
+inline void write_option(Channel& channel, Option option, std::string_view data = {}) {
+  channel.write_object(
+      OptionHeader{.option = static_cast<std::uint32_t>(option), .length_bytes = data.size()});
+  channel.write(std::as_bytes(std::span{data}));
+}
+
+inline void write_client_flags(Channel& channel) {
+  channel.write_object(BigEndian32{kHandshakeFixedNewstyle | kHandshakeNoZeroes});
+}
+
+// Writes a whole handshake. With `has_extensions` it selects structured replies and block status.
+inline void write_handshake(Channel& channel, bool has_extensions) {
+  using namespace std::string_view_literals;
+  write_client_flags(channel);
+  if (has_extensions) {
+    write_option(channel, Option::kStructuredReply);
+    write_option(channel, Option::kSetMetaContext, "\0\0\0\0\0\0\0\1\0\0\0\17base:allocation"sv);
+  }
+  write_option(channel, Option::kExportName);
+}
+
+}  // namespace keel::nbd

@@ -1,0 +1,241 @@
+#include <algorithm>
+
+#include "unit/nbd/server_fixture.h"
+
+namespace keel::nbd {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::SizeIs;
+using enum CommandType;
+
+constexpr std::byte kPattern{0x5a};
+
+// A write carries `length_bytes` of kPattern.
+void write_request(Channel& channel, CommandType type, std::uint64_t offset_bytes,
+                   std::uint32_t length_bytes, std::uint16_t flags = 0) {
+  channel.write_object(RequestHeader{.flags = flags,
+                                     .type = static_cast<std::uint16_t>(type),
+                                     .offset_bytes = offset_bytes,
+                                     .length_bytes = length_bytes});
+  if (type == kWrite) channel.write(std::vector(length_bytes, kPattern));
+}
+
+void write_reads(Channel& channel, std::size_t request_count, std::uint32_t length_bytes) {
+  for (std::size_t index = 0; index < request_count; ++index) {
+    write_request(channel, kRead, 0, length_bytes);
+  }
+}
+
+// Removes the output, which must be simple replies, and returns their error fields.
+std::vector<int> take_errors(Channel& channel, std::size_t read_bytes = 0) {
+  std::vector<int> errors;
+  Bytes output = channel.output;
+  while (const auto reply = take_object<SimpleReply>(output)) {
+    EXPECT_EQ(reply->magic, kSimpleReplyMagic);
+    errors.push_back(reply->error);
+    output = output.subspan(std::min(output.size(), reply->error == 0 ? read_bytes : 0));
+  }
+  EXPECT_TRUE(output.empty());
+  channel.output.clear();
+  return errors;
+}
+
+class TransmissionTest : public ServerFixture {
+ protected:
+  std::size_t count_written_bytes() const { return std::ranges::count(volume_.bytes, kPattern); }
+
+  MemoryVolume& volume_ = disk_.volume;
+  Channel& client_ = connect_client(disk_);
+};
+
+TEST_F(TransmissionTest, InvalidRequestsGetTheirErrorAndKeepTheStreamInSync) {
+  write_request(client_, CommandType{99}, 0, 512);
+  write_request(client_, kRead, 0, 0);
+  write_request(client_, kRead, kVolumeBytes, 1);
+  write_request(client_, kRead, ~std::uint64_t{0}, 2);
+  write_request(client_, kRead, 0, 512, kCommandDontFragment);
+  write_request(client_, kTrim, 1, kVolumeBytes);
+  write_request(client_, kFlush, 0, 1);
+  write_request(client_, kBlockStatus, 0, 512);
+  write_request(client_, kWrite, 0, 512, kCommandNoHole);
+  write_request(client_, kWrite, 0, kTransferBytesMax + 1);
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_), AllOf(SizeIs(10), Each(EINVAL)));
+
+  write_request(client_, kWrite, kVolumeBytes - 1, 2);
+  write_request(client_, kWriteZeroes, kVolumeBytes - 1, 2);
+  write_request(client_, kWriteZeroes, 0, 512, kCommandNoHole | kCommandFastZero);
+  write_request(client_, kWrite, kVolumeBytes - 1, 1);
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_), ElementsAre(ENOSPC, ENOSPC, ENOTSUP, 0));
+  EXPECT_EQ(count_written_bytes(), 1);
+}
+
+TEST_F(TransmissionTest, WrongMagicClosesTheConnectionAfterEarlierReplies) {
+  write_request(client_, kWrite, 0, 512);
+  client_.write_object(RequestHeader{.magic = 0});
+  write_request(client_, kWrite, 512, 512);
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_), ElementsAre(0));
+  EXPECT_TRUE(client_.is_server_closed());
+  EXPECT_EQ(count_written_bytes(), 512);
+}
+
+TEST_F(TransmissionTest, RequestsMayArriveOneByteAtATime) {
+  client_.receive_bytes_max = 1;
+  write_request(client_, kWrite, 3, 40'000);
+  write_request(client_, kFlush, 0, 0);
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_), ElementsAre(0, 0));
+  EXPECT_EQ(count_written_bytes(), 40'000);
+}
+
+TEST_F(TransmissionTest, TruncatedWriteIsNotApplied) {
+  write_request(client_, kWrite, 0, kMebibyte);
+  client_.input.pop_back();
+  client_.is_input_closed = true;
+  run_until_idle();
+  EXPECT_EQ(volume_.submission_count, 0);
+  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, WritesBeforeADisconnectAreAppliedEvenIfTheClientHasClosed) {
+  for (int index = 0; index < 4; ++index) {
+    write_request(client_, kWrite, index * kMebibyte, kMebibyte);
+  }
+  write_request(client_, kDisconnect, 0, 0);
+  client_.is_input_closed = client_.is_output_closed = true;
+  run_until_idle();
+  EXPECT_EQ(count_written_bytes(), kVolumeBytes);
+  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, VolumeErrorsCarryNoData) {
+  for (const auto& [code, expected_error] : {std::pair{StatusCode::kCorrupt, EIO},
+                                             {StatusCode::kNoSpace, ENOSPC},
+                                             {StatusCode::kFenced, EIO}}) {
+    volume_.completion_code = code;
+    write_request(client_, kRead, 0, 4096);
+    run_until_idle();
+    EXPECT_THAT(take_errors(client_), ElementsAre(expected_error));
+  }
+}
+
+TEST_F(TransmissionTest, FlushFailsOnAFencedVolume) {
+  volume_.completion_code = StatusCode::kFenced;
+  write_request(client_, kFlush, 0, 0);
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_), ElementsAre(EIO));
+}
+
+TEST_F(TransmissionTest, ClosingTheExportSendsNoErrorForIncompleteRequests) {
+  volume_.is_paused = true;
+  write_reads(client_, 4, 4096);
+  run_until_idle();
+  disk_.nbd_export.close();
+  EXPECT_TRUE(client_.is_server_closed());
+
+  volume_.is_paused = false;
+  volume_.completion_code = StatusCode::kDetached;
+  run_until_idle();
+  EXPECT_THAT(client_.output, SizeIs(0));
+  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, SmallRequestsShareSystemCalls) {
+  write_reads(client_, 16, 4096);
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_, 4096), SizeIs(16));
+  EXPECT_EQ(client_.call_count, 2);
+}
+
+TEST_F(TransmissionTest, BusyVolumeStopsTheSocketUntilTheRetryDelayHasPassed) {
+  volume_.request_count_max = 0;
+  for (int index = 0; index < 100; ++index) write_request(client_, kWrite, index * 4096, 4096);
+  run_until_idle();
+  EXPECT_FALSE(client_.has_read_interest);
+  EXPECT_GT(client_.get_unread_bytes(), 0);
+  EXPECT_THAT(client_.output, SizeIs(0));
+
+  volume_.request_count_max = 3;
+  advance_time(1ms);
+  EXPECT_THAT(take_errors(client_), AllOf(SizeIs(100), Each(0)));
+  EXPECT_EQ(count_written_bytes(), 100 * 4096);
+}
+
+TEST_F(TransmissionTest, ConnectionsOfABusyVolumeTakeTurns) {
+  Channel& other_client = connect_client(disk_);
+  volume_.request_count_max = 1;
+  write_reads(client_, 1000, 1);
+  write_reads(other_client, 1000, 1);
+  while (volume_.submission_count < 200) run_iteration();
+  EXPECT_NEAR(take_errors(client_, 1).size(), take_errors(other_client, 1).size(), 3);
+}
+
+TEST_F(TransmissionTest, ClientThatReadsNoRepliesHoldsBoundedMemory) {
+  client_.output_bytes_max = 0;
+  write_reads(client_, 10'000, 4096);
+  run_until_idle();
+  EXPECT_LE(volume_.submission_count * 4096, kOptions.connection_memory_bytes_max + kSliceBytes);
+
+  client_.output_bytes_max = 100 * kMebibyte;
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_, 4096), SizeIs(10'000));
+}
+
+TEST_F(TransmissionTest, ExhaustedExportMemoryDelaysOnlyLargeRequestsOfThatExport) {
+  std::vector<Channel*> stalled_clients;
+  for (int index = 0; index < 5; ++index) {
+    stalled_clients.push_back(&connect_client(disk_));
+    stalled_clients.back()->output_bytes_max = 0;
+    write_reads(*stalled_clients.back(), 10, kMebibyte);
+  }
+  Channel& neighbor = connect_client(exports_.emplace_back(server_, kVolumeBytes));
+  ASSERT_EQ(volume_.submission_count * kMebibyte, kOptions.export_memory_bytes_max);
+
+  write_reads(neighbor, 10, kMebibyte);
+  write_reads(client_, 10, 4096);
+  write_reads(client_, 1, kMebibyte);
+  run_until_idle();
+  EXPECT_THAT(take_errors(neighbor, kMebibyte), SizeIs(10));
+  EXPECT_THAT(take_errors(client_, 4096), SizeIs(10));
+
+  for (Channel* channel : stalled_clients) channel->is_output_closed = true;
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_, kMebibyte), SizeIs(1));
+}
+
+TEST_F(TransmissionTest, LargeRequestsMoveOneSliceAnIterationAndAreSubmittedWhole) {
+  Channel& reader = connect_client(disk_);
+  write_request(client_, kWrite, 0, kMebibyte);
+  write_request(reader, kRead, kMebibyte, kMebibyte);
+  const auto count_moved_bytes = [&] { return client_.input_offset + reader.output.size(); };
+  for (std::size_t moved_bytes = count_moved_bytes(); run_iteration();) {
+    const std::size_t previous_bytes = std::exchange(moved_bytes, count_moved_bytes());
+    EXPECT_LE(moved_bytes - previous_bytes, 2 * kSliceBytes);
+  }
+  EXPECT_EQ(volume_.submission_count, 2);
+  EXPECT_EQ(count_written_bytes(), kMebibyte);
+  EXPECT_THAT(take_errors(reader, kMebibyte), ElementsAre(0));
+}
+
+TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnections) {
+  Channel& neighbor = connect_client(exports_.emplace_back(server_, kVolumeBytes));
+  std::vector<Channel*> bulk_clients(4);
+  for (Channel*& channel : bulk_clients) channel = &connect_client(disk_);
+  for (Channel* channel : bulk_clients) write_request(*channel, kWrite, 0, kMebibyte / 2);
+  write_reads(neighbor, 1, 4096);
+  run_iteration();
+  run_iteration();
+
+  EXPECT_THAT(take_errors(neighbor, 4096), ElementsAre(0));
+  std::size_t bulk_bytes = 0;
+  for (const Channel* channel : bulk_clients) bulk_bytes += channel->input_offset;
+  EXPECT_LT(bulk_bytes, 3 * kSliceBytes);
+}
+
+}  // namespace
+}  // namespace keel::nbd
