@@ -31,17 +31,18 @@ void SpinPolicy::record_iteration(TimePoint now, bool has_worked) {
 
 void SpinPolicy::sample_usage(TimePoint now) {
   const ThreadUsage usage = read_usage_();
-  // An interval that includes a backoff says nothing, because the thread was blocking.
-  if (sample_time_ > backoff_end_time_) {
-    const bool is_cpu_shared =
-        usage.cpu_time - sample_.cpu_time < (now - sample_time_) * 2 / 3 &&
-        usage.preemption_count - sample_.preemption_count >= kSharedCpuPreemptionCountMin;
-    if (is_cpu_shared) backoff_end_time_ = now + backoff_;
-    backoff_ = is_cpu_shared ? std::min(backoff_ * 2, kBackoffMax)
-                             : std::max(backoff_ - kSampleInterval, kBackoffMin);
-  }
+  const bool is_cpu_shared =
+      sample_ && usage.cpu_time - sample_->cpu_time < (now - sample_time_) * 2 / 3 &&
+      usage.preemption_count - sample_->preemption_count >= kSharedCpuPreemptionCountMin;
   sample_time_ = now;
-  sample_ = usage;
+  if (is_cpu_shared) {
+    sample_.reset();
+    backoff_end_time_ = now + backoff_;
+    backoff_ = std::min(backoff_ * 2, kBackoffMax);
+  } else {
+    sample_ = usage;
+    backoff_ = std::max(backoff_ - kSampleInterval, kBackoffMin);
+  }
 }
 
 }  // namespace keel::reactor

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+#include <utility>
+
 #include "base/time.h"
 
 namespace keel::reactor {
@@ -15,14 +19,14 @@ class SpinPolicy {
     Duration cpu_time{};
     long preemption_count = 0;
   };
-  using UsageReader = ThreadUsage (*)();
+  using UsageReader = std::function<ThreadUsage()>;
 
   static constexpr Duration kSampleInterval = 50ms;
   static constexpr Duration kBackoffMin = 200ms;
   static constexpr Duration kBackoffMax = 20s;
 
   SpinPolicy(bool is_spinning, Duration idle_spin, UsageReader read_usage = read_thread_usage)
-      : is_spinning_(is_spinning), idle_spin_(idle_spin), read_usage_(read_usage) {}
+      : is_spinning_(is_spinning), idle_spin_(idle_spin), read_usage_(std::move(read_usage)) {}
 
   void record_iteration(TimePoint now, bool has_worked);
   bool may_block() const { return may_block_; }
@@ -38,7 +42,7 @@ class SpinPolicy {
   bool may_block_ = false;
   TimePoint last_work_time_;
   TimePoint sample_time_;
-  ThreadUsage sample_;
+  std::optional<ThreadUsage> sample_;  // Absent after blocking, which also lowers the CPU time.
   TimePoint backoff_end_time_;
   Duration backoff_ = kBackoffMin;
 };

@@ -1,0 +1,186 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <fstream>
+
+#include "keel/status.h"
+#include "reactor/reactor.h"
+#include "reactor/socket_setup.h"
+#include "support/resource_limit.h"
+#include "support/run_until.h"
+#include "support/temporary_directory.h"
+
+namespace keel::reactor {
+namespace {
+
+using test::run_until;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+struct CountingObserver : io::SocketObserver {
+  void on_readable() override { ++readable_count; }
+  void on_writable() override { ++writable_count; }
+
+  int readable_count = 0;
+  int writable_count = 0;
+};
+
+constexpr std::array kMessage{std::byte{1}, std::byte{2}, std::byte{3}};
+
+class SocketTest : public testing::Test {
+ protected:
+  SocketTest() { tcp.listener->set_observer(listener_observer); }
+
+  void connect_client(const Endpoint& endpoint) {
+    client = reactor.connect(endpoint);
+    client->set_observer(client_observer);
+  }
+
+  void accept_server() {
+    run_until(reactor, [&] { return listener_observer.readable_count > 0; });
+    server = tcp.listener->accept();
+    ASSERT_NE(server, nullptr);
+    server->set_observer(server_observer);
+  }
+
+  void connect_pair() {
+    connect_client(tcp.endpoint);
+    accept_server();
+  }
+
+  void expect_client_closed() {
+    run_until(reactor, [&] { return client_observer.readable_count >= 2; });
+    EXPECT_TRUE(client->receive(buffer).is_closed);
+  }
+
+  Reactor reactor;
+  CountingObserver listener_observer, client_observer, server_observer;
+  TcpListener tcp = reactor.listen_tcp(parse_endpoint("127.0.0.1:0"));
+  std::unique_ptr<io::Socket> client, server;
+  std::vector<std::byte> buffer = std::vector<std::byte>(1 << 20);
+};
+
+TEST_F(SocketTest, StaysReadableUntilItsBytesAreReceived) {
+  connect_pair();
+  EXPECT_EQ(tcp.listener->accept(), nullptr);
+  ASSERT_EQ(client->send(kMessage).byte_count, kMessage.size());
+  run_until(reactor, [&] { return server_observer.readable_count >= 3; });
+
+  const io::TransferResult result = server->receive(buffer);
+  EXPECT_THAT(std::span{buffer}.first(result.byte_count), testing::ElementsAreArray(kMessage));
+  EXPECT_FALSE(reactor.run_once(0s));
+  EXPECT_FALSE(server->receive(buffer).is_closed);
+}
+
+TEST_F(SocketTest, IsWritableOnceAfterAShortSend) {
+  connect_pair();
+  while (client->send(buffer).byte_count == buffer.size()) continue;
+  run_until(reactor, [&] {
+    server->receive(buffer);
+    return client_observer.writable_count > 0;
+  });
+  reactor.run_once(0s);
+  EXPECT_EQ(client_observer.writable_count, 1);
+}
+
+TEST_F(SocketTest, ResetIsNotReportedWhileReadInterestIsOff) {
+  connect_pair();
+  client->set_read_interest(false);
+  client->send(kMessage);
+  run_until(reactor, [&] { return server_observer.readable_count > 0; });
+  server.reset();  // Closing with unread bytes resets the connection.
+  EXPECT_FALSE(reactor.run_once(0s));
+
+  client->set_read_interest(true);
+  expect_client_closed();
+  EXPECT_TRUE(client->send(kMessage).is_closed) << "expected EPIPE, without SIGPIPE";
+}
+
+TEST_F(SocketTest, ReservedPortRefusesConnectionsUntilItHasAListener) {
+  Endpoint endpoint = parse_endpoint("127.0.0.1:0");
+  const FileDescriptor reservation = reserve_tcp_port(endpoint);
+  endpoint.port = get_local_port(reservation);
+  connect_client(endpoint);
+  expect_client_closed();
+
+  tcp = reactor.listen_tcp(endpoint);
+  tcp.listener->set_observer(listener_observer);
+  connect_pair();
+}
+
+TEST_F(SocketTest, ConnectWithoutDescriptorsGivesAClosedSocket) {
+  {
+    const test::ScopedResourceLimit limit(RLIMIT_NOFILE, 0);
+    client = reactor.connect(tcp.endpoint);
+  }
+  client->set_observer(client_observer);
+  expect_client_closed();
+}
+
+TEST_F(SocketTest, ListenerWithoutDescriptorsPausesAndResumes) {
+  connect_client(tcp.endpoint);
+  run_until(reactor, [&] { return listener_observer.readable_count > 0; });
+  tcp.listener->accept();  // Sanitizers need descriptors the first time that they see a call.
+  connect_client(tcp.endpoint);
+  listener_observer.readable_count = 0;
+  run_until(reactor, [&] { return listener_observer.readable_count > 0; });
+  {
+    const test::ScopedResourceLimit limit(RLIMIT_NOFILE, 0);
+    EXPECT_EQ(tcp.listener->accept(), nullptr);
+  }
+  EXPECT_FALSE(reactor.run_once(0s));
+  listener_observer.readable_count = 0;
+  accept_server();
+}
+
+TEST_F(SocketTest, MovesToAnotherReactorWithItsPendingBytes) {
+  connect_pair();
+  client->send(kMessage);
+  Reactor other_reactor;
+  const auto adopted = other_reactor.adopt_socket(Reactor::release_socket(std::move(server)));
+  adopted->set_observer(server_observer);
+
+  run_until(other_reactor, [&] { return server_observer.readable_count > 0; });
+  EXPECT_FALSE(reactor.run_once(0s));
+  EXPECT_EQ(adopted->receive(buffer).byte_count, kMessage.size());
+}
+
+TEST_F(SocketTest, PortInUseIsAnErrorThatNamesIt) {
+  EXPECT_THAT([&] { reactor.listen_tcp(tcp.endpoint); },
+              ThrowsMessage<Error>(HasSubstr(to_string(tcp.endpoint))));
+}
+
+class UnixListenerTest : public testing::Test {
+ protected:
+  test::TemporaryDirectory directory;
+  std::filesystem::path path = directory.get_path() / "socket";
+  Reactor reactor;
+};
+
+TEST_F(UnixListenerTest, ReplacesAStaleSocketFileAndRemovesItsOwn) {
+  open_unix_listener(path);
+  ASSERT_TRUE(is_socket(path));
+  reactor.listen_unix(path);
+  EXPECT_FALSE(exists(path));
+}
+
+TEST_F(UnixListenerTest, KeepsALiveSocketFile) {
+  const auto listener = reactor.listen_unix(path);
+  EXPECT_THROW(reactor.listen_unix(path), Error);
+  EXPECT_TRUE(is_socket(path));
+}
+
+TEST_F(UnixListenerTest, KeepsARegularFile) {
+  std::ofstream{path} << "data";
+  EXPECT_THROW(reactor.listen_unix(path), Error);
+  EXPECT_EQ(file_size(path), 4);
+}
+
+TEST_F(UnixListenerTest, RejectsAPathThatIsTooLong) {
+  EXPECT_THAT([&] { reactor.listen_unix(directory.get_path() / std::string(108, 'x')); },
+              ThrowsMessage<Error>(HasSubstr("107 bytes")));
+}
+
+}  // namespace
+}  // namespace keel::reactor
