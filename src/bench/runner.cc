@@ -20,6 +20,18 @@ constexpr Duration kWaitStep = 50ms;
 // Lets every worker receive a phase before its first request is due.
 constexpr Duration kStartDelay = 20ms;
 
+// Returns a CPU for each worker, or none if `cpus` are too few. Sets the affinity that the threads
+// started later inherit, so that none of them preempts a pinned worker.
+std::vector<unsigned> assign_cpus(std::vector<unsigned> cpus, unsigned worker_count) {
+  if (cpus.size() < worker_count) {
+    if (!cpus.empty()) reactor::set_allowed_cpus(cpus);
+    return {};
+  }
+  cpus.resize(worker_count);
+  reactor::set_allowed_cpus(reactor::get_background_cpus(cpus));
+  return cpus;
+}
+
 class Runner {
  public:
   Runner(const Scenario& scenario, const RunOptions& options,
@@ -28,6 +40,7 @@ class Runner {
         options_(options),
         is_interrupted_(is_interrupted),
         random_(options.random_seed),
+        report_{.worker_cpus = assign_cpus(options.cpus, scenario.get_worker_count())},
         backend_(scenario, options) {}
 
   Report run();
@@ -97,14 +110,8 @@ void Runner::create_volumes() {
 }
 
 void Runner::start_workers() {
-  const std::vector<unsigned>& cpus = options_.cpus;
   report_.worker_count = scenario_.get_worker_count();
-  const bool is_spinning = cpus.size() >= report_.worker_count;
-  if (is_spinning) {
-    report_.worker_cpus.assign(cpus.begin(), cpus.begin() + report_.worker_count);
-  } else if (!cpus.empty()) {
-    reactor::set_allowed_cpus(cpus);
-  }
+  const bool is_spinning = !report_.worker_cpus.empty();
   const auto write_order = options_.interface == Interface::kNative
                                ? BlockLedger::WriteOrder::kSubmission
                                : BlockLedger::WriteOrder::kUnspecified;
