@@ -73,6 +73,12 @@ std::unique_ptr<Transport> Backend::create_transport(const std::vector<const Vol
   return std::make_unique<NativeTransport>(*client_, context_options, names);
 }
 
+void Backend::add_agent_failovers(std::span<VolumeResult> results) {
+  if (!volumes_) return;
+  std::map<std::string, std::uint64_t> counts = volumes_->take_failover_counts();
+  for (VolumeResult& result : results) result.failover_count += counts[result.plan->cluster_name];
+}
+
 std::uint64_t Backend::count_storage_cores() const {
   std::uint64_t core_count = 0;
   if (control_) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "bench/cluster_volumes.h"
@@ -28,6 +29,8 @@ class Backend {
   std::unique_ptr<Transport> create_transport(const std::vector<const VolumePlan*>& volumes,
                                               bool is_spinning) const;
 
+  // Adds the failovers since the previous call that only an agent sees.
+  void add_agent_failovers(std::span<VolumeResult> results);
   // Returns zero for other servers.
   std::uint64_t count_storage_cores() const;
   // Returns a reason why the cluster is not healthy, if there is one.

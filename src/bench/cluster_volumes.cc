@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "agent/agent_client.h"
+
 namespace keel::bench {
 namespace {
 
@@ -49,11 +51,26 @@ void ClusterVolumes::create_volume(VolumePlan& volume) {
 void ClusterVolumes::attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket) {
   const agent::AgentClient agent{agent_socket};
   volume.nbd_uri = agent.attach_volume(volume.cluster_name, /*force=*/false).uri;
-  attachments_.emplace_back(agent, volume.cluster_name);
+  attachments_[agent_socket][volume.cluster_name] = 0;
+}
+
+std::map<std::string, std::uint64_t> ClusterVolumes::take_failover_counts() {
+  std::map<std::string, std::uint64_t> new_counts;
+  for (auto& [agent_socket, last_counts] : attachments_) {
+    for (const agent::AttachmentInfo& info : agent::AgentClient{agent_socket}.list_attachments()) {
+      const auto last_count = last_counts.find(info.volume_name);
+      if (last_count == last_counts.end()) continue;
+      new_counts[info.volume_name] =
+          info.failover_count - std::exchange(last_count->second, info.failover_count);
+    }
+  }
+  return new_counts;
 }
 
 void ClusterVolumes::delete_volumes() {
-  for (const auto& [agent, name] : attachments_) agent.detach_volume(name);
+  for (const auto& [agent_socket, volumes] : attachments_) {
+    for (const auto& volume : volumes) agent::AgentClient{agent_socket}.detach_volume(volume.first);
+  }
   for (; !created_names_.empty(); created_names_.pop_back()) {
     control_.delete_volume(created_names_.back());
   }

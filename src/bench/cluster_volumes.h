@@ -1,11 +1,12 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "agent/agent_client.h"
 #include "bench/scenario/volume_plan.h"
 #include "control/control_client.h"
 
@@ -26,6 +27,8 @@ class ClusterVolumes {
   void create_volume(VolumePlan& volume);
   // Sets the nbd_uri of `volume`.
   void attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket);
+  // Returns the failovers of each attached volume since the previous call, by cluster_name.
+  std::map<std::string, std::uint64_t> take_failover_counts();
 
  private:
   void delete_volumes();
@@ -33,7 +36,8 @@ class ClusterVolumes {
   control::ControlClient& control_;
   std::string name_prefix_;
   std::vector<std::string> created_names_;
-  std::vector<std::pair<agent::AgentClient, std::string>> attachments_;
+  // For each agent's control socket, its volumes' names and their last failover counts.
+  std::map<std::filesystem::path, std::map<std::string, std::uint64_t>> attachments_;
 };
 
 }  // namespace keel::bench

@@ -196,6 +196,7 @@ std::vector<FaultReport> Runner::inject_faults(const Phase& phase, TimePoint sta
 std::vector<VolumeResult> Runner::collect_results() {
   wait_for_workers();
   std::vector<VolumeResult> results = workers_->get_results();
+  backend_.add_agent_failovers(results);
   for (const VolumeResult& result : results) {
     const Measurement& measurement = *result.measurement;
     if (measurement.error_count > 0 && report_.error_count == 0) {

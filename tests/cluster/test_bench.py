@@ -1,0 +1,180 @@
+"""`keel bench` against a cluster and against nbdkit. No test judges a speed."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
+
+TENANTS = """
+[[group]]
+name = "tenant"
+tier = "performance"
+count = 3
+stripes = 2
+working_set = "1MiB"
+reservation_share = 0.1
+volume_skew = 1
+block_skew = 1
+
+[[group]]
+name = "bulk"
+role = "aggressor"
+limit_bandwidth = "20MiB"
+stripes = 4
+working_set = "2MiB"
+request_size = "256KiB"
+depth = 4
+workers = 1
+"""
+
+ONE_VOLUME = """
+[[group]]
+name = "disk"
+role = "aggressor"
+working_set = "1MiB"
+request_size = "8KiB"
+block_skew = 1
+depth = 32
+"""
+
+SHORT_PHASE = """
+[[phase]]
+name = "short"
+warm_up = "0"
+duration = "300ms"
+"""
+
+LONG_PHASE = """
+[[phase]]
+name = "long"
+duration = "1h"
+"""
+
+FAULT_PHASES = """
+[[phase]]
+name = "faults"
+warm_up = "100ms"
+duration = "2s"
+fault = [
+  { at = "200ms", action = "pause", node = 1 },
+  { at = "400ms", action = "resume", node = 1 },
+  { at = "600ms", action = "kill", node = 1 },
+  { at = "1s", action = "start", node = 1 },
+]
+
+[[phase]]
+name = "recovered"
+baseline = "faults"
+wait_healthy = "120s"
+groups = ["tenant"]
+warm_up = "0"
+duration = "500ms"
+"""
+
+
+@pytest.fixture
+def write_scenario(tmp_path):
+    def write(*parts):
+        path = tmp_path / "scenario.toml"
+        path.write_text("".join(parts))
+        return path
+    return write
+
+
+@pytest.fixture
+def start_nbdkit(tmp_path, start_process):
+    """A function that takes nbdkit's arguments, and returns the process and its URI."""
+    def start(*arguments):
+        socket_path, pid_path = tmp_path / "nbd.sock", tmp_path / "nbdkit.pid"
+        process = start_process(
+            "nbdkit", "--foreground", "--unix", socket_path, "--pidfile", pid_path, *arguments)
+        wait_until(pid_path.exists, "nbdkit listens")
+        return process, f"nbd+unix:///?socket={socket_path}"
+    return start
+
+
+def start_long_phase(start_process, *arguments):
+    """Returns `keel bench` once it has started LONG_PHASE."""
+    bench = start_process(KEEL_BINARY, "bench", *arguments, stdout=subprocess.DEVNULL,
+                          stderr=subprocess.PIPE, text=True, env={**os.environ, "KEEL_CONFIG": ""})
+    assert any("phase long" in line for line in bench.stderr)
+    return bench
+
+
+@pytest.mark.parametrize("interface", ["native", "nbd"])
+def test_scenario_with_faults_reads_correct_data(start_cluster, write_scenario, interface):
+    cluster = start_cluster(media="ram")
+    result = run_keel("bench", write_scenario(TENANTS, FAULT_PHASES), "--json",
+                      "--interface", interface, "--directory", cluster.directory)
+
+    report = json.loads(result.stdout)
+    faults, recovered = report["phases"]
+    tenant, bulk = faults["groups"]
+    assert report["error_count"] == 0
+    assert report["storage_core_count"] == 4
+    assert [fault["action"] for fault in faults["faults"]] == ["pause", "resume", "kill", "start"]
+    assert faults["total"]["failover_count"] > 0
+    assert [volume["offered_iops"] for volume in tenant["volumes"]] == pytest.approx(
+        [200, 100, 200 / 3])
+    assert 0 < bulk["total"]["bandwidth_cap_ratio"] <= 1.05
+    assert [group["name"] for group in recovered["groups"]] == ["tenant"]
+    assert recovered["worst_read_pool"]["p99_budget_us"] == 2000
+    assert recovered["worst_read_pool"]["baseline_ratio"] > 0
+    assert cluster.query_json("volume", "list") == []
+
+
+def test_refused_volumes_are_reported(shared_cluster, write_scenario):
+    oversized = ONE_VOLUME + "count = 2\nreservation_iops = 10_000_000\nlimit_iops = 10_000_000\n"
+    oversized += 'limit_bandwidth = "64GiB"\n'
+    result = shared_cluster.run_keel("bench", write_scenario(TENANTS, oversized, SHORT_PHASE))
+    assert "Volumes: 4." in result.stdout
+    assert "Admission refused 2 further volumes" in result.stdout
+
+
+@pytest.mark.parametrize("interface", ["native", "nbd"])
+def test_interrupted_run_deletes_its_volumes(
+        shared_cluster, write_scenario, start_process, interface):
+    bench = start_long_phase(start_process, write_scenario(TENANTS, LONG_PHASE),
+                             "--interface", interface, "--directory", shared_cluster.directory)
+    assert len(shared_cluster.query_json("volume", "list")) == 4
+    bench.send_signal(signal.SIGINT)
+    assert "interrupted" in bench.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert bench.returncode == 1
+    assert shared_cluster.query_json("volume", "list") == []
+
+
+def test_faults_need_a_cluster_directory(write_scenario):
+    result = run_keel("bench", write_scenario(TENANTS, FAULT_PHASES), expected_exit_code=1)
+    assert "--directory" in result.stderr
+
+
+def test_correct_nbd_server_passes(write_scenario, start_nbdkit):
+    _, uri = start_nbdkit("memory", "1M")
+    result = run_keel("bench", write_scenario(ONE_VOLUME, SHORT_PHASE), "--uri", uri, "--json")
+    report = json.loads(result.stdout)
+    assert report["error_count"] == 0
+    assert report["checked_block_count"] >= 256
+
+
+@pytest.mark.parametrize("nbdkit_arguments, expected_error", [
+    (["null", "1M"], "zero block"),
+    (["--filter=error", "memory", "1M", "error=ENOSPC", "error-pwrite-rate=1"], "no_space"),
+    (["memory", "512K"], "working_set"),
+])
+def test_defective_nbd_server_fails(write_scenario, start_nbdkit, nbdkit_arguments, expected_error):
+    _, uri = start_nbdkit(*nbdkit_arguments)
+    result = run_keel("bench", write_scenario(ONE_VOLUME, SHORT_PHASE), "--uri", uri,
+                      expected_exit_code=1)
+    assert expected_error in result.stderr
+
+
+def test_lost_nbd_connection_fails(write_scenario, start_nbdkit, start_process):
+    nbdkit, uri = start_nbdkit("memory", "1M")
+    bench = start_long_phase(start_process, write_scenario(ONE_VOLUME, LONG_PHASE), "--uri", uri)
+    nbdkit.kill()
+    assert "status=unavailable" in bench.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert bench.returncode == 1
