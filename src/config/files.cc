@@ -51,10 +51,14 @@ std::string read_text_file(const std::filesystem::path& path) {
   return contents;
 }
 
+bool is_valid_secret(std::string_view secret) {
+  return !secret.empty() && std::ranges::all_of(secret, absl::ascii_isgraph);
+}
+
 std::string read_secret_file(const std::filesystem::path& path) {
   const std::string contents = read_text_file(path);
   std::string secret{absl::StripAsciiWhitespace(absl::StripPrefix(contents, "\xEF\xBB\xBF"))};
-  if (secret.empty() || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
+  if (!is_valid_secret(secret)) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("{} must hold one word of printable ASCII; generate one with "
                             "`openssl rand -hex 32`",

@@ -13,8 +13,11 @@ inline constexpr std::size_t kTextFileBytesMax = std::size_t{16} << 20;
 // Returns the contents of a file of at most kTextFileBytesMax.
 std::string read_text_file(const std::filesystem::path& path);
 
-// Returns a token or key: the file's single word of printable ASCII, without a byte order mark or
-// surrounding whitespace. Errors never quote the contents.
+// A token or key is one word of printable ASCII.
+bool is_valid_secret(std::string_view secret);
+
+// Returns the file's secret, without a byte order mark or surrounding whitespace. Errors never
+// quote the contents.
 std::string read_secret_file(const std::filesystem::path& path);
 
 // Replaces the file atomically and durably. Only its owner may read it.

@@ -201,7 +201,7 @@ std::string Table::get_secret(std::string_view key) const {
   }
   if (has_key(file_key)) return read_secret_file(get_path(file_key));
   std::string secret = get_string(key);
-  if (secret.empty()) reject_value(key, "the value is empty");
+  if (!is_valid_secret(secret)) reject_value(key, "expected one word of printable ASCII");
   return secret;
 }
 

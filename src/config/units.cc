@@ -72,8 +72,10 @@ std::uint64_t parse_bandwidth(std::string_view text) {
 
 Duration parse_duration(std::string_view text) {
   constexpr absl::Duration kDurationMax = absl::Hours(24 * 365);
-  const std::string compact =
-      absl::StrReplaceAll(strip_whitespace(text), {{" ", ""}, {"µs", "us"}, {"min", "m"}});
+  // A space may stand beside a unit, but not inside a number.
+  static const std::regex kUnitSpace{R"( (?=[^\d.])|([a-z]) )"};
+  const std::string compact = std::regex_replace(
+      absl::StrReplaceAll(strip_whitespace(text), {{"µs", "us"}, {"min", "m"}}), kUnitSpace, "$1");
   absl::Duration duration;
   if (!absl::ParseDuration(compact, &duration) || duration < absl::ZeroDuration() ||
       duration > kDurationMax) {

@@ -1,0 +1,1 @@
+keel_add_test(dev keel_dev)
