@@ -1,0 +1,51 @@
+#include "cli/clients.h"
+
+#include <thread>
+
+#include "config/client_config.h"
+
+namespace keel::cli {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+control::ControlClientOptions load_control_options() {
+  const config::ClientConfig config = config::load_client_config();
+  return {
+      .controller_urls = config.controller_urls, .token = config.token, .ca_file = config.ca_file};
+}
+
+}  // namespace
+
+control::ControlClient connect_to_controllers() {
+  return control::ControlClient{load_control_options()};
+}
+
+agent::AgentClient connect_to_agent() {
+  const config::ClientConfig config = config::load_client_config();
+  if (config.agent_socket.empty()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the client configuration has no agent_socket; set it to the control socket of "
+                "this host's `keel agent run`");
+  }
+  return agent::AgentClient{config.agent_socket};
+}
+
+bool poll_controllers(Duration timeout,
+                      const std::function<bool(control::ControlClient&)>& is_done) {
+  control::ControlClientOptions options = load_control_options();
+  options.retry_timeout = 0s;
+  control::ControlClient client{options};
+  const TimePoint deadline = BootClock::now() + timeout;
+  while (BootClock::now() < deadline) {
+    try {
+      if (is_done(client)) return true;
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kUnavailable) throw;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return is_done(client);
+}
+
+}  // namespace keel::cli

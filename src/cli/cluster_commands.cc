@@ -1,0 +1,64 @@
+#include <fmt/format.h>
+
+#include "cli/arguments.h"
+#include "cli/clients.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/units.h"
+
+namespace keel::cli {
+namespace {
+
+using config::format_size;
+
+void print_status(const control::ClusterStatus& status, Format format) {
+  if (format == Format::kJson) return print_control_json(status);
+  std::vector<Row> rows{
+      {"Health:", status.is_healthy ? "healthy" : "unhealthy"},
+      {"Leader:", status.leader.value_or("-")},
+      {"Nodes:", fmt::format("{} of {} up", status.up_node_count, status.node_count)},
+      {"Volumes:", fmt::format("{} ({} attached)", format_count(status.volume_count),
+                               format_count(status.attached_volume_count))},
+      {"Stripes:",
+       fmt::format("{} ({} degraded, {} unavailable, {} being rebuilt)",
+                   format_count(status.stripe_count), format_count(status.degraded_stripe_count),
+                   format_count(status.unavailable_stripe_count),
+                   format_count(status.replacement_count))},
+      {"IOPS:",
+       fmt::format("{} reserved of {} reservable; capacity {}", format_count(status.reserved_iops),
+                   format_count(status.reservable_iops), format_count(status.capacity_iops))},
+      {"Space:",
+       fmt::format("{} used, {} booked; capacity {}", format_size(status.used_bytes),
+                   format_size(status.booked_bytes), format_size(status.capacity_bytes))}};
+  for (const std::string& problem : status.problems) rows.push_back({"Problem:", problem});
+  print_table(rows);
+}
+
+void wait_until_healthy(Duration timeout, Format format) {
+  control::ClusterStatus status;
+  const bool is_healthy = poll_controllers(timeout, [&status](control::ControlClient& client) {
+    status = client.get_cluster_status();
+    return status.is_healthy;
+  });
+  print_status(status, format);
+  if (is_healthy) return;
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("the cluster is not healthy after {}: {}",
+                          config::format_duration(timeout), fmt::join(status.problems, " ")));
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  CLI::App& group = add_group(app, "cluster", "Inspect the cluster");
+  const auto timeout = std::make_shared<std::optional<Duration>>();
+  CLI::App& command =
+      add_command(group, "status", "Print health and capacity", [timeout](Format format) {
+        if (*timeout) return wait_until_healthy(**timeout, format);
+        print_status(connect_to_controllers().get_cluster_status(), format);
+      });
+  add_seconds_option(command, "--wait-healthy", *timeout,
+                     "Wait until every node is up and every volume is clean, or fail");
+}
+
+}  // namespace keel::cli

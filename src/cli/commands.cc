@@ -1,0 +1,86 @@
+#include "cli/commands.h"
+
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "bench/bench_command.h"
+#include "cli/arguments.h"
+
+namespace keel::cli {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kUsageExitCode = 2;
+
+void configure_process() {
+  // Standard output carries only results, such as the URI of an attached volume.
+  spdlog::set_default_logger(spdlog::stderr_color_mt("keel"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  std::signal(SIGPIPE, SIG_IGN);
+  // There is a connection for each volume and shard, and the usual soft limit is 1,024.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+}
+
+void add_commands(CLI::App& app) {
+  app.set_version_flag("--version", "keel " KEEL_VERSION);
+  app.require_subcommand(1);
+  app.footer("KEEL_CONFIG names the client configuration (default: /etc/keel/client.toml).");
+  add_volume_commands(app);
+  add_cluster_commands(app);
+  CLI::App& node = add_group(app, "node", "List, drain, remove and run storage nodes");
+  CLI::App& controller = add_group(app, "controller", "Run a controller");
+  CLI::App& agent = add_group(app, "agent", "Run a compute host's NBD agent");
+  add_node_commands(node);
+  add_daemon_commands(node, controller, agent);
+  add_dev_commands(app);
+  bench::add_bench_command(app);
+}
+
+int report_usage_error(const CLI::App& app, const CLI::ParseError& error) {
+  const CLI::App* command = &app;
+  std::string command_line = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    command_line += ' ' + command->get_name();
+  }
+  // A mistyped word also leaves a required one missing, which is what CLI11 reports.
+  const std::vector<std::string> unknown_words = app.remaining(true);
+  const bool is_mistyped =
+      error.get_name() == "RequiredError" && !unknown_words.empty() && unknown_words[0] != "--";
+  fmt::print(stderr, "keel: {}\nRun `{} --help` for the usage.\n",
+             is_mistyped ? fmt::format("unknown argument \"{}\"", unknown_words[0]) : error.what(),
+             command_line);
+  return kUsageExitCode;
+}
+
+}  // namespace
+
+int run_command_line(int argument_count, char** arguments) {
+  configure_process();
+  CLI::App app{"Keel: networked block storage with quality of service.", "keel"};
+  add_commands(app);
+  try {
+    app.parse(argument_count, arguments);
+    if (std::fflush(stdout) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+    }
+    return 0;
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return report_usage_error(app, error);
+  } catch (const std::exception& error) {
+    std::fflush(stdout);
+    fmt::print(stderr, "keel: {}\n", error.what());
+    return kFailureExitCode;
+  }
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,19 @@
+#pragma once
+
+namespace CLI {
+class App;
+}  // namespace CLI
+
+namespace keel::cli {
+
+// Runs the `keel` program. Returns 0, 1 if the command failed, or 2 if the arguments are invalid.
+int run_command_line(int argument_count, char** arguments);
+
+// Each function adds subcommands whose callbacks do the work, and throw if they fail.
+void add_volume_commands(CLI::App& app);
+void add_cluster_commands(CLI::App& app);
+void add_node_commands(CLI::App& node);
+void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent);
+void add_dev_commands(CLI::App& app);
+
+}  // namespace keel::cli

@@ -1,0 +1,67 @@
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstring>
+
+#include "agent/agent_daemon.h"
+#include "cli/commands.h"
+#include "controller/controller_daemon.h"
+#include "node_daemon/node_daemon.h"
+
+namespace keel::cli {
+namespace {
+
+// Threads inherit the signal mask, so this must precede the daemon's construction.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void wait_for_stop_signal(const sigset_t& signals) {
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
+  // A second signal ends the process at once.
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+template <typename Daemon, typename Config>
+void add_run_command(CLI::App& group, Config (*load_config)(const std::filesystem::path&)) {
+  struct Arguments {
+    std::string config_file;
+    std::string log_level = "info";
+    bool is_check_only = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *group.add_subcommand("run", "Run the daemon until SIGTERM or SIGINT");
+  command.add_option("--config", arguments->config_file, "The daemon's TOML configuration")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--log-level", arguments->log_level, "The default is info")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command.add_flag("--check", arguments->is_check_only, "Validate the configuration and exit");
+  command.callback([arguments, load_config, role = group.get_name()] {
+    spdlog::set_level(spdlog::level::from_str(arguments->log_level));
+    const Config config = load_config(arguments->config_file);
+    if (arguments->is_check_only) return;
+    const sigset_t signals = block_stop_signals();
+    spdlog::info("starting keel {} {} with pid {}", role, KEEL_VERSION, getpid());
+    const Daemon daemon{config};
+    wait_for_stop_signal(signals);
+  });
+}
+
+}  // namespace
+
+void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent) {
+  add_run_command<node_daemon::NodeDaemon>(node, node_daemon::load_node_config);
+  add_run_command<controller::ControllerDaemon>(controller, controller::load_controller_config);
+  add_run_command<agent::AgentDaemon>(agent, agent::load_agent_config);
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,103 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/arguments.h"
+#include "cli/clients.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/units.h"
+
+namespace keel::cli {
+namespace {
+
+using control::NodeInfo;
+
+Row format_node(const NodeInfo& node) {
+  control::StoreInfo total;
+  for (const control::StoreInfo& store : node.stores) {
+    total.replica_count += store.replica_count;
+    total.witness_count += store.witness_count;
+    total.booked_iops += store.booked_iops;
+    total.heartbeat.capacity_iops += store.heartbeat.capacity_iops;
+    total.heartbeat.used_bytes += store.heartbeat.used_bytes;
+    total.heartbeat.capacity_bytes += store.heartbeat.capacity_bytes;
+  }
+  return {node.name,
+          node.failure_domain,
+          fmt::format("{}, {}", node.is_up ? "up" : "down", to_string(node.state)),
+          format_count(node.stores.size()),
+          format_count(total.replica_count),
+          format_count(total.witness_count),
+          fmt::format("{} of {}", format_count(total.booked_iops),
+                      format_count(total.heartbeat.capacity_iops)),
+          fmt::format("{} of {}", config::format_size(total.heartbeat.used_bytes),
+                      config::format_size(total.heartbeat.capacity_bytes))};
+}
+
+void print_node_table(const std::vector<NodeInfo>& nodes) {
+  std::vector<Row> rows{
+      {"NAME", "DOMAIN", "STATE", "SHARDS", "REPLICAS", "WITNESSES", "BOOKED IOPS", "USED SPACE"}};
+  std::ranges::transform(nodes, std::back_inserter(rows), format_node);
+  print_table(rows);
+}
+
+void list_nodes(Format format) {
+  const std::vector<NodeInfo> nodes = connect_to_controllers().list_nodes();
+  if (format == Format::kJson) return print_control_json(nodes);
+  print_node_table(nodes);
+}
+
+NodeInfo wait_until_drained(NodeInfo node, Duration timeout) {
+  const bool is_drained = poll_controllers(timeout, [&node](control::ControlClient& client) {
+    const std::vector<NodeInfo> nodes = client.list_nodes();
+    const auto match = std::ranges::find(nodes, node.name, &NodeInfo::name);
+    if (match == nodes.end()) return true;
+    node = *match;
+    return node.member_count == 0;
+  });
+  if (is_drained) return node;
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("node \"{}\" still has {} members after {}; the drain continues, and "
+                          "`keel cluster status` shows what delays it",
+                          node.name, node.member_count, config::format_duration(timeout)));
+}
+
+// Adds a command that changes the named node, and prints the result.
+CLI::App& add_node_command(CLI::App& group, const std::string& command_name,
+                           const std::string& description,
+                           std::function<NodeInfo(const std::string&)> change_node) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App& command = add_command(group, command_name, description,
+                                  [name, change_node = std::move(change_node)](Format format) {
+                                    control::validate_name("the node name", *name);
+                                    const NodeInfo node = change_node(*name);
+                                    if (format == Format::kJson) return print_control_json(node);
+                                    print_node_table({node});
+                                  });
+  command.add_option("NAME", *name, "The node's name, from `keel node list`")->required();
+  return command;
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& node) {
+  add_command(node, "list", "Print every node", list_nodes);
+
+  const auto timeout = std::make_shared<std::optional<Duration>>();
+  CLI::App& drain = add_node_command(
+      node, "drain", "Move a node's data to other nodes", [timeout](const std::string& name) {
+        const NodeInfo info = connect_to_controllers().drain_node(name);
+        return *timeout ? wait_until_drained(info, **timeout) : info;
+      });
+  add_seconds_option(drain, "--wait", *timeout, "Wait until the node is empty, or fail");
+
+  add_node_command(node, "activate", "Cancel a drain", [](const std::string& name) {
+    return connect_to_controllers().activate_node(name);
+  });
+  add_node_command(
+      node, "remove", "Remove a node that is drained or down",
+      [](const std::string& name) { return connect_to_controllers().remove_node(name); });
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "control/json.h"
+
+namespace keel::cli {
+
+using Row = std::vector<std::string>;
+
+// Returns the rows as lines, in left-aligned columns.
+std::string format_table(const std::vector<Row>& rows);
+void print_table(const std::vector<Row>& rows);
+
+// Returns text such as "16,000".
+std::string format_count(std::uint64_t count);
+
+void print_json(const nlohmann::json& json);
+
+// Prints a type of the control API.
+template <typename T>
+void print_control_json(const T& value) {
+  fmt::print("{}\n", control::encode_json(value, 2));
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,146 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/geometry.h"
+#include "cli/arguments.h"
+#include "cli/clients.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/units.h"
+
+namespace keel::cli {
+namespace {
+
+using control::VolumeInfo;
+
+std::string format_holder(const VolumeInfo& volume) {
+  return volume.holder.value_or("-") + (volume.is_held_for_repair ? " (repair)" : "");
+}
+
+std::string format_bandwidth(const VolumeInfo& volume) {
+  return config::format_size(volume.qos.limit_bytes_per_second) + "/s";
+}
+
+void print_stripes(const VolumeInfo& volume) {
+  std::vector<Row> rows{{"STRIPE", "HEALTH", "REPLICA", "REPLICA", "WITNESS"}};
+  for (const control::StripeInfo& stripe : volume.stripes) {
+    Row row{fmt::to_string(rows.size() - 1), std::string{to_string(stripe.health)}};
+    for (const control::MemberInfo& member : stripe.members) {
+      row.push_back(fmt::format("{}/{}{}", member.node_name, member.shard_index,
+                                member.is_live ? "" : " (down)"));
+    }
+    if (row.size() > rows.front().size()) rows.front().emplace_back("CANDIDATE");
+    rows.push_back(std::move(row));
+  }
+  print_table(rows);
+}
+
+void print_volume(const VolumeInfo& volume, Format format) {
+  if (format == Format::kJson) return print_control_json(volume);
+  print_table({{"Name:", volume.name},
+               {"ID:", fmt::format("{:016x}", to_integer(volume.volume_id))},
+               {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
+                                     format_count(volume.size_bytes))},
+               {"Tier:", volume.tier},
+               {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
+               {"Limits:", fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops),
+                                       format_bandwidth(volume))},
+               {"Weight:", format_count(volume.qos.weight)},
+               {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
+               {"Health:", std::string{to_string(volume.health)}},
+               {"Attached to:", format_holder(volume)},
+               {}});
+  print_stripes(volume);
+}
+
+void list_volumes(Format format) {
+  const std::vector<VolumeInfo> volumes = connect_to_controllers().list_volumes();
+  if (format == Format::kJson) return print_control_json(volumes);
+  std::vector<Row> rows{{"NAME", "SIZE", "TIER", "RESERVED IOPS", "IOPS LIMIT", "BANDWIDTH LIMIT",
+                         "STRIPES", "HEALTH", "ATTACHED TO"}};
+  for (const VolumeInfo& volume : volumes) {
+    rows.push_back({volume.name, config::format_size(volume.size_bytes), volume.tier,
+                    format_count(volume.qos.reservation_iops), format_count(volume.qos.limit_iops),
+                    format_bandwidth(volume), format_count(volume.stripe_count),
+                    std::string{to_string(volume.health)}, format_holder(volume)});
+  }
+  print_table(rows);
+}
+
+// Adds a command whose first argument is a volume's name.
+CLI::App& add_volume_command(CLI::App& group, const std::string& command_name,
+                             const std::string& description,
+                             std::function<void(const std::string&, Format)> run) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App& command =
+      add_command(group, command_name, description, [name, run = std::move(run)](Format format) {
+        control::validate_name("the volume name", *name);
+        run(*name, format);
+      });
+  command.add_option("NAME", *name, "The volume's name")->required();
+  return command;
+}
+
+void add_create_command(CLI::App& group) {
+  const auto request = std::make_shared<control::CreateVolumeRequest>();
+  CLI::App& command = add_volume_command(
+      group, "create", "Create a thin volume", [request](const std::string& name, Format format) {
+        request->name = name;
+        print_volume(connect_to_controllers().create_volume(*request), format);
+      });
+  add_parsed_option(command, "--size", request->size_bytes, config::parse_size,
+                    "Such as 50GiB, up to 16TiB; units are powers of 1024")
+      ->type_name("SIZE")
+      ->required();
+  command.add_option("--tier", request->tier,
+                     "standard, performance, premium or a configured tier; sets the rates");
+  add_integer_option(command, "--reservation-iops", request->reservation_iops, 0,
+                     qos::kLimitIopsMax, "Guaranteed 4 KiB requests per second");
+  add_integer_option(command, "--limit-iops", request->limit_iops, 1, qos::kLimitIopsMax,
+                     "Cap on requests per second");
+  add_parsed_option(command, "--limit-bandwidth", request->limit_bytes_per_second,
+                    config::parse_bandwidth, "Cap on bytes per second, such as 200MiB")
+      ->type_name("SIZE");
+  add_integer_option(command, "--weight", request->weight, 1, qos::kWeightMax,
+                     "Share of the spare capacity, from 1 to 1000");
+  add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
+                     "From 1 to 32; the default follows the size and the caps");
+}
+
+void add_attach_command(CLI::App& group) {
+  const auto is_forced = std::make_shared<bool>(false);
+  CLI::App& command = add_volume_command(
+      group, "attach", "Export a volume through this host's agent, and print its NBD URI",
+      [is_forced](const std::string& name, Format format) {
+        const agent::AttachmentInfo attachment = connect_to_agent().attach_volume(name, *is_forced);
+        if (format == Format::kJson) return print_json(attachment);
+        fmt::print("{}\n", attachment.uri);
+      });
+  command.add_flag("--force", *is_forced, "Take the volume from its holder, whose I/O then fails");
+}
+
+}  // namespace
+
+void add_volume_commands(CLI::App& app) {
+  CLI::App& group = add_group(app, "volume", "Create, attach, inspect and delete volumes");
+  add_create_command(group);
+  add_attach_command(group);
+  add_volume_command(group, "detach", "Close a volume's NBD export and release its lease",
+                     [](const std::string& name, Format format) {
+                       connect_to_agent().detach_volume(name);
+                       if (format == Format::kJson) print_json({{"detached", name}});
+                     });
+  add_volume_command(group, "show", "Print a volume's settings, health and placement",
+                     [](const std::string& name, Format format) {
+                       print_volume(connect_to_controllers().get_volume(name), format);
+                     });
+  add_command(group, "list", "Print every volume", list_volumes);
+  add_volume_command(group, "delete", "Delete a detached volume and its data",
+                     [](const std::string& name, Format format) {
+                       connect_to_controllers().delete_volume(name);
+                       if (format == Format::kJson) print_json({{"deleted", name}});
+                     });
+}
+
+}  // namespace keel::cli
