@@ -6,6 +6,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 keel_add_subdirectories(src)
+add_subdirectory(examples)
 if(BUILD_TESTING)
   keel_add_subdirectories(tests)
 endif()

@@ -14,7 +14,7 @@ struct ServiceCounters {
   std::uint32_t rho = 0;            // 4 KiB equivalents completed in kBase or kShifted
   std::uint32_t request_count = 0;  // Application requests completed
 
-  // Record a replicated write once, with the more urgent of its two phases.
+  // Record a replicated write once, with the phase of the reply that completed it.
   void record_completion(std::uint32_t block_count, Phase phase) {
     delta += block_count;
     if (phase != Phase::kWeight) rho += block_count;

@@ -142,8 +142,10 @@ void VolumeModel::run_step(TimePoint now, std::mt19937& random) {
 
 void VolumeModel::receive_reply(const ModelReplicaRequest& reply) {
   ModelRequest& request = *reply.parent;
-  request.phase = std::min(request.phase, reply.phase);
-  if (--request.pending_count == 0) answered_requests_.push_back(&request);
+  if (--request.pending_count > 0) return;
+  counters_.record_completion(workload_.block_count, reply.phase);
+  ++counters_.request_count;
+  answered_requests_.push_back(&request);
 }
 
 bool VolumeModel::pass_gate(CapGate& gate, TimePoint now) const {
@@ -155,8 +157,6 @@ bool VolumeModel::pass_gate(CapGate& gate, TimePoint now) const {
 }
 
 void VolumeModel::complete_request(ModelRequest& request, TimePoint now) {
-  counters_.record_completion(workload_.block_count, request.phase);
-  ++counters_.request_count;
   completions_.add(now);
   latencies_.push_back(now - request.arrival_time);
   --incomplete_count_;
@@ -171,7 +171,6 @@ void VolumeModel::send_request(TimePoint arrival_time, std::mt19937& random) {
   request.arrival_time = arrival_time;
   request.is_read = std::bernoulli_distribution(workload_.read_share)(random);
   request.pending_count = request.is_read ? 1 : 2;
-  request.phase = Phase::kWeight;
 
   std::size_t first_shard = workload_.first_shard + stripe_distribution_(random);
   if (request.is_read && workload_.is_read_balanced) first_shard += random() % 2;

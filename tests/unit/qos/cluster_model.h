@@ -59,7 +59,6 @@ struct ModelRequest {
   TimePoint arrival_time;
   bool is_read = false;
   unsigned pending_count = 0;
-  Phase phase = Phase::kWeight;
   std::array<ModelReplicaRequest, 2> replica_requests;
 };
 
@@ -94,7 +93,7 @@ class VolumeModel {
   const Timeline& get_completions() const { return completions_; }
   // From arrival to completion.
   Duration get_latency_quantile(double quantile) const;
-  // The share of requests that no shard dispatched in a reserved phase.
+  // The share of requests that were dispatched in Phase::kWeight.
   double get_unreserved_share() const;
 
   void run_step(TimePoint now, std::mt19937& random);

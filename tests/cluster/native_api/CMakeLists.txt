@@ -1,0 +1,5 @@
+# test_native_api.py runs this program against a cluster, so CTest does not list it.
+add_executable(native_api_test c_api_test.cc cpp_api_test.cc)
+target_link_libraries(native_api_test PRIVATE keel_shared GTest::gmock GTest::gtest_main)
+set_target_properties(native_api_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                 ${PROJECT_BINARY_DIR}/test_bin)

@@ -1,0 +1,161 @@
+// Needs KEEL_CONFIG and the volumes that test_native_api.py creates.
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "keel/client.h"
+
+namespace keel {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Property;
+using testing::Throws;
+
+// A request that owns its data, as text.
+struct TextRequest final : Request {
+  TextRequest(Operation kind, std::string initial_text, std::uint64_t offset = 0)
+      : text(std::move(initial_text)) {
+    operation = kind;
+    offset_bytes = offset;
+    length_bytes = text.size();
+    data = reinterpret_cast<std::byte*>(text.data());
+  }
+
+  void on_completion(Status status) override {
+    code = status.code;
+    if (callback) callback();
+  }
+
+  std::string text;
+  std::optional<StatusCode> code;
+  std::function<void()> callback;
+};
+
+StatusCode run_request(IoContext& context, Volume& volume, TextRequest& request) {
+  if (const Status status = volume.submit(request); !status.is_ok()) return status.code;
+  while (!request.code) context.wait(1s);
+  return *request.code;
+}
+
+StatusCode write_text(IoContext& context, Volume& volume, const std::string& text,
+                      std::uint64_t offset_bytes = 0) {
+  TextRequest request(Operation::kWrite, text, offset_bytes);
+  return run_request(context, volume, request);
+}
+
+std::string read_text(IoContext& context, Volume& volume, std::size_t length_bytes,
+                      std::uint64_t offset_bytes = 0) {
+  TextRequest request(Operation::kRead, std::string(length_bytes, '?'), offset_bytes);
+  EXPECT_EQ(run_request(context, volume, request), StatusCode::kOk);
+  return request.text;
+}
+
+auto throws_code(StatusCode code) { return Throws<Error>(Property(&Error::get_code, code)); }
+
+std::vector<std::string> list_batch_names() {
+  std::vector<std::string> names;
+  while (names.size() < 20) names.push_back("batch-" + std::to_string(names.size()));
+  return names;
+}
+
+class CppApiTest : public testing::Test {
+ protected:
+  Client client_;
+  IoContext context_{client_};
+};
+
+TEST_F(CppApiTest, UnalignedWriteAcrossStripesSurvivesReattach) {
+  std::string text;
+  while (text.size() < 300'000) text += std::to_string(text.size());
+  {
+    Volume volume = context_.attach("data");
+    ASSERT_EQ(write_text(context_, volume, text, 777), StatusCode::kOk);
+  }
+  Volume volume = context_.attach("data");
+  EXPECT_TRUE(read_text(context_, volume, text.size(), 777) == text);
+  EXPECT_EQ(write_text(context_, volume, "x", volume.get_size_bytes()),
+            StatusCode::kInvalidArgument);
+}
+
+TEST_F(CppApiTest, ForcedTakeoverFencesTheFirstHolder) {
+  Volume first = context_.attach("takeover");
+  ASSERT_EQ(write_text(context_, first, "first"), StatusCode::kOk);
+
+  Client second_client;
+  IoContext second_context(second_client);
+  EXPECT_THAT([&] { second_context.attach("takeover"); }, throws_code(StatusCode::kConflict));
+  Volume second = second_context.attach("takeover", {.is_forced = true});
+
+  EXPECT_EQ(write_text(context_, first, "stale"), StatusCode::kFenced);
+  first.detach();  // Must leave the second lease alone.
+  EXPECT_THAT([&] { context_.attach("takeover"); }, throws_code(StatusCode::kConflict));
+  EXPECT_EQ(read_text(second_context, second, 5), "first");
+  EXPECT_EQ(write_text(second_context, second, "later"), StatusCode::kOk);
+}
+
+TEST_F(CppApiTest, DetachCompletesAcceptedRequestsAndRefusesLaterOnes) {
+  Volume volume = context_.attach("data", {.request_count_max = 1});
+  TextRequest accepted(Operation::kWrite, "accepted");
+  TextRequest refused(Operation::kWrite, "refused");
+  ASSERT_TRUE(volume.submit(accepted).is_ok());
+  const Status status = volume.submit(refused);
+  EXPECT_EQ(status.code, StatusCode::kBusy);
+  EXPECT_GT(status.retry_delay, 0us);
+
+  volume.detach();
+  EXPECT_EQ(accepted.code, StatusCode::kOk);
+  EXPECT_EQ(volume.submit(refused).code, StatusCode::kDetached);
+  volume.detach();
+  EXPECT_EQ(refused.code, std::nullopt);
+}
+
+TEST_F(CppApiTest, FailedBatchAttachReleasesItsOtherLeases) {
+  std::vector<std::string> names = list_batch_names();
+  names.emplace_back("missing");
+  EXPECT_THAT([&] { context_.attach_all(names); }, throws_code(StatusCode::kNotFound));
+
+  names.pop_back();
+  std::vector<Volume> volumes = context_.attach_all(names);
+  EXPECT_THAT(volumes, testing::SizeIs(names.size()));
+  for (std::size_t index = 0; index < volumes.size(); ++index) {
+    EXPECT_EQ(volumes[index].get_name(), names[index]);
+  }
+  context_.detach_all(volumes);
+}
+
+TEST_F(CppApiTest, ThreadsShareOneClient) {
+  const std::vector<std::string> names = list_batch_names();
+  std::vector<std::jthread> threads;
+  for (const std::string& name : std::span(names).first(4)) {
+    threads.emplace_back([&] {
+      IoContext context(client_, {.is_connection_per_volume = true});
+      Volume volume = context.attach(name);
+      EXPECT_EQ(write_text(context, volume, name), StatusCode::kOk);
+      EXPECT_EQ(read_text(context, volume, name.size()), name);
+    });
+  }
+}
+
+TEST_F(CppApiTest, ControlOperationsAreRefusedInsideACompletion) {
+  Volume volume = context_.attach("data");
+  TextRequest request(Operation::kRead, "?");
+  request.callback = [&] {
+    EXPECT_THAT([&] { volume.detach(); }, throws_code(StatusCode::kInvalidArgument));
+    EXPECT_THAT([&] { context_.attach("takeover"); }, throws_code(StatusCode::kInvalidArgument));
+  };
+  EXPECT_EQ(run_request(context_, volume, request), StatusCode::kOk);
+}
+
+TEST_F(CppApiTest, WaitEndsAtItsTimeoutOrOnWake) {
+  EXPECT_FALSE(context_.poll());
+  EXPECT_FALSE(context_.wait(1ms));
+  const std::jthread waker([&] { context_.wake(); });
+  EXPECT_TRUE(context_.wait(std::chrono::nanoseconds::max()));
+}
+
+}  // namespace
+}  // namespace keel

@@ -1,0 +1,34 @@
+"""The C and C++ APIs of libkeel, and their examples."""
+
+import os
+
+from harness import KEEL_BINARY, run_command
+
+
+def run_program(cluster, relative_path, *arguments, **options):
+    """Runs a program of the build directory as a client of `cluster`."""
+    environment = {**os.environ, "KEEL_CONFIG": str(cluster.config_path)}
+    return run_command(
+        KEEL_BINARY.parents[1] / relative_path, *arguments, env=environment, **options)
+
+
+def test_api_test_program_passes(shared_cluster):
+    shared_cluster.create_volume(
+        "data", "1MiB", stripes=4, reservation_iops=100, limit_iops=5000,
+        limit_bandwidth="200MiB", weight=7)
+    for name in ["takeover", *(f"batch-{index}" for index in range(20))]:
+        shared_cluster.create_volume(name, "1MiB", stripes=2)
+    run_program(shared_cluster, "test_bin/native_api_test")
+
+
+def test_cpp_example_sees_the_write_of_the_c_example(shared_cluster):
+    shared_cluster.create_volume("example", "1MiB", stripes=4)
+    result = run_program(shared_cluster, "examples/write_and_read", "example", "some text")
+    assert result.stdout == "some text\n"
+    assert run_program(shared_cluster, "examples/count_zero_blocks", "example").stdout == "255\n"
+
+
+def test_examples_print_the_cause_of_a_failed_attach(shared_cluster):
+    for command in (["examples/write_and_read", "absent", "text"],
+                    ["examples/count_zero_blocks", "absent"]):
+        assert "absent" in run_program(shared_cluster, *command, expected_exit_code=1).stderr
