@@ -1,0 +1,146 @@
+#include "controller/api.h"
+
+#include <absl/random/random.h>
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "control/json.h"
+#include "control/protocol.h"
+#include "controller/logic/leases.h"
+#include "controller/logic/nodes.h"
+#include "controller/logic/status.h"
+#include "controller/logic/volumes.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+using control::decode_json;
+
+constexpr Duration kCreationWaitMax = 1s;
+constexpr char kEmptyObject[] = "{}";
+
+std::string get_parameter(const ApiRequest& request, const std::string& name,
+                          const std::string& fallback = "") {
+  const auto entry = request.query.find(name);
+  return entry == request.query.end() ? fallback : entry->second;
+}
+
+// Decodes a request whose request_id is optional. One without it is not safe to retry.
+template <typename Request>
+Request decode_identified_request(const ApiRequest& request) {
+  auto decoded = decode_json<Request>(request.body);
+  if (!decoded.request_id) decoded.request_id = fmt::format("{:016x}", absl::BitGen{}());
+  return decoded;
+}
+
+}  // namespace
+
+std::string Api::execute_request(const Database::Planner& plan, const auto& build_reply) {
+  std::invoke_result_t<decltype(build_reply), const Context&> reply;
+  database_.execute_request(plan, [&](const Context& context) { reply = build_reply(context); });
+  return control::encode_json(reply);
+}
+
+std::vector<Route> Api::get_routes() {
+  using enum Route::Method;
+  using enum control::NodeState;
+  using namespace control;
+  return {
+      {kGet, kTiersPath, [this](const ApiRequest&) { return encode_json(policy_.tiers); }},
+      {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this)},
+      {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this)},
+      {kGet, kVolumePath, std::bind_front(&Api::show_volume, this)},
+      {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this)},
+      {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this)},
+      {kPost, kReportPath, std::bind_front(&Api::report_leases, this)},
+      {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this)},
+      {kGet, kNodesPath, [this](const ApiRequest&) { return execute_request({}, list_nodes); }},
+      {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this)},
+      {kPost, kDrainPath, std::bind_front(&Api::change_node_state, this, kDraining)},
+      {kPost, kActivatePath, std::bind_front(&Api::change_node_state, this, kActive)},
+      {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
+      {kGet, kStatusPath,
+       [this](const ApiRequest&) { return execute_request({}, get_cluster_status); }},
+  };
+}
+
+std::string Api::create_volume(const ApiRequest& request) {
+  const auto creation = decode_identified_request<control::CreateVolumeRequest>(request);
+  const std::unique_lock lock(creation_mutex_, kCreationWaitMax);
+  if (!lock) throw Error(StatusCode::kUnavailable, "too many volumes are being created at once");
+  return execute_request([&](const Context& context) { return plan_create(context, creation); },
+                         [&](const Context& context) {
+                           return describe_volume(context, context.state.get_volume(creation.name));
+                         });
+}
+
+std::string Api::show_volume(const ApiRequest& request) {
+  return execute_request({}, [&](const Context& context) {
+    return describe_volume(context, context.state.get_volume(get_parameter(request, "name")));
+  });
+}
+
+std::string Api::list_volume_page(const ApiRequest& request) {
+  std::uint64_t limit = 0;
+  if (!absl::SimpleAtoi(
+          get_parameter(request, "limit", std::to_string(control::kPageVolumeCountMax)), &limit))
+    throw Error(StatusCode::kInvalidArgument, "the parameter limit must be a positive integer");
+  return execute_request({}, [&](const Context& context) {
+    return list_volumes(context, get_parameter(request, "start_after"), limit);
+  });
+}
+
+std::string Api::delete_volume(const ApiRequest& request) {
+  std::uint64_t volume_id = 0;
+  if (!absl::SimpleHexAtoi(get_parameter(request, "volume_id"), &volume_id))
+    throw Error(StatusCode::kInvalidArgument,
+                "the parameter volume_id must be 16 hexadecimal digits");
+  database_.execute_request(
+      [&](const Context& context) { return plan_delete(context, VolumeId{volume_id}); }, {});
+  return kEmptyObject;
+}
+
+std::string Api::attach_volume(const ApiRequest& request) {
+  const auto attach = decode_identified_request<control::AttachRequest>(request);
+  return execute_request([&](const Context& context) { return plan_attach(context, attach); },
+                         [&](const Context& context) {
+                           return build_lease(context,
+                                              context.state.get_volume(attach.volume_name));
+                         });
+}
+
+std::string Api::report_leases(const ApiRequest& request) {
+  const auto reports = decode_json<std::vector<control::HolderReport>>(request.body);
+  return execute_request([&](const Context& context) { return plan_reports(context, reports); },
+                         [&](const Context& context) {
+                           std::vector<control::LeaseUpdate> updates;
+                           updates.reserve(reports.size());
+                           for (const control::HolderReport& report : reports)
+                             updates.push_back(build_lease_update(context, report));
+                           return updates;
+                         });
+}
+
+std::string Api::detach_volume(const ApiRequest& request) {
+  const auto report = decode_json<wire::LeaseReport>(request.body);
+  database_.execute_request([&](const Context& context) { return plan_detach(context, report); },
+                            {});
+  return kEmptyObject;
+}
+
+std::string Api::record_heartbeat(const ApiRequest& request) {
+  const auto heartbeat = decode_json<control::Heartbeat>(request.body);
+  return execute_request(
+      [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
+      [&](const Context& context) { return build_heartbeat_reply(context, heartbeat); });
+}
+
+std::string Api::change_node_state(control::NodeState state, const ApiRequest& request) {
+  const std::string name = decode_json<control::NodeSelector>(request.body).name;
+  return execute_request(
+      [&](const Context& context) { return plan_node_state(context, name, state); },
+      [&](const Context& context) { return describe_node(context, context.state.get_node(name)); });
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "controller/database.h"
+#include "controller/http_server.h"
+
+namespace keel::controller {
+
+// The requests under /v1. Each decodes its input, and runs a plan and a reply on the database.
+class Api {
+ public:
+  // The arguments must outlive this object, which must outlive its routes.
+  Api(Database& database, const Policy& policy) : database_(database), policy_(policy) {}
+
+  std::vector<Route> get_routes();
+
+ private:
+  std::string create_volume(const ApiRequest& request);
+  std::string show_volume(const ApiRequest& request);
+  std::string list_volume_page(const ApiRequest& request);
+  std::string delete_volume(const ApiRequest& request);
+  std::string attach_volume(const ApiRequest& request);
+  std::string report_leases(const ApiRequest& request);
+  std::string detach_volume(const ApiRequest& request);
+  std::string record_heartbeat(const ApiRequest& request);
+  std::string change_node_state(control::NodeState state, const ApiRequest& request);
+
+  // Returns the JSON form of build_reply(context), after `plan` has nothing left to commit.
+  std::string execute_request(const Database::Planner& plan, const auto& build_reply);
+
+  Database& database_;
+  const Policy& policy_;
+  // Concurrent creations conflict on the admission record, so those of one controller take turns.
+  std::timed_mutex creation_mutex_;
+};
+
+}  // namespace keel::controller

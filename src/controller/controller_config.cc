@@ -1,0 +1,99 @@
+#include <absl/algorithm/container.h>
+
+#include "config/table.h"
+#include "controller/controller_daemon.h"
+#include "controller/logic/volumes.h"
+#include "keel/status.h"
+#include "wire/cluster_secret.h"
+
+namespace keel::controller {
+namespace {
+
+Duration read_interval(const config::Table& table, std::string_view key, Duration fallback) {
+  const Duration duration = table.get_duration(key, fallback);
+  if (duration < 100ms) table.reject_value(key, "expected at least 100ms");
+  return duration;
+}
+
+control::Tier read_tier(const config::Table& table) {
+  const control::Tier tier{
+      .name = table.get_string("name"),
+      .qos = {.reservation_iops = table.get_integer("reservation_iops", 0, qos::kLimitIopsMax),
+              .limit_iops = table.get_integer("limit_iops", 1, qos::kLimitIopsMax),
+              .limit_bytes_per_second = table.get_bandwidth("limit_bandwidth"),
+              .weight = table.get_integer("weight", 1, qos::kWeightMax, 1)},
+      .p99_budget_us = static_cast<std::uint64_t>(table.get_duration("p99_budget") / 1us)};
+  try {
+    control::validate_name("the name", tier.name);
+    validate_qos(tier.qos);
+  } catch (const Error& error) {
+    table.reject_value("name", error.what());
+  }
+  return tier;
+}
+
+void read_tiers(const config::Table& root, Policy& policy) {
+  const auto find_tier = [&](const std::string& name) {
+    return absl::c_find_if(policy.tiers,
+                           [&](const control::Tier& tier) { return tier.name == name; });
+  };
+  std::set<std::string> names;
+  for (const config::Table& table : root.get_tables("tiers")) {
+    const control::Tier tier = read_tier(table);
+    if (!names.insert(tier.name).second) table.reject_value("name", "another tier has this name");
+    if (const auto existing = find_tier(tier.name); existing != policy.tiers.end()) {
+      *existing = tier;
+    } else {
+      policy.tiers.push_back(tier);
+    }
+  }
+  policy.default_tier = root.get_string("default_tier", policy.default_tier);
+  if (find_tier(policy.default_tier) == policy.tiers.end())
+    root.reject_value("default_tier", "no tier has this name");
+}
+
+Policy read_policy(const config::Table& root) {
+  Policy policy;
+  read_tiers(root, policy);
+  policy.space_overcommit = root.get_number(
+      "space_overcommit", 0.1, std::numeric_limits<double>::infinity(), policy.space_overcommit);
+  policy.recovery_reservation_percent =
+      root.get_integer("recovery_reservation_percent", 1, 50, policy.recovery_reservation_percent);
+  policy.recovery_limit_percent = root.get_integer(
+      "recovery_limit_percent", policy.recovery_reservation_percent, 100,
+      std::max(policy.recovery_limit_percent, policy.recovery_reservation_percent));
+  policy.node_timeout = read_interval(root, "node_timeout", policy.node_timeout);
+  policy.replacement_timeout =
+      read_interval(root, "replacement_timeout", policy.replacement_timeout);
+  if (policy.replacement_timeout < policy.node_timeout)
+    root.reject_value("replacement_timeout", "expected at least node_timeout");
+  policy.holder_timeout = read_interval(root, "holder_timeout", policy.holder_timeout);
+  policy.rebuilds_per_store =
+      root.get_integer("rebuilds_per_store", 1, 1024, policy.rebuilds_per_store);
+  return policy;
+}
+
+}  // namespace
+
+ControllerConfig load_controller_config(const std::filesystem::path& path) {
+  const config::Table root = config::Table::load_file(path);
+  ControllerConfig config;
+  config.listen = root.get_endpoint("listen");
+  config.etcd_urls = root.get_strings("etcd_urls");
+  if (config.etcd_urls.empty()) root.reject_value("etcd_urls", "expected at least one URL");
+  for (std::string& url : config.etcd_urls)
+    if (url.ends_with('/')) url.pop_back();
+  config.token = root.get_secret("token");
+  config.cluster_secret = wire::derive_cluster_secret(root.get_secret("cluster_secret"));
+  config.name = root.get_string("name", "");
+  config.etcd_prefix = root.get_string("etcd_prefix", config.etcd_prefix);
+  // Otherwise one cluster's prefix could cover another's, as "/keel" covers "/keel2".
+  if (!config.etcd_prefix.ends_with('/')) root.reject_value("etcd_prefix", "must end with a slash");
+  config.compaction_interval =
+      read_interval(root, "compaction_interval", config.compaction_interval);
+  config.policy = read_policy(root);
+  root.reject_unknown_keys();
+  return config;
+}
+
+}  // namespace keel::controller

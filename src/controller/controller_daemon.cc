@@ -1,0 +1,55 @@
+#include "controller/controller_daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "controller/api.h"
+#include "controller/database.h"
+#include "controller/http_server.h"
+#include "controller/leader_loop.h"
+#include "controller/repair_runner.h"
+
+namespace keel::controller {
+namespace {
+
+const ControllerConfig& validate_config(const ControllerConfig& config) {
+  if (config.token.empty())
+    throw Error(StatusCode::kInvalidArgument, "the controller's token is empty");
+  if (!config.name.empty()) control::validate_name("the controller's name", config.name);
+  return config;
+}
+
+std::string get_default_name(const std::string& url) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), HOST_NAME_MAX);
+  return host_name.data() + url.substr(url.rfind(':'));
+}
+
+}  // namespace
+
+struct ControllerDaemon::Components {
+  explicit Components(const ControllerConfig& controller_config)
+      : config(validate_config(controller_config)) {}
+
+  const ControllerConfig config;
+  Database database{config};
+  Api api{database, config.policy};
+  HttpServer server{config.listen, config.token, api.get_routes()};
+  RepairRunner repair_runner{{.controller_urls = {server.get_url()}, .token = config.token}};
+  LeaderLoop leader_loop{
+      database, config.name.empty() ? get_default_name(server.get_url()) : config.name,
+      config.compaction_interval, std::bind_front(&RepairRunner::set_leases, &repair_runner)};
+};
+
+ControllerDaemon::ControllerDaemon(const ControllerConfig& config)
+    : components_(std::make_unique<Components>(config)) {
+  spdlog::info("the controller listens on {}", get_url());
+}
+
+ControllerDaemon::~ControllerDaemon() { components_->database.cancel_calls(); }
+
+std::string ControllerDaemon::get_url() const { return components_->server.get_url(); }
+
+}  // namespace keel::controller

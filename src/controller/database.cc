@@ -1,0 +1,196 @@
+#include "controller/database.h"
+
+#include <openssl/rand.h>
+#include <spdlog/spdlog.h>
+
+#include "base/assert.h"
+#include "controller/record_codec.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// Below the attempt_timeout of ControlClient, so that it receives the reason for a failure.
+constexpr Duration kRequestTimeout = 2500ms;
+// The leader loop synchronizes several times a second. A longer gap means that this controller was
+// paused or without etcd, and may have missed heartbeats and reports.
+constexpr Duration kObservationGapMax = 2s;
+constexpr Duration kReconnectDelay = 50ms;
+constexpr std::uint32_t kPageKeyCount = 1000;
+
+std::uint64_t generate_secure_random() {
+  std::uint64_t value = 0;
+  KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof(value)) == 1);
+  return value;
+}
+
+std::string get_end_key(std::string prefix) {
+  control::validate_name("etcd_prefix", prefix);
+  ++prefix.back();  // UTF-8 has no byte 0xff.
+  return prefix;
+}
+
+}  // namespace
+
+Database::Database(const ControllerConfig& config)
+    : config_(config),
+      head_key_(config.etcd_prefix + "head"),
+      end_key_(get_end_key(config.etcd_prefix)),
+      etcd_(config.etcd_urls),
+      follower_([this](const std::stop_token& stop) { follow_etcd(stop); }) {}
+
+Database::~Database() { cancel_calls(); }
+
+void Database::cancel_calls() {
+  follower_.request_stop();
+  etcd_.cancel_calls();
+}
+
+void Database::execute_request(const Planner& plan, const Reader& read) {
+  const TimePoint deadline = BootClock::now() + kRequestTimeout;
+  synchronize_cache(deadline);
+  while (true) {
+    std::shared_lock lock(mutex_);
+    const Context context = get_context();
+    const Transaction transaction = plan ? plan(context) : Transaction{};
+    if (transaction.empty()) return read ? read(context) : void();
+    lock.unlock();
+
+    if (context.now > deadline)
+      throw Error(StatusCode::kUnavailable,
+                  "etcd is slow, or other requests change the same records");
+    if (const std::optional<Revision> revision = commit_transaction(transaction)) {
+      wait_for_revision(*revision, deadline);
+    } else {
+      synchronize_cache(deadline);
+    }
+  }
+}
+
+bool Database::execute_step(const Planner& plan) {
+  Transaction transaction;
+  execute_request({}, [&](const Context& context) { transaction = plan(context); });
+  return !transaction.empty() && commit_transaction(transaction).has_value();
+}
+
+void Database::synchronize_cache(TimePoint deadline) {
+  const Revision cached_revision = [&] {
+    const std::shared_lock lock(mutex_);
+    return state_.get_revision();
+  }();
+  const EtcdRange head = etcd_.read_range(head_key_);
+  if (head.revision < cached_revision) {
+    needs_snapshot_ = true;
+    throw Error(StatusCode::kUnavailable, "etcd was restored or replaced; the cache is reloading");
+  }
+  // A loaded snapshot has a revision of at least 1.
+  wait_for_revision(head.entries.empty() ? Revision{1} : head.entries.front().revision, deadline);
+
+  const TimePoint now = BootClock::now();
+  if (now - last_synchronization_time_.load() > kObservationGapMax) {
+    const std::unique_lock lock(mutex_);
+    state_.restart_observation(now);
+  }
+  last_synchronization_time_ = now;
+}
+
+void Database::wait_for_revision(Revision revision, TimePoint deadline) {
+  std::shared_lock lock(mutex_);
+  const auto is_reached = [&] { return state_.get_revision() >= revision; };
+  if (state_changed_.wait_for(lock, follower_.get_stop_token(), deadline - BootClock::now(),
+                              is_reached))
+    return;
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("the controller's cache is at revision {}, behind etcd's {}{}",
+                          to_integer(state_.get_revision()), to_integer(revision),
+                          load_error_.empty() ? "" : ": " + load_error_));
+}
+
+std::optional<Revision> Database::commit_transaction(const Transaction& transaction) {
+  std::vector<EtcdWrite> writes;
+  for (const Write& write : transaction)
+    writes.push_back(
+        {config_.etcd_prefix + write.key, encode_record(write.record), write.expected_revision});
+  writes.push_back({head_key_, std::to_string(transaction.size())});
+  return etcd_.commit_writes(writes);
+}
+
+Context Database::get_context() const {
+  return {state_, config_.policy, config_.cluster_secret, BootClock::now(), generate_secure_random};
+}
+
+void Database::follow_etcd(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    std::string error_message;
+    try {
+      if (needs_snapshot_) load_snapshot();
+      // Only this thread changes the revision.
+      const auto end =
+          etcd_.watch_range(config_.etcd_prefix, end_key_, get_successor(state_.get_revision()),
+                            std::bind_front(&Database::apply_revision, this));
+      if (end == EtcdClient::WatchEnd::kRejected) needs_snapshot_ = true;
+    } catch (const Error& error) {
+      needs_snapshot_ = true;
+      error_message = error.what();
+    }
+    std::unique_lock lock(mutex_);
+    if (!error_message.empty() && error_message != load_error_ && !stop.stop_requested())
+      spdlog::warn("cannot load the cluster's records: {}", error_message);
+    load_error_ = std::move(error_message);
+    state_changed_.wait_for(lock, stop, kReconnectDelay, [] { return false; });
+  }
+}
+
+// A record that cannot be read fails the whole load: without it, member lists would delete data.
+// Keys arrive in byte order, which puts the nodes before the volumes.
+void Database::load_snapshot() {
+  static_assert(kNodeKeyPrefix < kVolumeKeyPrefix);
+  ClusterState state;
+  Revision revision{};
+  head_version_ = 0;
+  for (std::string key = config_.etcd_prefix;;) {
+    const EtcdRange page = etcd_.read_range(key, end_key_, kPageKeyCount, revision);
+    if (revision == Revision{}) revision = page.revision;
+    for (const EtcdEntry& entry : page.entries) {
+      if (entry.key == head_key_) head_version_ = entry.version;
+      const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
+      state.load_record(record_key, entry.revision, decode_record(record_key, entry.value));
+    }
+    if (!page.has_more || page.entries.empty()) break;
+    key = page.entries.back().key + '\0';
+  }
+  state.finish_snapshot(revision, BootClock::now());
+  spdlog::info("loaded {} nodes and {} volumes at revision {}", state.get_nodes().size(),
+               state.get_volumes().size(), to_integer(revision));
+  {
+    const std::unique_lock lock(mutex_);
+    std::swap(state_, state);
+    load_error_.clear();
+    needs_snapshot_ = false;
+  }
+  state_changed_.notify_all();
+}
+
+bool Database::apply_revision(std::span<const EtcdEntry> entries) {
+  const EtcdEntry& head = entries.back();
+  if (needs_snapshot_ || head.key != head_key_ || head.version != head_version_ + 1 ||
+      head.value != std::to_string(entries.size() - 1)) {
+    spdlog::warn("revision {} does not continue the cache, which is reloaded",
+                 to_integer(head.revision));
+    return false;
+  }
+  Transaction writes;
+  for (const EtcdEntry& entry : entries.first(entries.size() - 1)) {
+    const std::string key = entry.key.substr(config_.etcd_prefix.size());
+    writes.push_back({.key = key, .record = decode_record(key, entry.value)});
+  }
+  head_version_ = head.version;
+  {
+    const std::unique_lock lock(mutex_);
+    state_.apply_writes(head.revision, writes, BootClock::now());
+  }
+  state_changed_.notify_all();
+  return true;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <shared_mutex>
+#include <thread>
+
+#include "controller/controller_daemon.h"
+#include "controller/etcd_client.h"
+#include "controller/logic/context.h"
+
+namespace keel::controller {
+
+// The cluster's records in etcd, and a ClusterState that follows them through a watch. Thread-safe.
+// Calls block, and throw Error with kUnavailable if etcd or the cache does not keep up.
+//
+// Every transaction also writes the key "head", whose value is its number of other writes. The
+// key's version counts transactions, so a lost watch event is always detected, and the cache is
+// then loaded again. Its revision tells a request how far the cache must catch up.
+class Database {
+ public:
+  using Planner = std::function<Transaction(const Context&)>;
+  using Reader = std::function<void(const Context&)>;
+
+  // `config` must outlive the database.
+  explicit Database(const ControllerConfig& config);
+  ~Database();
+
+  // Commits what `plan` returns until it returns nothing, then calls `read` on the same state.
+  // Either may throw, and may be empty.
+  void execute_request(const Planner& plan, const Reader& read);
+
+  // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
+  bool execute_step(const Planner& plan);
+
+  void compact_history(Revision revision) { etcd_.compact_history(revision); }
+
+  // Makes calls in progress and all later ones fail.
+  void cancel_calls();
+
+ private:
+  // Returns once the cache includes every transaction that was committed before the call.
+  void synchronize_cache(TimePoint deadline);
+  void wait_for_revision(Revision revision, TimePoint deadline);
+  std::optional<Revision> commit_transaction(const Transaction& transaction);
+  Context get_context() const;
+
+  void follow_etcd(const std::stop_token& stop);
+  void load_snapshot();
+  bool apply_revision(std::span<const EtcdEntry> entries);
+
+  const ControllerConfig& config_;
+  const std::string head_key_;
+  const std::string end_key_;  // The first key above the prefix.
+  EtcdClient etcd_;
+
+  std::shared_mutex mutex_;
+  std::condition_variable_any state_changed_;
+  ClusterState state_;
+  std::string load_error_;  // Why the last snapshot could not be loaded.
+  std::atomic<bool> needs_snapshot_{true};
+  std::atomic<TimePoint> last_synchronization_time_{};
+
+  std::uint64_t head_version_ = 0;  // Used by follower_ only.
+  std::jthread follower_;
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "control/http_client.h"
+
+namespace keel::controller {
+
+struct EtcdEntry {
+  std::string key;
+  std::optional<std::string> value;  // Absent for a deletion.
+  Revision revision{};               // Of the key's last change.
+  std::uint64_t version = 0;         // The number of writes since the key was created.
+};
+
+struct EtcdRange {
+  Revision revision{};  // etcd's current revision, even if an earlier one was read.
+  std::vector<EtcdEntry> entries;
+  bool has_more = false;
+};
+
+struct EtcdWrite {
+  std::string key;
+  std::optional<std::string> value;  // Absent to delete the key.
+  // Zero if the key must not exist, and absent for an unconditional write.
+  std::optional<Revision> expected_revision;
+};
+
+// A thread-safe client of etcd's JSON gateway (3.4 and later) that fails over between endpoints.
+// Calls block, and throw Error with kUnavailable.
+class EtcdClient {
+ public:
+  explicit EtcdClient(const std::vector<std::string>& urls);
+
+  // Reads linearizably up to `limit` keys from `key` to before `end_key`, or `key` alone if
+  // `end_key` is empty. A `revision` of zero means the current one.
+  EtcdRange read_range(const std::string& key, const std::string& end_key = "",
+                       std::uint32_t limit = 0, Revision revision = {});
+
+  // Returns the transaction's revision, or nothing if a condition failed. It is not retried, and
+  // after an Error it may still be applied later.
+  std::optional<Revision> commit_writes(std::span<const EtcdWrite> writes);
+
+  enum class WatchEnd : std::uint8_t { kInterrupted, kRejected };
+  // Calls `on_revision` with the changes of each revision from `first_revision` on. Returns
+  // kInterrupted if the connection ends or is silent for a few seconds. Returns kRejected if etcd
+  // has compacted the revisions, or if `on_revision` returns false.
+  WatchEnd watch_range(const std::string& key, const std::string& end_key, Revision first_revision,
+                       const std::function<bool(std::span<const EtcdEntry>)>& on_revision);
+
+  void compact_history(Revision revision);
+  void cancel_calls();
+
+ private:
+  std::string send_request(const std::string& path, std::string body, std::size_t attempt_count);
+
+  control::HttpClient requests_;
+  control::HttpClient watches_;  // Separate, so that an idle watch does not cause a failover.
+};
+
+}  // namespace keel::controller

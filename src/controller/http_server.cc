@@ -1,0 +1,178 @@
+#include "controller/http_server.h"
+
+#include <httplib.h>
+#include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
+
+#include "control/json.h"
+#include "control/protocol.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// httplib occupies a thread with each open connection. Above kKeepAliveCountMax connections,
+// responses ask their clients to close, so that thousands of nodes and hosts share the threads.
+// Above kConnectionCountMax, new connections wait in the kernel's backlog.
+constexpr std::size_t kThreadCount = 128;
+constexpr std::size_t kKeepAliveCountMax = 64;
+constexpr std::size_t kConnectionCountMax = 512;
+constexpr time_t kKeepAliveSeconds = 2;
+constexpr std::size_t kBodyBytesMax = std::size_t{32} << 20;
+
+class ConnectionQueue final : public httplib::TaskQueue {
+ public:
+  explicit ConnectionQueue(std::atomic<std::size_t>& connection_count)
+      : connection_count_(connection_count) {}
+
+  void enqueue(std::function<void()> serve_connection) override {
+    connection_count_.wait(kConnectionCountMax);
+    ++connection_count_;
+    pool_.enqueue([this, serve = std::move(serve_connection)] {
+      serve();
+      --connection_count_;
+      connection_count_.notify_one();
+    });
+  }
+  void shutdown() override { pool_.shutdown(); }
+
+ private:
+  std::atomic<std::size_t>& connection_count_;
+  httplib::ThreadPool pool_{kThreadCount};
+};
+
+int get_http_status(StatusCode code) {
+  switch (code) {
+    case StatusCode::kInvalidArgument:
+      return 400;
+    case StatusCode::kPermissionDenied:
+      return 401;
+    case StatusCode::kNotFound:
+      return 404;
+    case StatusCode::kConflict:
+      return 409;
+    case StatusCode::kInsufficientCapacity:
+      return 422;
+    case StatusCode::kUnavailable:
+      return 503;
+    default:
+      return 500;
+  }
+}
+
+void set_error(httplib::Response& response, StatusCode code, const std::string& message) {
+  response.status = get_http_status(code);
+  response.set_content(
+      control::encode_json(control::ErrorBody{std::string{to_string(code)}, message}),
+      "application/json");
+}
+
+void run_route(const Route& route, const httplib::Request& request, httplib::Response& response) {
+  try {
+    response.set_content(route.handle_request({request.body, request.params}), "application/json");
+  } catch (const Error& error) {
+    set_error(response, error.get_code(), error.what());
+  } catch (const std::exception& error) {
+    spdlog::error("{} failed: {}", route.path, error.what());
+    set_error(response, StatusCode::kInternal, error.what());
+  }
+}
+
+// Gives a body to the errors that httplib itself detects.
+void describe_http_error(const httplib::Request& request, httplib::Response& response) {
+  if (!response.body.empty()) return;
+  if (response.status == 404) {
+    set_error(response, StatusCode::kNotFound,
+              fmt::format("the API has no {:.16} {:.200}", request.method, request.path));
+  } else {
+    set_error(response, StatusCode::kInvalidArgument,
+              fmt::format("the request is malformed or too large (HTTP {}); expected at most {} "
+                          "bytes of application/json",
+                          response.status, kBodyBytesMax));
+  }
+}
+
+bool has_authorization(const httplib::Request& request, const std::string& expected) {
+  const std::string actual = request.get_header_value("Authorization");
+  return actual.size() == expected.size() &&
+         CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
+}
+
+}  // namespace
+
+class HttpServer::Listener : private httplib::Server {
+ public:
+  Listener(Endpoint& endpoint, const std::string& token, const std::vector<Route>& routes) {
+    configure_connections();
+    require_token(token);
+    for (const Route& route : routes) add_route(route);
+    bind_endpoint(endpoint);
+    thread_ = std::jthread([this] { listen_after_bind(); });
+    // stop() has no effect before this.
+    while (!is_running()) std::this_thread::yield();
+  }
+  ~Listener() override { stop(); }
+
+ private:
+  void configure_connections() {
+    new_task_queue = [this] { return new ConnectionQueue(connection_count_); };
+    set_tcp_nodelay(true);
+    set_keep_alive_max_count(std::numeric_limits<std::size_t>::max());
+    set_keep_alive_timeout(kKeepAliveSeconds);
+    set_payload_max_length(kBodyBytesMax);
+    set_error_handler(Handler{describe_http_error});
+    set_post_routing_handler([this](const httplib::Request&, httplib::Response& response) {
+      // A request that was refused early has left its body in the socket.
+      if (connection_count_ > kKeepAliveCountMax || response.status == 401)
+        response.set_header("Connection", "close");
+    });
+    // The default is SO_REUSEPORT, which would let a second controller share the port.
+    set_socket_options([](int socket) {
+      const int is_enabled = 1;
+      setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+    });
+  }
+
+  void require_token(const std::string& token) {
+    set_pre_routing_handler([expected = "Bearer " + token](const httplib::Request& request,
+                                                           httplib::Response& response) {
+      if (has_authorization(request, expected)) return HandlerResponse::Unhandled;
+      set_error(
+          response, StatusCode::kPermissionDenied,
+          "the bearer token is missing or wrong; use the token of the controller's token_file");
+      return HandlerResponse::Handled;
+    });
+  }
+
+  void add_route(const Route& route) {
+    const Handler handler = std::bind_front(run_route, route);
+    if (route.method == Route::Method::kGet) Get(route.path, handler);
+    if (route.method == Route::Method::kPost) Post(route.path, handler);
+    if (route.method == Route::Method::kDelete) Delete(route.path, handler);
+  }
+
+  void bind_endpoint(Endpoint& endpoint) {
+    const std::string text = to_string(endpoint);
+    std::string host = text.substr(0, text.rfind(':'));
+    std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
+    int port = endpoint.port;
+    if (port == 0 ? (port = bind_to_any_port(host)) < 0 : !bind_to_port(host, port)) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("cannot listen on {}: {}; choose another `listen` address", text,
+                              std::generic_category().message(errno)));
+    }
+    endpoint.port = port;
+    ::listen(svr_sock_, SOMAXCONN);  // httplib's backlog of 5 is fixed when it is compiled.
+  }
+
+  std::atomic<std::size_t> connection_count_{0};
+  std::jthread thread_;
+};
+
+HttpServer::HttpServer(const Endpoint& endpoint, const std::string& token,
+                       const std::vector<Route>& routes)
+    : endpoint_(endpoint), listener_(std::make_unique<Listener>(endpoint_, token, routes)) {}
+
+HttpServer::~HttpServer() = default;
+
+}  // namespace keel::controller

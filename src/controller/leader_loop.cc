@@ -1,0 +1,106 @@
+#include "controller/leader_loop.h"
+
+#include <spdlog/spdlog.h>
+
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+constexpr Duration kStepInterval = 100ms;
+
+void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
+  const VolumeRecord& previous = state.get_volume(volume.name);
+  if (volume.lease.epoch != previous.lease.epoch) {
+    spdlog::info("taking lease_epoch={} of volume {:?} for repair; previous holder: {:?}",
+                 to_integer(volume.lease.epoch), volume.name, previous.lease.holder);
+  }
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const std::optional<Candidate>& candidate = volume.stripes[index].candidate;
+    if (candidate == previous.stripes[index].candidate) continue;
+    if (candidate) {
+      spdlog::info("replacing slot {} of stripe {} of volume {:?} on node {:?}",
+                   candidate->replaced_slot, index, volume.name,
+                   state.get_store(candidate->member.store_id).node_name);
+    } else {
+      spdlog::info("cancelling the candidate of stripe {} of volume {:?}", index, volume.name);
+    }
+  }
+}
+
+}  // namespace
+
+LeaderLoop::LeaderLoop(Database& database, std::string name, Duration compaction_interval,
+                       LeaseCallback on_leases)
+    : database_(database),
+      name_(std::move(name)),
+      compaction_interval_(compaction_interval),
+      on_leases_(std::move(on_leases)),
+      election_(name_),
+      thread_([this](const std::stop_token& stop) { run_loop(stop); }) {}
+
+void LeaderLoop::run_loop(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::condition_variable_any stop_signal;
+  std::unique_lock lock(mutex);
+  bool is_failing = false;
+  while (!stop.stop_requested()) {
+    bool has_more_work = false;
+    try {
+      has_more_work = run_step();
+      if (std::exchange(is_failing, false)) spdlog::info("etcd is available again");
+    } catch (const Error& error) {
+      if (!std::exchange(is_failing, true) && !stop.stop_requested())
+        spdlog::warn("{}", error.what());
+    }
+    if (!has_more_work) stop_signal.wait_for(lock, stop, kStepInterval, [] { return false; });
+  }
+}
+
+bool LeaderLoop::run_step() {
+  std::vector<wire::Lease> leases;
+  Revision revision{};
+  const bool is_applied = database_.execute_step([&](const Context& context) {
+    revision = context.state.get_revision();
+    return plan_step(context, leases);
+  });
+  on_leases_(std::move(leases));
+  if (planner_) compact_if_due(revision);
+  return is_applied;
+}
+
+Transaction LeaderLoop::plan_step(const Context& context, std::vector<wire::Lease>& leases) {
+  const bool is_leader = election_.is_leader(context.state);
+  if (is_leader && !planner_) {
+    spdlog::info("controller {:?} is the leader", name_);
+    planner_.emplace(fmt::format("{}#{:016x}", name_, context.generate_random()));
+  } else if (!is_leader && planner_) {
+    spdlog::info("controller {:?} is no longer the leader", name_);
+    planner_.reset();
+    compaction_revision_.reset();
+  }
+  RepairPlan plan = planner_ ? planner_->plan_repairs(context) : RepairPlan{};
+  leases = std::move(plan.leases);
+  if (Transaction renewal = election_.plan_election(context); !renewal.empty()) return renewal;
+  for (const Write& write : plan.transaction)
+    if (const auto* volume = std::get_if<VolumeRecord>(&write.record))
+      log_volume_change(context.state, *volume);
+  return std::move(plan.transaction);
+}
+
+// Compacts up to the revision of one interval ago, which leaves other controllers that long to load
+// a snapshot or resume a watch.
+void LeaderLoop::compact_if_due(Revision revision) {
+  const TimePoint now = BootClock::now();
+  if (compaction_revision_ && now < compaction_time_) return;
+  compaction_time_ = now + compaction_interval_;
+  const std::optional<Revision> previous = std::exchange(compaction_revision_, revision);
+  try {
+    if (previous && *previous < revision) database_.compact_history(*previous);
+  } catch (const Error& error) {
+    // It also fails if etcd's own compaction, or another cluster's, is further along.
+    spdlog::debug("compaction to revision {} failed: {}", to_integer(*previous), error.what());
+  }
+}
+
+}  // namespace keel::controller

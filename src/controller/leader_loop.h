@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "controller/database.h"
+#include "controller/logic/election.h"
+#include "controller/logic/repair_planner.h"
+
+namespace keel::controller {
+
+// The thread of each controller that takes part in the election and, while the controller leads,
+// plans repairs and compacts etcd.
+class LeaderLoop {
+ public:
+  // Receives RepairPlan::leases after each plan, and an empty list while not the leader.
+  using LeaseCallback = std::function<void(std::vector<wire::Lease>)>;
+
+  LeaderLoop(Database& database, std::string name, Duration compaction_interval,
+             LeaseCallback on_leases);
+
+ private:
+  void run_loop(const std::stop_token& stop);
+  // Returns whether more work may be ready at once.
+  bool run_step();
+  Transaction plan_step(const Context& context, std::vector<wire::Lease>& leases);
+  void compact_if_due(Revision revision);
+
+  Database& database_;
+  const std::string name_;
+  const Duration compaction_interval_;
+  const LeaseCallback on_leases_;
+
+  Election election_;
+  std::optional<RepairPlanner> planner_;         // One for each term as the leader.
+  std::optional<Revision> compaction_revision_;  // To be compacted at compaction_time_.
+  TimePoint compaction_time_;
+  std::jthread thread_;
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,123 @@
+#include "controller/record_codec.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/geometry.h"
+#include "control/json_fields.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// A controller that rewrites a record drops the fields that it does not know, so adding a field
+// that must not be lost needs a new version.
+constexpr std::uint32_t kFormatVersion = 1;
+
+template <typename T>
+struct Envelope {
+  std::uint32_t format_version = 0;
+  T record;
+};
+
+}  // namespace
+}  // namespace keel::controller
+
+namespace keel::control {
+
+KEEL_JSON_ENUMERATORS(controller::HolderKind, "none", "client", "repair");
+
+KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost);
+KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
+KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
+                 is_clean, is_available);
+KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
+                 attach_request_ids, report_number, confirmed_revision, is_report_requested);
+KEEL_JSON_FIELDS(controller::VolumeRecord, name, volume_id, size_bytes, tier, qos, p99_budget_us,
+                 volume_key, create_request_id, lease, stripes);
+KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision);
+KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
+                 start_revision, stores, former_stores);
+KEEL_JSON_FIELDS(controller::LeaderRecord, name);
+
+template <>
+struct JsonFields<controller::AdmissionRecord> {
+  static void visit(auto&, auto&&) {}
+};
+
+template <typename T>
+struct JsonFields<controller::Envelope<T>> {
+  static void visit(auto& object, auto&& visitor) {
+    visitor("format_version", object.format_version);
+    visitor("record", object.record);
+  }
+};
+
+}  // namespace keel::control
+
+namespace keel::controller {
+namespace {
+
+void require(bool condition, std::string_view reason) {
+  if (!condition) throw Error(StatusCode::kInternal, std::string{reason});
+}
+
+template <typename T>
+T decode_envelope(const std::string& value) {
+  auto envelope = control::decode_json<Envelope<T>>(value);
+  require(envelope.format_version == kFormatVersion,
+          "its format_version is unknown; upgrade this controller");
+  return std::move(envelope.record);
+}
+
+bool is_valid_stripe(const StripeRecord& stripe) {
+  bool is_valid = true;
+  visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
+    is_valid &=
+        member.member_id != MemberId{} && member.store_id != StoreId{} && slot < wire::kMemberCount;
+  });
+  return is_valid;
+}
+
+Record decode_value(std::string_view key, const std::string& value) {
+  if (key.starts_with(kVolumeKeyPrefix)) {
+    auto volume = decode_envelope<VolumeRecord>(value);
+    require(key.substr(kVolumeKeyPrefix.size()) == volume.name, "its name differs from its key");
+    require(!volume.stripes.empty() && volume.stripes.size() <= kStripeCountMax &&
+                absl::c_all_of(volume.stripes, is_valid_stripe),
+            "its stripes are invalid");
+    return volume;
+  }
+  if (key.starts_with(kNodeKeyPrefix)) {
+    auto node = decode_envelope<NodeRecord>(value);
+    require(key.substr(kNodeKeyPrefix.size()) == node.name, "its name differs from its key");
+    return node;
+  }
+  if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
+  if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);
+  return std::monostate{};  // A key that this version has no use for.
+}
+
+}  // namespace
+
+std::optional<std::string> encode_record(const Record& record) {
+  return std::visit(
+      []<typename T>(const T& value) -> std::optional<std::string> {
+        if constexpr (std::same_as<T, std::monostate>) {
+          return std::nullopt;
+        } else {
+          return control::encode_json(Envelope<T>{kFormatVersion, value});
+        }
+      },
+      record);
+}
+
+Record decode_record(std::string_view key, const std::optional<std::string>& value) {
+  try {
+    return value ? decode_value(key, *value) : std::monostate{};
+  } catch (const Error& error) {
+    throw Error(StatusCode::kInternal,
+                fmt::format("cannot read the record \"{}\": {}", key, error.what()));
+  }
+}
+
+}  // namespace keel::controller
