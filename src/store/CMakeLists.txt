@@ -1,1 +1,1 @@
-keel_add_library(store keel_io)
+keel_add_library(store keel_io absl::btree absl::inlined_vector)

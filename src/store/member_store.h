@@ -116,6 +116,9 @@ class ListOperation : public Operation {
 //
 // Mutations that return bool return false, and change nothing, if the store has no space for the
 // data. All others succeed on a full store, and so do trims.
+//
+// The caller validates network input: blocks lie below kStripeBlockCountMax, layers below 2^24, and
+// the data of a write has the block count of its extent.
 class MemberStore {
  public:
   virtual ~MemberStore() = default;

@@ -37,8 +37,9 @@ enum class StoreStatus : std::uint8_t {
 
 struct StoreUsage {
   std::uint64_t capacity_block_count = 0;  // For data, at the device's size limit.
-  // What may still be written. It includes freed blocks that become reusable after a commit or a
-  // checkpoint, for which writes wait.
+  // What may be written now: a write is refused exactly if it has more blocks. Replaced and trimmed
+  // blocks return with the next checkpoint, which starts early enough that overwrites are refused
+  // only in a nearly full store. Retry a refused write.
   std::uint64_t free_block_count = 0;
 };
 

@@ -1,0 +1,198 @@
+#include "store/allocator.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/assert.h"
+
+namespace keel::store {
+namespace {
+
+constexpr unsigned kWordBits = 64;
+constexpr unsigned kRunProbeCountMax = 64;
+constexpr std::uint64_t kMebibyteBlockCount = (1 << 20) / kBlockBytes;
+constexpr std::uint64_t kGrowthStepBlockCount = 4 * kMebibyteBlockCount;
+
+std::uint64_t get_bit(std::uint64_t address) { return std::uint64_t{1} << address % kWordBits; }
+
+std::uint64_t get_low_bits(std::uint64_t count) {
+  return count == kWordBits ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
+}
+
+std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+// The free space to keep on the device: 8 MiB in an empty store, 256 MiB to 1 GiB in a large one.
+std::uint64_t get_headroom(std::uint64_t data_block_count) {
+  return std::max(std::clamp(data_block_count, 8 * kMebibyteBlockCount, 256 * kMebibyteBlockCount),
+                  std::min(data_block_count / 16, 1024 * kMebibyteBlockCount));
+}
+
+}  // namespace
+
+Address Allocator::allocate() {
+  if (free_count_ == 0) extend(end_address_ + 1);
+  while (true) {
+    const std::uint64_t region_index = block_word_index_ / kRegionWordCount;
+    const std::uint64_t end_word_index = (region_index + 1) * kRegionWordCount;
+    if (regions_[region_index]->free_count > 0) {
+      for (; block_word_index_ < end_word_index; ++block_word_index_) {
+        const unsigned bit_index = std::countr_one(get_used_word(block_word_index_));
+        if (bit_index == kWordBits) continue;
+        mark_used(block_word_index_, get_bit(bit_index));
+        return block_word_index_ * kWordBits + bit_index;
+      }
+    }
+    block_word_index_ = region_index + 1 == regions_.size() ? 0 : end_word_index;
+  }
+}
+
+void Allocator::allocate(std::span<BlockPointer> pointers) {
+  Address run_address = pointers.size() > 1 ? allocate_run(pointers.size()) : 0;
+  for (BlockPointer& pointer : pointers) {
+    pointer.address = run_address != 0 ? run_address++ : allocate();
+  }
+}
+
+// Returns zero if a bounded search finds no run.
+Address Allocator::allocate_run(std::uint32_t block_count) {
+  if (free_count_ < block_count) return 0;
+  for (unsigned probe_count = 0; probe_count < kRunProbeCountMax; ++probe_count) {
+    // A bit of run_starts is set if `length` free blocks start there.
+    std::uint64_t run_starts = ~get_used_word(run_word_index_);
+    for (std::uint32_t length = 1; length < block_count && run_starts != 0;) {
+      const std::uint32_t shift = std::min(length, block_count - length);
+      run_starts &= run_starts >> shift;
+      length += shift;
+    }
+    if (run_starts != 0) {
+      const unsigned bit_index = std::countr_zero(run_starts);
+      mark_used(run_word_index_, get_low_bits(block_count) << bit_index);
+      return run_word_index_ * kWordBits + bit_index;
+    }
+    if (++run_word_index_ * kWordBits >= end_address_) run_word_index_ = first_address_ / kWordBits;
+  }
+  return 0;
+}
+
+void Allocator::mark_used(std::uint64_t word_index, std::uint64_t mask) {
+  get_used_word(word_index) |= mask;
+  const int block_count = std::popcount(mask);
+  regions_[word_index / kRegionWordCount]->free_count -= block_count;
+  free_count_ -= block_count;
+}
+
+void Allocator::mark_free(std::uint64_t word_index, std::uint64_t mask) {
+  std::uint64_t& word = get_used_word(word_index);
+  KEEL_ASSERT((word & mask) == mask);
+  word &= ~mask;
+  const int block_count = std::popcount(mask);
+  regions_[word_index / kRegionWordCount]->free_count += block_count;
+  free_count_ += block_count;
+}
+
+void Allocator::extend(std::uint64_t end_address) {
+  while (regions_.size() * kRegionBlockCount < end_address) {
+    regions_.push_back(std::make_unique<Region>());
+    regions_.back()->used.fill(~std::uint64_t{0});
+  }
+  while (end_address_ < end_address) {
+    const std::uint64_t bit_index = end_address_ % kWordBits;
+    const std::uint64_t block_count = std::min(kWordBits - bit_index, end_address - end_address_);
+    mark_free(end_address_ / kWordBits, get_low_bits(block_count) << bit_index);
+    end_address_ += block_count;
+  }
+}
+
+bool Allocator::free_retired(std::size_t count_max) {
+  for (; count_max > 0 && !retired_.empty(); --count_max) {
+    mark_free(retired_.back() / kWordBits, get_bit(retired_.back()));
+    retired_.pop_back();
+  }
+  return !retired_.empty();
+}
+
+void Allocator::set_mapped(Address address) {
+  Region& region = *regions_[address / kRegionBlockCount];
+  region.mapped[address % kRegionBlockCount / kWordBits] |= get_bit(address);
+  region.is_dirty = true;
+}
+
+void Allocator::clear_mapped(Address address) {
+  const std::size_t word_index = address % kRegionBlockCount / kWordBits;
+  Region* region = address < end_address_ ? regions_[address / kRegionBlockCount].get() : nullptr;
+  if (region == nullptr || (region->mapped[word_index] & get_bit(address)) == 0) {
+    throw make_damage("a map points to address={}, which is not allocated to it", address);
+  }
+  region->mapped[word_index] &= ~get_bit(address);
+  region->is_dirty = true;
+  retire(address);
+}
+
+void Allocator::claim(Address address) {
+  if (address < first_address_ || address >= io_queue_.get_block_count()) {
+    throw make_damage("address={} is outside the data area [{}, {})", address, first_address_,
+                      io_queue_.get_block_count());
+  }
+  extend(std::uint64_t{address} + 1);
+  if ((get_used_word(address / kWordBits) & get_bit(address)) != 0) {
+    throw make_damage("address={} is allocated twice", address);
+  }
+  mark_used(address / kWordBits, get_bit(address));
+}
+
+void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitmap& mapped) {
+  extend(std::min<std::uint64_t>((index + 1) * kRegionBlockCount, io_queue_.get_block_count()));
+  if (index >= regions_.size()) {
+    throw make_damage("bitmap page {} is beyond the device's block_count={}", index, end_address_);
+  }
+  Region& region = *regions_[index];
+  for (std::size_t word_index = 0; word_index < kRegionWordCount; ++word_index) {
+    if ((region.used[word_index] & mapped[word_index]) != 0) {
+      throw make_damage("bitmap page {} names a block that is in use or outside the device", index);
+    }
+    mark_used(index * kRegionWordCount + word_index, mapped[word_index]);
+  }
+  region.mapped = mapped;
+  region.pointer = pointer;
+}
+
+StoreUsage Allocator::get_usage() const {
+  const std::uint64_t limit = io_queue_.get_block_count_limit();
+  // The fixed reserve is for metadata that a full store must still accept: trims and members.
+  const std::uint64_t usable_count = subtract_saturating(limit, limit / 64 + 24);
+  // The checkpoint of an empty store has one page.
+  const std::uint64_t capacity = subtract_saturating(usable_count, first_address_ + 1);
+  const std::uint64_t free_count =
+      subtract_saturating(usable_count, get_used_count() + reserved_count_ + map_page_count_);
+  return {.capacity_block_count = capacity, .free_block_count = std::min(free_count, capacity)};
+}
+
+std::uint64_t Allocator::get_target_block_count() const {
+  const std::uint64_t target = get_used_count() + get_headroom(get_used_count() - first_address_);
+  return std::min(divide_rounding_up(target, kGrowthStepBlockCount) * kGrowthStepBlockCount,
+                  io_queue_.get_block_count_limit());
+}
+
+bool Allocator::needs_growth() const { return get_target_block_count() > requested_block_count_; }
+
+void Allocator::grow_device() {
+  if (needs_growth()) {
+    requested_block_count_ = get_target_block_count();
+    if (requested_block_count_ > io_queue_.get_block_count()) {
+      io_queue_.request_block_count(requested_block_count_);
+    }
+  }
+
+  const std::uint64_t device_block_count = io_queue_.get_block_count();
+  extend(std::min(device_block_count, requested_block_count_));
+  if (end_address_ > device_block_count && end_address_ > io_queue_.get_block_count_limit()) {
+    throw Failure(StoreStatus::kFailed,
+                  fmt::format("store needs block_count={}, but its device is limited to {}; free "
+                              "space on the file system or raise the limit, and restart the node",
+                              end_address_, io_queue_.get_block_count_limit()));
+  }
+}
+
+}  // namespace keel::store

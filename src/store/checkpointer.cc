@@ -1,0 +1,190 @@
+#include "store/checkpointer.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "store/codec.h"
+#include "store/superblock.h"
+
+namespace keel::store {
+namespace {
+
+constexpr Duration kCheckpointDelay = 1s;
+// Bounds the memory of the deltas and the space that replaced blocks occupy.
+constexpr std::uint64_t kUpdateCountPerLogBlock = 8;
+// Batches of TreeMerger::collect_garbage per checkpoint.
+constexpr unsigned kGarbageBatchCountMin = 4;
+constexpr unsigned kGarbageBatchCountMax = 512;
+constexpr std::size_t kFreeBatchSize = 64;
+
+}  // namespace
+
+// ---- When ----
+
+bool Checkpointer::needs_timer() const {
+  return timer_deadline_ == kNever && (is_scheduled_ || store_.member_context.changes.has_garbage);
+}
+
+// Whether free space might run out before a checkpoint has returned what the updates replaced.
+bool Checkpointer::is_space_short() const {
+  const std::uint64_t recoverable_count =
+      store_.member_context.changes.update_count + store_.allocator.get_reserved_count();
+  return store_.allocator.get_usage().free_block_count < 2 * recoverable_count + kChunkBlockCount;
+}
+
+TimePoint Checkpointer::get_deadline() const {
+  const Changes& changes = store_.member_context.changes;
+  const LogWriter& log = store_.log_writer;
+  const bool is_due = 2 * log.get_used_block_count() >= log.get_block_count() ||
+                      changes.update_count >= kUpdateCountPerLogBlock * log.get_block_count() ||
+                      changes.has_long_trim_list || !store_.garbage.empty() ||
+                      (changes.update_count > 0 && is_space_short());
+  return is_due || needs_timer() ? kImmediately : timer_deadline_;
+}
+
+void Checkpointer::poll(TimePoint now) {
+  if (needs_timer()) timer_deadline_ = now + kCheckpointDelay;
+  if (store_.runner.is_idle() && get_deadline() <= now) store_.runner.start(write_checkpoint());
+}
+
+// ---- How ----
+
+Task Checkpointer::write_checkpoint() {
+  is_scheduled_ = false;
+  timer_deadline_ = kNever;
+  const LogPosition position = store_.log_writer.seal();
+  const StoreState state = store_.state;
+  store_.directory.start_checkpoint();
+  store_.allocator.start_checkpoint();
+
+  for (std::size_t index = 0; index < store_.directory.get_bucket_count(); ++index) {
+    if (store_.directory.get_bucket(index).flags.is_in_checkpoint) co_await write_bucket(index);
+    co_await store_.runner.charge(kItemCost);
+  }
+  co_await collect_garbage();
+  co_await write_bitmap();
+  co_await write_root(state);
+
+  while (store_.cache.has_unwritten_pages() || !store_.log_writer.is_flushed(position)) {
+    co_await store_.runner.wait();
+  }
+  store_.superblock.checkpoint_position = position;
+  store_.superblock.root = store_.root_chain.head;
+  co_await write_superblock(store_);
+  store_.log_writer.truncate(position);
+  // Until its group is durable, the log writer answers reads of an address from memory.
+  while (store_.log_writer.get_durable_position() < position) co_await store_.runner.wait();
+  co_await free_retired_blocks();
+}
+
+Task Checkpointer::write_bucket(std::size_t bucket_index) {
+  Bucket& bucket = store_.directory.get_bucket(bucket_index);
+  co_await tree_merger_.prefetch_leaves(bucket);
+
+  chain_bytes_.clear();
+  for (std::size_t member_index = 0; member_index < bucket.members.size();) {
+    Member& member = *bucket.members[member_index];
+    const Member::Snapshot* snapshot = member.get_snapshot();
+    if (snapshot == nullptr) break;  // The remaining members are younger than the checkpoint.
+    co_await tree_merger_.merge_member(member, *snapshot);
+    const Duration cost = 8 * kItemCost + kPageCost * snapshot->encoding.size() / kBlockBytes;
+    if (snapshot->is_deleted) {
+      store_.directory.destroy_deleted_member(bucket_index, member_index);
+    } else {
+      append_bytes(chain_bytes_, get_object_bytes(member.get_root()));
+      append_bytes(chain_bytes_, snapshot->encoding);
+      ++member_index;
+    }
+    co_await store_.runner.charge(cost);
+  }
+  bucket.flags.is_in_checkpoint = false;
+  co_await write_chain(bucket.chain);
+}
+
+// Leaves the rest of the garbage to later checkpoints when commits or writes need this one to end.
+Task Checkpointer::collect_garbage() {
+  const LogWriter& log = store_.log_writer;
+  const std::uint64_t initial_log_use = log.get_used_block_count();
+  for (unsigned count = 0; count < kGarbageBatchCountMax && !store_.garbage.empty(); ++count) {
+    const bool is_log_filling =
+        8 * (log.get_used_block_count() - initial_log_use) >= log.get_block_count() ||
+        4 * log.get_used_block_count() >= 3 * log.get_block_count();
+    if (count >= kGarbageBatchCountMin && (is_log_filling || is_space_short())) break;
+    co_await tree_merger_.collect_garbage();
+  }
+}
+
+Task Checkpointer::write_bitmap() {
+  for (std::size_t index = 0; index < store_.allocator.get_region_count(); ++index) {
+    Allocator::Region& region = store_.allocator.get_region(index);
+    co_await store_.runner.charge(region.is_dirty ? kPageCost : kItemCost);
+    if (!std::exchange(region.is_dirty, false)) continue;
+
+    if (region.pointer.address != 0) retire_page(std::exchange(region.pointer, {}).address);
+    if (region.mapped == Allocator::Bitmap{}) continue;
+    while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
+    region.pointer = store_.cache.write(store_.allocator.allocate(),
+                                        store_.buffer_pool.copy(get_object_bytes(region.mapped)));
+  }
+}
+
+Task Checkpointer::write_root(StoreState state) {
+  const RootHeader header{.state = state,
+                          .map_page_count = store_.allocator.get_map_page_count(),
+                          .bitmap_page_count = store_.allocator.get_region_count(),
+                          .bucket_count = store_.directory.get_bucket_count(),
+                          .garbage_count = store_.garbage.size()};
+  chain_bytes_.clear();
+  append_bytes(chain_bytes_, get_object_bytes(header));
+  for (std::size_t index = 0; index < header.bitmap_page_count; ++index) {
+    append_bytes(chain_bytes_, get_object_bytes(store_.allocator.get_region(index).pointer));
+    co_await store_.runner.charge(kItemCost);
+  }
+  for (std::size_t index = 0; index < header.bucket_count; ++index) {
+    append_bytes(chain_bytes_, get_object_bytes(store_.directory.get_bucket(index).chain.head));
+    co_await store_.runner.charge(kItemCost);
+  }
+  for (const Subtree& subtree : store_.garbage) {
+    append_bytes(chain_bytes_, get_object_bytes(subtree));
+    co_await store_.runner.charge(kItemCost);
+  }
+  co_await write_chain(store_.root_chain);
+}
+
+// Replaces `chain` with chain_bytes_, last page first, because each page holds the next's checksum.
+Task Checkpointer::write_chain(Chain& chain) {
+  for (const Address address : chain.addresses) retire_page(address);
+  chain.addresses.clear();
+  chain.head = {};
+
+  for (std::size_t end = chain_bytes_.size(); end > 0;) {
+    while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
+    const std::size_t start = (end - 1) / kChainPayloadBytesMax * kChainPayloadBytesMax;
+    const ChainHeader header{.next = chain.head, .payload_bytes = end - start};
+    Buffer page = store_.buffer_pool.allocate(1);
+    std::byte* bytes = page.get_bytes().data();
+    std::memset(bytes, 0, kBlockBytes);
+    std::memcpy(bytes, &header, sizeof(header));
+    std::memcpy(bytes + sizeof(header), chain_bytes_.data() + start, header.payload_bytes);
+    chain.head = store_.cache.write(store_.allocator.allocate(), std::move(page));
+    chain.addresses.push_back(chain.head.address);
+    end = start;
+    co_await store_.runner.charge(kPageCost);
+  }
+}
+
+void Checkpointer::retire_page(Address address) {
+  store_.allocator.retire(address);
+  store_.cache.evict(address);
+}
+
+Task Checkpointer::free_retired_blocks() {
+  store_.reader.start_epoch();
+  while (store_.reader.is_previous_epoch_active()) co_await store_.runner.wait();
+  co_await tree_merger_.evict_replaced_pages();
+  while (store_.allocator.free_retired(kFreeBatchSize)) {
+    co_await store_.runner.charge(kFreeBatchSize * kItemCost);
+  }
+}
+
+}  // namespace keel::store

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "store/components.h"
+#include "store/tree_merger.h"
+
+namespace keel::store {
+
+// Saves the exact state of the store at one log position, while mutations continue. A checkpoint
+// truncates the log, and frees the blocks that were replaced before it started.
+class Checkpointer {
+ public:
+  explicit Checkpointer(Components& store) : store_(store), tree_merger_(store) {}
+
+  // Has a checkpoint start within a second, so that an idle store frees its replaced blocks, and
+  // so that recovery can tell corruption of the last commit from a torn write.
+  void schedule() { is_scheduled_ = true; }
+
+  // Returns when the next checkpoint is due, provided that none is running.
+  TimePoint get_deadline() const;
+  // Starts a checkpoint if one is due and none is running.
+  void poll(TimePoint now);
+
+ private:
+  bool needs_timer() const;
+  bool is_space_short() const;
+
+  Task write_checkpoint();
+  Task write_bucket(std::size_t bucket_index);
+  Task collect_garbage();
+  Task write_bitmap();
+  Task write_root(StoreState state);
+  Task write_chain(Chain& chain);
+  void retire_page(Address address);
+  Task free_retired_blocks();
+
+  Components& store_;
+  TreeMerger tree_merger_;
+  std::vector<std::byte> chain_bytes_;  // The input of write_chain.
+  bool is_scheduled_ = false;
+  TimePoint timer_deadline_ = kNever;
+};
+
+}  // namespace keel::store

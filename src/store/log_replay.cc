@@ -1,0 +1,209 @@
+#include "store/log_replay.h"
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "store/codec.h"
+
+namespace keel::store {
+namespace {
+
+constexpr std::uint32_t kReadBlockCount = 256;
+
+struct alignas(kBlockBytes) Block {
+  std::array<std::byte, kBlockBytes> bytes;
+};
+
+struct Record {
+  RecordHeader header;
+  StoredWrite write;
+  MemberRecord member_record;
+};
+
+Record read_record(Decoder& decoder) {
+  Record record{.header = decoder.read<RecordHeader>(), .write = {}, .member_record = {}};
+  if (has_write(record.header.type)) {
+    record.write = decoder.read_write();
+  } else if (record.header.type == RecordType::kCreateMember) {
+    record.member_record = decode_member_record(decoder.read<StoredMemberRecord>());
+  }
+  return record;
+}
+
+class LogReplay {
+ public:
+  explicit LogReplay(Components& store)
+      : store_(store),
+        superblock_(store.superblock),
+        blocks_(std::make_unique_for_overwrite<Block[]>(superblock_.log_block_count)),
+        durable_position_(superblock_.open_position) {}
+
+  Task replay(LogPosition& position) {
+    co_await read_log();
+    const LogPosition end_position = superblock_.checkpoint_position + superblock_.log_block_count;
+    for (position = superblock_.checkpoint_position; position < end_position; ++position) {
+      const std::optional<LogHeader> header = decode_header(position);
+      if (header) durable_position_ = std::max(durable_position_, header->durable_position);
+      co_await store_.runner.charge(kPageCost / 4);
+    }
+
+    for (position = superblock_.checkpoint_position; position < end_position; ++position) {
+      const std::optional<LogHeader> header = decode_header(position);
+      if (!header) break;
+      const Bytes records =
+          get_block(position).first(header->size_bytes).subspan(sizeof(LogHeader));
+      if (position >= durable_position_) {
+        std::uint32_t data_checksum = 0;
+        co_await compute_data_checksum(records, data_checksum);
+        if (data_checksum != header->data_checksum) break;
+      }
+      for (Decoder decoder(records); !decoder.is_at_end();) {
+        apply(read_record(decoder));
+        co_await store_.runner.charge(16 * kItemCost);
+      }
+    }
+    if (position < durable_position_) {
+      throw make_damage("the log is invalid at position={}, but was durable up to position={}",
+                        position, durable_position_);
+    }
+  }
+
+ private:
+  Bytes get_block(LogPosition position) const {
+    return blocks_[position % superblock_.log_block_count].bytes;
+  }
+
+  Task read_log() {
+    for (std::uint32_t index = 0; index < superblock_.log_block_count; index += kReadBlockCount) {
+      const std::span<Block> blocks{&blocks_[index],
+                                    std::min(kReadBlockCount, superblock_.log_block_count - index)};
+      co_await store_.io_queue.transfer_blocks(store_.runner, IoKind::kMetadataRead,
+                                               kLogAddress + index, std::as_writable_bytes(blocks));
+    }
+  }
+
+  // Returns nothing for a block that is torn, or left from an earlier format, pass or crash.
+  std::optional<LogHeader> decode_header(LogPosition position) const {
+    const Bytes block = get_block(position);
+    const auto header = Decoder{block}.read<LogHeader>();
+    const bool is_current =
+        header.magic == kLogMagic && header.store_id == superblock_.store_id &&
+        header.position == position &&
+        (position < superblock_.open_position || header.open_count == superblock_.open_count);
+    if (!is_current || header.size_bytes < sizeof(LogHeader) || header.size_bytes > kBlockBytes ||
+        header.checksum !=
+            compute_checksum(block.first(header.size_bytes).subspan(kChecksumEndOffset))) {
+      return std::nullopt;
+    }
+    return header;
+  }
+
+  // Reads the data blocks that `records` point to.
+  Task compute_data_checksum(Bytes records, std::uint32_t& checksum) {
+    std::vector<Address> addresses;
+    for (Decoder decoder(records); !decoder.is_at_end();) {
+      const Record record = read_record(decoder);
+      for (const BlockPointer& pointer : record.write.get_pointers()) {
+        if (pointer.address >= store_.io_queue.get_block_count()) {
+          throw make_damage("the log points to address={}, beyond the device", pointer.address);
+        }
+        addresses.push_back(pointer.address);
+      }
+    }
+
+    std::vector<Block> data(addresses.size());
+    Transfer transfer;
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      // A read error must not pass for a torn write, which would discard the group.
+      store_.io_queue.add(transfer, IoKind::kMetadataRead, addresses[index], data[index].bytes);
+    }
+    store_.io_queue.flush();
+    while (!transfer.is_done()) co_await store_.runner.wait();
+    for (const Block& block : data) checksum = compute_checksum(block.bytes, checksum);
+  }
+
+  void apply(const Record& record) {
+    const RecordHeader& header = record.header;
+    switch (header.type) {
+      case RecordType::kSetGeneration:
+        store_.state.generation = header.value;
+        break;
+      case RecordType::kSetReconciledRevision:
+        store_.state.reconciled_revision = Revision{header.value};
+        break;
+      case RecordType::kCreateMember:
+        create_member(record.member_record);
+        break;
+      case RecordType::kDeleteMember:
+        store_.directory.delete_member(get_member(header).get_record().member_id);
+        break;
+      case RecordType::kStage:
+        staged_writes_.push_back(record.write);
+        break;
+      case RecordType::kAcceptView:
+        accept_view(header);
+        break;
+      case RecordType::kAppend:
+      case RecordType::kMerge:
+      case RecordType::kRepair:
+        apply_write(get_member(header), header.type, record.write);
+        break;
+      default:
+        get_member(header).apply_record(header.type, header.value);
+    }
+  }
+
+  Member& get_member(const RecordHeader& header) const {
+    Member* member = store_.directory.find_member(header.member_id);
+    if (member == nullptr) {
+      throw make_damage("the log names the unknown member_id={}", to_integer(header.member_id));
+    }
+    return *member;
+  }
+
+  void create_member(const MemberRecord& record) {
+    if (store_.directory.find_member(record.member_id) != nullptr) {
+      throw make_damage("the log creates member_id={} twice", to_integer(record.member_id));
+    }
+    store_.directory.create_member(record);
+  }
+
+  void apply_write(Member& member, RecordType type, const StoredWrite& write) {
+    for (const BlockPointer& pointer : write.get_pointers()) {
+      store_.allocator.claim(pointer.address);
+    }
+    member.apply_write(type, write);
+  }
+
+  // Earlier kStage records belong to an accept_view that a crash interrupted.
+  void accept_view(const RecordHeader& header) {
+    if (header.staged_count > staged_writes_.size()) {
+      throw make_damage("a view has staged_count={}, but the log holds {} staged writes",
+                        header.staged_count, staged_writes_.size());
+    }
+    Member& member = get_member(header);
+    member.apply_record(RecordType::kAcceptView, header.value);
+    for (const StoredWrite& write : std::span{staged_writes_}.last(header.staged_count)) {
+      apply_write(member, RecordType::kAppend, write);
+    }
+    staged_writes_.clear();
+  }
+
+  Components& store_;
+  const Superblock& superblock_;
+  std::unique_ptr<Block[]> blocks_;
+  LogPosition durable_position_;  // The groups below it are known to be complete.
+  std::vector<StoredWrite> staged_writes_;
+};
+
+}  // namespace
+
+Task replay_log(Components& store, LogPosition& end_position) {
+  LogReplay replay(store);
+  co_await replay.replay(end_position);
+}
+
+}  // namespace keel::store

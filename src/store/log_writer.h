@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/buffer_pool.h"
+#include "store/io_queue.h"
+
+namespace keel::store {
+
+// Makes mutations durable in groups. A group is one log block of records and the data of its
+// writes, all written in parallel. Groups become durable in order.
+class LogWriter {
+ public:
+  LogWriter(IoQueue& io_queue, BufferPool& buffer_pool)
+      : io_queue_(io_queue), buffer_pool_(buffer_pool) {}
+
+  // Continues the log at superblock.open_position.
+  void open(const Superblock& superblock);
+
+  void add_record(const RecordHeader& header, Bytes body = {});
+  void add_write(RecordType type, MemberId member_id, const StoredWrite& write, Buffer data);
+
+  CommitIndex request_commit() { return CommitIndex{requested_index_ = mutation_count_}; }
+  CommitIndex get_durable_index() const { return CommitIndex{durable_index_}; }
+
+  // Returns the data of a block whose write may not have completed, or nothing.
+  Bytes find_unwritten_block(Address address) const;
+
+  bool has_work() const;
+  void poll();
+
+  // Ends the open group. Returns the position of the next one.
+  LogPosition seal();
+  // Whether the groups below `position` have written all that they can without a checkpoint: their
+  // data, and their log block unless the log is full.
+  bool is_flushed(LogPosition position) const;
+  // Reuses the log below `position`, which a durable checkpoint includes.
+  void truncate(LogPosition position) { checkpoint_position_ = position; }
+
+  LogPosition get_durable_position() const { return durable_position_; }
+  std::uint64_t get_block_count() const { return block_count_; }
+  // It exceeds get_block_count() while groups wait for a checkpoint.
+  std::uint64_t get_used_block_count() const { return next_position_ - checkpoint_position_; }
+
+ private:
+  // A group is sealed, and written without a commit request, when it has this much data.
+  static constexpr std::uint32_t kGroupDataBlockCount = 32;
+  // While this many groups are not durable, the open group collects further commit requests.
+  static constexpr std::uint64_t kPendingGroupCountMax = 4;
+  static constexpr unsigned kPollGroupCountMax = 4;
+
+  struct DataWrite {
+    Buffer data;
+    std::array<Address, kChunkBlockCount> addresses;
+  };
+
+  struct Group : Transfer, ListNode<> {
+    explicit Group(Buffer log_block) : block(std::move(log_block)) {}
+
+    Buffer block;
+    LogHeader header{.size_bytes = sizeof(LogHeader)};
+    std::uint64_t commit_index = 0;
+    std::uint32_t data_block_count = 0;
+    Address address_max = 0;
+    boost::container::static_vector<DataWrite, kGroupDataBlockCount> writes;
+  };
+
+  bool can_seal() const;
+  bool can_submit_data() const;
+  bool can_submit_log_block() const;
+  bool can_retire() const;
+  void submit_data(Group& group);
+  void submit_log_block(Group& group);
+  void retire(Group& group);
+
+  IoQueue& io_queue_;
+  BufferPool& buffer_pool_;
+  StoreId store_id_{};
+  std::uint32_t open_count_ = 0;
+  std::uint64_t block_count_ = 0;
+
+  LogPosition checkpoint_position_ = 0;
+  LogPosition durable_position_ = 0;
+  LogPosition next_position_ = 0;
+  std::uint64_t mutation_count_ = 0;
+  std::uint64_t requested_index_ = 0;
+  std::uint64_t sealed_index_ = 0;
+  std::uint64_t durable_index_ = 0;
+
+  // A group passes through these stages in order.
+  ObjectPool<Group> group_pool_;
+  Group* open_group_ = nullptr;
+  IntrusiveList<Group> sealed_groups_;    // They wait for the device to grow.
+  IntrusiveList<Group> unlogged_groups_;  // Their data is submitted; they wait for log space.
+  IntrusiveList<Group> logged_groups_;    // They wait for the device.
+  absl::flat_hash_map<Address, const std::byte*> unwritten_blocks_;
+};
+
+}  // namespace keel::store

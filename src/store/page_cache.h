@@ -1,0 +1,124 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <boost/intrusive/unordered_set.hpp>
+#include <deque>
+#include <vector>
+
+#include "base/buffer_pool.h"
+#include "store/io_queue.h"
+
+namespace keel::store {
+
+// Caches metadata pages by address. A page never changes once it has an address, so the cache has
+// no dirty state: it can evict any page that is not pinned or being transferred.
+class PageCache {
+  struct Page;
+
+ public:
+  // Keeps a page in memory.
+  class Pin {
+   public:
+    Pin() = default;
+    Pin(Pin&& other) noexcept : page_(std::exchange(other.page_, nullptr)) {}
+    Pin& operator=(Pin&& other) noexcept {
+      std::swap(page_, other.page_);
+      return *this;
+    }
+    ~Pin() {
+      if (page_ != nullptr) --page_->pin_count;
+    }
+
+    bool has_page() const { return page_ != nullptr; }
+    // A page that is unreadable or fails its checksum fails the store and is never loaded.
+    bool is_loaded() const { return page_->is_loaded; }
+    // Both require is_loaded().
+    Bytes get_bytes() const { return page_->data.get_bytes(); }
+    template <typename T>
+    const T& get() const {
+      return *reinterpret_cast<const T*>(get_bytes().data());
+    }
+
+   private:
+    friend class PageCache;
+
+    explicit Pin(Page& page) : page_(&page) { ++page.pin_count; }
+
+    Page* page_ = nullptr;
+  };
+
+  PageCache(IoQueue& io_queue, BufferPool& buffer_pool, FailureLatch& failure_latch,
+            std::uint64_t capacity_bytes);
+
+  std::size_t get_capacity() const { return capacity_; }
+
+  // Returns the page, and starts to read it unless it is cached.
+  Pin load(BlockPointer pointer);
+  // Caches `data`, one block, and queues it for writing to `address`.
+  BlockPointer write(Address address, Buffer data);
+  void evict(Address address);
+
+  // Submits queued pages, in few and small requests.
+  void submit_writes();
+  bool is_write_queue_full() const { return unwritten_count_ >= kUnwrittenCountMax; }
+  bool has_unwritten_pages() const { return unwritten_count_ > 0; }
+
+ private:
+  static constexpr std::size_t kUnwrittenCountMax = 32;
+  static constexpr std::size_t kWriteRequestCountMax = 6;
+  static constexpr std::size_t kWritePageCountMax = 8;
+
+  using HashNode = boost::intrusive::unordered_set_base_hook<>;
+
+  struct Page : Transfer, ListNode<>, HashNode {
+    Page(PageCache& owner, BlockPointer page_pointer, Buffer page_data)
+        : cache(owner), pointer(page_pointer), data(std::move(page_data)) {}
+    void on_done() override { cache.verify(*this); }
+
+    PageCache& cache;
+    BlockPointer pointer;
+    Buffer data;
+    std::uint32_t pin_count = 0;
+    bool is_loaded = false;
+    bool is_referenced = false;
+  };
+
+  struct PageWrite : Transfer {
+    explicit PageWrite(PageCache& owner) : cache(owner) {}
+    void on_done() override { cache.finish_write(*this); }
+
+    PageCache& cache;
+    boost::container::static_vector<Pin, kWritePageCountMax> pins;
+  };
+
+  struct AddressOfPage {
+    using type = Address;
+    Address operator()(const Page& page) const { return page.pointer.address; }
+  };
+  // Its bucket count is fixed, because a rehash would stall the core.
+  using PageTable =
+      boost::intrusive::unordered_set<Page, boost::intrusive::key_of_value<AddressOfPage>,
+                                      boost::intrusive::power_2_buckets<true>>;
+
+  Page& insert(BlockPointer pointer, Buffer data);
+  void make_room();
+  void remove(Page& page);
+  void verify(Page& page);
+  void finish_write(PageWrite& write);
+
+  IoQueue& io_queue_;
+  BufferPool& buffer_pool_;
+  FailureLatch& failure_latch_;
+  std::size_t capacity_;
+  ObjectPool<Page> page_pool_;
+  std::vector<PageTable::bucket_type> hash_buckets_;
+  PageTable page_table_;
+  IntrusiveList<Page> eviction_queue_;  // All pages, for second-chance replacement.
+  std::size_t page_count_ = 0;
+  ObjectPool<PageWrite> write_pool_;
+  std::deque<Pin> write_queue_;
+  std::size_t write_request_count_ = 0;
+  std::size_t unwritten_count_ = 0;
+};
+
+}  // namespace keel::store

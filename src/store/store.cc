@@ -1,0 +1,153 @@
+#include "store/store.h"
+
+#include "store/checkpointer.h"
+#include "store/codec.h"
+#include "store/components.h"
+#include "store/recovery.h"
+
+namespace keel::store {
+namespace {
+
+class DeviceStore final : public Store {
+ public:
+  DeviceStore(io::Device& device, BufferPool& buffer_pool, const StoreOptions& options)
+      : store_(device, buffer_pool, options.map_cache_bytes), checkpointer_(store_) {
+    store_.runner.start(recover_or_format(store_, options));
+  }
+
+  StoreStatus get_status() const override {
+    if (const Failure* failure = store_.failure_latch.get_failure()) return failure->status;
+    return is_open_ ? StoreStatus::kReady : StoreStatus::kOpening;
+  }
+  std::string get_error() const override {
+    const Failure* failure = store_.failure_latch.get_failure();
+    return failure == nullptr ? "" : failure->what();
+  }
+
+  StoreId get_store_id() const override { return store_.superblock.store_id; }
+  StoreUsage get_usage() const override { return store_.allocator.get_usage(); }
+  TimePoint get_oldest_request_time() const override {
+    return store_.io_queue.get_oldest_request_time();
+  }
+
+  std::uint64_t get_generation() const override { return store_.state.generation; }
+  void raise_generation() override {
+    store_.log_writer.add_record(
+        {.type = RecordType::kSetGeneration, .value = ++store_.state.generation});
+  }
+
+  Revision get_reconciled_revision() const override { return store_.state.reconciled_revision; }
+  void set_reconciled_revision(Revision revision) override {
+    store_.state.reconciled_revision = revision;
+    store_.log_writer.add_record(
+        {.type = RecordType::kSetReconciledRevision, .value = to_integer(revision)});
+  }
+
+  std::vector<MemberStore*> list_members() override { return store_.directory.list_members(); }
+  MemberStore* find_member(MemberId member_id) override {
+    return store_.directory.find_member(member_id);
+  }
+
+  MemberStore& create_member(const MemberRecord& record) override {
+    store_.log_writer.add_record({.type = RecordType::kCreateMember, .member_id = record.member_id},
+                                 get_object_bytes(encode_member_record(record)));
+    return store_.directory.create_member(record);
+  }
+
+  void delete_member(MemberId member_id) override {
+    if (find_member(member_id) == nullptr) return;
+    store_.log_writer.add_record({.type = RecordType::kDeleteMember, .member_id = member_id});
+    store_.directory.delete_member(member_id);
+  }
+
+  CommitIndex request_commit() override {
+    schedule_checkpoint();
+    return store_.log_writer.request_commit();
+  }
+  CommitIndex get_durable_index() const override { return store_.log_writer.get_durable_index(); }
+
+  bool poll(TimePoint now) override {
+    if (has_failed()) return false;
+    try {
+      const bool has_worked = poll_components(now);
+      store_.io_queue.stamp_requests(now);
+      return has_worked;
+    } catch (const Failure& failure) {
+      store_.failure_latch.report(failure);
+      return true;
+    }
+  }
+
+  TimePoint get_next_deadline() const override {
+    if (has_failed()) return kNever;
+    if (store_.io_queue.needs_poll() || store_.runner.is_runnable() || store_.reader.has_work() ||
+        store_.log_writer.has_work() || get_device_size() != polled_device_size_) {
+      return kImmediately;
+    }
+    if (is_open_ && store_.allocator.needs_growth()) return kImmediately;
+    return store_.runner.is_idle() ? checkpointer_.get_deadline() : kNever;
+  }
+
+ private:
+  // The device's block count and its limit.
+  using DeviceSize = std::pair<std::uint64_t, std::uint64_t>;
+
+  DeviceSize get_device_size() const {
+    return {store_.io_queue.get_block_count(), store_.io_queue.get_block_count_limit()};
+  }
+  bool has_failed() const { return store_.failure_latch.get_failure() != nullptr; }
+
+  void schedule_checkpoint() {
+    if (store_.member_context.changes.has_member_change) checkpointer_.schedule();
+  }
+
+  bool poll_components(TimePoint now) {
+    const DeviceSize device_size = get_device_size();
+    const bool is_resized = std::exchange(polled_device_size_, device_size) != device_size;
+    const bool has_completion = store_.io_queue.take_completion_flag();
+    if (has_completion) store_.reader.check_waiting_jobs();
+
+    bool has_worked = is_resized || has_completion;
+    if (store_.reader.has_work()) {
+      store_.reader.poll();
+      has_worked = true;
+    }
+    if (store_.log_writer.has_work()) {
+      store_.log_writer.poll();
+      has_worked = true;
+    }
+    // Whatever a background task waits for is one of the events above.
+    if (has_worked) store_.runner.wake();
+    if (has_failed()) return true;
+
+    has_worked |= poll_background(now);
+    if (is_open_) store_.allocator.grow_device();
+    return has_worked;
+  }
+
+  bool poll_background(TimePoint now) {
+    if (is_open_) checkpointer_.poll(now);
+    if (!store_.runner.is_runnable()) return false;
+    store_.runner.run_slice();
+    store_.cache.submit_writes();
+    if (!is_open_ && store_.runner.is_idle()) {
+      is_open_ = true;
+      schedule_checkpoint();
+    }
+    return true;
+  }
+
+  Components store_;
+  Checkpointer checkpointer_;
+  DeviceSize polled_device_size_;
+  bool is_open_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_store(io::Device& device, BufferPool& buffer_pool,
+                                  const StoreOptions& options) {
+  return std::make_unique<DeviceStore>(device, buffer_pool, options);
+}
+
+}  // namespace keel::store

@@ -1,0 +1,292 @@
+#include "store/tree_merger.h"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+namespace keel::store {
+namespace {
+
+constexpr std::size_t kLoadCountMax = 6;
+constexpr std::size_t kRemovalBatchSize = 64;
+
+template <typename Page>
+Page& get_page(const Buffer& buffer) {
+  return *reinterpret_cast<Page*>(buffer.get_bytes().data());
+}
+
+std::span<MapEntry> get_entries(const Buffer& page, unsigned level) {
+  if (level == kLeafLevel) return get_page<LeafPage>(page).entries;
+  return get_page<InteriorPage>(page).entries;
+}
+
+// Fills `page` with the children of a subtree that has no page.
+void expand_subtree(const Subtree& subtree, const Buffer& page) {
+  std::memset(page.get_bytes().data(), 0, kBlockBytes);
+  for (MapEntry& entry : get_entries(page, subtree.level)) entry.sequence = subtree.entry.sequence;
+}
+
+}  // namespace
+
+// ---- Prefetching ----
+
+Task TreeMerger::prefetch_leaves(Bucket& bucket) {
+  // More leaves would evict each other before they are merged.
+  std::size_t leaf_budget = store_.cache.get_capacity() / 2;
+  for (std::size_t index = 0; index < bucket.members.size(); ++index) {
+    Member& member = *bucket.members[index];
+    const Member::Snapshot* snapshot = member.get_snapshot();
+    co_await store_.runner.charge((8 + member.get_tail_size()) * kItemCost);
+    if (snapshot == nullptr || snapshot->is_deleted) continue;
+
+    const Delta& delta = member.get_frozen_delta();
+    Key key = delta.find_next_key(0);
+    for (; key < kKeyEnd && leaf_budget > 0; --leaf_budget) {
+      TreeCursor cursor(store_.cache, member.get_root());
+      if (!cursor.find_run(key, Sequence{})) prefetches_.push_back({std::move(cursor), key});
+      if (prefetches_.size() == kLoadCountMax) co_await advance_prefetches(kLoadCountMax - 1);
+      co_await store_.runner.charge(8 * kItemCost);
+      // A trim needs only the leaves at its ends.
+      const Key leaf_end_key = (key | (kLeafEntryCount - 1)) + 1;
+      const Run run = delta.find_run(key);
+      const bool is_trim = !run.version.entry.has_address();
+      key = delta.find_next_key(is_trim ? std::max(run.end_key - 1, leaf_end_key) : leaf_end_key);
+    }
+  }
+  co_await advance_prefetches(0);
+}
+
+Task TreeMerger::advance_prefetches(std::size_t waiting_count_max) {
+  while (true) {
+    std::erase_if(prefetches_, [](Prefetch& prefetch) {
+      return !prefetch.cursor.is_waiting() && prefetch.cursor.find_run(prefetch.key, Sequence{});
+    });
+    if (prefetches_.size() <= waiting_count_max) co_return;
+    co_await store_.runner.wait();
+  }
+}
+
+// ---- Merging ----
+
+Task TreeMerger::merge_member(Member& member, const Member::Snapshot& snapshot) {
+  Delta& delta = member.get_frozen_delta();
+  delta_ = &delta;
+  snapshot_ = &snapshot;
+
+  Subtree root = member.get_root();
+  const unsigned level = get_root_level(delta.get_last_key());
+  if (root.level < level) co_await raise_root(root, level);
+  if (prune(root, 0)) co_await merge_page(root, 0);
+  if (root.entry.sequence == Sequence{} && !root.entry.has_address()) root = {};
+  member.set_root(root);
+
+  // Lookups may still see the rest of the delta: each of its versions is in the tree or loses.
+  while (!delta.is_empty()) {
+    const std::size_t removed_count = delta.remove_some(kRemovalBatchSize);
+    co_await store_.runner.charge(removed_count * kItemCost);
+  }
+}
+
+Task TreeMerger::raise_root(Subtree& root, unsigned level) {
+  for (; root.level < level; ++root.level) {
+    if (root.entry.sequence == Sequence{} && !root.entry.has_address()) continue;
+    Buffer page = store_.buffer_pool.allocate(1);
+    get_page<InteriorPage>(page) = {
+        .entries = {root.entry}, .block_counts = {root.block_count}, .reserved = {}};
+    root.entry.pointer = write_page(std::move(page));
+    co_await store_.runner.charge(kPageCost);
+  }
+}
+
+// Applies the drop and the trim that cover all of `subtree`, without reading it. Returns whether
+// its page must be merged too.
+bool TreeMerger::prune(Subtree& subtree, Key first_key) {
+  const auto replace_with_trim = [&](Sequence sequence) {
+    if (subtree.entry.has_address()) store_.garbage.push_back(subtree);
+    subtree = {.entry = {.pointer = {}, .sequence = sequence}, .level = subtree.level};
+  };
+  const Key end_key = std::min(first_key + get_span(subtree.level), kKeyEnd);
+  if (subtree.entry.sequence <= snapshot_->dropped_through) replace_with_trim(Sequence{});
+
+  bool has_trim = false;
+  if (const auto found = delta_->get_trims().upper_bound(first_key);
+      found != delta_->get_trims().end() && found->second.first_key < end_key) {
+    const auto [trim_end_key, trim] = *found;
+    has_trim = true;
+    if (trim.first_key <= first_key && trim_end_key >= end_key) {
+      const bool is_dropped = trim.sequence <= snapshot_->dropped_through;
+      if (!is_dropped && trim.sequence > subtree.entry.sequence) replace_with_trim(trim.sequence);
+      has_trim = !is_dropped && subtree.entry.has_address();
+    }
+  }
+  const auto block = delta_->get_blocks().lower_bound(first_key);
+  const bool has_block = block != delta_->get_blocks().end() && block->first < end_key;
+  return has_block || has_trim || (snapshot_->has_new_drop && subtree.entry.has_address());
+}
+
+Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
+  PageCache::Pin old_page;
+  Buffer page;
+  if (subtree.entry.has_address()) {
+    old_page = store_.cache.load(subtree.entry.pointer);
+    while (!old_page.is_loaded()) co_await store_.runner.wait();
+    page = store_.buffer_pool.copy(old_page.get_bytes());
+  } else {
+    page = store_.buffer_pool.allocate(1);
+    expand_subtree(subtree, page);
+  }
+
+  Duration cost = kPageCost;
+  if (subtree.level == kLeafLevel) {
+    cost += merge_leaf(get_page<LeafPage>(page), first_key);
+  } else {
+    co_await merge_children(get_page<InteriorPage>(page), subtree.level - 1, first_key);
+  }
+
+  while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
+  replace_page(subtree, old_page.has_page() ? old_page.get_bytes() : Bytes{}, std::move(page));
+  co_await store_.runner.charge(cost);
+}
+
+Task TreeMerger::merge_children(InteriorPage& page, unsigned child_level, Key first_key) {
+  const unsigned span_bits = get_span_bits(child_level);
+  for (std::uint64_t index = 0; index < kInteriorEntryCount; ++index) {
+    if (!snapshot_->has_new_drop) {
+      const Key next_key = delta_->find_next_key(first_key + (index << span_bits));
+      index = (next_key - first_key) >> span_bits;
+      if (next_key == kKeyEnd || index >= kInteriorEntryCount) break;
+    }
+    const Key child_key = first_key + (index << span_bits);
+    Subtree child{page.entries[index], page.block_counts[index], child_level};
+    if (prune(child, child_key)) co_await merge_page(child, child_key);
+    page.entries[index] = child.entry;
+    page.block_counts[index] = child.block_count;
+    co_await store_.runner.charge(4 * kItemCost);
+  }
+}
+
+// Returns the estimated CPU time.
+Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
+  const Key end_key = first_key + kLeafEntryCount;
+  const Sequence dropped_through = snapshot_->dropped_through;
+  std::size_t item_count = 0;
+  if (snapshot_->has_new_drop) {
+    for (MapEntry& entry : page.entries) {
+      if (entry.sequence <= dropped_through) replace_block(entry, {});
+    }
+    item_count += kLeafEntryCount / 2;
+  }
+
+  const auto& trims = delta_->get_trims();
+  for (auto trim = trims.upper_bound(first_key);
+       trim != trims.end() && trim->second.first_key < end_key; ++trim) {
+    const Version version{{.pointer = {}, .sequence = trim->second.sequence}};
+    if (version.entry.sequence <= dropped_through) continue;
+    const Key trim_end_key = std::min(trim->first, end_key);
+    for (Key key = std::max(trim->second.first_key, first_key); key < trim_end_key; ++key) {
+      MapEntry& entry = page.entries[key - first_key];
+      if (version.supersedes(entry)) replace_block(entry, version.entry);
+      ++item_count;
+    }
+  }
+
+  const auto& blocks = delta_->get_blocks();
+  for (auto block = blocks.lower_bound(first_key); block != blocks.end() && block->first < end_key;
+       ++block, ++item_count) {
+    const Version& version = block->second;
+    MapEntry& entry = page.entries[block->first - first_key];
+    if (version.entry.sequence > dropped_through && version.supersedes(entry)) {
+      replace_block(entry, version.entry);
+    } else {
+      store_.allocator.retire(version.entry.pointer.address);
+    }
+  }
+  return item_count * kItemCost;
+}
+
+void TreeMerger::replace_block(MapEntry& entry, const MapEntry& replacement) {
+  if (entry.has_address()) store_.allocator.clear_mapped(entry.pointer.address);
+  if (replacement.has_address()) store_.allocator.set_mapped(replacement.pointer.address);
+  entry = replacement;
+}
+
+// Points `subtree` to `page`, or to no page if that is one uniform trim.
+void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
+  if (!old_page.empty()) {
+    if (std::memcmp(old_page.data(), page.get_bytes().data(), kBlockBytes) == 0) return;
+    free_page(subtree.entry.pointer.address);
+  }
+
+  const std::span<const MapEntry> entries = get_entries(page, subtree.level);
+  Sequence sequence_min = entries.front().sequence;
+  Sequence sequence_max = sequence_min;
+  std::uint64_t address_count = 0;
+  for (const MapEntry& entry : entries) {
+    sequence_min = std::min(sequence_min, entry.sequence);
+    sequence_max = std::max(sequence_max, entry.sequence);
+    address_count += entry.has_address() ? 1 : 0;
+  }
+  subtree.block_count = address_count;
+  if (subtree.level > kLeafLevel) {
+    const auto& counts = get_page<InteriorPage>(page).block_counts;
+    subtree.block_count = std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
+  }
+  const bool is_uniform = address_count == 0 && sequence_min == sequence_max;
+  subtree.entry = {is_uniform ? BlockPointer{} : write_page(std::move(page)), sequence_max};
+}
+
+BlockPointer TreeMerger::write_page(Buffer page) {
+  const Address address = store_.allocator.allocate();
+  store_.allocator.set_mapped(address);
+  store_.allocator.adjust_map_page_count(1);
+  return store_.cache.write(address, std::move(page));
+}
+
+void TreeMerger::free_page(Address address) {
+  store_.allocator.clear_mapped(address);
+  store_.allocator.adjust_map_page_count(-1);
+  replaced_pages_.push_back(address);
+}
+
+Task TreeMerger::evict_replaced_pages() {
+  for (; !replaced_pages_.empty(); replaced_pages_.pop_back()) {
+    store_.cache.evict(replaced_pages_.back());
+    co_await store_.runner.charge(4 * kItemCost);
+  }
+}
+
+// ---- Garbage ----
+
+Task TreeMerger::collect_garbage() {
+  std::array<Subtree, kLoadCountMax> subtrees;
+  std::array<PageCache::Pin, kLoadCountMax> pages;
+  const std::size_t count = std::min(kLoadCountMax, store_.garbage.size());
+  for (std::size_t index = 0; index < count; ++index) {
+    // Depth first, which keeps the list short.
+    subtrees[index] = store_.garbage.back();
+    store_.garbage.pop_back();
+    pages[index] = store_.cache.load(subtrees[index].entry.pointer);
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    while (!pages[index].is_loaded()) co_await store_.runner.wait();
+    const Duration cost = free_garbage_page(subtrees[index], pages[index]);
+    co_await store_.runner.charge(cost);
+  }
+}
+
+// Returns the estimated CPU time.
+Duration TreeMerger::free_garbage_page(const Subtree& subtree, const PageCache::Pin& page) {
+  free_page(subtree.entry.pointer.address);
+  if (subtree.level == kLeafLevel) {
+    for (const MapEntry& entry : page.get<LeafPage>().entries) {
+      if (entry.has_address()) store_.allocator.clear_mapped(entry.pointer.address);
+    }
+    return kLeafEntryCount * kItemCost;
+  }
+  for (const MapEntry& entry : page.get<InteriorPage>().entries) {
+    if (entry.has_address()) store_.garbage.push_back({.entry = entry, .level = subtree.level - 1});
+  }
+  return kPageCost;
+}
+
+}  // namespace keel::store

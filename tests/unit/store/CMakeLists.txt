@@ -1,0 +1,1 @@
+keel_add_test(store keel_store keel_simulation_world)

@@ -1,0 +1,356 @@
+// Runs random operations, with crashes at random steps, on a store and on a ReferenceStore.
+// KEEL_STORE_FIRST_SEED and KEEL_STORE_SEED_COUNT select the seeds.
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <deque>
+#include <list>
+#include <set>
+
+#include "base/checksum.h"
+#include "unit/store/state_description.h"
+
+namespace keel::store {
+namespace {
+
+using simulation::DiskImage;
+using simulation::Random;
+
+constexpr unsigned kActionCount = 1500;
+
+struct CheckedRead : Tracked<ReadOperation> {
+  void on_completion() override {
+    is_complete = true;
+    for (std::uint32_t index = 0; index < block_count; ++index) {
+      EXPECT_EQ(describe_block(blocks[index]), describe_block(expected_blocks[index]));
+      if (blocks[index].state != BlockState::kData) continue;
+      EXPECT_EQ(compute_checksum(data.get_block(index)), expected_blocks[index].checksum);
+    }
+  }
+  std::vector<BlockInfo> expected_blocks;
+};
+
+struct CheckedList : Tracked<ListOperation> {
+  explicit CheckedList(ReferenceMember member) : expected_member(std::move(member)) {}
+  void on_completion() override {
+    is_complete = true;
+    EXPECT_GT(next_block, first_block);
+    EXPECT_LE(next_block, end_block);
+    EXPECT_EQ(join_extents(extents),
+              expected_member.list_extents(layer, after_sequence, first_block, next_block));
+  }
+  ReferenceMember expected_member;
+};
+
+DiskImage draw_image(Random& random) {
+  const std::uint64_t limit_bytes = random.draw_from<std::uint64_t>({2, 4, 64}) * kMebibyte;
+  return {random.draw_chance(0.5) ? 0 : limit_bytes, limit_bytes, random.draw_below(2)};
+}
+
+StoreOptions draw_options(Random& random) {
+  return {.new_store_id = StoreId{random.draw() | 1},
+          .log_bytes = random.draw_from<std::uint64_t>({4, 16, 128}) * kBlockBytes,
+          .map_cache_bytes = random.draw_from<std::uint64_t>({1, 8, 1024}) * kBlockBytes};
+}
+
+class ModelRun {
+ public:
+  explicit ModelRun(std::uint64_t seed)
+      : random_(seed), driver_{draw_image(random_), draw_options(random_), seed} {}
+
+  // Returns the final state.
+  std::string run() {
+    recover();
+    for (unsigned count = 0; count < kActionCount && !testing::Test::HasFailure(); ++count) {
+      run_action();
+      if (random_.draw_chance(poll_probability_)) run_steps(random_.draw_from({1, 3, 30}));
+      if (random_.draw_chance(crash_probability_)) crash();
+    }
+    std::string state = describe_state(driver_);
+    EXPECT_EQ(state, describe_state(reference_));
+    check_allocated_counts();
+    check_no_leak();
+    return state + std::to_string(driver_.get_time().time_since_epoch().count());
+  }
+
+ private:
+  using Mutation = std::function<void(ReferenceStore&)>;
+
+  Store& get_store() { return driver_.get_store(); }
+
+  void record(Mutation mutation) {
+    mutation(reference_);
+    history_.push_back(std::move(mutation));
+  }
+  void record(MemberId member_id, const std::function<void(ReferenceMember&)>& mutation) {
+    record([=](ReferenceStore& store) { mutation(store.members.at(member_id)); });
+  }
+
+  void run_steps(unsigned step_count) {
+    while (step_count-- > 0) driver_.run_step();
+    reads_.remove_if([](const CheckedRead& read) { return read.is_complete; });
+    lists_.remove_if([](const CheckedList& list) { return list.is_complete; });
+    for (; !commits_.empty() && commits_.front().first <= get_store().get_durable_index();
+         commits_.pop_front()) {
+      durable_count_ = commits_.front().second;
+    }
+    ASSERT_EQ(get_store().get_error(), "");
+  }
+
+  void crash() {
+    run_steps(0);
+    driver_.crash();
+    reads_.clear();
+    lists_.clear();
+    commits_.clear();
+    staged_writes_.clear();
+    recover();
+  }
+
+  // Expects the state after some prefix of the history that includes all committed mutations.
+  void recover() {
+    while (random_.draw_chance(0.3)) {
+      run_steps(random_.draw_below(30));
+      driver_.crash();
+    }
+    ASSERT_EQ(driver_.wait_until_open(), StoreStatus::kReady) << get_store().get_error();
+    const std::string state = describe_state(driver_);
+    for (std::size_t count = 0; count < durable_count_; ++count) history_[count](base_);
+    const std::string durable_state = describe_state(base_);
+    for (std::size_t count = durable_count_; describe_state(base_) != state; ++count) {
+      if (count == history_.size()) {
+        ASSERT_EQ(state, durable_state) << "no later prefix matches either";
+      }
+      history_[count](base_);
+    }
+    reference_ = base_;
+    history_.clear();
+    durable_count_ = 0;
+  }
+
+  void run_action() {
+    const std::uint64_t choice = random_.draw_below(100);
+    if (reference_.members.empty() || (choice < 2 && reference_.members.size() < member_count_)) {
+      create_member();
+    } else if (choice < 15) {
+      commits_.emplace_back(get_store().request_commit(), history_.size());
+    } else if (choice < 16) {
+      const Revision revision{random_.draw()};
+      get_store().raise_generation();
+      record([](ReferenceStore& store) { ++store.generation; });
+      get_store().set_reconciled_revision(revision);
+      record([=](ReferenceStore& store) { store.reconciled_revision = revision; });
+    } else {
+      const auto entry =
+          std::next(reference_.members.begin(), random_.draw_below(reference_.members.size()));
+      run_member_action(entry->first, *get_store().find_member(entry->first));
+    }
+  }
+
+  void run_member_action(MemberId id, MemberStore& member) {
+    const std::uint64_t choice = random_.draw_below(200);
+    if (choice < 60) return append_write(id, member);
+    if (choice < 100) return raise_sequence(id, member);
+    if (choice < 130) return merge_write(id, member);
+    if (choice < 145) return change_view(id, member);
+    if (choice < 185) return start_read(id, member);
+    if (choice < 199) return start_list(id, member);
+    delete_member(id);
+  }
+
+  void create_member() {
+    for (unsigned count = member_count_ > 32 ? 16 : 1; count > 0; --count) {
+      const MemberId id{random_.draw()};
+      const MemberRole role = random_.draw_from({MemberRole::kReplica, MemberRole::kWitness});
+      driver_.create_member(to_integer(id), role);
+      record([=](ReferenceStore& store) { store.members.emplace(id, role); });
+    }
+  }
+
+  void delete_member(MemberId id) {
+    get_store().delete_member(id);
+    record([=](ReferenceStore& store) { store.members.erase(id); });
+  }
+
+  // Blocks cluster around the boundaries of the map's levels.
+  std::uint64_t draw_block() {
+    constexpr std::array<std::uint64_t, 7> kBases{
+        0, 230, 500, (1 << 15) - 30, (1 << 22) - 30, (1 << 29) - 30, kStripeBlockCountMax - 80};
+    return kBases[random_.draw_below(base_count_)] + random_.draw_below(65);
+  }
+  std::uint32_t draw_layer() { return random_.draw_chance(upper_layer_probability_) ? 1 : 0; }
+
+  // A sequence always has the same kind, as in the protocol.
+  ReferenceWrite draw_write(std::uint64_t sequence) {
+    Extent extent = make_data_extent(sequence, draw_block(), random_.draw_from({1, 1, 1, 3, 16}));
+    extent.layer = draw_layer();
+    if (sequence % 8 == 0) {
+      extent.kind = ExtentKind::kTrim;
+      const std::uint64_t end_block = draw_block() + kChunkBlockCount;
+      if (end_block > extent.first_block) extent.block_count = end_block - extent.first_block;
+    }
+    return {extent, random_.draw()};
+  }
+
+  // Returns whether the store accepted the write, which must follow from its usage.
+  bool submit(MemberStore& member, bool (MemberStore::*method)(Write),
+              const ReferenceWrite& write) {
+    const std::uint64_t free_count = get_store().get_usage().free_block_count;
+    // Unlimited trims into unwritten space would exhaust the fixed reserve of a full store.
+    if (free_count == 0 && write.extent.kind == ExtentKind::kTrim) return false;
+    const bool is_accepted = (member.*method)(driver_.make_write(write.extent, write.content_seed));
+    EXPECT_EQ(is_accepted, write.extent.get_data_block_count() <= free_count);
+    return is_accepted;
+  }
+
+  void append_write(MemberId id, MemberStore& member) {
+    const ReferenceWrite write = draw_write(++sequence_);
+    if (member.get_tail_size() == 64 || !submit(member, &MemberStore::append, write)) return;
+    record(id, [=](ReferenceMember& reference) { reference.tail.push_back(write); });
+  }
+
+  void merge_write(MemberId id, MemberStore& member) {
+    const bool is_repair = random_.draw_chance(0.3);
+    ReferenceWrite write = draw_write(random_.draw_between(1, ++sequence_));
+    const std::vector<Extent> extents = reference_.members.at(id).list_extents(0, Sequence{});
+    if (!extents.empty() && random_.draw_chance(0.4)) {
+      write.extent = extents[random_.draw_below(extents.size())];
+      if (write.extent.get_data_block_count() > kChunkBlockCount) write.extent.block_count = 1;
+    }
+    if (!submit(member, is_repair ? &MemberStore::repair : &MemberStore::merge, write)) return;
+    record(id, [=](ReferenceMember& reference) { reference.merge(write, is_repair); });
+  }
+
+  void raise_sequence(MemberId id, MemberStore& member) {
+    Sequence sequence{random_.draw_between(sequence_ / 2, sequence_)};
+    if (member.get_tail_size() > 0 && random_.draw_chance(0.8)) {
+      sequence = member.get_tail_extent(random_.draw_below(member.get_tail_size())).sequence;
+    }
+    const std::uint64_t choice = random_.draw_below(10);
+    if (choice == 0) {
+      member.raise_delta_base(sequence);
+      record(id, [=](ReferenceMember& reference) { reference.raise_delta_base(sequence); });
+    } else if (choice == 1) {
+      member.advance(sequence);
+      record(id, [=](ReferenceMember& reference) { reference.advance(sequence); });
+    } else {
+      member.settle(sequence);
+      record(id, [=](ReferenceMember& reference) { reference.settle(sequence); });
+    }
+  }
+
+  void change_view(MemberId id, MemberStore& member) {
+    std::vector<ReferenceWrite>& staged = staged_writes_[id];
+    const ViewId view_id = get_successor(member.get_state().promised_view_id);
+    const std::uint64_t choice = random_.draw_below(10);
+    if (choice < 4) {
+      for (unsigned count = random_.draw_from({1, 2, 12}); count > 0; --count) {
+        const ReferenceWrite write = draw_write(++sequence_);
+        if (submit(member, &MemberStore::stage, write)) staged.push_back(write);
+      }
+    } else if (choice < 6) {
+      member.raise_promise(view_id);
+      record(id, [=](ReferenceMember& reference) { reference.state.promised_view_id = view_id; });
+    } else if (choice < 7) {
+      member.discard_staged();
+      staged.clear();
+    } else {
+      member.accept_view(view_id);
+      record(id, [view_id, writes = std::exchange(staged, {})](ReferenceMember& reference) {
+        reference.accept_view(view_id, writes);
+      });
+    }
+  }
+
+  // Operations return a snapshot at submission, which is stricter than MemberStore promises.
+  void start_read(MemberId id, MemberStore& member) {
+    std::set<std::uint64_t> block_indexes;
+    for (unsigned count = random_.draw_from({1, 16}); count > 0; --count) {
+      block_indexes.insert(draw_block());
+    }
+    CheckedRead& read = reads_.emplace_back();
+    read.layer = draw_layer();
+    for (const std::uint64_t block_index : block_indexes) {
+      read.block_indexes[read.block_count++] = block_index;
+      read.expected_blocks.push_back(reference_.members.at(id).read_block(read.layer, block_index));
+    }
+    member.read(read);
+  }
+
+  void start_list(MemberId id, MemberStore& member) {
+    CheckedList& list = lists_.emplace_back(reference_.members.at(id));
+    list.layer = draw_layer();
+    list.after_sequence = Sequence{random_.draw_below(sequence_ + 1)};
+    list.first_block = draw_block();
+    list.end_block = std::max(list.first_block + 1, draw_block());
+    member.list(list);
+  }
+
+  void check_allocated_counts() {
+    driver_.commit();
+    driver_.run_until_idle();
+    run_steps(0);
+    EXPECT_TRUE(reads_.empty() && lists_.empty());
+    for (const auto& [id, member] : reference_.members) {
+      std::uint64_t block_count = 0;
+      for (const ReferenceWrite& write : member.tail) {
+        block_count += write.extent.get_data_block_count();
+      }
+      for (std::uint32_t layer = 0; layer < kReferenceLayerCount; ++layer) {
+        for (const Extent& extent : member.list_extents(layer, Sequence{})) {
+          block_count += extent.get_data_block_count();
+        }
+      }
+      EXPECT_EQ(get_store().find_member(id)->get_allocated_block_count(), block_count);
+    }
+  }
+
+  void check_no_leak() {
+    while (!reference_.members.empty()) {
+      delete_member(reference_.members.begin()->first);
+      run_steps(random_.draw_below(50));
+      if (random_.draw_chance(0.1)) crash();
+    }
+    driver_.run_until_idle();
+    const StoreUsage usage = get_store().get_usage();
+    EXPECT_EQ(usage.free_block_count, usage.capacity_block_count);
+  }
+
+  Random random_;
+  StoreDriver driver_;
+  const double poll_probability_ = random_.draw_from({0.02, 0.3, 1.0});
+  const double crash_probability_ = random_.draw_from({0.0, 0.003, 0.02});
+  const double upper_layer_probability_ = random_.draw_from({0.0, 0.0, 0.2});
+  const std::uint64_t base_count_ = random_.draw_from({1, 3, 7});
+  const std::size_t member_count_ = random_.draw_from({1, 3, 3, 70});
+  std::uint64_t sequence_ = 0;
+
+  ReferenceStore reference_;
+  ReferenceStore base_;  // The state before history_.
+  std::vector<Mutation> history_;
+  std::size_t durable_count_ = 0;
+  std::deque<std::pair<CommitIndex, std::size_t>> commits_;  // With the size of history_.
+  std::map<MemberId, std::vector<ReferenceWrite>> staged_writes_;
+  std::list<CheckedRead> reads_;
+  std::list<CheckedList> lists_;
+};
+
+std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(StoreModelTest, MatchesReferenceAcrossCrashes) {
+  const std::uint64_t first_seed = read_environment_number("KEEL_STORE_FIRST_SEED", 0);
+  const std::uint64_t end_seed = first_seed + read_environment_number("KEEL_STORE_SEED_COUNT", 24);
+  for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE("KEEL_STORE_FIRST_SEED=" + std::to_string(seed));
+    EXPECT_NO_THROW(ModelRun(seed).run());
+  }
+}
+
+TEST(StoreModelTest, SeedReproducesRun) { EXPECT_EQ(ModelRun(5).run(), ModelRun(5).run()); }
+
+}  // namespace
+}  // namespace keel::store

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "store/member_store.h"
+
+namespace keel::store {
+
+inline constexpr std::uint32_t kReferenceLayerCount = 2;
+
+struct ReferenceWrite {
+  Extent extent;
+  std::uint64_t content_seed = 0;
+};
+
+// What the comments of MemberStore promise, in memory.
+class ReferenceMember {
+ public:
+  explicit ReferenceMember(MemberRole role) : role_(role) {}
+
+  void settle(Sequence sequence);
+  void advance(Sequence sequence);
+  void raise_delta_base(Sequence sequence);
+  void accept_view(ViewId view_id, const std::vector<ReferenceWrite>& staged_writes);
+  void merge(const ReferenceWrite& write, bool is_repair);
+
+  MemberRole get_role() const { return role_; }
+  BlockInfo read_block(std::uint32_t layer, std::uint64_t block_index) const;
+  // The result is in the form of join_extents.
+  std::vector<Extent> list_extents(std::uint32_t layer, Sequence after_sequence,
+                                   std::uint64_t first_block = 0,
+                                   std::uint64_t end_block = kStripeBlockCountMax) const;
+
+  MemberState state;
+  std::vector<ReferenceWrite> tail;
+
+ private:
+  // Each write holds from its key, a block index, up to the next key.
+  using BlockMap = std::map<std::uint64_t, ReferenceWrite>;
+
+  bool is_visible(const ReferenceWrite& write) const;
+  bool is_in_tail(Sequence sequence) const;
+
+  MemberRole role_;
+  std::vector<BlockMap> layers_{kReferenceLayerCount, {{0, {}}, {kStripeBlockCountMax, {}}}};
+};
+
+struct ReferenceStore {
+  std::uint64_t generation = 0;
+  Revision reconciled_revision{};
+  std::map<MemberId, ReferenceMember> members;
+};
+
+// Joins adjacent extents of one sequence and kind, whatever their size.
+std::vector<Extent> join_extents(const std::vector<Extent>& extents);
+
+}  // namespace keel::store

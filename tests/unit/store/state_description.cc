@@ -1,0 +1,85 @@
+#include "unit/store/state_description.h"
+
+#include <fmt/core.h>
+
+namespace keel::store {
+namespace {
+
+std::string describe_header(std::uint64_t generation, Revision revision) {
+  return fmt::format("generation={} revision={}\n", generation, to_integer(revision));
+}
+
+std::string describe_member(MemberId member_id, MemberRole role, const MemberState& state) {
+  return fmt::format("member={} role={} promised={} accepted={} settled={} delta_base={}\n",
+                     to_integer(member_id), to_integer(role), to_integer(state.promised_view_id),
+                     to_integer(state.accepted_view_id), to_integer(state.settled_through),
+                     to_integer(state.delta_base));
+}
+
+// `get_block` receives an index into the extent.
+template <typename GetBlock>
+std::string describe_extent(const char* label, const Extent& extent, GetBlock get_block) {
+  std::string text = fmt::format("  {} sequence={} kind={} layer={} blocks={}+{}", label,
+                                 to_integer(extent.sequence), to_integer(extent.kind), extent.layer,
+                                 extent.first_block, extent.block_count);
+  for (std::uint32_t index = 0; index < extent.get_data_block_count(); ++index) {
+    text += " " + describe_block(get_block(index));
+  }
+  return text + "\n";
+}
+
+}  // namespace
+
+std::string describe_block(const BlockInfo& block) {
+  return fmt::format("{}:{}:{:x}", to_integer(block.sequence), to_integer(block.state),
+                     block.checksum);
+}
+
+std::string describe_state(const ReferenceStore& reference) {
+  std::string text = describe_header(reference.generation, reference.reconciled_revision);
+  for (const auto& entry : reference.members) {
+    const ReferenceMember& member = entry.second;
+    text += describe_member(entry.first, member.get_role(), member.state);
+    for (const ReferenceWrite& write : member.tail) {
+      text += describe_extent("tail", write.extent, [&](std::uint32_t index) {
+        return BlockInfo{write.extent.sequence,
+                         get_content_checksum(write.content_seed, write.extent.first_block + index),
+                         BlockState::kData};
+      });
+    }
+    for (std::uint32_t layer = 0; layer < kReferenceLayerCount; ++layer) {
+      for (const Extent& extent : member.list_extents(layer, Sequence{})) {
+        text += describe_extent("settled", extent, [&](std::uint32_t index) {
+          return member.read_block(layer, extent.first_block + index);
+        });
+      }
+    }
+  }
+  return text;
+}
+
+std::string describe_state(StoreDriver& driver) {
+  Store& store = driver.get_store();
+  std::string text = describe_header(store.get_generation(), store.get_reconciled_revision());
+  for (MemberStore* member : store.list_members()) {
+    const MemberRecord& record = member->get_record();
+    text += describe_member(record.member_id, record.role, member->get_state());
+    for (std::size_t tail_index = 0; tail_index < member->get_tail_size(); ++tail_index) {
+      Tracked<ReadOperation> operation;
+      member->read_tail(tail_index, operation);
+      driver.run_until([&] { return operation.is_complete; });
+      text += describe_extent("tail", member->get_tail_extent(tail_index),
+                              [&](std::uint32_t index) { return operation.blocks[index]; });
+    }
+    for (std::uint32_t layer = 0; layer < kReferenceLayerCount; ++layer) {
+      for (const Extent& extent : join_extents(driver.list_extents(*member, Sequence{}, layer))) {
+        text += describe_extent("settled", extent, [&](std::uint32_t index) {
+          return driver.read_block(*member, extent.first_block + index, layer);
+        });
+      }
+    }
+  }
+  return text;
+}
+
+}  // namespace keel::store
