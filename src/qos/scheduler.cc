@@ -34,6 +34,17 @@ TimePoint get_first_time(const Heap& heap) {
 
 }  // namespace
 
+FlowPolicy make_shard_policy(const Settings& settings, double share) {
+  // The gates count a request's bytes, but a shard sees whole blocks: an unaligned request has up
+  // to two partial blocks, each of which may be read and then written.
+  constexpr std::uint64_t kPaddingBytesMax = 4 * kBlockBytes;
+  FlowPolicy policy{share * static_cast<double>(settings.reservation_iops), settings};
+  if (settings.limit_bytes_per_second != 0) {
+    policy.settings.limit_bytes_per_second += settings.limit_iops * kPaddingBytesMax;
+  }
+  return policy;
+}
+
 void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) {
   if (flow.weight_scale_ != 0 && policy == flow.policy_) return;
   const Settings& settings = policy.settings;

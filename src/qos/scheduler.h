@@ -21,6 +21,9 @@ struct FlowPolicy {
   bool operator==(const FlowPolicy&) const = default;
 };
 
+// Returns the policy of a volume on a shard where admission booked `share` of its reservation.
+FlowPolicy make_shard_policy(const Settings& settings, double share);
+
 class Flow;
 
 // Derive from it to be scheduled. Its owner keeps it alive while it is queued.

@@ -198,6 +198,13 @@ TEST_F(SchedulerTest, LimitsNeverDelayAPacedClient) {
   }
 }
 
+TEST_F(SchedulerTest, ShardPolicyAdmitsUnalignedWritesAtTheCaps) {
+  // A 512-byte write across a block boundary reads and writes two blocks.
+  const Flow& flow = add_backlogged_flow(make_shard_policy({0, 2000, 2000 * 512}, 1), 4);
+  serve_backlog(200ms);
+  EXPECT_NEAR(serve_backlog(1s)[&flow], 4 * 2000, 4);
+}
+
 TEST_F(SchedulerTest, NextDispatchTimeIsExactUnderRandomOperations) {
   std::mt19937 random(1);
   const auto make_policy = [&] {
