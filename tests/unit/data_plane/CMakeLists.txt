@@ -1,0 +1,1 @@
+keel_add_test(data_plane keel_client keel_node keel_simulation_world)

@@ -1,0 +1,264 @@
+// What the client engine promises beyond consistency, which the simulator checks.
+
+#include "client/engine.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "unit/data_plane/test_cluster.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+struct TestRequest final : Request {
+  void on_completion(Status status) override {
+    code = status.code;
+    completion_time = loop->get_time();
+  }
+
+  const simulation::EventLoop* loop = nullptr;
+  std::vector<std::byte> bytes;
+  std::optional<StatusCode> code;
+  TimePoint completion_time;
+};
+
+class TestClient final : private client::VolumeObserver {
+ public:
+  TestClient(TestCluster& cluster, const wire::Lease& lease,
+             const client::VolumeOptions& options = {})
+      : cluster_(cluster),
+        process_(cluster.loop),
+        interface_(cluster.network, kClientHost),
+        engine_(client::create_engine(interface_, {.preallocated_bytes = 0})),
+        volume_(engine_->attach(lease, options, *this)) {
+    process_.add_poller(interface_);
+    process_.add_poller(*engine_);
+    wait_until_clean();
+  }
+
+  client::AttachedVolume& get_volume() { return *volume_; }
+  simulation::Process& get_process() { return process_; }
+
+  Status submit(Operation operation, std::uint64_t offset_bytes, std::uint64_t length_bytes,
+                int fill = 0) {
+    TestRequest& request = requests.emplace_back();
+    request.loop = &cluster_.loop;
+    request.operation = operation;
+    request.offset_bytes = offset_bytes;
+    request.length_bytes = length_bytes;
+    if (operation == Operation::kRead || operation == Operation::kWrite) {
+      request.bytes.assign(length_bytes, static_cast<std::byte>(fill));
+      request.data = request.bytes.data();
+    }
+    const Status status = volume_->submit(request);
+    if (!status.is_ok()) requests.pop_back();
+    return status;
+  }
+
+  void wait_for_requests() {
+    for (const TestRequest& request : requests) {
+      ASSERT_TRUE(cluster_.loop.run_until([&] { return request.code.has_value(); }, 10s));
+    }
+  }
+
+  TestRequest& run(Operation operation, std::uint64_t offset_bytes, std::uint64_t length_bytes,
+                   int fill = 0) {
+    EXPECT_EQ(submit(operation, offset_bytes, length_bytes, fill).code, StatusCode::kOk);
+    EXPECT_TRUE(cluster_.loop.run_until([&] { return requests.back().code.has_value(); }, 10s));
+    return requests.back();
+  }
+
+  void wait_until_clean() {
+    const auto is_clean = [&] {
+      return std::ranges::all_of(volume_->get_report().stripes, &wire::StripeReport::is_clean);
+    };
+    ASSERT_TRUE(cluster_.loop.run_until(is_clean, 10s));
+  }
+
+  std::deque<TestRequest> requests;
+
+ private:
+  void on_volume_change() override {}
+
+  TestCluster& cluster_;
+  simulation::Process process_;
+  simulation::NetworkInterface interface_;
+  std::unique_ptr<client::Engine> engine_;
+  std::unique_ptr<client::AttachedVolume> volume_;
+};
+
+bool is_filled(std::span<const std::byte> bytes, int fill) {
+  return std::ranges::count(bytes, static_cast<std::byte>(fill)) == std::ssize(bytes);
+}
+
+TEST(EngineTest, OverlappingUnalignedRequestsTakeEffectInSubmissionOrder) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(3)};
+  constexpr std::uint64_t kLength = 5 * kChunkBytes;
+  simulation::Random random{1};
+  std::vector<std::byte> model(kLength);
+  std::vector<std::vector<std::byte>> expected;
+  for (int index = 1; index <= 250; ++index) {
+    const auto operation =
+        random.draw_from({Operation::kRead, Operation::kWrite, Operation::kTrim});
+    const std::uint64_t alignment = random.draw_from({1U, kBlockBytes});
+    const std::uint64_t offset = random.draw_below(kLength / alignment) * alignment;
+    const std::uint64_t length = random.draw_between(1, (kLength - offset) / alignment) * alignment;
+    ASSERT_TRUE(client.submit(operation, offset, length, index).is_ok());
+    const auto range = std::span{model}.subspan(offset, length);
+    if (operation == Operation::kWrite) std::ranges::fill(range, static_cast<std::byte>(index));
+    if (operation == Operation::kTrim) std::ranges::fill(range, std::byte{});
+    expected.emplace_back(range.begin(),
+                          operation == Operation::kTrim ? range.begin() : range.end());
+  }
+  client.wait_for_requests();
+  for (std::size_t index = 0; index < expected.size(); ++index) {
+    ASSERT_EQ(client.requests[index].code, StatusCode::kOk);
+    ASSERT_TRUE(client.requests[index].bytes == expected[index]) << "request " << index;
+  }
+}
+
+TEST(EngineTest, RejectsRequestsOutsideTheLimits) {
+  TestCluster cluster;
+  const wire::Lease lease = TestCluster::make_lease(1);
+  TestClient client{cluster, lease};
+  EXPECT_EQ(client.submit(Operation::kRead, 0, 0).code, StatusCode::kInvalidArgument);
+  EXPECT_EQ(client.submit(Operation::kRead, lease.size_bytes - 1, 2).code,
+            StatusCode::kInvalidArgument);
+  EXPECT_EQ(client.submit(Operation::kTrim, 1, UINT64_MAX).code, StatusCode::kInvalidArgument);
+  EXPECT_EQ(client.submit(Operation::kWrite, 0, kTransferBytesMax + 1).code,
+            StatusCode::kInvalidArgument);
+}
+
+TEST(EngineTest, BlockStatusMergesTheStripes) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(3)};
+  client.run(Operation::kWrite, kBlockBytes, 4 * kChunkBytes, 1);
+  client.run(Operation::kTrim, 2 * kChunkBytes, kBlockBytes);
+  const std::vector<VolumeExtent> expected{{kBlockBytes - 1, false},
+                                           {2 * kChunkBytes - kBlockBytes, true},
+                                           {kBlockBytes, false},
+                                           {2 * kChunkBytes, true},
+                                           {kChunkBytes - kBlockBytes + 1, false}};
+  EXPECT_EQ(client.run(Operation::kBlockStatus, 1, 5 * kChunkBytes).extents, expected);
+}
+
+TEST(EngineTest, NoNodeStoresPlaintext) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, kChunkBytes, 0x5a);
+  ASSERT_GT(cluster.images[0].list_written_blocks().size(), kChunkBlockCount);
+  for (const std::uint64_t index : cluster.images[0].list_written_blocks()) {
+    std::array<std::byte, kBlockBytes> block;
+    ASSERT_TRUE(cluster.images[0].read_block(index, block));
+    EXPECT_FALSE(is_filled(std::span{block}.first(64), 0x5a));
+  }
+}
+
+TEST(EngineTest, AnswersBusyOnceTheCapWouldHoldARequestPastTheDeadline) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1, {.limit_iops = 500})};
+  Status status;
+  while (status.is_ok()) status = client.submit(Operation::kRead, 0, kBlockBytes);
+  EXPECT_EQ(status.code, StatusCode::kBusy);
+  EXPECT_NEAR(client.requests.size(), 500, 5);
+  cluster.loop.run_for(status.retry_delay);
+  EXPECT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+}
+
+TEST(EngineTest, NoWindowExceedsTheCapEvenAfterAStall) {
+  TestCluster cluster;
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.limit_iops = 1000}), {.queue_deadline = 10s}};
+  for (int index = 0; index < 4000; ++index) {
+    ASSERT_TRUE(client.submit(Operation::kRead, index * kChunkBytes, 512).is_ok());
+  }
+  cluster.loop.run_for(1s);
+  for (const bool is_paused : {true, false}) {
+    for (std::uint32_t index = 0; index < 3; ++index)
+      cluster.get_node(index).process.set_paused(is_paused);
+    cluster.loop.run_for(300ms);
+  }
+  client.wait_for_requests();
+  std::vector<TimePoint> times;
+  for (const TestRequest& request : client.requests) times.push_back(request.completion_time);
+  std::ranges::sort(times);
+  for (std::size_t index = 1050; index < times.size(); ++index) {
+    ASSERT_GE(times[index] - times[index - 1050], 1s) << "completion " << index;
+  }
+}
+
+TEST(EngineTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvictsNobody) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 1).is_ok());
+  cluster.loop.run_for(20us);
+  client.get_process().set_paused(true);
+  cluster.loop.run_for(1s);
+  client.get_process().set_paused(false);
+  client.wait_for_requests();
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+
+  cluster.get_node(0).process.set_paused(true);
+  const TimePoint start_time = cluster.loop.get_time();
+  EXPECT_LT(client.run(Operation::kWrite, 0, kBlockBytes, 2).completion_time - start_time, 100ms);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
+}
+
+TEST(EngineTest, ARejoinCopiesOnlyTheBlocksThatChanged) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, 32 * kChunkBytes, 1);
+  cluster.kill_node(1);
+  for (int index = 0; index < 20; ++index)
+    client.run(Operation::kWrite, index % 10 * kChunkBytes, 4096, 2);
+  cluster.start_node(1);
+  client.wait_until_clean();
+  EXPECT_EQ(cluster.get_node(1).shard->get_statistics().synced_bytes, 10 * kBlockBytes);
+  cluster.kill_node(0);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 9 * kChunkBytes, kBlockBytes).bytes, 2));
+}
+
+TEST(EngineTest, AnIdleVolumeClosesItsConnectionsAndResumesWithoutAFailover) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(3)};
+  client.run(Operation::kWrite, 0, 3 * kChunkBytes, 1);
+  cluster.loop.run_for(40s);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster.get_node(index).shard->get_statistics().connection_count, 0);
+  }
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, 3 * kChunkBytes).bytes, 1));
+  EXPECT_EQ(client.run(Operation::kWrite, 0, 3 * kChunkBytes, 2).code, StatusCode::kOk);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+}
+
+TEST(EngineTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  std::uint64_t offset = 0;
+  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
+    offset += kChunkBytes;
+  }
+  EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+  EXPECT_GT(offset, 8 << 20);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kChunkBytes).bytes, 1));
+  EXPECT_EQ(client.run(Operation::kTrim, 0, offset).code, StatusCode::kOk);
+  EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
+}
+
+TEST(EngineTest, ATakeoverFencesTheFirstHolderAndWaitsForItsReadLease) {
+  TestCluster cluster;
+  TestClient first{cluster, TestCluster::make_lease(1)};
+  first.run(Operation::kWrite, 0, kBlockBytes, 1);
+  const TimePoint start_time = cluster.loop.get_time();
+  TestClient second{cluster, TestCluster::make_lease(1, {}, LeaseEpoch{2})};
+  EXPECT_EQ(first.run(Operation::kWrite, 0, kBlockBytes, 2).code, StatusCode::kFenced);
+  EXPECT_EQ(first.submit(Operation::kRead, 0, 1).code, StatusCode::kFenced);
+  EXPECT_TRUE(is_filled(second.run(Operation::kRead, 0, kBlockBytes).bytes, 1));
+  EXPECT_GT(second.run(Operation::kWrite, 0, kBlockBytes, 3).completion_time - start_time, 2s);
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test

@@ -1,0 +1,81 @@
+#include "unit/data_plane/test_cluster.h"
+
+#include "base/assert.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+constexpr std::uint16_t kPort = 7000;
+constexpr std::uint64_t kVolumeBytes = std::uint64_t{1} << 30;
+
+StoreId get_store_id(std::uint32_t node_index) { return StoreId{node_index + 1}; }
+
+}  // namespace
+
+TestNode::TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& network,
+                   simulation::DiskImage& image, std::uint32_t index)
+    : process(loop),
+      interface(network, simulation::HostId{index}),
+      device(image, index),
+      store(store::open_store(device, buffer_pool,
+                              {.new_store_id = get_store_id(index), .log_bytes = 1 << 20})) {
+  process.add_poller(interface);
+  process.add_poller(device);
+  process.add_poller(*store);
+  KEEL_ASSERT(
+      loop.run_until([&] { return store->get_status() == store::StoreStatus::kReady; }, 10s));
+  process.remove_poller(*store);
+  const qos::CostModel cost_model{.media_read = 5us,
+                                  .media_write = 5us,
+                                  .media_read_per_block = 2us,
+                                  .media_write_per_block = 2us,
+                                  .saturation_cost = 80us};
+  shard = node::create_shard(interface.listen(kPort), interface, *store, buffer_pool,
+                             {.cluster_secret = kSecret,
+                              .cost_model = cost_model,
+                              .recovery_budget = {1000, 50'000},
+                              .scrub_interval = 100s});
+  process.add_poller(*shard);
+}
+
+TestCluster::TestCluster(std::uint64_t disk_bytes)
+    : images{{{disk_bytes, disk_bytes}, {disk_bytes, disk_bytes}, {disk_bytes, disk_bytes}}} {
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) start_node(index);
+}
+
+void TestCluster::start_node(std::uint32_t index) {
+  nodes_[index] = std::make_unique<TestNode>(loop, network, images[index], index);
+}
+
+Endpoint TestCluster::get_endpoint(std::uint32_t node_index) {
+  return simulation::SimulatedNetwork::get_endpoint(simulation::HostId{node_index}, kPort);
+}
+
+wire::Lease TestCluster::make_lease(std::uint32_t stripe_count, const qos::Settings& settings,
+                                    LeaseEpoch lease_epoch) {
+  wire::Lease lease{.volume_id = VolumeId{1},
+                    .lease_epoch = lease_epoch,
+                    .size_bytes = kVolumeBytes,
+                    .volume_key = {7},
+                    .is_takeover = lease_epoch > LeaseEpoch{1}};
+  for (std::uint32_t stripe_index = 0; stripe_index < stripe_count; ++stripe_index) {
+    wire::StripeGrant& grant = lease.stripes.emplace_back();
+    grant.capability = {.volume_id = lease.volume_id,
+                        .issued_revision = Revision{10 * to_integer(lease_epoch)},
+                        .lease_epoch = lease_epoch,
+                        .stripe_index = stripe_index,
+                        .stripe_count = stripe_count,
+                        .volume_block_count = kVolumeBytes / kBlockBytes,
+                        .qos = settings};
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      const std::uint32_t node_index = (stripe_index + slot) % 3;
+      grant.capability.members[slot] = {MemberId{10 * stripe_index + slot + 1},
+                                        get_store_id(node_index)};
+      grant.endpoints[slot] = get_endpoint(node_index);
+    }
+    grant.signature = wire::sign_capability(kSecret, grant.capability);
+  }
+  return lease;
+}
+
+}  // namespace keel::data_plane_test
