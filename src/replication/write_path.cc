@@ -7,6 +7,8 @@ namespace {
 
 // How long a member's report that it is full is believed.
 constexpr Duration kFullReportLifetime = 10ms;
+// A store frees a trim's blocks in the background. A write that follows the trim waits for that.
+constexpr Duration kTrimReclaimTimeout = 250ms;
 
 }  // namespace
 
@@ -78,7 +80,8 @@ bool WritePath::handle_full(MemberLink& link) {
     return false;
   }
   // A full witness empties when the stale replica rejoins, so the write waits.
-  if (link.slot == wire::kWitnessSlot) {
+  if (link.slot == wire::kWitnessSlot ||
+      group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
     group_.step_at(expiry_time);
     return false;
   }
@@ -99,6 +102,8 @@ void WritePath::acknowledge(qos::Phase phase) {
     --unsettled_write_count_;
     unsettled_block_count_ -= operation.write.extent.get_data_block_count();
     group_.settled_through = operation.write.extent.sequence;
+    if (operation.write.extent.kind == store::ExtentKind::kTrim)
+      last_trim_time_ = group_.get_time();
     if (MemberLink* const target = recovery_.get_forward_target()) {
       group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write);
     }

@@ -55,6 +55,7 @@ class WritePath {
   Sequence last_assigned_;
   std::array<Sequence, wire::kMemberCount> stored_through_{};
   TimePoint first_write_time_ = kNever;
+  TimePoint last_trim_time_;
   std::list<AdoptedWrite> adopted_;
 };
 
