@@ -1,0 +1,26 @@
+# Accepting a store at start
+
+**Problem.** A disk that returns with an older image has forgotten promises and writes, and the other
+members cannot tell. The controller records a generation for each store and refuses a lower one. The
+question is which value a starting node reports.
+
+| Option | Result |
+|---|---|
+| Raise the generation, then report it | Each restart while the controller is down adds one, so a rolled-back store overtakes the record. An image that is one behind passes at once. |
+| Report the value found, and serve once it is accepted | No overtaking. But until the next heartbeat is recorded, the image from before the start still matches the record, although the store has acknowledged writes. |
+| Report the value found; once accepted, raise it durably and report again; then serve (chosen) | Every image from before the start is refused before the first write. It costs one commit and one more heartbeat. |
+
+These were compared by reasoning, not by measurement. `RolledBackStoreIsFormattedHoweverOftenTheNodeRestarts`
+tests the first row's failure.
+
+A rollback to an image taken after the last recorded heartbeat is not detected here. The lease
+holder's check of confirmed writes and promises covers that interval.
+
+**The port.** The first heartbeat must name the endpoint, but a listener that does not accept would
+leave clients waiting for a timeout. The shard binds its port without listening, so connections are
+refused at once and the kernel gives the port to no outgoing connection.
+
+**Formatting.** A refused or damaged store is formatted in place. Keeping the old file would double
+the space, and is impossible on a block device. The store treats any device without its magic numbers
+as blank, so the daemon first refuses a path that holds other data: a typing error must not destroy a
+file system. The price is a manual step if the whole first 1 MiB of a real store turns to garbage.
