@@ -7,8 +7,9 @@ namespace {
 
 // How long a member's report that it is full is believed.
 constexpr Duration kFullReportLifetime = 10ms;
-// A store frees a trim's blocks in the background. A write that follows the trim waits for that.
-constexpr Duration kTrimReclaimTimeout = 250ms;
+// A store frees a trim's blocks with its next checkpoint, which starts within a second. A write
+// that follows the trim waits for that.
+constexpr Duration kTrimReclaimTimeout = 1500ms;
 
 }  // namespace
 
@@ -97,19 +98,25 @@ void WritePath::acknowledge(qos::Phase phase) {
   const auto [first_slot, second_slot] = group_.pair.get_slots();
   const Sequence stored_by_both =
       std::min(stored_through_[first_slot], stored_through_[second_slot]);
+  bool has_trimmed = false;
   while (!unsettled_.empty() && unsettled_.front().write.extent.sequence <= stored_by_both) {
     StripeOperation& operation = take_front(unsettled_);
     --unsettled_write_count_;
     unsettled_block_count_ -= operation.write.extent.get_data_block_count();
     group_.settled_through = operation.write.extent.sequence;
-    if (operation.write.extent.kind == store::ExtentKind::kTrim)
-      last_trim_time_ = group_.get_time();
+    has_trimmed |= operation.write.extent.kind == store::ExtentKind::kTrim;
     if (MemberLink* const target = recovery_.get_forward_target()) {
       group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write);
     }
     operation.on_completion(StatusCode::kOk, phase);
   }
   if (group_.pair.is_clean()) group_.delta_base = group_.settled_through;
+  if (!has_trimmed) return;
+  last_trim_time_ = group_.get_time();
+  // A trim frees nothing until the members know that it is settled.
+  if (!unsettled_.empty()) return;
+  group_.renew(group_.get_link(first_slot), wire::kFlagCommit);
+  group_.renew(group_.get_link(second_slot), wire::kFlagCommit);
 }
 
 void WritePath::clear() {
