@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/geometry.h"
 
@@ -11,33 +12,44 @@ namespace {
 
 // A multiple of the vector width, so that the pattern loops are vectorized at -O2.
 constexpr std::size_t kPatternWordCount = kBlockBytes / sizeof(std::uint64_t) - 4;
-constexpr std::uint64_t kPatternIncrement = 0x9e3779b97f4a7c15;
+
+// A table, unlike a recurrence, leaves no dependency between the iterations of those loops.
+constexpr auto kPattern = [] {
+  std::array<std::uint64_t, kPatternWordCount> pattern{};
+  std::uint64_t word = 0;
+  for (std::uint64_t& pattern_word : pattern) pattern_word = word += 0x9e3779b97f4a7c15;
+  return pattern;
+}();
 
 struct [[gnu::may_alias]] Block {
   std::uint64_t volume_tag;
   std::uint64_t block_index;
   std::uint64_t version;
-  std::uint64_t first_pattern_word;
+  std::uint64_t pattern_mask;
   std::uint64_t pattern[kPatternWordCount];
 };
 static_assert(sizeof(Block) == kBlockBytes);
 
 // The multipliers are odd, so two blocks that differ in one header field differ in every word.
-std::uint64_t get_first_pattern_word(const Block& block) {
+std::uint64_t compute_pattern_mask(const Block& block) {
   return block.volume_tag + block.block_index * 0xbf58476d1ce4e5b9 +
          block.version * 0x94d049bb133111eb;
 }
 
 void fill_pattern(Block& block) {
-  std::uint64_t word = block.first_pattern_word = get_first_pattern_word(block);
-  for (std::uint64_t& pattern_word : block.pattern) pattern_word = word += kPatternIncrement;
+  const std::uint64_t mask = block.pattern_mask = compute_pattern_mask(block);
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < kPatternWordCount; ++index) {
+    block.pattern[index] = kPattern[index] ^ mask;
+  }
 }
 
 bool is_pattern_intact(const Block& block) {
-  std::uint64_t word = get_first_pattern_word(block);
-  std::uint64_t difference = word ^ block.first_pattern_word;
-  for (const std::uint64_t pattern_word : block.pattern) {
-    difference |= pattern_word ^ (word += kPatternIncrement);
+  const std::uint64_t mask = compute_pattern_mask(block);
+  std::uint64_t difference = block.pattern_mask ^ mask;
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < kPatternWordCount; ++index) {
+    difference |= block.pattern[index] ^ kPattern[index] ^ mask;
   }
   return difference == 0;
 }
