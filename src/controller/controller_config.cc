@@ -62,6 +62,8 @@ Policy read_policy(const config::Table& root) {
   policy.recovery_limit_percent = root.get_integer(
       "recovery_limit_percent", policy.recovery_reservation_percent, 100,
       std::max(policy.recovery_limit_percent, policy.recovery_reservation_percent));
+  policy.recovery_limit_min_bytes_per_second =
+      root.get_bandwidth("recovery_limit_min", policy.recovery_limit_min_bytes_per_second);
   policy.node_timeout = read_interval(root, "node_timeout", policy.node_timeout);
   policy.replacement_timeout =
       read_interval(root, "replacement_timeout", policy.replacement_timeout);

@@ -28,6 +28,7 @@ namespace keel::controller {
 //   rebuilds_per_store = 16
 //   recovery_reservation_percent = 5
 //   recovery_limit_percent = 25
+//   recovery_limit_min = "0MiB/s"
 //
 //   [[tiers]]                                # adds a tier, or replaces a default one
 //   name = "archive"

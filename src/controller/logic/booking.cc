@@ -76,7 +76,8 @@ std::uint64_t Booking::get_witness_iops(const Demand& demand) const {
 
 node::RecoveryBudget get_recovery_budget(const Policy& policy, std::uint64_t capacity_iops) {
   return {divide_rounding_up(capacity_iops * policy.recovery_reservation_percent, 100),
-          divide_rounding_up(capacity_iops * policy.recovery_limit_percent, 100)};
+          std::max(divide_rounding_up(capacity_iops * policy.recovery_limit_percent, 100),
+                   policy.recovery_limit_min_bytes_per_second / kBlockBytes)};
 }
 
 }  // namespace keel::controller

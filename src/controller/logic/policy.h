@@ -26,6 +26,8 @@ struct Policy {
   // The recovery class of each shard, in percent of its capacity_iops.
   std::uint64_t recovery_reservation_percent = 5;
   std::uint64_t recovery_limit_percent = 25;
+  // A floor under that limit, for shards whose capacity_iops understates their bandwidth.
+  std::uint64_t recovery_limit_min_bytes_per_second = 0;
 
   // A node is down after this long without a heartbeat,
   Duration node_timeout = 5s;
