@@ -17,6 +17,7 @@ namespace keel::dev {
 namespace {
 
 constexpr std::size_t kSecretBytes = 32;
+constexpr Duration kNodeTimeout = 5s;
 
 std::string format_toml(const toml::table& table) {
   std::ostringstream text;
@@ -69,6 +70,9 @@ std::string format_controller_config(const Layout& layout, const Service& contro
                   {"token_file", format_shared_path(kTokenFileName)},
                   {"cluster_secret_file", format_shared_path(kSecretFileName)},
                   {"space_overcommit", std::numeric_limits<double>::infinity()},
+                  {"recovery_limit_min", "200MiB/s"},
+                  {"node_timeout",
+                   config::format_duration(std::min(kNodeTimeout, layout.settings.repair_delay))},
                   {"replacement_timeout", config::format_duration(layout.settings.repair_delay)}});
 }
 

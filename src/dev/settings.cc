@@ -74,6 +74,10 @@ void apply_options(const Options& options, ClusterState state, Settings& setting
   apply_option("--agent-cores", options.agent_core_count, settings.agent_core_count, in_use);
   apply_option("--polling", options.polling, settings.polling, in_use);
   apply_option("--repair-delay", options.repair_delay, settings.repair_delay, in_use);
+  if (settings.repair_delay < kRepairDelayMin) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("--repair-delay must be at least {} s", kRepairDelayMin / 1s));
+  }
   if (state == ClusterState::kRunning) return;
 
   settings.has_explicit_cpus |= options.cpus.has_value();

@@ -15,6 +15,7 @@ inline constexpr unsigned kNodeCountMax = 1000;
 inline constexpr unsigned kCoreCountMax = 256;  // Of one node, and of the agent.
 inline constexpr unsigned kShardCountMax = 4096;
 inline constexpr unsigned kControllerCountMax = 7;
+inline constexpr Duration kRepairDelayMin = 2s;  // Two heartbeat intervals.
 
 // The options of `keel dev up`. An absent one keeps the value that the cluster has.
 struct Options {
