@@ -46,7 +46,8 @@ def media(request):
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
     """One cluster for the tests of a module that inject no faults."""
-    with run_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
+    # On ram media, admission does not depend on how busy the disk was during calibration.
+    with run_cluster(tmp_path_factory.mktemp("shared") / "cluster", media="ram") as cluster:
         yield cluster
 
 
