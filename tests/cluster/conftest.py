@@ -1,11 +1,15 @@
 """Fixtures that run real clusters. Each cluster is deleted when its test ends."""
 
 import contextlib
+import json
 import subprocess
+import tempfile
+import tomllib
+from pathlib import Path
 
 import pytest
 
-from harness import DevCluster, format_flags
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_keel, wait_until
 
 
 @contextlib.contextmanager
@@ -60,3 +64,21 @@ def start_process(exit_stack):
         exit_stack.callback(process.kill)
         return process
     return start
+
+
+@pytest.fixture
+def run_on_second_host(cluster, exit_stack, start_process):
+    """A function that runs `keel` with an agent of its own, as on another compute host."""
+    # A short path, for the Unix sockets.
+    directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
+    client_config = tomllib.loads(cluster.config_path.read_text())
+    access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
+                     for key in ("controllers", "token"))
+    (directory / "agent.toml").write_text(access + 'name = "second-host"\nstate_directory = "."\n')
+    (directory / "client.toml").write_text(access + 'agent_socket = "agent.sock"\n')
+    agent = start_process(KEEL_BINARY, "agent", "run", "--config", directory / "agent.toml")
+    wait_until((directory / "agent.sock").exists, "the second agent listens")
+    yield lambda *arguments, **options: run_keel(
+        *arguments, config_path=directory / "client.toml", **options)
+    agent.terminate()
+    assert agent.wait(TIMEOUT_SECONDS) == 0

@@ -1,33 +1,9 @@
 """A volume has one holder at a time."""
 
-import json
-import tempfile
-import tomllib
-from pathlib import Path
-
 import nbd
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
-
-
-@pytest.fixture
-def run_on_second_host(cluster, exit_stack, start_process):
-    """A function that runs `keel` with an agent of its own, as on another compute host."""
-    # A short path, for the Unix sockets.
-    directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
-    client_config = tomllib.loads(cluster.config_path.read_text())
-    access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
-                     for key in ("controllers", "token"))
-    (directory / "agent.toml").write_text(access + 'name = "second-host"\nstate_directory = "."\n')
-    (directory / "client.toml").write_text(access + 'agent_socket = "agent.sock"\n')
-    agent = start_process(KEEL_BINARY, "agent", "run", "--config", directory / "agent.toml")
-    wait_until((directory / "agent.sock").exists, "the second agent listens")
-    yield lambda *arguments, **options: run_keel(
-        *arguments, config_path=directory / "client.toml", **options)
-    agent.terminate()
-    assert agent.wait(TIMEOUT_SECONDS) == 0
 
 
 @pytest.fixture
