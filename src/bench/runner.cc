@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bench/backend.h"
+#include "bench/report/time_units.h"
 #include "bench/worker_pool.h"
 #include "config/units.h"
 #include "reactor/thread.h"
@@ -218,7 +219,7 @@ void Runner::check_interruption() const {
 }
 
 void Runner::print_progress(std::string_view step) const {
-  fmt::print(stderr, "[{:5.1f} s] {}\n", (BootClock::now() - start_time_) / 1.0s, step);
+  fmt::print(stderr, "[{:5.1f} s] {}\n", get_seconds(BootClock::now() - start_time_), step);
 }
 
 }  // namespace

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "bench/report/time_units.h"
+
 namespace keel::bench {
 namespace {
 
@@ -58,7 +60,7 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
   Histogram writes;
   for (const VolumeResult& result : results) {
     const Measurement& measurement = *result.measurement;
-    const double iops = measurement.completion_count / (duration / 1.0s);
+    const double iops = measurement.completion_count / get_seconds(duration);
     report.offered_iops += result.plan->get_rate_iops();
     report.iops += iops;
     report.bytes_per_second += iops * result.plan->group->request_bytes;

@@ -1,15 +1,12 @@
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "bench/report/report_format.h"
+#include "bench/report/time_units.h"
 
 namespace keel::bench {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-double get_microseconds(Duration duration) { return std::round(duration / 100.0ns) / 10; }
-double get_seconds(Duration duration) { return std::round(duration / 1.0ms) / 1000; }
 
 Json encode(std::optional<double> ratio) { return ratio ? Json(*ratio) : Json(); }
 

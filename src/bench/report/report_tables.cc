@@ -1,8 +1,10 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "bench/report/report_format.h"
+#include "bench/report/time_units.h"
 #include "config/units.h"
 
 namespace keel::bench {
@@ -27,6 +29,7 @@ std::string align_columns(const std::vector<Row>& rows) {
     for (std::size_t column = 1; column < row.size(); ++column) {
       text += fmt::format("  {:>{}}", row[column], widths[column]);
     }
+    absl::StripTrailingAsciiWhitespace(&text);
     text += '\n';
   }
   return text;
@@ -37,13 +40,13 @@ std::string format_ratio(std::optional<double> ratio) {
 }
 
 std::string format_microseconds(Duration duration) {
-  return duration == 0ns ? "-" : fmt::format("{:.0f}", duration / 1.0us);
+  return duration == 0ns ? "-" : fmt::format("{:.0f}", get_microseconds(duration));
 }
 
 std::string format_quantiles(const LatencySummary& latency) {
   if (latency.sample_count == 0) return "-";
-  return fmt::format("{:.0f}/{:.0f}/{:.0f}", latency.p50 / 1.0us, latency.p99 / 1.0us,
-                     latency.p999 / 1.0us);
+  return fmt::format("{:.0f}/{:.0f}/{:.0f}", get_microseconds(latency.p50),
+                     get_microseconds(latency.p99), get_microseconds(latency.p999));
 }
 
 Row format_load(const std::string& name, const LoadReport& load) {
@@ -53,7 +56,7 @@ Row format_load(const std::string& name, const LoadReport& load) {
           fmt::format("{:.1f}", load.bytes_per_second / (1 << 20)),
           format_quantiles(load.read_latency),
           format_quantiles(load.write_latency),
-          fmt::format("{:.1f}", load.latency.maximum / 1.0ms),
+          fmt::format("{:.1f}", get_milliseconds(load.latency.maximum)),
           fmt::to_string(load.failover_count),
           format_ratio(load.p99_budget_ratio),
           format_ratio(load.iops_cap_ratio),
@@ -110,10 +113,10 @@ std::string format_pool_table(const PhaseReport& report) {
 std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_count,
                          bool lists_volumes) {
   std::string text = fmt::format("\nPhase {}: {:g} s, {:.0f}% reads", report.phase.name,
-                                 report.phase.duration / 1.0s, report.phase.read_share * 100);
+                                 get_seconds(report.phase.duration), report.phase.read_share * 100);
   for (const FaultReport& fault : report.faults) {
     text += fmt::format(", {} node {} at {:.1f} s", to_string(fault.fault.action),
-                        fault.fault.node_number, fault.fault.time / 1.0s);
+                        fault.fault.node_number, get_seconds(fault.fault.time));
   }
   text += '\n' + format_load_table(report, lists_volumes) + format_pool_table(report) + '\n';
   if (storage_core_count > 0) {
