@@ -23,6 +23,11 @@ std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahen
   return minuend - std::min(minuend, subtrahend);
 }
 
+// For the metadata that a full store must still accept.
+std::uint64_t get_fixed_reserve(std::uint64_t block_count_limit) {
+  return block_count_limit / 64 + 32;
+}
+
 // The free space to keep on the device: 8 MiB in an empty store, 256 MiB to 1 GiB in a large one.
 std::uint64_t get_headroom(std::uint64_t data_block_count) {
   return std::max(std::clamp(data_block_count, 8 * kMebibyteBlockCount, 256 * kMebibyteBlockCount),
@@ -160,13 +165,17 @@ void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitma
 
 StoreUsage Allocator::get_usage() const {
   const std::uint64_t limit = io_queue_.get_block_count_limit();
-  // The fixed reserve is for metadata that a full store must still accept: trims and members.
-  const std::uint64_t usable_count = subtract_saturating(limit, limit / 64 + 24);
+  const std::uint64_t usable_count = subtract_saturating(limit, get_fixed_reserve(limit));
   // The checkpoint of an empty store has one page.
   const std::uint64_t capacity = subtract_saturating(usable_count, first_address_ + 1);
   const std::uint64_t free_count =
-      subtract_saturating(usable_count, get_used_count() + reserved_count_ + map_page_count_);
+      subtract_saturating(usable_count, get_committed_count() + page_demand_);
   return {.capacity_block_count = capacity, .free_block_count = std::min(free_count, capacity)};
+}
+
+bool Allocator::has_space_for_trim() const {
+  const std::uint64_t limit = io_queue_.get_block_count_limit();
+  return get_committed_count() + get_fixed_reserve(limit) / 2 <= limit;
 }
 
 std::uint64_t Allocator::get_target_block_count() const {

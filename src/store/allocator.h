@@ -57,13 +57,17 @@ class Allocator {
   void claim(Address address);
   void load_region(std::size_t index, BlockPointer pointer, const Bitmap& mapped);
 
-  // Withholds space from data: for staged writes, and for what the next checkpoints may write.
+  // Withholds space from data, for staged writes and for copies of buckets.
   void adjust_reservation(std::int64_t block_count) { reserved_count_ += block_count; }
-  std::uint64_t get_reserved_count() const { return reserved_count_; }
+  // The map pages that accepted updates may add. Each withholds two blocks: itself and a copy.
+  void adjust_page_demand(std::int64_t page_count) { page_demand_ += page_count; }
+  std::uint64_t get_page_demand() const { return page_demand_; }
   // As many blocks as there are map pages are withheld too, so that a checkpoint can copy them all.
   void adjust_map_page_count(std::int64_t page_count) { map_page_count_ += page_count; }
   std::uint64_t get_map_page_count() const { return map_page_count_; }
   StoreUsage get_usage() const;
+  // Trims may use half of the fixed reserve that data may not. Checkpoints need the other half.
+  bool has_space_for_trim() const;
 
   // Keeps the device larger than the used space. Throws a Failure if an allocated address lies
   // beyond the device's size limit.
@@ -74,6 +78,9 @@ class Allocator {
   std::uint64_t get_used_count() const { return end_address_ - free_count_; }
   std::uint64_t& get_used_word(std::uint64_t word_index) {
     return regions_[word_index / kRegionWordCount]->used[word_index % kRegionWordCount];
+  }
+  std::uint64_t get_committed_count() const {
+    return get_used_count() + reserved_count_ + map_page_count_ + page_demand_;
   }
   std::uint64_t get_target_block_count() const;
   void extend(std::uint64_t end_address);
@@ -87,6 +94,7 @@ class Allocator {
   std::uint64_t end_address_ = 0;  // Of the managed blocks.
   std::uint64_t free_count_ = 0;   // Among the managed blocks.
   std::uint64_t reserved_count_ = 0;
+  std::uint64_t page_demand_ = 0;
   std::uint64_t map_page_count_ = 0;
   std::uint64_t requested_block_count_ = 0;
   // Next-fit positions. Single blocks fill the holes that a search for a run passes over.

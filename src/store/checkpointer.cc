@@ -28,7 +28,7 @@ bool Checkpointer::needs_timer() const {
 // Whether free space might run out before a checkpoint has returned what the updates replaced.
 bool Checkpointer::is_space_short() const {
   const std::uint64_t recoverable_count =
-      store_.member_context.changes.update_count + store_.allocator.get_reserved_count();
+      store_.member_context.changes.update_count + 2 * store_.allocator.get_page_demand();
   return store_.allocator.get_usage().free_block_count < 2 * recoverable_count + kChunkBlockCount;
 }
 

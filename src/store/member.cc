@@ -54,6 +54,7 @@ bool Member::is_in_tail(Sequence sequence) const {
 bool Member::has_space_for(const Write& write) const {
   KEEL_ASSERT(is_valid(write.extent));
   KEEL_ASSERT(write.data.get_block_count() == write.extent.get_data_block_count());
+  if (write.extent.kind == ExtentKind::kTrim) return context_.allocator.has_space_for_trim();
   return write.data.get_block_count() <= context_.allocator.get_usage().free_block_count;
 }
 
@@ -84,28 +85,26 @@ void Member::raise_delta_base(Sequence sequence) {
 
 bool Member::stage(Write write) {
   if (!has_space_for(write)) return false;
-  staged_block_count_ += write.data.get_block_count();
+  context_.allocator.adjust_reservation(write.data.get_block_count());
   add_open_write(write.extent);
   staged_writes_.push_back(std::move(write));
-  update_reservation();
+  update_page_demand();
   return true;
 }
 
 void Member::discard_staged() {
   for (const Write& write : std::exchange(staged_writes_, {})) {
     open_path_count_ -= count_paths(write.extent);
+    context_.allocator.adjust_reservation(-std::int64_t{write.extent.get_data_block_count()});
   }
-  staged_block_count_ = 0;
-  update_reservation();
+  update_page_demand();
 }
 
 void Member::accept_view(ViewId view_id) {
   apply_record(RecordType::kAcceptView, to_integer(view_id));
   for (Write& write : staged_writes_) {
     if (write.extent.sequence <= state_.settled_through) continue;
-    const Extent extent = write.extent;
-    apply_write(RecordType::kAppend,
-                log_write(RecordType::kStage, {extent, std::move(write.data), write.checksums}));
+    apply_write(RecordType::kAppend, log_write(RecordType::kStage, write));
   }
   discard_staged();
   context_.log_writer.add_record({.type = RecordType::kAcceptView,
@@ -121,11 +120,11 @@ void Member::log_and_apply(RecordType type, std::uint64_t value) {
 
 bool Member::store_write(RecordType type, Write write) {
   if (!has_space_for(write)) return false;
-  apply_write(type, log_write(type, std::move(write)));
+  apply_write(type, log_write(type, write));
   return true;
 }
 
-StoredWrite Member::log_write(RecordType type, Write write) {
+StoredWrite Member::log_write(RecordType type, Write& write) {
   StoredWrite stored{.extent = write.extent, .pointers = {}};
   const std::uint32_t block_count = write.extent.get_data_block_count();
   context_.allocator.allocate({stored.pointers.data(), block_count});
@@ -176,7 +175,7 @@ void Member::apply_write(RecordType type, const StoredWrite& write) {
   } else {
     add_to_delta(write, type == RecordType::kRepair);
   }
-  update_reservation();
+  update_page_demand();
 }
 
 void Member::apply_advance(Sequence sequence) {
@@ -233,7 +232,7 @@ void Member::discard_tail() {
       context_.allocator.release(pointer.address);
     }
   }
-  update_reservation();
+  update_page_demand();
 }
 
 void Member::note_garbage() {
@@ -250,7 +249,7 @@ void Member::add_open_write(const Extent& extent) {
 }
 
 // Settling cannot fail, so the pages that a write may add are reserved when it is accepted.
-void Member::update_reservation() {
+void Member::update_page_demand() {
   const std::uint64_t path_count = open_path_count_ + delta_path_counts_[0] + delta_path_counts_[1];
   std::uint64_t page_count = 0;
   if (path_count > 0) {
@@ -259,10 +258,8 @@ void Member::update_reservation() {
       page_count += std::min(path_count, (key_max_ >> get_span_bits(level)) + 1);
     }
   }
-  // A new page takes one block, and withholds another for its next copy.
-  const std::uint64_t block_count = staged_block_count_ + 2 * page_count;
-  context_.allocator.adjust_reservation(block_count - reserved_block_count_);
-  reserved_block_count_ = block_count;
+  context_.allocator.adjust_page_demand(page_count - page_demand_);
+  page_demand_ = page_count;
 }
 
 // ---- Checkpoints ----
@@ -302,7 +299,7 @@ void Member::take_snapshot() {
 void Member::set_root(const Subtree& root) {
   root_ = root;
   delta_path_counts_[active_index_ ^ 1] = 0;
-  update_reservation();
+  update_page_demand();
 }
 
 }  // namespace keel::store

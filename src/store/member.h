@@ -91,7 +91,8 @@ class Member final : public MemberStore {
 
   void log_and_apply(RecordType type, std::uint64_t value);
   bool store_write(RecordType type, Write write);
-  StoredWrite log_write(RecordType type, Write write);
+  // Takes write.data.
+  StoredWrite log_write(RecordType type, Write& write);
 
   void prepare_mutation();
   void take_snapshot();
@@ -102,7 +103,7 @@ class Member final : public MemberStore {
   void discard_tail();
   void note_garbage();
   void add_open_write(const Extent& extent);
-  void update_reservation();
+  void update_page_demand();
 
   MemberContext& context_;
   BucketFlags& bucket_flags_;
@@ -113,7 +114,6 @@ class Member final : public MemberStore {
   std::pmr::deque<StoredWrite> tail_;
   std::uint32_t tail_block_count_ = 0;
   std::vector<Write> staged_writes_;
-  std::uint32_t staged_block_count_ = 0;
 
   Subtree root_;
   std::array<Delta, 2> deltas_;
@@ -123,7 +123,7 @@ class Member final : public MemberStore {
   std::uint64_t open_path_count_ = 0;  // For the tail and the staged writes.
   std::array<std::uint64_t, 2> delta_path_counts_{};
   Key key_max_ = 0;
-  std::uint64_t reserved_block_count_ = 0;
+  std::uint64_t page_demand_ = 0;
 
   Snapshot snapshot_;
   std::uint64_t snapshot_checkpoint_count_;

@@ -115,7 +115,8 @@ class ListOperation : public Operation {
 // which includes all committed ones. Each mutation is atomic.
 //
 // Mutations that return bool return false, and change nothing, if the store has no space for the
-// data. All others succeed on a full store, and so do trims.
+// data. All others succeed on a full store, and so do trims, until the map pages that trims have
+// added to a full store take 1/128 of the device.
 //
 // The caller validates network input: blocks lie below kStripeBlockCountMax, layers below 2^24, and
 // the data of a write has the block count of its extent.

@@ -197,10 +197,10 @@ class ModelRun {
   bool submit(MemberStore& member, bool (MemberStore::*method)(Write),
               const ReferenceWrite& write) {
     const std::uint64_t free_count = get_store().get_usage().free_block_count;
-    // Unlimited trims into unwritten space would exhaust the fixed reserve of a full store.
-    if (free_count == 0 && write.extent.kind == ExtentKind::kTrim) return false;
     const bool is_accepted = (member.*method)(driver_.make_write(write.extent, write.content_seed));
-    EXPECT_EQ(is_accepted, write.extent.get_data_block_count() <= free_count);
+    if (write.extent.kind == ExtentKind::kData || free_count > 0) {
+      EXPECT_EQ(is_accepted, write.extent.get_data_block_count() <= free_count);
+    }
     return is_accepted;
   }
 

@@ -1,0 +1,209 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <map>
+
+#include "base/checksum.h"
+#include "store/format.h"
+#include "unit/store/state_description.h"
+
+namespace keel::store {
+namespace {
+
+using simulation::DiskImage;
+using simulation::Random;
+using Block = std::array<std::byte, kBlockBytes>;
+
+constexpr std::uint64_t kDeviceBytes = 2 * kMebibyte;
+
+// Returns a store with map pages, tails, and log blocks after its checkpoint.
+std::unique_ptr<StoreDriver> make_populated_store() {
+  auto driver = std::make_unique<StoreDriver>(DiskImage{kDeviceBytes, kDeviceBytes});
+  driver->wait_until_open();
+  MemberStore& member = driver->create_member(1);
+  for (std::uint64_t sequence = 1; sequence <= 12; ++sequence) {
+    EXPECT_TRUE(member.append(driver->make_write(make_data_extent(sequence, sequence * 90, 2))));
+    member.settle(Sequence{sequence - 1});
+    driver->commit();
+    if (sequence == 9) driver->run_until_idle();
+  }
+  // Corruption of the very last group cannot be told from a torn write. This one changes nothing.
+  driver->get_store().set_reconciled_revision(Revision{});
+  driver->commit();
+  return driver;
+}
+
+// Reads everything and writes a checkpoint. Returns the state, or nothing if the store failed.
+std::string exercise_store(StoreDriver& driver) {
+  if (driver.wait_until_open() != StoreStatus::kReady) return "";
+  try {
+    std::string state = describe_state(driver);
+    for (MemberStore* member : driver.get_store().list_members()) {
+      driver.get_store().delete_member(member->get_record().member_id);
+    }
+    driver.run_until_idle();
+    return state;
+  } catch (const std::runtime_error& error) {
+    EXPECT_EQ(driver.get_store().get_status(), StoreStatus::kDamaged) << error.what();
+    return "";
+  }
+}
+
+template <typename T>
+void store_value(Block& block, std::size_t offset, T value) {
+  std::memcpy(&block[offset], &value, sizeof(value));
+}
+
+// Recomputes the checksum within `block` if it is a superblock or a log block.
+void update_own_checksum(Block& block) {
+  LogHeader header;
+  std::memcpy(static_cast<void*>(&header), block.data(), sizeof(header));
+  if (header.magic != kSuperblockMagic && header.magic != kLogMagic) return;
+  const std::size_t size_bytes =
+      header.magic == kLogMagic
+          ? std::clamp<std::size_t>(header.size_bytes, kChecksumEndOffset, kBlockBytes)
+          : kBlockBytes;
+  store_value(block, offsetof(LogHeader, checksum),
+              compute_checksum(Bytes{block}.first(size_bytes).subspan(kChecksumEndOffset)));
+}
+
+// Replaces a block, and updates all checksums on the paths from the superblocks to it.
+void rewrite_block(DiskImage& image, Address address, Block block, unsigned depth = 0) {
+  Block old_block;
+  image.read_block(address, old_block);
+  update_own_checksum(block);
+  image.write_block(address, block);
+  if (address < kSuperblockCount || depth == kLevelMax) return;
+
+  const BlockPointer old_pointer{address, compute_checksum(old_block)};
+  for (const std::uint64_t parent_address : image.list_written_blocks()) {
+    Block parent;
+    image.read_block(parent_address, parent);
+    for (std::size_t offset = 0; offset < kBlockBytes; offset += sizeof(BlockPointer)) {
+      if (std::memcmp(&parent[offset], &old_pointer, sizeof(old_pointer)) != 0) continue;
+      store_value(parent, offset, BlockPointer{address, compute_checksum(block)});
+      rewrite_block(image, parent_address, parent, depth + 1);
+    }
+  }
+}
+
+TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
+  const auto original = make_populated_store();
+  const DiskImage image = original->get_image();
+  const std::string expected_state = describe_state(*original);
+  unsigned damaged_count = 0;
+  unsigned corrupt_data_count = 0;
+  for (const std::uint64_t address : image.list_written_blocks()) {
+    DiskImage flipped_image = image;
+    flipped_image.flip_bit(address, 8 * 50);
+    StoreDriver driver(flipped_image);
+    std::string state = exercise_store(driver);
+    if (state.empty()) {
+      EXPECT_EQ(driver.get_store().get_status(), StoreStatus::kDamaged) << "address=" << address;
+      ++damaged_count;
+      continue;
+    }
+    // In the description of a block, ":2:" is kCorrupt and ":1:" is kData.
+    if (const std::size_t position = state.find(":2:"); position != std::string::npos) {
+      state[position + 1] = '1';
+      ++corrupt_data_count;
+    }
+    EXPECT_EQ(state, expected_state) << "address=" << address;
+  }
+  EXPECT_GT(damaged_count, 8);
+  EXPECT_EQ(corrupt_data_count, 24);
+}
+
+TEST(StoreDamageTest, InvalidMetadataWithValidChecksumsNeverCrashesOrHangs) {
+  const DiskImage image = make_populated_store()->get_image();
+  const std::vector<std::uint64_t> addresses = image.list_written_blocks();
+  unsigned damaged_count = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    Random random(seed);
+    DiskImage mutated_image = image;
+    const Address address = addresses[random.draw_below(addresses.size())];
+    Block block;
+    image.read_block(address, block);
+    const std::size_t offset = 4 * random.draw_below(random.draw_from({16, 64, 1024}));
+    store_value<std::uint32_t>(
+        block, offset, random.draw_from<std::uint64_t>({0, 1, 0xffffffff, random.draw_below(80)}));
+    rewrite_block(mutated_image, address, block);
+
+    StoreDriver driver(mutated_image);
+    exercise_store(driver);
+    if (driver.get_store().get_status() == StoreStatus::kDamaged) ++damaged_count;
+  }
+  EXPECT_GT(damaged_count, 30);
+}
+
+TEST(StoreDamageTest, RepairReplacesAnUnreadableBlock) {
+  StoreDriver driver({kDeviceBytes, kDeviceBytes});
+  driver.wait_until_open();
+  MemberStore& member = driver.create_member(1);
+  const Extent extent = make_data_extent(5, 0);
+  ASSERT_TRUE(member.merge(driver.make_write(extent)));
+  driver.commit();
+  driver.get_image().mark_unreadable(driver.get_image().list_written_blocks().back());
+
+  ASSERT_TRUE(member.merge(driver.make_write(extent)));
+  const BlockInfo block = driver.read_block(member, 0);
+  EXPECT_EQ(block.state, BlockState::kCorrupt);
+  EXPECT_EQ(block.sequence, extent.sequence);
+  ASSERT_TRUE(member.repair(driver.make_write(extent)));
+  driver.commit();
+  EXPECT_EQ(driver.read_block(member, 0).state, BlockState::kData);
+}
+
+TEST(StoreDamageTest, LossOfBothSuperblocksIsDamageUntilAForcedFormat) {
+  const auto driver = make_populated_store();
+  driver->get_image().write_block(0, Block{});
+  driver->get_image().write_block(1, Block{});
+  EXPECT_EQ(driver->reopen(), StoreStatus::kDamaged);
+
+  driver->get_options().is_format_forced = true;
+  driver->get_options().new_store_id = StoreId{78};
+  ASSERT_EQ(driver->reopen(), StoreStatus::kReady);
+  driver->get_options().is_format_forced = false;
+  ASSERT_EQ(driver->reopen(), StoreStatus::kReady);
+  EXPECT_EQ(driver->get_store().get_store_id(), StoreId{78});
+  EXPECT_THAT(driver->get_store().list_members(), testing::IsEmpty());
+}
+
+TEST(StoreDamageTest, InterruptedFormatLeavesTheOldStoreOrAnEmptyOne) {
+  const auto original = make_populated_store();
+  const DiskImage image = original->get_image();
+  const std::map<StoreId, std::string> expected_states{
+      {kTinyOptions.new_store_id, describe_state(*original)},
+      {StoreId{78}, describe_state(ReferenceStore{})}};
+  StoreOptions options = kTinyOptions;
+  options.new_store_id = StoreId{78};
+  options.is_format_forced = true;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    StoreDriver driver(image, options, seed);
+    for (std::uint64_t count = 0; count < seed % 10; ++count) driver.run_step();
+    driver.get_options().is_format_forced = false;
+    ASSERT_EQ(driver.reopen(), StoreStatus::kReady) << "seed=" << seed;
+    EXPECT_EQ(describe_state(driver), expected_states.at(driver.get_store().get_store_id()));
+  }
+}
+
+TEST(StoreDamageTest, UnknownVersionIsLeftUntouched) {
+  const auto driver = make_populated_store();
+  Block block;
+  driver->get_image().read_block(1, block);
+  store_value(block, offsetof(Superblock, version), kFormatVersion + 1);
+  rewrite_block(driver->get_image(), 1, block);
+  EXPECT_EQ(driver->reopen(), StoreStatus::kUnsupported);
+  EXPECT_EQ(driver->get_device().get_statistics().write_count, 0);
+}
+
+TEST(StoreDamageTest, DeviceThatIsTooSmallIsRefused) {
+  StoreDriver driver({0, kTinyOptions.log_bytes});
+  EXPECT_EQ(driver.wait_until_open(), StoreStatus::kFailed);
+  EXPECT_THAT(driver.get_store().get_error(), testing::HasSubstr("needs at least"));
+}
+
+}  // namespace
+}  // namespace keel::store

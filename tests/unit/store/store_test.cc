@@ -1,0 +1,232 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "unit/store/store_driver.h"
+
+namespace keel::store {
+namespace {
+
+using simulation::DiskImage;
+using testing::ElementsAre;
+
+class StoreTest : public testing::Test {
+ protected:
+  void open(DiskImage image, const StoreOptions& options = kTinyOptions) {
+    driver_ = std::make_unique<StoreDriver>(std::move(image), options);
+    ASSERT_EQ(driver_->wait_until_open(), StoreStatus::kReady);
+    driver_->create_member(1);
+    driver_->commit();
+  }
+  Store& get_store() { return driver_->get_store(); }
+  MemberStore& get_member() { return driver_->get_member(1); }
+  simulation::DeviceStatistics get_statistics() { return driver_->get_device().get_statistics(); }
+
+  bool append_and_settle(Extent extent) {
+    extent.sequence = Sequence{++sequence_};
+    if (!get_member().append(driver_->make_write(extent))) return false;
+    get_member().settle(extent.sequence);
+    return true;
+  }
+  bool write(std::uint64_t first_block, std::uint64_t block_count = 1) {
+    return append_and_settle(make_data_extent(0, first_block, block_count));
+  }
+  bool trim(std::uint64_t first_block, std::uint64_t block_count) {
+    return append_and_settle(make_trim_extent(0, first_block, block_count));
+  }
+  // Returns the number of blocks written.
+  std::uint64_t fill_store() {
+    std::uint64_t block_count = 0;
+    for (; get_store().get_usage().free_block_count > 0; driver_->run_until_idle()) {
+      while (write(block_count)) ++block_count;
+      driver_->commit();
+    }
+    return block_count;
+  }
+  void checkpoint_and_reopen() {
+    driver_->commit();
+    driver_->run_until_idle();
+    ASSERT_EQ(driver_->reopen(), StoreStatus::kReady);
+  }
+
+  std::unique_ptr<StoreDriver> driver_;
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(StoreTest, GroupIsOneDataRequestAndOneLogRequestInParallel) {
+  open({4 * kMebibyte, 4 * kMebibyte});
+  const auto before = get_statistics();
+  for (const std::uint64_t block : {900, 5, 70'000}) ASSERT_TRUE(write(block));
+  get_store().request_commit();
+  get_store().poll(driver_->get_time());
+  EXPECT_EQ(driver_->get_device().get_outstanding_write_count(), 2);
+  driver_->commit();
+  EXPECT_EQ(get_statistics().write_count - before.write_count, 2);
+  EXPECT_EQ(get_statistics().written_block_count - before.written_block_count, 4);
+}
+
+TEST_F(StoreTest, UncommittedMutationsCauseNoWriteAndAreReadable) {
+  open({4 * kMebibyte, 4 * kMebibyte});
+  driver_->run_until_idle();
+  const auto before = get_statistics();
+  ASSERT_TRUE(write(3));
+  EXPECT_EQ(driver_->read_block(get_member(), 3).checksum, get_content_checksum(1, 3));
+  EXPECT_EQ(driver_->read_block(get_member(), 3).state, BlockState::kData);
+  driver_->run_until_idle();
+  EXPECT_EQ(get_statistics().write_count, before.write_count);
+}
+
+TEST_F(StoreTest, WrongClientChecksumDoesNotDiscardTheCommit) {
+  open({4 * kMebibyte, 4 * kMebibyte});
+  Write wrong_write = driver_->make_write(make_data_extent(++sequence_, 0));
+  wrong_write.checksums[0] ^= 1;
+  ASSERT_TRUE(get_member().merge(std::move(wrong_write)));
+  ASSERT_TRUE(write(1));
+  driver_->commit();
+  ASSERT_EQ(driver_->reopen(), StoreStatus::kReady);
+  EXPECT_EQ(driver_->read_block(get_member(), 0).state, BlockState::kCorrupt);
+  EXPECT_EQ(driver_->read_block(get_member(), 1).state, BlockState::kData);
+}
+
+TEST_F(StoreTest, OpenTailSurvivesManyPassesOfTheLog) {
+  open({2 * kMebibyte, 2 * kMebibyte});
+  ASSERT_TRUE(driver_->create_member(2).append(driver_->make_write(make_data_extent(9, 4))));
+  for (unsigned count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(write(count % 50));
+    driver_->commit();
+  }
+  ASSERT_EQ(driver_->reopen(), StoreStatus::kReady);
+  driver_->get_member(2).settle(Sequence{9});
+  EXPECT_EQ(driver_->read_block(driver_->get_member(2), 4).state, BlockState::kData);
+}
+
+TEST_F(StoreTest, FullStoreTakesPromisesAndTrimsAndRecoversSpace) {
+  open({0, kMebibyte});
+  const std::uint64_t block_count = fill_store();
+  const std::uint64_t block_count_min = get_store().get_usage().capacity_block_count - 8;
+  EXPECT_GE(block_count, block_count_min);
+  EXPECT_FALSE(write(0));
+  for (std::uint64_t view = 1; view <= 100; ++view) {
+    get_member().raise_promise(ViewId{view});
+    driver_->commit();
+  }
+  for (std::uint64_t block = 0; block < block_count; ++block) ASSERT_TRUE(trim(block, 1));
+  checkpoint_and_reopen();
+  EXPECT_EQ(get_member().get_allocated_block_count(), 0);
+  EXPECT_GE(fill_store(), block_count_min);
+}
+
+TEST_F(StoreTest, ScatteredTrimsCannotFailAFullStore) {
+  open({0, 4 * kMebibyte});
+  fill_store();
+  unsigned refused_count = 0;
+  for (std::uint64_t index = 1; index < 200; ++index) {
+    if (!trim(index << 24, 1)) ++refused_count;
+    driver_->commit();
+  }
+  EXPECT_GT(refused_count, 0);
+  checkpoint_and_reopen();
+  get_store().delete_member(MemberId{1});
+  driver_->run_until_idle();
+  EXPECT_EQ(get_store().get_usage().free_block_count, get_store().get_usage().capacity_block_count);
+}
+
+TEST_F(StoreTest, TrimOfAWholeStripeIsOneExtentAndFreesEverything) {
+  open({0, 64 * kMebibyte});
+  for (std::uint64_t index = 0; index < 300; ++index) ASSERT_TRUE(write(index * 14'000'000));
+  checkpoint_and_reopen();
+  ASSERT_TRUE(trim(0, kStripeBlockCountMax));
+  checkpoint_and_reopen();
+  EXPECT_THAT(driver_->list_extents(get_member()),
+              ElementsAre(make_trim_extent(sequence_, 0, kStripeBlockCountMax)));
+  EXPECT_GE(get_store().get_usage().free_block_count + 16,
+            get_store().get_usage().capacity_block_count);
+}
+
+TEST_F(StoreTest, RecoveryAndListSkipUnchangedMapPages) {
+  open({0, 64 * kMebibyte});
+  for (std::uint64_t index = 0; index < 2000; ++index) ASSERT_TRUE(write(index * 256));
+  ASSERT_TRUE(write(77'777));
+  checkpoint_and_reopen();
+  EXPECT_THAT(driver_->list_extents(get_member(), Sequence{sequence_ - 1}),
+              ElementsAre(make_data_extent(sequence_, 77'777)));
+  EXPECT_LT(get_statistics().read_block_count, 32) << "the map has 2000 leaves";
+  EXPECT_EQ(driver_->list_extents(get_member()).size(), 2001);
+}
+
+TEST_F(StoreTest, CheckpointWritesOnlyTheChangedMembers) {
+  open({0, 64 * kMebibyte});
+  for (std::uint64_t member_id = 2; member_id <= 10'000; ++member_id) {
+    driver_->create_member(member_id);
+  }
+  checkpoint_and_reopen();
+  EXPECT_EQ(get_store().list_members().size(), 10'000);
+  driver_->get_member(5000).raise_promise(ViewId{1});
+  driver_->commit();
+  driver_->run_until_idle();
+  EXPECT_LT(get_statistics().written_block_count, 12);
+}
+
+TEST_F(StoreTest, IdleDeviceStaysSmallAndCommitsWaitForGrowth) {
+  open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}});
+  driver_->run_until_idle();
+  EXPECT_LE(driver_->get_image().get_size_bytes(), 28 * kMebibyte);
+  for (std::uint64_t block = 0; block < 8192; block += 16) ASSERT_TRUE(write(block, 16));
+  driver_->commit();
+  ASSERT_EQ(driver_->reopen(), StoreStatus::kReady);
+  EXPECT_EQ(driver_->read_block(get_member(), 8191).state, BlockState::kData);
+}
+
+TEST_F(StoreTest, ReportsTheOldestOutstandingRequest) {
+  open({4 * kMebibyte, 4 * kMebibyte});
+  driver_->run_until_idle();
+  EXPECT_EQ(get_store().get_oldest_request_time(), kNever);
+  driver_->get_device().set_hung(true);
+  const TimePoint first_time = driver_->get_time() + 1s;
+  for (const TimePoint time : {first_time, first_time + 1ms}) {
+    get_store().raise_generation();
+    get_store().request_commit();
+    get_store().poll(time);
+  }
+  EXPECT_EQ(get_store().get_oldest_request_time(), first_time);
+}
+
+TEST_F(StoreTest, WriteErrorFailsTheStoreUntilARestart) {
+  open({4 * kMebibyte, 4 * kMebibyte});
+  driver_->get_device().set_options({.write_error_probability = 1});
+  ASSERT_TRUE(write(0));
+  const CommitIndex index = get_store().request_commit();
+  driver_->run_until_idle();
+  EXPECT_EQ(get_store().get_status(), StoreStatus::kFailed);
+  EXPECT_THAT(get_store().get_error(), testing::HasSubstr("device write failed"));
+  EXPECT_LT(get_store().get_durable_index(), index);
+  EXPECT_EQ(driver_->reopen(), StoreStatus::kReady);
+}
+
+// A slow read must return its block although later checkpoints have replaced it.
+TEST_F(StoreTest, BlockIsNotReusedWhileAReadPointsToIt) {
+  open({kMebibyte, kMebibyte});
+  for (std::uint64_t block = 0; block < 16; ++block) ASSERT_TRUE(write(block));
+  driver_->commit();
+  driver_->get_device().set_options({.latency = {.minimum = 1s, .maximum = 1s}});
+  std::deque<Tracked<ReadOperation>> reads(16);
+  for (std::uint64_t block = 0; block < 16; ++block) {
+    reads[block].block_count = 1;
+    reads[block].block_indexes[0] = block;
+    get_member().read(reads[block]);
+  }
+  driver_->run_step();
+  driver_->get_device().set_options({});
+  for (unsigned count = 0; count < 1000; ++count) {
+    if (write(count % 16)) driver_->commit();
+  }
+  driver_->run_until_idle();
+  for (const auto& read : reads) {
+    EXPECT_TRUE(read.is_complete);
+    EXPECT_EQ(read.blocks[0].state, BlockState::kData);
+  }
+}
+
+}  // namespace
+}  // namespace keel::store
