@@ -122,7 +122,6 @@ struct IoContext::State {
   }
 
   bool run_once(Duration max_wait) {
-    check_outside_completion();
     is_polling = true;
     const bool has_work = reactor.run_once(max_wait);
     is_polling = false;
@@ -277,9 +276,13 @@ void IoContext::detach_all(std::span<Volume> volumes, std::chrono::milliseconds 
   if (first_error) throw Error(*first_error);
 }
 
-bool IoContext::poll() { return state_->run_once(Duration::zero()); }
+bool IoContext::poll() {
+  state_->check_outside_completion();
+  return state_->run_once(Duration::zero());
+}
 
 bool IoContext::wait(std::chrono::nanoseconds timeout) {
+  state_->check_outside_completion();
   Duration remaining = clamp_timeout(timeout);
   const TimePoint deadline = BootClock::now() + remaining;
   do {
