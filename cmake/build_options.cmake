@@ -22,6 +22,8 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
 if(KEEL_SANITIZERS)
   add_compile_options(-fsanitize=${KEEL_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # With sanitizers, GCC 12 reports false positives in <regex>.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   add_link_options(-fsanitize=${KEEL_SANITIZERS})
 endif()
 if(KEEL_FUZZ)
