@@ -1,0 +1,1 @@
+keel_add_test(control keel_control)

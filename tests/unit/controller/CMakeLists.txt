@@ -1,0 +1,1 @@
+keel_add_test(controller keel_controller keel_dev)

@@ -1,0 +1,268 @@
+#include <atomic>
+#include <deque>
+#include <thread>
+
+#include "control/control_client.h"
+#include "control/http_client.h"
+#include "controller/controller_daemon.h"
+#include "controller/etcd_client.h"
+#include "support/control_messages.h"
+#include "support/error_matchers.h"
+#include "unit/controller/etcd_server.h"
+
+namespace keel::controller {
+namespace {
+
+using control::ControlClient;
+using test::kGiB;
+using test::make_clean_report;
+using testing::HasSubstr;
+
+// A controller with a client that knows only that controller.
+struct Controller {
+  explicit Controller(const ControllerConfig& config)
+      : daemon(config), client({{daemon.get_url()}, config.token, 10s, 60s}) {}
+
+  ControllerDaemon daemon;
+  ControlClient client;
+};
+
+// The nodes exist only as heartbeats, so no test here may leave a volume with repair work.
+class DaemonTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    config.policy.node_timeout = config.policy.replacement_timeout = 1h;
+    start_controller();
+    for (unsigned index = 0; index < 4; ++index) nodes.push_back(test::make_heartbeat(index));
+    send_heartbeats();
+  }
+
+  ControlClient& start_controller() { return controllers.emplace_back(config).client; }
+  ControlClient& get_client() { return controllers.back().client; }
+
+  void send_heartbeats() {
+    for (control::Heartbeat& heartbeat : nodes) {
+      ++heartbeat.heartbeat_number;
+      get_client().send_heartbeat(heartbeat);
+    }
+  }
+
+  // Returns once every controller has seen every node up.
+  void start_more_controllers(unsigned controller_count) {
+    while (controller_count-- > 0) start_controller().get_cluster_status();
+    send_heartbeats();
+  }
+
+  // Runs `operation` on two threads for each controller.
+  void run_concurrently(const std::function<void(ControlClient&, unsigned)>& operation) {
+    std::vector<std::jthread> threads;
+    for (unsigned index = 0; index < 2 * controllers.size(); ++index)
+      threads.emplace_back(operation, std::ref(controllers[index / 2].client), index);
+  }
+
+  control::HttpResponse send_http(const control::HttpRequest& request,
+                                  const std::string& token = "token") {
+    return control::HttpClient({{controllers.back().daemon.get_url()}, token, {}, 10s})
+        .send_request(request);
+  }
+
+  EtcdServer etcd;
+  EtcdClient etcd_client{{etcd.get_url()}};
+  // The first endpoint is down, so every test also covers the failover between endpoints.
+  ControllerConfig config{.listen = parse_endpoint("127.0.0.1:0"),
+                          .etcd_urls = {etcd.get_unused_url(), etcd.get_url()},
+                          .token = "token",
+                          .cluster_secret = {1}};
+  std::deque<Controller> controllers;
+  std::vector<control::Heartbeat> nodes;
+};
+
+TEST_F(DaemonTest, NamesStayTextThroughAVolumesLife) {
+  std::vector<std::string> names = {" ", "../../head", "a/b?c=d&e#f+g%2F", "données \"α\"",
+                                    std::string(255, 'z')};
+  ControlClient& client = get_client();
+  for (const std::string& name : names) client.create_volume({name, kGiB});
+  std::string start_after;
+  for (const std::string& name : names) {
+    start_after = client.list_volume_page(start_after, 1).volumes.at(0).name;
+    EXPECT_EQ(start_after, name);
+  }
+  for (const std::string& name : names) {
+    const wire::Lease lease = client.attach_volume({name, name});
+    EXPECT_EQ(client.get_volume(name).holder, name);
+    EXPECT_ERROR(client.delete_volume(name), kConflict, "is attached");
+    client.detach_volume(make_clean_report(lease, 1));
+    client.delete_volume(name);
+    EXPECT_ERROR(client.get_volume(name), kNotFound, name);
+  }
+  EXPECT_TRUE(client.list_volumes().empty());
+}
+
+TEST_F(DaemonTest, RequestsWithLostRepliesRepeatAtAnotherController) {
+  ControlClient& first = get_client();
+  ControlClient& second = start_controller();
+  const control::CreateVolumeRequest creation{.name = "a", .size_bytes = kGiB, .request_id = "1"};
+  const VolumeId volume_id = first.create_volume(creation).volume_id;
+  EXPECT_EQ(second.create_volume(creation).volume_id, volume_id);
+
+  const control::AttachRequest attach{.volume_name = "a", .holder = "host", .request_id = "2"};
+  const wire::Lease lease = first.attach_volume(attach);
+  EXPECT_EQ(second.attach_volume(attach).stripes, lease.stripes);
+  EXPECT_FALSE(second.report_leases({{make_clean_report(lease, 1)}}).at(0).is_fenced);
+
+  first.detach_volume(make_clean_report(lease, 2));
+  second.detach_volume(make_clean_report(lease, 2));
+  EXPECT_TRUE(second.report_leases({{make_clean_report(lease, 1)}}).at(0).is_fenced);
+}
+
+TEST_F(DaemonTest, RacingControllersNeverOverbook) {
+  start_more_controllers(2);
+  std::atomic<unsigned> created_count = 0;
+  run_concurrently([&](ControlClient& client, unsigned thread_index) {
+    const auto create_volumes = [&] {
+      for (unsigned index = 0;; ++index, ++created_count)
+        client.create_volume({fmt::format("{}-{}", thread_index, index), kGiB, "premium"});
+    };
+    EXPECT_ERROR(create_volumes(), kInsufficientCapacity, "capacity of 200000");
+  });
+  EXPECT_GT(created_count, 25);
+  EXPECT_EQ(get_client().list_volumes().size(), created_count);
+  for (const control::NodeInfo& node : get_client().list_nodes())
+    EXPECT_LE(node.stores.at(0).booked_iops, 200'000);
+}
+
+TEST_F(DaemonTest, ExactlyOneRacingAttachSucceeds) {
+  start_more_controllers(2);
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    get_client().create_volume({name, kGiB});
+    std::atomic<unsigned> lease_count = 0;
+    run_concurrently([&](ControlClient& client, unsigned) {
+      try {
+        client.attach_volume({name, "host"});
+        ++lease_count;
+      } catch (const Error& error) {
+        EXPECT_EQ(error.get_code(), StatusCode::kConflict);
+      }
+    });
+    EXPECT_EQ(lease_count, 1);
+  }
+}
+
+TEST_F(DaemonTest, LeasesAndGenerationsSurviveARestartOfEverything) {
+  get_client().create_volume({.name = "a", .size_bytes = kGiB, .stripe_count = 32});
+  const wire::Lease lease = get_client().attach_volume({"a", "host"});
+  nodes[0].stores[0].generation = 7;
+  send_heartbeats();
+  controllers.clear();
+  etcd.kill_process();
+
+  ControlClient& client = start_controller();
+  EXPECT_EQ(send_http({"GET", "/v1/status"}).status, 503);
+  etcd.start_process();
+  const control::LeaseUpdate update = client.report_leases({{make_clean_report(lease, 1)}}).at(0);
+  EXPECT_EQ(update.grants, lease.stripes);
+  EXPECT_FALSE(client.get_cluster_status().is_healthy);
+
+  ++nodes[0].instance_id;
+  nodes[0].stores[0].generation = 6;
+  EXPECT_TRUE(client.send_heartbeat(nodes[0]).stores.at(0).is_refused);
+}
+
+TEST_F(DaemonTest, ControllerResumesAfterAnEtcdRestart) {
+  get_client().create_volume({"a", kGiB});
+  etcd.kill_process();
+  EXPECT_THAT(send_http({"GET", "/v1/status"}).body, HasSubstr("etcd at"));
+  etcd.start_process();
+  EXPECT_EQ(get_client().attach_volume({"a", "host"}).lease_epoch, LeaseEpoch{1});
+}
+
+TEST_F(DaemonTest, SnapshotSpansSeveralPages) {
+  std::vector<EtcdWrite> writes;
+  for (int index = 0; index < 1200; ++index) {
+    writes.push_back({fmt::format("/keel/unused/{}", index), "1"});
+    if (writes.size() == 100) etcd_client.commit_writes(std::exchange(writes, {}));
+  }
+  wait_until([&] {
+    send_heartbeats();
+    return get_client().get_cluster_status().is_healthy;
+  });
+  get_client().create_volume({"a", kGiB});
+  EXPECT_EQ(start_controller().list_volumes().size(), 1);
+}
+
+// To the cache, this transaction looks like one whose deletion event the watch has lost.
+TEST_F(DaemonTest, IncompleteRevisionReloadsTheCache) {
+  ASSERT_TRUE(get_client().get_cluster_status().is_healthy);
+  etcd_client.commit_writes(std::vector<EtcdWrite>{{"/keel/head", "1"}});
+  EXPECT_THAT(get_client().get_cluster_status().problems.at(0), HasSubstr("no heartbeat yet"));
+}
+
+TEST_F(DaemonTest, UnreadableRecordStopsMemberListsUntilItIsRestored) {
+  get_client().create_volume({"a", kGiB});
+  const std::optional<std::string> value =
+      etcd_client.read_range("/keel/volumes/a").entries.at(0).value;
+  etcd_client.commit_writes(
+      std::vector<EtcdWrite>{{"/keel/volumes/a", R"({"format_version": 2})"}, {"/keel/head", "1"}});
+  wait_until([&] {
+    return send_http({"GET", "/v1/nodes"}).body.find("upgrade this controller") !=
+           std::string::npos;
+  });
+  etcd_client.commit_writes(
+      std::vector<EtcdWrite>{{"/keel/volumes/a", value}, {"/keel/head", "1"}});
+  EXPECT_EQ(get_client().get_volume("a").size_bytes, kGiB);
+}
+
+TEST_F(DaemonTest, SuccessorLeadsAndCompacts) {
+  wait_until([&] { return get_client().get_cluster_status().leader.has_value(); });
+  const Revision revision = get_client().get_cluster_status().revision;
+  config.name = "successor";
+  config.compaction_interval = 100ms;
+  start_controller();
+  controllers.pop_front();
+  wait_until([&] { return get_client().get_cluster_status().leader == "successor"; });
+  wait_until([&] {
+    return testing::Value([&] { etcd_client.read_range("key", "", 0, revision); },
+                          test::throws_error(StatusCode::kUnavailable, "has been compacted"));
+  });
+  EXPECT_EQ(get_client().drain_node("node-0").state, control::NodeState::kDraining);
+}
+
+TEST_F(DaemonTest, BadRequestsGetJsonErrors) {
+  const std::vector<std::tuple<control::HttpRequest, int, std::string>> cases = {
+      {{"POST", "/v1/volumes", "{"}, 400, "malformed JSON"},
+      {{"POST", "/v1/volumes", std::string(100'000, '[')}, 400, "malformed JSON"},
+      {{"POST", "/v1/volumes", R"({"name": "a"})"}, 400, "size_bytes=0"},
+      {{"POST", "/v1/leases/report", "{}"}, 400, "expected an array"},
+      {{"POST", "/v1/nodes/heartbeat", "{}"}, 400, "node_name has 0 bytes"},
+      {{"POST", "/v1/nodes/drain", R"({"name": "x"})"}, 404, "does not exist"},
+      {{"GET", "/v1/volumes", "", {{"limit", "0"}}}, 400, "limit=0"},
+      {{"GET", "/v1/volume", "", {{"name", "\xff"}}}, 400, "UTF-8"},
+      {{"DELETE", "/v1/volume"}, 400, "volume_id"},
+      {{"GET", "/v2/status"}, 404, "the API has no GET /v2/status"}};
+  for (const auto& [request, status, text] : cases) {
+    const control::HttpResponse response = send_http(request);
+    EXPECT_EQ(response.status, status) << text;
+    EXPECT_THAT(response.body, HasSubstr(text));
+  }
+  EXPECT_EQ(send_http({"GET", "/v1/tiers"}, "").status, 401);
+  ControlClient wrong_client({{controllers.back().daemon.get_url()}, "tokem"});
+  EXPECT_ERROR(wrong_client.create_volume({"a", kGiB}), kPermissionDenied, "token");
+}
+
+TEST_F(DaemonTest, MoreClientsThanThreadsAreServed) {
+  std::deque<ControlClient> clients;
+  while (clients.size() < 200) {
+    clients.emplace_back(
+        control::ControlClientOptions{{controllers.back().daemon.get_url()}, "token"});
+    EXPECT_EQ(clients.back().list_tiers().size(), 3);
+  }
+}
+
+TEST_F(DaemonTest, PortInUseIsAnError) {
+  config.listen =
+      parse_endpoint(controllers.back().daemon.get_url().substr(std::strlen("http://")));
+  EXPECT_ERROR(ControllerDaemon{config}, kUnavailable, "Address already in use");
+}
+
+}  // namespace
+}  // namespace keel::controller

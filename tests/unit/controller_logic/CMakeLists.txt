@@ -1,0 +1,1 @@
+keel_add_test(controller_logic keel_controller_logic)

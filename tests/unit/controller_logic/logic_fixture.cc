@@ -1,0 +1,92 @@
+#include "unit/controller_logic/logic_fixture.h"
+
+namespace keel::controller {
+
+bool LogicTest::commit_transaction(const Transaction& transaction) {
+  if (!state.can_commit(transaction)) return false;
+  state.apply_writes(get_successor(state.get_revision()), transaction, now);
+  return true;
+}
+
+void LogicTest::execute_plan(const std::function<Transaction(const Context&)>& plan) {
+  for (Transaction transaction; !(transaction = plan(get_context())).empty();)
+    ASSERT_TRUE(commit_transaction(transaction));
+}
+
+void LogicTest::add_nodes(unsigned node_count) {
+  while (node_count-- > 0) {
+    nodes.push_back(test::make_heartbeat(nodes.size()));
+    send_heartbeat(nodes.size() - 1);
+  }
+}
+
+control::HeartbeatReply LogicTest::send_heartbeat(std::size_t node_index) {
+  control::Heartbeat& heartbeat = nodes.at(node_index);
+  ++heartbeat.heartbeat_number;
+  execute_plan([&](const Context& context) { return plan_heartbeat(context, heartbeat); });
+  return build_heartbeat_reply(get_context(), heartbeat);
+}
+
+void LogicTest::restart_node(std::size_t node_index) {
+  ++nodes.at(node_index).instance_id;
+  nodes[node_index].heartbeat_number = 0;
+  silent_nodes.erase(node_index);
+  send_heartbeat(node_index);
+}
+
+void LogicTest::wipe_node(std::size_t node_index) {
+  nodes.at(node_index).stores[0].store_id = StoreId{random()};
+  restart_node(node_index);
+}
+
+void LogicTest::advance_time(Duration duration) {
+  for (const TimePoint end = now + duration; now < end;) {
+    now = std::min(end, now + 1s);
+    for (std::size_t index = 0; index < nodes.size(); ++index)
+      if (!silent_nodes.contains(index)) send_heartbeat(index);
+  }
+}
+
+std::size_t LogicTest::get_node_index(StoreId store_id) const {
+  return std::stoul(state.get_store(store_id).node_name.substr(std::size("node")));
+}
+
+void LogicTest::set_node_state(std::size_t node_index, control::NodeState node_state) {
+  execute_plan([&](const Context& context) {
+    return plan_node_state(context, nodes.at(node_index).node_name, node_state);
+  });
+}
+
+const VolumeRecord& LogicTest::create_volume(control::CreateVolumeRequest request) {
+  if (!request.request_id) request.request_id = std::to_string(random());
+  execute_plan([&](const Context& context) { return plan_create(context, request); });
+  return state.get_volume(request.name);
+}
+
+wire::Lease LogicTest::attach_volume(control::AttachRequest request) {
+  if (!request.request_id) request.request_id = std::to_string(random());
+  execute_plan([&](const Context& context) { return plan_attach(context, request); });
+  return build_lease(get_context(), state.get_volume(request.volume_name));
+}
+
+control::LeaseUpdate LogicTest::send_report(const wire::LeaseReport& report,
+                                            Revision grants_revision) {
+  const control::HolderReport holder_report{report, grants_revision};
+  execute_plan([&](const Context& context) { return plan_reports(context, {&holder_report, 1}); });
+  return build_lease_update(get_context(), holder_report);
+}
+
+void LogicTest::detach_volume(const wire::LeaseReport& report) {
+  execute_plan([&](const Context& context) { return plan_detach(context, report); });
+}
+
+void LogicTest::expect_three_domains(const VolumeRecord& volume) const {
+  for (const StripeRecord& stripe : volume.stripes) {
+    std::set<std::string> domains;
+    for (const Member& member : stripe.members)
+      domains.insert(state.get_store(member.store_id).failure_domain);
+    EXPECT_EQ(domains.size(), 3) << "volume " << volume.name;
+  }
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,141 @@
+#include "controller/logic/election.h"
+#include "unit/controller_logic/logic_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+using control::NodeState;
+
+class NodesTest : public LogicTest {
+ protected:
+  // Every node has one member of the volume.
+  void SetUp() override {
+    add_nodes(3);
+    create_small_volume("a");
+  }
+
+  control::StoreHeartbeat& get_store() { return nodes[0].stores[0]; }
+};
+
+TEST_F(NodesTest, MemberListIsSentOnlyWhenItChanged) {
+  const auto first = send_heartbeat(0).stores[0].members;
+  ASSERT_TRUE(first);
+  EXPECT_EQ(first->revision, state.get_revision());
+  ASSERT_EQ(first->records.size(), 1);
+  get_store().reconciled_revision = first->revision;
+  attach_volume();
+  EXPECT_FALSE(send_heartbeat(0).stores[0].members);
+
+  // A member that a holder created lazily, and that was deleted between two heartbeats.
+  const VolumeId volume_id = create_small_volume("b").volume_id;
+  execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+  const auto second = send_heartbeat(0).stores[0].members;
+  ASSERT_TRUE(second);
+  EXPECT_EQ(second->records.size(), 1);
+}
+
+TEST_F(NodesTest, RolledBackStoreIsRefusedWithoutAWrite) {
+  get_store().generation = 5;
+  send_heartbeat(0);
+  const Revision revision = state.get_revision();
+  get_store().generation = 4;
+  ++nodes[0].instance_id;
+  const control::StoreDirective directive = send_heartbeat(0).stores[0];
+  EXPECT_TRUE(directive.is_refused);
+  EXPECT_THAT(directive.refusal_reason, testing::HasSubstr("recorded generation=5"));
+  EXPECT_FALSE(directive.members);
+  EXPECT_EQ(state.get_revision(), revision);
+
+  get_store().generation = 5;
+  EXPECT_FALSE(send_heartbeat(0).stores[0].is_refused);
+}
+
+TEST_F(NodesTest, DelayedHeartbeatChangesNothing) {
+  const control::Heartbeat delayed = nodes[0];
+  ++get_store().generation;
+  send_heartbeat(0);
+  EXPECT_TRUE(plan_heartbeat(get_context(), delayed).empty());
+  EXPECT_FALSE(build_heartbeat_reply(get_context(), delayed).stores[0].is_refused);
+}
+
+TEST_F(NodesTest, StoreReturnsAfterItsNodeRanWithAnEmptyDevice) {
+  const control::StoreHeartbeat original = get_store();
+  wipe_node(0);
+  EXPECT_EQ(get_status().degraded_stripe_count, 1);
+  get_store() = original;
+  restart_node(0);
+  EXPECT_TRUE(get_status().is_healthy);
+}
+
+TEST_F(NodesTest, ForeignStoresAndDuplicateNamesAreConflicts) {
+  nodes.push_back(test::make_heartbeat(3));
+  nodes[3].stores[0].reconciled_revision = Revision{1};
+  EXPECT_ERROR(send_heartbeat(3), kConflict, "did not issue");
+  nodes[3].stores[0] = get_store();
+  EXPECT_ERROR(send_heartbeat(3), kConflict, "belongs to node \"node-0\"");
+
+  nodes[3] = test::make_heartbeat(3);
+  nodes[3].node_name = "node-0";
+  nodes[3].instance_id = 9;
+  EXPECT_ERROR(send_heartbeat(3), kConflict, "unique name");
+  nodes[0].failure_domain = "rack";
+  EXPECT_ERROR(send_heartbeat(0), kConflict, "drain it");
+  nodes[1].stores[0].capacity_iops = 0;
+  EXPECT_ERROR(send_heartbeat(1), kInvalidArgument, "capacity_iops");
+}
+
+TEST_F(NodesTest, DrainAndRemovalRefuseToLoseRedundancy) {
+  EXPECT_ERROR(set_node_state(0, NodeState::kDraining), kConflict, "add a node first");
+  EXPECT_ERROR(set_node_state(0, NodeState::kRemoved), kConflict, "keel node drain");
+}
+
+TEST_F(NodesTest, RemovedNodeRejoinsOnlyWithEmptyDevices) {
+  add_nodes(1);
+  set_node_state(3, NodeState::kRemoved);
+  EXPECT_EQ(list_nodes(get_context()).size(), 3);
+  EXPECT_ERROR(send_heartbeat(3), kConflict, "is removed");
+  wipe_node(3);
+  EXPECT_EQ(get_status().up_node_count, 4);
+}
+
+TEST_F(NodesTest, HealthNeedsAReportThatIsNewerThanARestart) {
+  const wire::LeaseReport report = make_clean_report(attach_volume(), 1);
+  send_report(report);
+  EXPECT_TRUE(get_status().is_healthy);
+  restart_node(0);
+  EXPECT_THAT(get_status().problems, testing::ElementsAre("volume \"a\" is unconfirmed"));
+  send_report(report);
+  EXPECT_TRUE(get_status().is_healthy);
+}
+
+TEST_F(NodesTest, SilentNodesDegradeAndThenDisableAStripe) {
+  silent_nodes = {0};
+  advance_time(policy.node_timeout);
+  EXPECT_THAT(get_status().problems,
+              testing::ElementsAre("node \"node-0\" is down", "volume \"a\" is degraded"));
+  silent_nodes = {0, 1};
+  advance_time(policy.node_timeout);
+  EXPECT_EQ(get_status().unavailable_stripe_count, 1);
+}
+
+TEST_F(LogicTest, FollowerTakesOverOnlyFromASilentLeader) {
+  Election first("first");
+  Election second("second");
+  const auto run_seconds = [&](std::initializer_list<Election*> elections, int second_count) {
+    for (; second_count > 0; --second_count, now += 1s)
+      for (Election* election : elections)
+        execute_plan(std::bind_front(&Election::plan_election, election));
+  };
+  run_seconds({&first, &second}, 20);
+  EXPECT_TRUE(first.is_leader(state));
+  run_seconds({&second}, 4);
+  state.restart_observation(now);
+  run_seconds({&second}, 4);
+  EXPECT_TRUE(first.is_leader(state));
+  run_seconds({&second}, 2);
+  run_seconds({&first, &second}, 20);
+  EXPECT_TRUE(second.is_leader(state));
+}
+
+}  // namespace
+}  // namespace keel::controller

@@ -1,0 +1,255 @@
+#include "controller/logic/repair_planner.h"
+#include "unit/controller_logic/logic_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+using control::NodeState;
+
+class RepairTest : public LogicTest {
+ protected:
+  // Plans once a second for `duration`, after a first plan, and returns the leases of the last.
+  std::vector<wire::Lease> run_planner(Duration duration = 0s) {
+    for (const TimePoint end = now + duration;; advance_time(1s)) {
+      RepairPlan plan;
+      execute_plan([&](const Context& context) {
+        return (plan = planner.plan_repairs(context)).transaction;
+      });
+      if (now >= end) return plan.leases;
+    }
+  }
+
+  // Acts as the engine of `lease`: swaps every candidate in, then reports all stripes clean.
+  void finish_repair(const wire::Lease& lease) {
+    wire::LeaseReport report = make_clean_report(lease, ++report_number);
+    for (const wire::StripeGrant& grant : lease.stripes)
+      if (grant.capability.has_candidate())
+        report.stripes[grant.capability.stripe_index].swap_membership_version =
+            grant.membership_version;
+    send_report(report);
+    send_report(make_clean_report(lease, ++report_number));
+  }
+
+  void repair_until(const std::function<bool()>& is_done) {
+    for (int round = 0; round < 100 && !is_done(); ++round)
+      for (const wire::Lease& lease : run_planner(1s)) finish_repair(lease);
+    EXPECT_TRUE(is_done());
+    for (const auto& [name, volume] : state.get_volumes()) expect_three_domains(*volume);
+  }
+
+  // Creates and attaches volume "a", and reports it as not clean.
+  wire::LeaseReport attach_degraded_volume() {
+    create_small_volume("a");
+    wire::LeaseReport report = make_clean_report(attach_volume(), 1);
+    report.stripes[0].is_clean = false;
+    send_report(report);
+    return report;
+  }
+
+  std::size_t get_slot_node(std::uint32_t slot) {
+    return get_node_index(get_stripe().members[slot].store_id);
+  }
+  HolderKind get_holder_kind() { return state.get_volume("a").lease.holder_kind; }
+
+  RepairPlanner planner{"leader"};
+  std::uint64_t report_number = 0;
+};
+
+TEST_F(RepairTest, WipedNodeOfThreeIsRebuiltOntoItsNewStore) {
+  add_nodes(3);
+  create_small_volume("a", 6);
+  wipe_node(0);
+  run_planner();
+  const auto members = send_heartbeat(0).stores[0].members;
+  ASSERT_TRUE(members);
+  ASSERT_EQ(members->records.size(), 6);
+  for (const store::MemberRecord& record : members->records) {
+    const Candidate& candidate =
+        state.get_volume("a").stripes[record.stripe_index].candidate.value();
+    EXPECT_EQ(record.role == store::MemberRole::kWitness,
+              candidate.replaced_slot == wire::kWitnessSlot);
+  }
+  repair_until([&] { return get_status().is_healthy; });
+}
+
+TEST_F(RepairTest, RebuildsAreSpreadAndBoundedPerStore) {
+  policy.rebuilds_per_store = 2;
+  add_nodes(10);
+  for (int index = 0; index < 60; ++index) create_small_volume(std::to_string(index), 4);
+  wipe_node(0);
+  run_planner();
+  std::size_t target_count = 0;
+  for (const StoreId store_id : state.get_store_ids()) {
+    const StoreEntry& store = state.get_store(store_id);
+    EXPECT_LE(store.incoming_rebuild_count, 2);
+    EXPECT_LE(store.outgoing_rebuild_count, 2);
+    target_count += store.incoming_rebuild_count > 0;
+  }
+  EXPECT_GE(target_count, 8);
+  repair_until([&] { return get_status().is_healthy; });
+}
+
+TEST_F(RepairTest, SilentNodeIsReplacedAfterTheTimeoutUnlessItReturns) {
+  add_nodes(4);
+  create_small_volume("a");
+  const std::size_t node_index = get_slot_node(0);
+  silent_nodes = {node_index};
+  run_planner(policy.replacement_timeout - 1s);
+  EXPECT_FALSE(get_stripe().candidate);
+  run_planner(1s);
+  ASSERT_TRUE(get_stripe().candidate);
+  EXPECT_EQ(get_stripe().candidate->replaced_slot, 0);
+
+  state.restart_observation(now);
+  run_planner(1s);
+  EXPECT_TRUE(get_stripe().candidate);
+  restart_node(node_index);
+  run_planner();
+  EXPECT_FALSE(get_stripe().candidate);
+}
+
+TEST_F(RepairTest, ControlPlaneOutageReplacesNothingAndFencesNobody) {
+  add_nodes(4);
+  attach_degraded_volume();
+  run_planner(policy.holder_timeout - 2s);
+  now += 1h;
+  state.restart_observation(now);
+  silent_nodes = {get_slot_node(0)};
+  run_planner(2s);
+  silent_nodes.clear();
+  run_planner(policy.holder_timeout / 3);
+  EXPECT_FALSE(get_stripe().candidate);
+  EXPECT_EQ(get_holder_kind(), HolderKind::kClient);
+}
+
+TEST_F(RepairTest, LostMemberIsReplacedAtOnceEvenOnItsOwnFullStore) {
+  add_nodes(3);
+  create_volume({.name = "a", .size_bytes = 1024 * kGiB, .stripe_count = 1});
+  wire::LeaseReport report = make_clean_report(attach_volume(), 1);
+  report.stripes[0].lost_member_ids = {get_stripe().members[1].member_id};
+  send_report(report);
+  run_planner();
+  ASSERT_TRUE(get_stripe().candidate);
+  EXPECT_EQ(get_stripe().candidate->replaced_slot, 1);
+  EXPECT_EQ(get_stripe().candidate->member.store_id, get_stripe().members[1].store_id);
+}
+
+TEST_F(RepairTest, CandidateOnADeadStoreMovesElsewhere) {
+  add_nodes(5);
+  create_small_volume("a");
+  set_node_state(get_slot_node(0), NodeState::kDraining);
+  run_planner();
+  const StoreId first_store_id = get_stripe().candidate.value().member.store_id;
+  silent_nodes = {get_node_index(first_store_id)};
+  run_planner(policy.holder_timeout);
+  EXPECT_NE(get_stripe().candidate.value().member.store_id, first_store_id);
+}
+
+TEST_F(RepairTest, LossPreemptsADrain) {
+  add_nodes(5);
+  create_small_volume("a");
+  set_node_state(get_slot_node(0), NodeState::kDraining);
+  run_planner();
+  wipe_node(get_slot_node(1));
+  run_planner();
+  EXPECT_EQ(get_stripe().candidate.value().replaced_slot, 1);
+}
+
+TEST_F(RepairTest, StripeWithOneReachableMemberIsLeftAlone) {
+  add_nodes(5);
+  create_small_volume("a");
+  silent_nodes = {get_slot_node(0), get_slot_node(1)};
+  EXPECT_TRUE(run_planner(policy.replacement_timeout + 5s).empty());
+  EXPECT_FALSE(get_stripe().candidate);
+}
+
+TEST_F(RepairTest, DrainEmptiesANodeWhichCanThenBeRemoved) {
+  add_nodes(4);
+  for (int index = 0; index < 10; ++index) create_small_volume(std::to_string(index), 4);
+  set_node_state(0, NodeState::kDraining);
+  repair_until([&] { return state.count_members(state.get_node("node-0").record) == 0; });
+  set_node_state(0, NodeState::kRemoved);
+  EXPECT_TRUE(get_status().is_healthy);
+}
+
+TEST_F(RepairTest, RemovalOfADownNodeReplacesItsMembersAtOnce) {
+  add_nodes(4);
+  create_small_volume("a", 4);
+  silent_nodes = {0};
+  advance_time(policy.node_timeout);
+  set_node_state(0, NodeState::kRemoved);
+  repair_until([&] { return get_status().is_healthy; });
+}
+
+TEST_F(RepairTest, DetachedVolumeIsHeldOnlyWhileThereIsWork) {
+  add_nodes(3);
+  const wire::LeaseReport report = attach_degraded_volume();
+  silent_nodes = {0};
+  advance_time(policy.node_timeout);
+  detach_volume(report);
+  EXPECT_TRUE(run_planner(1min).empty());
+
+  restart_node(0);
+  const std::vector<wire::Lease> leases = run_planner(1s);
+  ASSERT_EQ(leases.size(), 1);
+  finish_repair(leases[0]);
+  EXPECT_TRUE(run_planner(3s).empty());
+
+  // New work before the engine has released the lease must not start that epoch a second time.
+  wipe_node(0);
+  EXPECT_TRUE(run_planner(5s).empty());
+  EXPECT_GT(run_planner(20s).at(0).lease_epoch, leases[0].lease_epoch);
+}
+
+TEST_F(RepairTest, CorruptionInADetachedVolumeIsInspected) {
+  add_nodes(3);
+  create_small_volume("a");
+  nodes[get_slot_node(0)].stores[0].statistics.corrupt_member_ids = {
+      get_stripe().members[0].member_id};
+  EXPECT_TRUE(run_planner(2s).at(0).stripes[0].needs_inspection);
+}
+
+TEST_F(RepairTest, AttachPreemptsARepairWithoutForce) {
+  add_nodes(3);
+  detach_volume(attach_degraded_volume());
+  const wire::Lease repair_lease = run_planner(1s).at(0);
+  EXPECT_TRUE(attach_volume().is_takeover);
+  EXPECT_TRUE(send_report(make_clean_report(repair_lease, 1)).is_fenced);
+  EXPECT_TRUE(run_planner().empty());
+}
+
+TEST_F(RepairTest, LeaseIsTakenOnlyFromAHolderThatStoppedReporting) {
+  add_nodes(3);
+  const wire::LeaseReport report = attach_degraded_volume();
+  for (int round = 0; round < 20; ++round) {
+    run_planner(10s);
+    ASSERT_FALSE(send_report(report).is_fenced);
+  }
+  EXPECT_EQ(run_planner(policy.holder_timeout).size(), 1);
+  EXPECT_TRUE(send_report(report).is_fenced);
+  // The volume has not moved, so its holder may have it back after a restart.
+  EXPECT_GT(attach_volume({"a", "host", false, report.lease_epoch}).lease_epoch,
+            report.lease_epoch);
+}
+
+TEST_F(RepairTest, SilentHolderOfACleanVolumeKeepsItsLease) {
+  add_nodes(3);
+  create_small_volume("a");
+  attach_volume();
+  restart_node(0);
+  run_planner(5min);
+  EXPECT_EQ(get_holder_kind(), HolderKind::kClient);
+  EXPECT_TRUE(get_status().is_healthy);
+}
+
+TEST_F(RepairTest, NewLeaderTakesANewEpoch) {
+  add_nodes(3);
+  detach_volume(attach_degraded_volume());
+  const LeaseEpoch first_epoch = run_planner(1s).at(0).lease_epoch;
+  planner = RepairPlanner("successor");
+  EXPECT_TRUE(run_planner().empty());
+  EXPECT_GT(run_planner(1s).at(0).lease_epoch, first_epoch);
+}
+
+}  // namespace
+}  // namespace keel::controller

@@ -1,0 +1,194 @@
+#include "controller/logic/placement.h"
+#include "unit/controller_logic/logic_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+class VolumesTest : public LogicTest {
+ protected:
+  void SetUp() override { add_nodes(4); }
+
+  // Creates volumes until admission refuses one, and returns the refusal.
+  std::string fill_cluster(control::CreateVolumeRequest request) {
+    try {
+      for (;; request.name += "x") create_volume(request);
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), StatusCode::kInsufficientCapacity);
+      return error.what();
+    }
+  }
+};
+
+TEST_F(VolumesTest, TierAndSizeDetermineTheDefaults) {
+  policy.space_overcommit = 100;
+  const VolumeRecord& standard = create_volume({.name = "a", .size_bytes = 50 * kGiB});
+  EXPECT_EQ(standard.qos, (qos::Settings{250, 3000, 125 << 20, 1}));
+  EXPECT_EQ(standard.stripes.size(), 1);
+  EXPECT_EQ(create_volume({"b", 50 * kGiB, "premium"}).stripes.size(), 4);
+  EXPECT_EQ(create_volume({"c", 65 * kGiB}).stripes.size(), 2);
+  EXPECT_EQ(create_volume({"d", 16384 * kGiB}).stripes.size(), 32);
+  EXPECT_EQ(create_volume({"e", 512, "premium"}).stripes.size(), 1);
+  EXPECT_NE(standard.volume_key, state.get_volume("b").volume_key);
+}
+
+TEST_F(VolumesTest, LowLimitLowersOnlyAnInheritedReservation) {
+  EXPECT_EQ(
+      create_volume({.name = "a", .size_bytes = kGiB, .limit_iops = 100}).qos.reservation_iops,
+      100);
+  EXPECT_EQ(create_volume({.name = "b", .size_bytes = kGiB, .limit_bytes_per_second = 40960})
+                .qos.reservation_iops,
+            10);
+  EXPECT_ERROR(
+      create_volume({.name = "c", .size_bytes = kGiB, .reservation_iops = 101, .limit_iops = 100}),
+      kInvalidArgument, "reservation_iops=101 exceeds limit_iops=100");
+}
+
+TEST_F(VolumesTest, InvalidRequestsNameTheParameter) {
+  const std::vector<std::pair<control::CreateVolumeRequest, std::string>> cases = {
+      {{"", kGiB}, "volume name has 0 bytes"},
+      {{std::string(256, 'a'), kGiB}, "volume name has 256 bytes"},
+      {{"a\nb", kGiB}, "control characters"},
+      {{"\xff", kGiB}, "UTF-8"},
+      {{"a", 0}, "size_bytes=0"},
+      {{"a", 1000}, "the next valid size is 1024"},
+      {{"a", 16384 * kGiB + 512}, "size_bytes="},
+      {{"a", kGiB, "gold"}, "standard, performance, premium"},
+      {{.name = "a", .size_bytes = kGiB, .limit_iops = 0}, "limit_iops=0"},
+      {{.name = "a", .size_bytes = kGiB, .limit_iops = 10'000'001}, "limit_iops=10000001"},
+      {{.name = "a", .size_bytes = kGiB, .limit_bytes_per_second = 65 * kGiB}, "limit_bytes"},
+      {{.name = "a", .size_bytes = kGiB, .weight = 1001}, "weight=1001"},
+      {{.name = "a", .size_bytes = kGiB, .stripe_count = 0}, "stripe_count=0"},
+      {{.name = "a", .size_bytes = kGiB, .stripe_count = 33}, "stripe_count=33"}};
+  for (const auto& test_case : cases)
+    EXPECT_ERROR(create_volume(test_case.first), kInvalidArgument, test_case.second);
+}
+
+TEST_F(VolumesTest, OnlyTheSameRequestMayRepeatACreation) {
+  const control::CreateVolumeRequest request{.name = "a", .size_bytes = kGiB, .request_id = "1"};
+  const VolumeId volume_id = create_volume(request).volume_id;
+  EXPECT_EQ(create_volume(request).volume_id, volume_id);
+  EXPECT_ERROR(create_small_volume("a"), kConflict, "already exists");
+}
+
+TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
+  for (int index = 0; index < 300; ++index) {
+    const char* tier = index < 255 ? "standard" : index < 294 ? "performance" : "premium";
+    expect_three_domains(create_volume(
+        {.name = std::to_string(index), .size_bytes = kGiB, .tier = tier, .stripe_count = 4}));
+  }
+  for (int index = 300; index < 308; ++index)
+    create_volume({.name = std::to_string(index),
+                   .size_bytes = kGiB,
+                   .reservation_iops = 0,
+                   .limit_iops = 10'000'000,
+                   .stripe_count = 4});
+  for (const StoreId store_id : state.get_store_ids()) {
+    const StoreEntry& store = state.get_store(store_id);
+    EXPECT_EQ(store.booking.get_replica_count(), 2 * 308);
+    EXPECT_NEAR(store.booking.get_witness_count(), 308, 30);
+    EXPECT_LT(get_booked_iops(policy, store), 150'000);
+  }
+}
+
+TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
+  set_node_state(3, control::NodeState::kDraining);
+  create_volume({.name = "a", .size_bytes = kGiB, .tier = "premium", .stripe_count = 1});
+  for (const Member& member : get_stripe().members)
+    EXPECT_EQ(get_booked_iops(policy, state.get_store(member.store_id)), 8000 + 10'000);
+
+  Booking booking;
+  booking.add_demand({.base_iops = 100, .shifted_iops = 300});
+  booking.add_demand({.base_iops = 50, .shifted_iops = 700});
+  const Demand witness{.is_witness = true, .base_iops = 10, .replica_domains = {"x", "y"}};
+  booking.add_demand(witness);
+  booking.add_demand({.is_witness = true, .base_iops = 20, .replica_domains = {"y", "z"}});
+  EXPECT_EQ(booking.get_iops(), 150 + 700 + 30);
+  booking.remove_demand(witness);
+  booking.remove_demand({.base_iops = 50, .shifted_iops = 700});
+  EXPECT_EQ(booking.get_iops(), 100 + 300 + 20);
+}
+
+TEST_F(VolumesTest, AdmissionAcceptsAboutTheReservableIops) {
+  const std::uint64_t reservable_iops = get_status().reservable_iops;
+  EXPECT_EQ(reservable_iops, 4 * 190'000 * 3 / 8);
+  const std::string refusal = fill_cluster({"a", kGiB, "performance"});
+  EXPECT_THAT(refusal,
+              testing::ContainsRegex(
+                  "reservation_iops=2000 .* from [0-9]+ to [0-9]+, above its capacity of 200000"));
+  EXPECT_NEAR(get_status().reserved_iops, reservable_iops, 0.05 * reservable_iops);
+  for (const StoreId store_id : state.get_store_ids())
+    EXPECT_LE(get_booked_iops(policy, state.get_store(store_id)), 200'000);
+  EXPECT_EQ(create_volume({.name = "b", .size_bytes = kGiB, .reservation_iops = 0}).name, "b");
+}
+
+TEST_F(VolumesTest, SpaceIsOvercommittedOnlyOnRequest) {
+  EXPECT_THAT(fill_cluster({"a", 256 * kGiB}), testing::HasSubstr("has booked 1 TiB of 1 TiB"));
+  EXPECT_EQ(state.get_volumes().size(), 8);
+  policy.space_overcommit = 2;
+  fill_cluster({"b", 256 * kGiB});
+  EXPECT_EQ(state.get_volumes().size(), 16);
+  policy.space_overcommit = std::numeric_limits<double>::infinity();
+  expect_three_domains(create_volume({"c", 16384 * kGiB}));
+}
+
+TEST_F(VolumesTest, ConcurrentCreationsCannotBookTheSameCapacity) {
+  const Transaction first =
+      plan_create(get_context(), {.name = "a", .size_bytes = kGiB, .request_id = "1"});
+  const Transaction second =
+      plan_create(get_context(), {.name = "b", .size_bytes = kGiB, .request_id = "2"});
+  EXPECT_TRUE(commit_transaction(first));
+  EXPECT_FALSE(commit_transaction(second));
+}
+
+TEST_F(VolumesTest, CreationNeedsThreeLiveFailureDomains) {
+  silent_nodes = {0};
+  advance_time(policy.node_timeout);
+  expect_three_domains(create_small_volume("a", 8));
+  EXPECT_EQ(state.count_members(state.get_node("node-0").record), 0);
+
+  silent_nodes = {0, 1};
+  advance_time(policy.node_timeout);
+  EXPECT_ERROR(create_small_volume("b"), kInsufficientCapacity, "the cluster has 2");
+  EXPECT_EQ(attach_volume("a").stripes.size(), 8);
+  state.restart_observation(now);
+  EXPECT_ERROR(create_small_volume("b"), kUnavailable, "waiting for a heartbeat");
+}
+
+TEST_F(LogicTest, RacksAreFailureDomainsAndStripesAreSpread) {
+  for (unsigned index = 0; index < 600; ++index) {
+    nodes.push_back(test::make_heartbeat(index));
+    nodes.back().failure_domain = fmt::format("rack-{}", index % 4);
+    send_heartbeat(index);
+  }
+  expect_three_domains(create_small_volume("a", 32));
+  for (const StoreId store_id : state.get_store_ids())
+    EXPECT_LE(state.get_store(store_id).booking.get_replica_count(), 1);
+}
+
+TEST_F(VolumesTest, DeletionNeedsADetachedVolumeAndFreesItsBooking) {
+  const std::uint64_t reservable_iops = get_status().reservable_iops;
+  const VolumeId volume_id = create_small_volume("a", 4).volume_id;
+  const auto plan = [&](const Context& context) { return plan_delete(context, volume_id); };
+  const wire::Lease lease = attach_volume();
+  EXPECT_ERROR(execute_plan(plan), kConflict, "attached to \"host\"");
+  detach_volume(make_clean_report(lease, 1));
+  execute_plan(plan);
+  EXPECT_EQ(get_status().reservable_iops, reservable_iops);
+  EXPECT_EQ(get_status().booked_bytes, 0);
+
+  create_small_volume("a");
+  EXPECT_TRUE(plan(get_context()).empty());
+}
+
+TEST_F(VolumesTest, PagesFollowTheOrderOfNames) {
+  for (const char* name : {"c", "a", "b"}) create_small_volume(name);
+  const control::VolumePage first = list_volumes(get_context(), "", 2);
+  ASSERT_EQ(first.next_start_after, "b");
+  const control::VolumePage second = list_volumes(get_context(), "b", 2);
+  ASSERT_EQ(second.volumes.size(), 1);
+  EXPECT_EQ(second.volumes[0].name, "c");
+  EXPECT_FALSE(second.next_start_after);
+}
+
+}  // namespace
+}  // namespace keel::controller
