@@ -60,9 +60,13 @@ void exchange_messages(httplib::Client& connection, const HttpRequest& request,
       return request.on_data({data, size});
     };
   }
-  httplib::Result result = connection.send(message);
-  response.status = result ? result->status : 0;
-  response.body = result ? std::move(result->body) : describe_failure(result.error());
+  httplib::Response reply;
+  httplib::Error error{};
+  // etcd ends its error responses with a trailer, which httplib reports as a read error after it
+  // has received the whole body.
+  const bool has_reply = connection.send(message, reply, error) || reply.status >= 400;
+  response.status = has_reply ? reply.status : 0;
+  response.body = has_reply ? std::move(reply.body) : describe_failure(error);
 }
 
 }  // namespace
