@@ -9,7 +9,7 @@ EPYC guest that was also compiling on other CPUs.
 
 | Idle behavior | A CPU each | Both on one CPU | One shares its CPU with a busy loop |
 |---|---|---|---|
-| Always spin | as the last row | 3,900 / 4,020 | 26 / 4,121 |
+| Always spin | not measured | 3,900 / 4,020 | 26 / 4,121 |
 | Always block, after 20 µs | 89 / 401 | 73 / 907 | 62 / 146 |
 | Spin with `sched_yield` | 27 / 87 | 30 / 101 | 3,554 / 3,878 |
 | Spin, and block while preempted (chosen) | 24 / 72 | 72 / 269 | 44 / 116 |

@@ -6,6 +6,7 @@
 #include "media/calibration.h"
 #include "media/file_device.h"
 #include "media/ram_device.h"
+#include "node_daemon/foreign_data.h"
 #include "node_daemon/random.h"
 #include "reactor/socket_setup.h"
 
@@ -34,6 +35,7 @@ ShardRunner::ShardRunner(reactor::Reactor& reactor, const NodeConfig& node,
       endpoint_{shard.endpoint.address, reactor::get_local_port(port_reservation_)},
       cost_model_(determine_cost_model(node, device_options_)),
       buffer_pool_(kPreallocatedBufferBytes) {
+  reject_foreign_data(shard.path);
   open_store(false);
 }
 

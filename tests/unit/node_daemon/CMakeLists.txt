@@ -1,0 +1,1 @@
+keel_add_test(node_daemon keel_node_daemon)

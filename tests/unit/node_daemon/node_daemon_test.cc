@@ -1,0 +1,177 @@
+#include "node_daemon/node_daemon.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+#include <set>
+
+#include "config/files.h"
+#include "keel/status.h"
+#include "reactor/socket_setup.h"
+#include "support/resource_limit.h"
+#include "support/temporary_directory.h"
+#include "unit/node_daemon/fake_controller.h"
+
+namespace keel::node_daemon {
+namespace {
+
+using control::StoreHeartbeat;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+bool is_listening(const Endpoint& endpoint) {
+  const reactor::FileDescriptor socket = reactor::start_tcp_connection(endpoint);
+  pollfd event{.fd = socket.get(), .events = POLLOUT};
+  return socket.is_valid() && poll(&event, 1, -1) == 1 && (event.revents & POLLERR) == 0;
+}
+
+class NodeDaemonTest : public testing::Test {
+ protected:
+  NodeDaemonTest() { use_directory(ram_directory, MediaKind::kRam); }
+
+  void use_directory(const test::TemporaryDirectory& directory, MediaKind media) {
+    store_path = directory.get_path() / "store";
+    config.media = media;
+    config.shards = {{store_path, 64 << 20, parse_endpoint("127.0.0.1:0")}};
+  }
+
+  void start_node() {
+    node.emplace(config, [this](const std::string& message) { failure.set_value(message); });
+  }
+
+  void set_controller_available(bool is_available) {
+    controller.update_state([&](auto& state) { state.is_available = is_available; });
+  }
+
+  // Skips a heartbeat, which may have been in flight since before the call.
+  StoreHeartbeat wait_for_report() {
+    return controller.wait_for_heartbeats(2).back().stores.back();
+  }
+
+  StoreHeartbeat wait_until_serving() {
+    for (const TimePoint deadline = BootClock::now() + 60s; BootClock::now() < deadline;) {
+      if (is_listening(wait_for_report().endpoint)) return wait_for_report();
+    }
+    throw std::runtime_error("the shard did not listen within 60 s");
+  }
+
+  test::TemporaryDirectory ram_directory{"/dev/shm"};
+  test::TemporaryDirectory disk_directory{"/var/tmp"};
+  std::filesystem::path store_path;
+  FakeController controller;
+  NodeConfig config{.name = "node0",
+                    .controller_access = {{controller.get_url()}, "token"},
+                    .heartbeat_interval = 10ms};
+  std::promise<std::string> failure;
+  std::optional<NodeDaemon> node;
+};
+
+TEST_F(NodeDaemonTest, ServesOnlyOnceAcceptedAndThenWithoutTheController) {
+  set_controller_available(false);
+  start_node();
+  const StoreHeartbeat unaccepted = wait_for_report();
+  EXPECT_FALSE(is_listening(unaccepted.endpoint));
+
+  set_controller_available(true);
+  const StoreHeartbeat accepted = wait_until_serving();
+  EXPECT_EQ(accepted.store_id, unaccepted.store_id);
+  EXPECT_GT(accepted.generation, unaccepted.generation);
+
+  set_controller_available(false);
+  EXPECT_TRUE(is_listening(wait_for_report().endpoint));
+}
+
+TEST_F(NodeDaemonTest, RestartKeepsTheStoreAndItsMembersRevision) {
+  use_directory(disk_directory, MediaKind::kFile);
+  controller.update_state([](auto& state) { state.members = {.revision = Revision{7}}; });
+  start_node();
+  const StoreHeartbeat before = wait_until_serving();
+  controller.wait_for_heartbeats(2);
+  node.reset();
+
+  controller.update_state([](auto& state) { state.members.reset(); });
+  start_node();
+  const StoreHeartbeat after = wait_until_serving();
+  EXPECT_EQ(after.store_id, before.store_id);
+  EXPECT_GT(after.generation, before.generation);
+  EXPECT_EQ(after.reconciled_revision, Revision{7});
+}
+
+TEST_F(NodeDaemonTest, RolledBackStoreIsFormattedHoweverOftenTheNodeRestarts) {
+  start_node();
+  const StoreId original_id = wait_until_serving().store_id;
+  node.reset();
+  const std::filesystem::path image_path = ram_directory.get_path() / "image";
+  copy_file(store_path, image_path);
+  start_node();
+  wait_until_serving();
+  node.reset();
+  rename(image_path, store_path);
+
+  set_controller_available(false);
+  std::set<std::uint64_t> generations;
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    start_node();
+    generations.insert(wait_for_report().generation);
+    node.reset();
+  }
+  EXPECT_EQ(generations.size(), 1);
+
+  set_controller_available(true);
+  start_node();
+  EXPECT_NE(wait_until_serving().store_id, original_id);
+}
+
+TEST_F(NodeDaemonTest, StoreRefusedWhileServingIsFormattedOnTheSameEndpoint) {
+  config.shards.push_back({store_path.native() + "2", 64 << 20, config.shards[0].endpoint});
+  start_node();
+  const StoreHeartbeat refused = wait_until_serving();
+  const StoreId other_id = controller.wait_for_heartbeats(1)[0].stores[0].store_id;
+  controller.update_state([&](auto& state) { state.generations[refused.store_id] = UINT64_MAX; });
+  while (wait_for_report().store_id == refused.store_id) continue;
+
+  EXPECT_EQ(wait_until_serving().endpoint, refused.endpoint);
+  EXPECT_EQ(controller.wait_for_heartbeats(1)[0].stores[0].store_id, other_id);
+}
+
+TEST_F(NodeDaemonTest, DamagedStoreIsFormatted) {
+  start_node();
+  const StoreId original_id = wait_until_serving().store_id;
+  node.reset();
+  std::fstream{store_path} << std::string(2 * kBlockBytes, 'x');  // Both superblocks.
+  start_node();
+  EXPECT_NE(wait_until_serving().store_id, original_id);
+}
+
+TEST_F(NodeDaemonTest, ForeignFileIsLeftUnchanged) {
+  const std::string contents(1 << 20, 'x');
+  std::ofstream{store_path} << contents;
+  EXPECT_THAT([&] { start_node(); }, ThrowsMessage<Error>(HasSubstr(store_path.native())));
+  EXPECT_TRUE(config::read_text_file(store_path) == contents);
+}
+
+TEST_F(NodeDaemonTest, PortInUseIsAStartError) {
+  config.shards[0].endpoint = parse_endpoint(controller.get_url().substr(sizeof "http://" - 1));
+  EXPECT_THAT([&] { start_node(); }, ThrowsMessage<Error>(HasSubstr("cannot listen")));
+}
+
+TEST_F(NodeDaemonTest, WriteErrorClosesTheShardAndReportsTheFailure) {
+  use_directory(disk_directory, MediaKind::kFile);
+  start_node();
+  const Endpoint endpoint = wait_until_serving().endpoint;
+  std::signal(SIGXFSZ, SIG_IGN);
+  std::future<std::string> message = failure.get_future();
+  {
+    const test::ScopedResourceLimit limit(RLIMIT_FSIZE, 0);
+    ASSERT_EQ(message.wait_for(60s), std::future_status::ready);
+  }
+  EXPECT_THAT(message.get(), HasSubstr(store_path.native()));
+  EXPECT_FALSE(is_listening(endpoint));
+}
+
+}  // namespace
+}  // namespace keel::node_daemon
