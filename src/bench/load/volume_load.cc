@@ -161,8 +161,12 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
 
   const bool is_read = slot.operation == Operation::kRead;
   if (slot.intended_time >= schedule_.measurement_start) {
-    (is_read ? measurement_.read_latency : measurement_.write_latency)
-        .record(now - slot.intended_time);
+    const Duration latency = now - slot.intended_time;
+    (is_read ? measurement_.read_latency : measurement_.write_latency).record(latency);
+    if (latency > measurement_.longest_stall) {
+      measurement_.longest_stall = latency;
+      measurement_.longest_stall_start = slot.intended_time - schedule_.measurement_start;
+    }
   }
   if (now < schedule_.end) {
     measurement_.window.record_completion(now);

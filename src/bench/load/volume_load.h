@@ -43,6 +43,8 @@ struct Measurement {
   // From the intended send time to the completion.
   Histogram read_latency;
   Histogram write_latency;
+  Duration longest_stall{};
+  Duration longest_stall_start{};  // The intended send time, after measurement_start.
   // Open loop only: how long the generator took to submit a request that it was free to submit.
   Histogram lateness;
   // The maximum includes the warm-up, and the backlogged minimum does not.

@@ -66,6 +66,10 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
     report.bytes_per_second += iops * result.plan->group->request_bytes;
     report.failover_count += result.failover_count;
     report.busy_count += measurement.busy_count;
+    if (measurement.longest_stall > report.longest_stall) {
+      report.longest_stall = measurement.longest_stall;
+      report.longest_stall_start = measurement.longest_stall_start;
+    }
     reads.merge(measurement.read_latency);
     writes.merge(measurement.write_latency);
     add_window_ratios(result, report);

@@ -36,7 +36,9 @@ struct LoadReport {
   double bytes_per_second = 0;
   LatencySummary read_latency;
   LatencySummary write_latency;
-  LatencySummary latency;  // Of both. Its maximum is the longest stall.
+  LatencySummary latency;  // Of both.
+  Duration longest_stall{};
+  Duration longest_stall_start{};  // On the time scale of Fault::time.
 
   // The worst sliding 1 s window divided by the promised rate.
   std::optional<double> iops_cap_ratio;

@@ -26,6 +26,8 @@ Json encode(const LoadReport& load) {
           {"read_latency", encode(load.read_latency)},
           {"write_latency", encode(load.write_latency)},
           {"latency", encode(load.latency)},
+          {"longest_stall_us", get_microseconds(load.longest_stall)},
+          {"longest_stall_at_seconds", get_seconds(load.longest_stall_start)},
           {"p99_budget_ratio", encode(load.p99_budget_ratio)},
           {"iops_cap_ratio", encode(load.iops_cap_ratio)},
           {"bandwidth_cap_ratio", encode(load.bandwidth_cap_ratio)},

@@ -56,7 +56,8 @@ Row format_load(const std::string& name, const LoadReport& load) {
           fmt::format("{:.1f}", load.bytes_per_second / (1 << 20)),
           format_quantiles(load.read_latency),
           format_quantiles(load.write_latency),
-          fmt::format("{:.1f}", get_milliseconds(load.latency.maximum)),
+          fmt::format("{:.1f}", get_milliseconds(load.longest_stall)),
+          fmt::format("{:.2f}", get_seconds(load.longest_stall_start)),
           fmt::to_string(load.failover_count),
           format_ratio(load.p99_budget_ratio),
           format_ratio(load.iops_cap_ratio),
@@ -66,10 +67,10 @@ Row format_load(const std::string& name, const LoadReport& load) {
 }
 
 std::string format_load_table(const PhaseReport& report, bool lists_volumes) {
-  std::vector<Row> rows{
-      {"", "", "", "read us", "write us", "stall", "fail-", "p99 /", "IOPS", "MiB/s", "IOPS /", ""},
-      {"volume", "IOPS", "MiB/s", "p50/p99/p99.9", "p50/p99/p99.9", "ms", "overs", "budget",
-       "/ cap", "/ cap", "reserved", "promises"}};
+  std::vector<Row> rows{{"", "", "", "read us", "write us", "stall", "stall", "fail-", "p99 /",
+                         "IOPS", "MiB/s", "IOPS /", ""},
+                        {"volume", "IOPS", "MiB/s", "p50/p99/p99.9", "p50/p99/p99.9", "ms", "at s",
+                         "overs", "budget", "/ cap", "/ cap", "reserved", "promises"}};
   for (const GroupReport& group : report.groups) {
     if (lists_volumes) {
       for (const LoadReport& volume : group.volumes)

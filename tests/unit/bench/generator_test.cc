@@ -108,6 +108,8 @@ TEST_F(GeneratorTest, StallCountsAgainstEveryArrivalEvenAtEndOfPhase) {
   // A fifth of the arrivals wait for 0 to 200 ms, although only 16 of them were in flight.
   EXPECT_NEAR(measurement.read_latency.get_quantile(0.9) / 1ms, 100, 15);
   EXPECT_NEAR(measurement.read_latency.get_maximum() / 1ms, 200, 2);
+  EXPECT_NEAR(measurement.longest_stall / 1ms, 200, 2);
+  EXPECT_NEAR(measurement.longest_stall_start / 1ms, 800, 2);
   EXPECT_LE(measurement.lateness.get_maximum(), kTimeStep);
 }
 
