@@ -18,13 +18,23 @@ Process::Process(EventLoop& loop, const ProcessClock& clock) : loop_(loop), cloc
 
 Process::~Process() { std::erase(loop_.processes_, this); }
 
+void Process::post_after(Duration delay, std::function<void()> task) {
+  loop_.schedule(delay, [poster = get_poster(), task = std::move(task)] { poster(task); });
+}
+
+Process::Poster Process::get_poster() const {
+  return [weak_tasks = std::weak_ptr{tasks_}](std::function<void()> task) {
+    if (const auto tasks = weak_tasks.lock()) tasks->push_back(std::move(task));
+  };
+}
+
 TimePoint Process::get_local_time() const {
   return loop_.get_time() + clock_.offset + loop_.get_elapsed_time() * clock_.drift_ppm / kMillion;
 }
 
 TimePoint Process::compute_wake_time() const {
   if (is_paused_) return kNever;
-  TimePoint deadline = kNever;
+  TimePoint deadline = tasks_->empty() ? kNever : kImmediately;
   for (const io::Poller* poller : pollers_) {
     deadline = std::min(deadline, poller->get_next_deadline());
   }
@@ -39,6 +49,7 @@ TimePoint Process::compute_wake_time() const {
 
 void Process::run_iteration() {
   ++iteration_count_;
+  for (const auto& task : std::exchange(*tasks_, {})) task();
   const TimePoint now = get_local_time();
   for (io::Poller* poller : pollers_) poller->poll(now);
   busy_until_ = loop_.now_ + loop_.random_.draw_duration(kIterationTimeMin, kIterationTimeMax);

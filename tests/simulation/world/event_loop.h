@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <utility>
 #include <vector>
 
 #include "io/poller.h"
@@ -22,6 +24,8 @@ struct ProcessClock {
 // microseconds. Never destroy a process from inside an iteration.
 class Process {
  public:
+  using Poster = std::function<void(std::function<void()> task)>;
+
   explicit Process(EventLoop& loop, const ProcessClock& clock = {});
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
@@ -30,6 +34,12 @@ class Process {
   // `poller` must be valid whenever the loop runs.
   void add_poller(io::Poller& poller) { pollers_.push_back(&poller); }
   void remove_poller(io::Poller& poller) { std::erase(pollers_, &poller); }
+
+  // Runs `task` at the start of the next iteration, unless the process is destroyed first.
+  void post(std::function<void()> task) { tasks_->push_back(std::move(task)); }
+  void post_after(Duration delay, std::function<void()> task);
+  // Returns a function that posts, and that does nothing once the process is destroyed.
+  Poster get_poster() const;
 
   // The clock of a paused process keeps running.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
@@ -41,12 +51,15 @@ class Process {
  private:
   friend class EventLoop;
 
+  using TaskList = std::vector<std::function<void()>>;
+
   TimePoint compute_wake_time() const;
   void run_iteration();
 
   EventLoop& loop_;
   ProcessClock clock_;
   std::vector<io::Poller*> pollers_;
+  std::shared_ptr<TaskList> tasks_ = std::make_shared<TaskList>();
   bool is_paused_ = false;
   TimePoint busy_until_;
   std::uint64_t iteration_count_ = 0;

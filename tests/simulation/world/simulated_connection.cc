@@ -12,7 +12,7 @@ SimulatedConnection::SimulatedConnection(SimulatedNetwork& owner, HostId source,
                                          const Endpoint& destination)
     : network(owner), endpoint(destination) {
   ends[0].host = source;
-  ends[1].host = static_cast<HostId>(destination.address[14] << 8 | destination.address[15]);
+  ends[1].host = SimulatedNetwork::get_host(destination);
 }
 
 void SimulatedConnection::send_segment(int receiver_index, SegmentKind kind,

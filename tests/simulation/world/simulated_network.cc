@@ -18,6 +18,10 @@ Endpoint SimulatedNetwork::get_endpoint(HostId host, std::uint16_t port) {
   return endpoint;
 }
 
+HostId SimulatedNetwork::get_host(const Endpoint& endpoint) {
+  return static_cast<HostId>(endpoint.address[14] << 8 | endpoint.address[15]);
+}
+
 void SimulatedNetwork::block_link(HostId source, HostId destination) {
   blocked_links_.emplace(source, destination);
 }

@@ -37,6 +37,7 @@ class SimulatedNetwork {
   SimulatedNetwork(EventLoop& loop, std::uint64_t seed, const NetworkOptions& options = {});
 
   static Endpoint get_endpoint(HostId host, std::uint16_t port);
+  static HostId get_host(const Endpoint& endpoint);
 
   // Blocks or unblocks one direction. Calls nest: two blocks need two unblocks.
   void block_link(HostId source, HostId destination);

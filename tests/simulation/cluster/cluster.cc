@@ -1,0 +1,164 @@
+#include "simulation/cluster/cluster.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "controller/logic/nodes.h"
+#include "controller/logic/volumes.h"
+
+namespace keel::simulation {
+namespace {
+
+constexpr std::uint32_t kFirstClientHost = 50;
+constexpr Duration kRepairInterval = 200ms;
+constexpr Duration kRepairDetachTimeout = 2s;
+// Far above the sum of the longest backoffs.
+constexpr Duration kProgressTimeout = 120s;
+// Far above the longest run. Only a process that spins without advancing takes this many steps.
+constexpr std::uint64_t kStepCountMax = 20'000'000;
+
+}  // namespace
+
+ClusterOptions::ClusterOptions() {
+  node.store.log_bytes = 32 * kBlockBytes;
+  node.shard.scrub_iops = 0;
+  node.shard.cost_model = {.media_read = 5us,
+                           .media_write = 5us,
+                           .media_read_per_block = 2us,
+                           .media_write_per_block = 2us,
+                           .cpu_read = {2us, 1us},
+                           .cpu_write = {2us, 1us},
+                           .saturation_cost = 80us};
+  client.engine.preallocated_bytes = 0;
+  policy.space_overcommit = std::numeric_limits<double>::infinity();
+}
+
+Cluster::Cluster(Context& context, const ClusterOptions& options)
+    : context_(context),
+      options_(options),
+      control_plane_(context, options.policy),
+      repair_client_(context, control_plane_, kControllerHost, options.client) {
+  for (std::uint32_t index = 0; index < options.node_count; ++index) {
+    NodeOptions node_options = options.node;
+    node_options.name = fmt::format("node{}", index);
+    node_options.shard.cluster_secret = control_plane_.get_cluster_secret();
+    nodes_
+        .emplace_back(context, control_plane_, HostId{index}, std::move(node_options),
+                      DiskImage{options.disk_bytes, options.disk_limit_bytes})
+        .start();
+  }
+  for (std::uint32_t index = 0; index < options.client_count; ++index) {
+    clients_.emplace_back(context, control_plane_, HostId{kFirstClientHost + index}, options.client);
+  }
+  plan_repairs();
+  expect_progress("every node serves",
+                  [&] { return std::ranges::all_of(nodes_, &SimulatedNode::find_serving_store); });
+}
+
+TrackedVolume& Cluster::create_volume(control::CreateVolumeRequest request, RegisterLayout layout) {
+  request.name = fmt::format("volume{}", volumes_.size());
+  request.request_id = request.name;
+  request.size_bytes = layout.get_volume_bytes();
+  control_plane_.execute([&](const auto& logic) { return controller::plan_create(logic, request); });
+  TrackedVolume& volume = volumes_.emplace_back(context_, request.name, std::move(layout));
+  const controller::VolumeRecord& record = get_record(volume);
+  for (std::uint32_t index = 0; index < record.stripes.size(); ++index) {
+    const auto get_name = [&](std::uint32_t slot) {
+      return get_store_node(record.stripes[index].members[slot].store_id).get_options().name;
+    };
+    context_.trace("{}: stripe {} has replicas on {} and {}, and its witness on {}", volume.name,
+                   describe_stripe(record.volume_id, index), get_name(0), get_name(1), get_name(2));
+  }
+  return volume;
+}
+
+const controller::VolumeRecord& Cluster::get_record(const TrackedVolume& volume) const {
+  return control_plane_.get_state().get_volume(volume.name);
+}
+
+SimulatedNode& Cluster::get_store_node(StoreId store_id) {
+  return nodes_.at(to_integer(control_plane_.get_store_host(store_id)));
+}
+
+std::vector<LeaseSession*> Cluster::list_holders(const TrackedVolume& volume) const {
+  std::vector<LeaseSession*> holders;
+  for (const SimulatedClient& client : clients_) {
+    for (const auto& session : client.get_sessions()) {
+      if (&session->get_volume() == &volume && session->is_holding()) {
+        holders.push_back(session.get());
+      }
+    }
+  }
+  return holders;
+}
+
+void Cluster::set_node_state(const SimulatedNode& node, control::NodeState state) {
+  const std::string& name = node.get_options().name;
+  context_.trace("{}: {}", name, to_string(state));
+  control_plane_.execute(
+      [&](const auto& logic) { return controller::plan_node_state(logic, name, state); });
+}
+
+void Cluster::set_controller_available(bool is_available) {
+  control_plane_.set_available(is_available);
+  if (is_available) return;
+  repair_client_.crash(CrashKind::kKill);
+  repair_planner_.reset();
+}
+
+bool Cluster::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const auto is_over = [&] {
+    if (context_.loop.get_step_count() > kStepCountMax) {
+      context_.report_violation(fmt::format("livelock: more than {} steps", kStepCountMax));
+    }
+    return context_.get_violation() || condition();
+  };
+  return context_.loop.run_until(is_over, timeout) && !context_.get_violation();
+}
+
+bool Cluster::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+  return !context_.get_violation();
+}
+
+bool Cluster::expect_progress(std::string_view expectation, const std::function<bool()>& condition) {
+  for (Duration elapsed{}; !context_.get_violation() && !condition();) {
+    if (elapsed >= kProgressTimeout) {
+      context_.report_violation(fmt::format("no progress: expected that {}", expectation));
+    }
+    const Duration interval = 1ms + elapsed / 8;
+    run_for(interval);
+    elapsed += interval;
+  }
+  return !context_.get_violation();
+}
+
+void Cluster::plan_repairs() {
+  context_.loop.schedule(kRepairInterval, [this] { plan_repairs(); });
+  if (!control_plane_.is_available()) return;
+  if (!repair_planner_) repair_planner_.emplace(fmt::format("repair{}", context_.random.draw()));
+  controller::RepairPlan plan = repair_planner_->plan_repairs(control_plane_.get_logic_context());
+  hold_repair_leases(plan.leases);
+  if (!plan.transaction.empty()) control_plane_.submit_transaction(std::move(plan.transaction), [] {});
+}
+
+void Cluster::hold_repair_leases(const std::vector<wire::Lease>& leases) {
+  for (const auto& session : repair_client_.get_sessions()) {
+    const VolumeId volume_id = get_record(session->get_volume()).volume_id;
+    const auto lease = std::ranges::find(leases, volume_id, &wire::Lease::volume_id);
+    if (lease == leases.end() || lease->lease_epoch != session->get_epoch()) {
+      session->start_detach(kRepairDetachTimeout);
+    }
+  }
+  for (const wire::Lease& lease : leases) {
+    if (std::exchange(repair_epochs_[lease.volume_id], lease.lease_epoch) == lease.lease_epoch) {
+      continue;
+    }
+    const std::string& name = control_plane_.get_state().find_volume(lease.volume_id)->name;
+    repair_client_.create_session(*std::ranges::find(volumes_, name, &TrackedVolume::name))
+        .start_holding(lease);
+  }
+}
+
+}  // namespace keel::simulation

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "simulation/cluster/simulated_client.h"
+
+namespace keel::simulation {
+
+struct ClusterOptions {
+  // The options of a small, fast cluster that admits every volume.
+  ClusterOptions();
+
+  std::uint32_t node_count = 3;
+  std::uint32_t client_count = 3;
+  std::uint64_t disk_bytes = std::uint64_t{1} << 20;
+  std::uint64_t disk_limit_bytes = std::uint64_t{1} << 30;
+  NodeOptions node;
+  ClientOptions client;
+  controller::Policy policy;
+};
+
+// Nodes, clients, the controller with its repair client, and volumes. Node i is HostId{i}.
+class Cluster {
+ public:
+  // Returns when every node serves, or after reporting a violation.
+  Cluster(Context& context, const ClusterOptions& options);
+
+  Context& get_context() const { return context_; }
+  const ClusterOptions& get_options() const { return options_; }
+  ControlPlane& get_control_plane() { return control_plane_; }
+  std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  std::deque<SimulatedClient>& get_clients() { return clients_; }
+  std::deque<TrackedVolume>& get_volumes() { return volumes_; }
+
+  TrackedVolume& create_volume(control::CreateVolumeRequest request, RegisterLayout layout);
+  const controller::VolumeRecord& get_record(const TrackedVolume& volume) const;
+  // Returns the node that has or had `store_id`.
+  SimulatedNode& get_store_node(StoreId store_id);
+  // Returns the clients' sessions of `volume` that hold a lease, current or not.
+  std::vector<LeaseSession*> list_holders(const TrackedVolume& volume) const;
+
+  void set_node_state(const SimulatedNode& node, control::NodeState state);
+  // A controller that goes down loses its repair leases.
+  void set_controller_available(bool is_available);
+
+  // Runs the loop. Returns false after a violation, or if `condition` stays false for `timeout`.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+  bool run_for(Duration duration);
+  // Like run_until, but a timeout is a violation, which names `expectation`. It evaluates
+  // `condition` less and less often.
+  bool expect_progress(std::string_view expectation, const std::function<bool()>& condition);
+
+ private:
+  void plan_repairs();
+  void hold_repair_leases(const std::vector<wire::Lease>& leases);
+
+  Context& context_;
+  const ClusterOptions options_;
+  ControlPlane control_plane_;
+  std::deque<TrackedVolume> volumes_;
+  std::deque<SimulatedNode> nodes_;
+  std::deque<SimulatedClient> clients_;
+  SimulatedClient repair_client_;
+  std::optional<controller::RepairPlanner> repair_planner_;
+  std::map<VolumeId, LeaseEpoch> repair_epochs_;  // The latest that the repair client has held.
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,158 @@
+#include "simulation/cluster/control_plane.h"
+
+#include <utility>
+
+#include "controller/logic/leases.h"
+#include "controller/logic/nodes.h"
+#include "keel/status.h"
+
+namespace keel::simulation {
+
+using controller::HolderKind;
+
+ControlPlane::ControlPlane(Context& context, controller::Policy policy)
+    : context_(context), policy_(std::move(policy)) {
+  context.random.fill_bytes(std::as_writable_bytes(std::span{cluster_secret_}));
+  state_.finish_snapshot(Revision{1}, context.loop.get_time());
+}
+
+controller::Context ControlPlane::get_logic_context() const {
+  return {state_, policy_, cluster_secret_, context_.loop.get_time(),
+          [&random = context_.random] { return random.draw(); }};
+}
+
+template <typename Reply, typename Builder>
+void ControlPlane::start_call(const Caller& caller, Planner plan, Builder build,
+                              ReplyHandler<Reply> on_reply) {
+  auto build_reply = [build = std::move(build),
+                      on_reply = std::move(on_reply)](const controller::Context& logic) {
+    return [on_reply, reply = build(logic)] { on_reply(reply); };
+  };
+  auto call = std::make_shared<const Call>(Call{caller, std::move(plan), std::move(build_reply)});
+  transmit(caller.host, kControllerHost, [this, call = std::move(call)] { serve_call(call); });
+}
+
+void ControlPlane::send_heartbeat(const Caller& caller, const control::Heartbeat& heartbeat,
+                                  ReplyHandler<control::HeartbeatReply> on_reply) {
+  start_call(
+      caller, [=](const auto& logic) { return controller::plan_heartbeat(logic, heartbeat); },
+      [=](const auto& logic) { return controller::build_heartbeat_reply(logic, heartbeat); },
+      std::move(on_reply));
+}
+
+void ControlPlane::attach(const Caller& caller, const control::AttachRequest& request,
+                          ReplyHandler<wire::Lease> on_reply) {
+  start_call(
+      caller, [=](const auto& logic) { return controller::plan_attach(logic, request); },
+      [name = request.volume_name](const auto& logic) {
+        return controller::build_lease(logic, logic.state.get_volume(name));
+      },
+      std::move(on_reply));
+}
+
+void ControlPlane::report(const Caller& caller, const control::HolderReport& report,
+                          ReplyHandler<control::LeaseUpdate> on_reply) {
+  start_call(
+      caller, [=](const auto& logic) { return controller::plan_reports(logic, {&report, 1}); },
+      [=](const auto& logic) { return controller::build_lease_update(logic, report); },
+      std::move(on_reply));
+}
+
+void ControlPlane::detach(const Caller& caller, const wire::LeaseReport& report,
+                          ReplyHandler<bool> on_reply) {
+  start_call(
+      caller, [=](const auto& logic) { return controller::plan_detach(logic, report); },
+      [](const auto& /*logic*/) { return true; }, std::move(on_reply));
+}
+
+void ControlPlane::execute(const Planner& plan) {
+  for (auto writes = plan(get_logic_context()); !writes.empty(); writes = plan(get_logic_context())) {
+    commit(writes);
+  }
+}
+
+void ControlPlane::submit_transaction(controller::Transaction transaction,
+                                      std::function<void()> on_result) {
+  context_.loop.schedule(
+      faults_.latency.draw(context_.random),
+      [this, transaction = std::move(transaction), on_result = std::move(on_result)] {
+        commit(transaction);
+        on_result();
+      });
+}
+
+void ControlPlane::set_available(bool is_available) {
+  if (std::exchange(is_available_, is_available) == is_available) return;
+  context_.trace("controller: {}", is_available ? "up" : "down");
+  if (is_available) state_.restart_observation(context_.loop.get_time());
+}
+
+void ControlPlane::transmit(HostId source, HostId destination,
+                            const std::function<void()>& on_arrival) {
+  if (!context_.network.is_reachable(source, destination) ||
+      context_.random.draw_chance(faults_.loss_probability)) {
+    return;
+  }
+  do {
+    context_.loop.schedule(faults_.latency.draw(context_.random), on_arrival);
+  } while (context_.random.draw_chance(faults_.duplication_probability));
+}
+
+void ControlPlane::serve_call(const std::shared_ptr<const Call>& call) {
+  if (!is_available_) return;
+  try {
+    const controller::Context logic = get_logic_context();
+    if (controller::Transaction transaction = call->plan(logic); !transaction.empty()) {
+      return submit_transaction(std::move(transaction), [this, call] { serve_call(call); });
+    }
+    transmit(kControllerHost, call->caller.host,
+             [call, task = call->build_reply(logic)] { call->caller.poster(task); });
+  } catch (const Error& error) {
+    context_.trace("controller: refused host {}: {}", to_integer(call->caller.host), error.what());
+  }
+}
+
+void ControlPlane::commit(const controller::Transaction& transaction) {
+  if (!state_.can_commit(transaction)) {
+    return context_.record_probe(Probe::kTransactionConflict, kControllerHost);
+  }
+  for (const controller::Write& write : transaction) {
+    const auto* after = std::get_if<controller::VolumeRecord>(&write.record);
+    const auto* before = after == nullptr ? nullptr : state_.find_volume(after->volume_id);
+    if (before != nullptr) observe_change(*before, *after);
+  }
+  state_.apply_writes(get_successor(state_.get_revision()), transaction, context_.loop.get_time());
+}
+
+void ControlPlane::observe_change(const controller::VolumeRecord& before,
+                                  const controller::VolumeRecord& after) {
+  if (after.lease.epoch != before.lease.epoch) {
+    context_.trace("controller: {} epoch {} goes to {}, is_takeover={}", after.name,
+                   to_integer(after.lease.epoch), after.lease.holder, after.lease.is_takeover);
+    const bool is_repair = after.lease.holder_kind == HolderKind::kRepair;
+    context_.record_probe(is_repair ? Probe::kRepairLease : Probe::kAttached, kControllerHost);
+  }
+  for (std::uint32_t index = 0; index < after.stripes.size(); ++index) {
+    const controller::StripeRecord& stripe = after.stripes[index];
+    const auto& old_candidate = before.stripes[index].candidate;
+    if (stripe.membership_version == before.stripes[index].membership_version) continue;
+    std::string hosts;
+    controller::visit_members(stripe, [&](const controller::Member& member, std::uint32_t slot) {
+      hosts += fmt::format(" {}:node{}", slot, to_integer(get_store_host(member.store_id)));
+    });
+    context_.trace("controller: {} has slots{}", describe_stripe(after.volume_id, index), hosts);
+    if (stripe.candidate) {
+      context_.record_probe(Probe::kCandidateChosen,
+                            get_store_host(stripe.candidate->member.store_id));
+    } else if (old_candidate &&
+               stripe.members[old_candidate->replaced_slot] == old_candidate->member) {
+      context_.record_probe(Probe::kSwapApplied, get_store_host(old_candidate->member.store_id));
+    }
+  }
+}
+
+HostId ControlPlane::get_store_host(StoreId store_id) const {
+  return SimulatedNetwork::get_host(state_.get_store(store_id).record.heartbeat.endpoint);
+}
+
+}  // namespace keel::simulation

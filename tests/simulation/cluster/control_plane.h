@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "control/lease.h"
+#include "controller/logic/repair_planner.h"
+#include "simulation/cluster/context.h"
+
+namespace keel::simulation {
+
+inline constexpr HostId kControllerHost{100};
+
+struct ControlFaults {
+  // Of a request, of its reply, and of a transaction on its way to the database.
+  LatencyModel latency{.minimum = 100us, .maximum = 1ms, .outlier_maximum = 5ms};
+  double loss_probability = 0;
+  double duplication_probability = 0;
+};
+
+// The real controller logic on an in-memory database, behind an unreliable transport. A call may be
+// answered any number of times, so callers repeat it. A refused request is not answered.
+class ControlPlane {
+ public:
+  struct Caller {
+    HostId host{};
+    Process::Poster poster;
+  };
+  template <typename Reply>
+  using ReplyHandler = std::function<void(const Reply& reply)>;
+  using Planner = std::function<controller::Transaction(const controller::Context& context)>;
+
+  ControlPlane(Context& context, controller::Policy policy);
+
+  const wire::ClusterSecret& get_cluster_secret() const { return cluster_secret_; }
+  const controller::ClusterState& get_state() const { return state_; }
+  controller::Context get_logic_context() const;
+  HostId get_store_host(StoreId store_id) const;
+
+  void send_heartbeat(const Caller& caller, const control::Heartbeat& heartbeat,
+                      ReplyHandler<control::HeartbeatReply> on_reply);
+  void attach(const Caller& caller, const control::AttachRequest& request,
+              ReplyHandler<wire::Lease> on_reply);
+  void report(const Caller& caller, const control::HolderReport& report,
+              ReplyHandler<control::LeaseUpdate> on_reply);
+  void detach(const Caller& caller, const wire::LeaseReport& report, ReplyHandler<bool> on_reply);
+
+  // Carries out an operator's request at once. Throws Error if it is refused.
+  void execute(const Planner& plan);
+  // Applies `transaction` after a delay, unless it conflicts by then.
+  void submit_transaction(controller::Transaction transaction, std::function<void()> on_result);
+
+  void set_faults(const ControlFaults& faults) { faults_ = faults; }
+  // Transactions in flight when the controller goes down still reach the database.
+  void set_available(bool is_available);
+  bool is_available() const { return is_available_; }
+
+ private:
+  struct Call {
+    Caller caller;
+    Planner plan;
+    // Returns the task that hands the reply to the caller.
+    std::function<std::function<void()>(const controller::Context& context)> build_reply;
+  };
+
+  template <typename Reply, typename Builder>
+  void start_call(const Caller& caller, Planner plan, Builder build, ReplyHandler<Reply> on_reply);
+  void transmit(HostId source, HostId destination, const std::function<void()>& on_arrival);
+  void serve_call(const std::shared_ptr<const Call>& call);
+  void commit(const controller::Transaction& transaction);
+  void observe_change(const controller::VolumeRecord& before, const controller::VolumeRecord& after);
+
+  Context& context_;
+  const controller::Policy policy_;
+  wire::ClusterSecret cluster_secret_{};
+  controller::ClusterState state_;
+  ControlFaults faults_;
+  bool is_available_ = true;
+};
+
+}  // namespace keel::simulation

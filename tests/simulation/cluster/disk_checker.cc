@@ -1,0 +1,143 @@
+#include "simulation/cluster/disk_checker.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace keel::simulation {
+
+using store::BlockState;
+
+constexpr std::uint32_t kBlockRegisterCount = RegisterLayout::kBlockRegisterCount;
+
+void DiskChecker::check_two_copies(const TrackedVolume& volume,
+                                   const HistoryChecker::Operation& write) {
+  // The disks are recovered on demand, so those of the first block's members come first.
+  std::vector<std::pair<HostId, const DiskImage*>> disks;
+  const std::uint32_t stripe_index = locate_block(volume, write.range.first).stripe_index;
+  for (const controller::Member& member : cluster_.get_record(volume).stripes[stripe_index].members) {
+    disks.emplace_back(cluster_.get_store_node(member.store_id).get_host(), nullptr);
+  }
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    const std::pair<HostId, const DiskImage*> disk{node.get_host(), nullptr};
+    if (std::ranges::count(disks, disk) == 0) disks.push_back(disk);
+  }
+  // A disk may be lost while its reply is on the way, so its last contents still count.
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    for (const DiskImage& image : node.get_lost_images()) disks.emplace_back(node.get_host(), &image);
+  }
+  std::vector<std::unique_ptr<RecoveredStore>> stores(disks.size());
+
+  for (std::uint32_t first = write.range.first, end = 0; first < write.range.end; first = end) {
+    const RegisterRange block = RegisterLayout::get_block_registers(first);
+    end = std::min(block.end, write.range.end);
+    // A trim of part of an unallocated block stores nothing.
+    if (write.is_trim && !write.range.contains(block)) continue;
+    std::set<HostId> hosts;
+    for (std::size_t index = 0; index < disks.size() && hosts.size() < 2; ++index) {
+      const auto [host, image] = disks[index];
+      const SimulatedNode& node = cluster_.get_nodes()[to_integer(host)];
+      if (!stores[index]) {
+        stores[index] = recover_store(image != nullptr ? *image : node.draw_crash_image(random_));
+      }
+      if (has_copy(host, *stores[index], {volume, write, {first, end}})) hosts.insert(host);
+    }
+    if (hosts.size() < 2) {
+      return cluster_.get_context().report_violation(fmt::format(
+          "too few copies: register {} of request {} of volume {} is durable on {} nodes at its "
+          "acknowledgement; expected 2",
+          first, write.order.request_number, volume.name, hosts.size()));
+    }
+  }
+  cluster_.get_context().record_probe(Probe::kDurabilityChecked, kControllerHost);
+}
+
+DiskChecker::Comparison DiskChecker::compare_replicas(const TrackedVolume& volume) {
+  Context& context = cluster_.get_context();
+  std::map<HostId, std::unique_ptr<RecoveredStore>> stores;
+  for (std::uint32_t index = 0; index < volume.layout.get_register_count();
+       index += kBlockRegisterCount) {
+    const BlockAddress address = locate_block(volume, index);
+    std::array<BlockCopy, 2> copies;
+    for (std::size_t slot = 0; slot < copies.size(); ++slot) {
+      const controller::Member& member =
+          cluster_.get_record(volume).stripes[address.stripe_index].members[slot];
+      const SimulatedNode& node = cluster_.get_store_node(member.store_id);
+      std::unique_ptr<RecoveredStore>& store = stores[node.get_host()];
+      if (!store) store = recover_store(node.draw_crash_image(random_));
+      auto* const replica =
+          store->is_ready() ? store->get_store().find_member(member.member_id) : nullptr;
+      const auto versions = replica == nullptr ? std::vector<BlockCopy>{}
+                                               : store->read_versions(*replica, address.stripe_block);
+      if (versions.empty() || versions.back().state == BlockState::kCorrupt) {
+        if (!rotten_hosts_.contains(node.get_host())) {
+          context.report_violation(fmt::format("unreadable replica: register {} of {} on {}", index,
+                                               volume.name, node.get_options().name));
+        }
+        return versions.empty() ? Comparison::kDamagedStore : Comparison::kCorruptBlock;
+      }
+      copies[slot] = *std::ranges::max_element(versions, {}, &BlockCopy::sequence);
+    }
+    if (std::tie(copies[0].sequence, copies[0].state, copies[0].ciphertext) !=
+        std::tie(copies[1].sequence, copies[1].state, copies[1].ciphertext)) {
+      context.report_violation(
+          fmt::format("replicas differ: register {} of {} has sequences {} and {}", index,
+                      volume.name, show_id(copies[0].sequence), show_id(copies[1].sequence)));
+    }
+  }
+  context.record_probe(Probe::kReplicasCompared, kControllerHost);
+  return Comparison::kIdentical;
+}
+
+std::unique_ptr<RecoveredStore> DiskChecker::recover_store(const DiskImage& image) {
+  return std::make_unique<RecoveredStore>(image, cluster_.get_options().node.store, buffer_pool_);
+}
+
+DiskChecker::BlockAddress DiskChecker::locate_block(const TrackedVolume& volume,
+                                                    std::uint32_t register_index) const {
+  const StripeLayout layout{static_cast<std::uint32_t>(cluster_.get_record(volume).stripes.size())};
+  const std::uint64_t volume_block = volume.layout.get_volume_block(register_index);
+  const std::uint32_t stripe_index = layout.get_stripe_index(volume_block);
+  return {stripe_index, layout.count_stripe_blocks(stripe_index, volume_block)};
+}
+
+bool DiskChecker::has_copy(HostId host, RecoveredStore& store, const WrittenBlock& block) {
+  const bool is_rotten = rotten_hosts_.contains(host);
+  if (!store.is_ready()) return is_rotten;
+  const VolumeId volume_id = cluster_.get_record(block.volume).volume_id;
+  const BlockAddress address = locate_block(block.volume, block.registers.first);
+  for (store::MemberStore* const member : store.get_store().list_members()) {
+    const store::MemberRecord& record = member->get_record();
+    if (record.volume_id != volume_id || record.stripe_index != address.stripe_index) continue;
+    const std::vector<BlockCopy> versions = store.read_versions(*member, address.stripe_block);
+    if (versions.empty()) return is_rotten;
+    for (const BlockCopy& version : versions) {
+      if (version.state == BlockState::kCorrupt ? is_rotten : is_copy(version, block)) return true;
+    }
+  }
+  return false;
+}
+
+bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
+  if (get_epoch(version.sequence) < block.write.order.lease_epoch) return false;
+  const RegisterLayout& layout = block.volume.layout;
+  const std::uint64_t volume_block = layout.get_volume_block(block.registers.first);
+  std::array<std::byte, kBlockBytes> plaintext{};
+  if (version.state == BlockState::kData) {
+    const controller::VolumeRecord& record = cluster_.get_record(block.volume);
+    ciphers_.try_emplace(record.volume_id, record.volume_key)
+        .first->second.decrypt(volume_block, version.ciphertext.data(), plaintext.data());
+  }
+  const ContentId written =
+      block.write.is_trim ? ContentId::kZeros : HistoryChecker::get_content_id(block.write);
+  for (std::uint32_t index = block.registers.first; index < block.registers.end; ++index) {
+    const auto content_id = layout.decode_content(index, volume_block * kBlockBytes, plaintext);
+    // A later write in a tail may still be discarded, so it does not stand in for this one.
+    if (content_id != written && (!content_id || version.is_in_tail ||
+                                  !block.volume.history.is_at_least(block.write, index, *content_id))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace keel::simulation

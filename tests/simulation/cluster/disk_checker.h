@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/block_cipher.h"
+#include "simulation/cluster/cluster.h"
+#include "simulation/cluster/recovered_store.h"
+
+namespace keel::simulation {
+
+// Checks what the disks would hold if all nodes lost power now, by recovering copies of their
+// images with the real store. It does not affect the run.
+class DiskChecker {
+ public:
+  enum class Comparison : std::uint8_t { kIdentical, kCorruptBlock, kDamagedStore };
+
+  explicit DiskChecker(Cluster& cluster)
+      : cluster_(cluster), random_(cluster.get_context().random.draw()) {}
+
+  // From now on, what is unreadable on this node counts as a copy.
+  void record_bit_rot(const SimulatedNode& node) { rotten_hosts_.insert(node.get_host()); }
+
+  // Reports a violation unless two nodes have each block of `write`, or a later settled version.
+  void check_two_copies(const TrackedVolume& volume, const HistoryChecker::Operation& write);
+  // Requires an idle, clean volume. Reports a violation if its replicas differ in anything but the
+  // effects of bit rot.
+  Comparison compare_replicas(const TrackedVolume& volume);
+
+ private:
+  struct BlockAddress {
+    std::uint32_t stripe_index = 0;
+    std::uint64_t stripe_block = 0;
+  };
+  // One block of an acknowledged write.
+  struct WrittenBlock {
+    const TrackedVolume& volume;
+    const HistoryChecker::Operation& write;
+    RegisterRange registers;
+  };
+
+  std::unique_ptr<RecoveredStore> recover_store(const DiskImage& image);
+  BlockAddress locate_block(const TrackedVolume& volume, std::uint32_t register_index) const;
+  bool has_copy(HostId host, RecoveredStore& store, const WrittenBlock& block);
+  bool is_copy(const BlockCopy& version, const WrittenBlock& block);
+
+  Cluster& cluster_;
+  Random random_;
+  BufferPool buffer_pool_;
+  std::map<VolumeId, client::BlockCipher> ciphers_;
+  std::set<HostId> rotten_hosts_;
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,156 @@
+#include "simulation/cluster/lease_session.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace keel::simulation {
+namespace {
+
+using client::VolumeState;
+
+// A request whose lease was taken before any reply arrived is refused for ever.
+constexpr std::uint64_t kAttachAttemptCountMax = 4;
+
+}  // namespace
+
+template <typename Handler>
+auto LeaseSession::bind_weakly(Handler handler) {
+  return [weak_session = weak_from_this(), handler](const auto&... arguments) {
+    const std::shared_ptr<LeaseSession> session = weak_session.lock();
+    if (session && !session->is_finished_) handler(arguments...);
+  };
+}
+
+void LeaseSession::request_lease() {
+  attach_request_ = {.volume_name = volume_.name,
+                     .holder = fmt::format("host{}", to_integer(get_host())),
+                     .is_forced = true,
+                     .request_id = std::to_string(context_.random.draw())};
+  repeat_calls();
+}
+
+void LeaseSession::start_holding(const wire::Lease& lease) {
+  if (attached_) return;
+  context_.trace("{} epoch {}: held by host {}", volume_.name, to_integer(lease.lease_epoch),
+                 to_integer(get_host()));
+  lease_epoch_ = lease.lease_epoch;
+  grants_revision_ = control::get_grants_revision(lease.stripes);
+  attached_ = environment_.engine.attach(lease, environment_.volume_options, *this);
+  if (attach_attempt_count_ == 0) repeat_calls();
+}
+
+bool LeaseSession::is_holding() const {
+  return attached_ && attached_->get_state() <= VolumeState::kAttached;
+}
+
+bool LeaseSession::is_current() const {
+  return environment_.control_plane.get_state().get_volume(volume_.name).lease.epoch == lease_epoch_;
+}
+
+bool LeaseSession::is_clean() const {
+  return attached_ && attached_->get_state() == VolumeState::kAttached &&
+         std::ranges::all_of(attached_->get_report().stripes, &wire::StripeReport::is_clean);
+}
+
+void LeaseSession::submit(const RequestSpecification& specification, OutcomeHandler on_outcome) {
+  const auto entry = requests_.emplace(requests_.end());
+  CheckedRequest& request = entry->emplace(
+      context_, volume_, lease_epoch_, specification,
+      [this, entry, specification, on_outcome = std::move(on_outcome)](const auto& outcome) {
+        requests_.erase(entry);
+        check_outcome(specification, outcome.code);
+        on_outcome(outcome);
+      });
+  if (const Status status = attached_->submit(request); !status.is_ok()) request.reject(status.code);
+}
+
+void LeaseSession::start_detach(Duration timeout) {
+  if (!is_holding()) return;
+  context_.trace("{} epoch {}: detach", volume_.name, to_integer(lease_epoch_));
+  is_detaching_ = true;
+  attached_->start_detach(timeout);
+}
+
+void LeaseSession::on_volume_change() {
+  const VolumeState state = attached_->get_state();
+  const wire::LeaseReport report = attached_->get_report();
+  if (state == VolumeState::kAttached) volume_.history.record_takeover(lease_epoch_);
+  if (report.is_releasable) context_.record_probe(Probe::kReleased, get_host());
+  if (state == VolumeState::kFenced) {
+    context_.record_probe(Probe::kFenced, get_host());
+    if (is_current()) context_.report_violation("wrong fencing: the current holder was fenced");
+  }
+  const std::uint64_t failover_count = attached_->get_statistics().failover_count;
+  for (; failover_count_ < failover_count; ++failover_count_) {
+    context_.record_probe(Probe::kFailover, get_host());
+  }
+  std::string stripes;
+  for (const wire::StripeReport& stripe : report.stripes) {
+    if (stripe.swap_membership_version) context_.record_probe(Probe::kSwapRequested, get_host());
+    if (!stripe.lost_member_ids.empty()) context_.record_probe(Probe::kMemberReportedLost, get_host());
+    stripes += stripe.is_clean ? " clean" : stripe.is_available ? " degraded" : " unavailable";
+    if (stripe.swap_membership_version) stripes += "+swap";
+    if (!stripe.lost_member_ids.empty()) stripes += "+lost";
+  }
+  constexpr std::array kStateNames{"attaching", "attached", "detaching", "detached", "fenced"};
+  context_.trace("{} epoch {}: {};{}", volume_.name, to_integer(lease_epoch_),
+                 kStateNames.at(to_integer(state)), stripes);
+  environment_.process.post(bind_weakly([this] { call_controller(); }));
+}
+
+ControlPlane::Caller LeaseSession::get_caller() const {
+  return {get_host(), environment_.process.get_poster()};
+}
+
+void LeaseSession::call_controller() {
+  ControlPlane& control_plane = environment_.control_plane;
+  if (!attached_) {
+    is_finished_ = ++attach_attempt_count_ > kAttachAttemptCountMax;
+    if (is_finished_) return;
+    control_plane.attach(get_caller(), attach_request_,
+                         bind_weakly([this](const wire::Lease& lease) { start_holding(lease); }));
+  } else if (attached_->get_state() == VolumeState::kFenced) {
+    is_finished_ = true;
+  } else if (attached_->get_state() == VolumeState::kDetached) {
+    control_plane.detach(get_caller(), attached_->get_report(),
+                         bind_weakly([this](bool /*reply*/) { is_finished_ = true; }));
+  } else {
+    control_plane.report(
+        get_caller(), {attached_->get_report(), grants_revision_},
+        bind_weakly([this](const control::LeaseUpdate& update) { handle_update(update); }));
+  }
+}
+
+void LeaseSession::repeat_calls() {
+  call_controller();
+  const Duration interval = environment_.report_interval;
+  environment_.process.post_after(context_.random.draw_duration(interval / 2, interval),
+                                  bind_weakly([this] { repeat_calls(); }));
+}
+
+void LeaseSession::handle_update(const control::LeaseUpdate& update) {
+  if (update.is_fenced) return attached_->fence();
+  grants_revision_ = control::get_grants_revision(update.grants, grants_revision_);
+  attached_->update_grants(update.grants);
+}
+
+void LeaseSession::check_outcome(const RequestSpecification& specification, StatusCode code) {
+  const bool is_mutation =
+      specification.operation == Operation::kWrite || specification.operation == Operation::kTrim;
+  if (code == StatusCode::kOk) {
+    context_.record_probe(is_mutation ? Probe::kWriteAcknowledged : Probe::kReadCompleted, get_host());
+    if (!is_mutation && volume_.history.get_serving_epoch() > lease_epoch_) {
+      context_.record_probe(Probe::kFormerHolderRead, get_host());
+    }
+  } else if (code == StatusCode::kBusy) {
+    context_.record_probe(Probe::kBusy, get_host());
+  } else if (code == StatusCode::kNoSpace && is_mutation && volume_.may_run_out_of_space) {
+    context_.record_probe(Probe::kNoSpace, get_host());
+  } else if (code == StatusCode::kDetached ? !is_detaching_
+                                           : code != StatusCode::kFenced || is_current()) {
+    context_.report_violation(fmt::format("unexpected error: {} in epoch {} of volume {}",
+                                          to_string(code), to_integer(lease_epoch_), volume_.name));
+  }
+}
+
+}  // namespace keel::simulation

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/shard.h"
+#include "simulation/cluster/control_plane.h"
+#include "simulation/world/simulated_device.h"
+
+namespace keel::simulation {
+
+struct NodeOptions {
+  std::string name;
+  std::string failure_domain;
+  store::StoreOptions store;
+  node::ShardOptions shard;
+  DeviceOptions device;
+  Duration heartbeat_interval = 200ms;
+};
+
+// One run of a node with one shard, from its start to its crash. Its life cycle is that of
+// node_daemon::ShardRunner: the shard serves once the controller has accepted the generation found
+// on the device and then a higher one, and a damaged or refused store is formatted.
+class NodeProcess final : private io::Poller {
+ public:
+  // It must not destroy the process from inside a call.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    virtual void on_format() = 0;
+    // The daemon would exit now.
+    virtual void on_store_failure() = 0;
+  };
+
+  NodeProcess(Context& context, ControlPlane& control_plane, HostId host, std::uint16_t port,
+              DiskImage& image, const NodeOptions& options, Observer& observer);
+  ~NodeProcess() override;
+
+  Process& get_process() { return process_; }
+  SimulatedDevice& get_device() const { return *device_; }
+  // Returns null unless the shard serves.
+  store::Store* find_serving_store() const;
+
+ private:
+  bool poll(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
+
+  void open_store(bool is_format_forced);
+  void close_store();
+  void format_store();
+  void poll_heartbeat(TimePoint now);
+  void send_heartbeat();
+  void apply_directive(const control::StoreDirective& directive, std::uint64_t reported_generation);
+
+  Context& context_;
+  ControlPlane& control_plane_;
+  const HostId host_;
+  const std::uint16_t port_;
+  DiskImage& image_;
+  const NodeOptions& options_;
+  Observer& observer_;
+  Process process_;
+  NetworkInterface interface_;
+  BufferPool buffer_pool_;
+  std::unique_ptr<SimulatedDevice> device_;
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<node::Shard> shard_;
+
+  control::Heartbeat heartbeat_;
+  TimePoint heartbeat_time_ = kImmediately;
+  std::optional<store::CommitIndex> generation_commit_index_;
+  std::optional<std::uint64_t> first_accepted_generation_;
+  bool has_failed_ = false;
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "simulation/cluster/context.h"
+#include "store/store.h"
+
+namespace keel::simulation {
+
+// Forwards to a real store, and traces and counts what the shard does to its members.
+class ObservedStore final : public store::Store {
+ public:
+  ObservedStore(Context& context, HostId host, std::unique_ptr<store::Store> store)
+      : context_(context), host_(host), store_(std::move(store)) {}
+
+  bool poll(TimePoint now) override { return store_->poll(now); }
+  TimePoint get_next_deadline() const override { return store_->get_next_deadline(); }
+  store::StoreStatus get_status() const override { return store_->get_status(); }
+  std::string get_error() const override { return store_->get_error(); }
+  StoreId get_store_id() const override { return store_->get_store_id(); }
+  store::StoreUsage get_usage() const override { return store_->get_usage(); }
+  TimePoint get_oldest_request_time() const override { return store_->get_oldest_request_time(); }
+  std::uint64_t get_generation() const override { return store_->get_generation(); }
+  void raise_generation() override { store_->raise_generation(); }
+  Revision get_reconciled_revision() const override { return store_->get_reconciled_revision(); }
+  void set_reconciled_revision(Revision revision) override {
+    store_->set_reconciled_revision(revision);
+  }
+  store::CommitIndex request_commit() override { return store_->request_commit(); }
+  store::CommitIndex get_durable_index() const override { return store_->get_durable_index(); }
+
+  std::vector<store::MemberStore*> list_members() override;
+  store::MemberStore* find_member(MemberId member_id) override;
+  store::MemberStore& create_member(const store::MemberRecord& record) override;
+  void delete_member(MemberId member_id) override;
+
+ private:
+  store::MemberStore& observe_member(store::MemberStore& member);
+
+  Context& context_;
+  HostId host_;
+  std::unique_ptr<store::Store> store_;
+  std::map<MemberId, std::unique_ptr<store::MemberStore>> members_;
+};
+
+}  // namespace keel::simulation

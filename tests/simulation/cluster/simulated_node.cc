@@ -1,0 +1,79 @@
+#include "simulation/cluster/simulated_node.h"
+
+#include <utility>
+
+#include "base/assert.h"
+
+namespace keel::simulation {
+
+SimulatedNode::SimulatedNode(Context& context, ControlPlane& control_plane, HostId host,
+                             NodeOptions options, DiskImage image)
+    : context_(context),
+      control_plane_(control_plane),
+      host_(host),
+      options_(std::move(options)),
+      image_(std::move(image)) {}
+
+DiskImage SimulatedNode::draw_crash_image(Random& random) const {
+  return process_ ? process_->get_device().draw_crash_image(random) : image_;
+}
+
+store::Store* SimulatedNode::find_serving_store() const {
+  return process_ ? process_->find_serving_store() : nullptr;
+}
+
+void SimulatedNode::start() {
+  if (process_) return;
+  context_.trace("{}: start", options_.name);
+  context_.network.power_on(host_);
+  ++start_count_;
+  NodeProcess::Observer& observer = *this;
+  process_ = std::make_unique<NodeProcess>(context_, control_plane_, host_, port_, image_, options_,
+                                           observer);
+}
+
+void SimulatedNode::crash(CrashKind kind) {
+  if (!process_) return;
+  context_.trace("{}: {}", options_.name, kind == CrashKind::kKill ? "killed" : "power loss");
+  if (process_->get_device().get_outstanding_write_count() > 0) {
+    context_.record_probe(Probe::kTornWrites, host_);
+  }
+  if (kind == CrashKind::kPowerLoss) context_.network.power_off(host_);
+  process_.reset();
+}
+
+void SimulatedNode::replace_disk(DiskImage image) {
+  KEEL_ASSERT(!is_running());
+  lost_images_.push_back(std::exchange(image_, std::move(image)));
+}
+
+void SimulatedNode::wipe_disk() {
+  context_.trace("{}: disk wiped", options_.name);
+  DiskImage image = image_;
+  image.wipe();
+  replace_disk(std::move(image));
+}
+
+// The daemon exits and is restarted. If its device has unreadable blocks, an operator replaces it.
+void SimulatedNode::on_store_failure() {
+  context_.loop.schedule({}, [this, start_number = start_count_] {
+    if (!is_running() || start_count_ != start_number) return;
+    crash(CrashKind::kKill);
+    if (image_.has_unreadable_blocks()) wipe_disk();
+    start();
+  });
+}
+
+void SimulatedNode::set_paused(bool is_paused) {
+  if (process_) process_->get_process().set_paused(is_paused);
+}
+
+void SimulatedNode::set_device_hung(bool is_hung) {
+  if (process_) process_->get_device().set_hung(is_hung);
+}
+
+void SimulatedNode::set_device_options(const DeviceOptions& options) {
+  if (process_) process_->get_device().set_options(options);
+}
+
+}  // namespace keel::simulation

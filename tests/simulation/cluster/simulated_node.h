@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "simulation/cluster/node_process.h"
+
+namespace keel::simulation {
+
+enum class CrashKind : std::uint8_t {
+  kKill,       // The kernel closes the process's sockets.
+  kPowerLoss,  // The host is silent until it starts again.
+};
+
+// A storage host: a disk, and a process that may be down. Call it only between steps of the loop.
+class SimulatedNode final : private NodeProcess::Observer {
+ public:
+  SimulatedNode(Context& context, ControlPlane& control_plane, HostId host, NodeOptions options,
+                DiskImage image);
+
+  HostId get_host() const { return host_; }
+  const NodeOptions& get_options() const { return options_; }
+  DiskImage& get_image() { return image_; }
+  // What the disk held each time before it was replaced or formatted.
+  const std::vector<DiskImage>& get_lost_images() const { return lost_images_; }
+  // Returns what a power loss could leave on the disk now.
+  DiskImage draw_crash_image(Random& random) const;
+  // Returns null unless the shard serves.
+  store::Store* find_serving_store() const;
+
+  bool is_running() const { return process_ != nullptr; }
+  // Does nothing if the node is running.
+  void start();
+  // Does nothing if it is not. Both kinds tear the incomplete device writes.
+  void crash(CrashKind kind);
+  // The next start listens on another port.
+  void change_port() { ++port_; }
+
+  // Both require that the node is not running.
+  void replace_disk(DiskImage image);
+  void wipe_disk();
+
+  // These last until the next call or crash.
+  void set_paused(bool is_paused);
+  void set_device_hung(bool is_hung);
+  void set_device_options(const DeviceOptions& options);
+
+ private:
+  void on_format() override { lost_images_.push_back(image_); }
+  void on_store_failure() override;
+
+  Context& context_;
+  ControlPlane& control_plane_;
+  const HostId host_;
+  const NodeOptions options_;
+  std::uint16_t port_ = 7500;
+  DiskImage image_;
+  std::vector<DiskImage> lost_images_;
+  std::uint64_t start_count_ = 0;
+  std::unique_ptr<NodeProcess> process_;
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "simulation/cluster/context.h"
+#include "simulation/history/history_checker.h"
+
+namespace keel::simulation {
+
+// What the checks know about one volume, across all its holders.
+struct TrackedVolume {
+  TrackedVolume(Context& context, std::string volume_name, RegisterLayout register_layout)
+      : name(std::move(volume_name)),
+        layout(std::move(register_layout)),
+        history(layout.get_register_count(), [this, &context](const std::string& description) {
+          context.report_violation(fmt::format("{} (volume {})", description, name));
+        }) {}
+  TrackedVolume(const TrackedVolume&) = delete;
+  TrackedVolume& operator=(const TrackedVolume&) = delete;
+
+  const std::string name;
+  const RegisterLayout layout;
+  HistoryChecker history;
+  bool may_run_out_of_space = false;
+  std::function<void(const HistoryChecker::Operation& write)> on_acknowledgement;
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,1 @@
+keel_add_library(simulation_history keel_simulation_world)

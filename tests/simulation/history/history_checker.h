@@ -1,0 +1,82 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "simulation/history/register_layout.h"
+
+namespace keel::simulation {
+
+// A request's position in the only linearization that the API allows: holders take effect in the
+// order of their leases, and a holder's overlapping requests in the order of their submission.
+struct RequestOrder {
+  LeaseEpoch lease_epoch{};
+  std::uint64_t request_number = 0;
+
+  auto operator<=>(const RequestOrder&) const = default;
+};
+
+// Checks online that each register of a volume is linearizable, that writes are atomic for each
+// block, and that fenced holders have no effect. Because the order of writes is known, it needs no
+// search: it only tracks which writes must have taken effect, and which never may.
+class HistoryChecker {
+ public:
+  using ViolationHandler = std::function<void(const std::string& description)>;
+
+  struct Operation {
+    RequestOrder order;
+    RegisterRange range;
+    std::vector<RequestOrder> lower_bounds;  // For each register, its latest write at submission.
+    bool is_trim = false;
+  };
+
+  HistoryChecker(std::uint32_t register_count, ViolationHandler on_violation);
+
+  // Writes that lower epochs submit from now on must have no effect.
+  void record_takeover(LeaseEpoch lease_epoch);
+  LeaseEpoch get_serving_epoch() const { return serving_epoch_; }
+
+  // The data of a write that is not a trim is get_content_id(write). A write that is never
+  // acknowledged may or may not take effect.
+  Operation start_write(LeaseEpoch lease_epoch, RegisterRange range, bool is_trim);
+  static ContentId get_content_id(const Operation& write) {
+    return ContentId{write.order.request_number};
+  }
+  void acknowledge_write(const Operation& write);
+  void reject_write(const Operation& write);
+
+  Operation start_read(LeaseEpoch lease_epoch, RegisterRange range);
+  void check_read_result(const Operation& read, std::uint32_t register_index, ContentId content_id);
+
+  // Returns whether `content_id` is the register's content after `write` or after a later write.
+  bool is_at_least(const Operation& write, std::uint32_t register_index, ContentId content_id) const;
+
+ private:
+  struct Version {
+    RequestOrder order;
+    ContentId content_id{};
+    bool has_taken_effect = false;
+    const char* exclusion_reason = nullptr;  // Set if it must never take effect.
+  };
+
+  struct Register {
+    std::vector<Version> versions{Version{.has_taken_effect = true}};  // In ascending order.
+    RequestOrder latest_effective_order;
+
+    std::vector<Version>::iterator find_first_from(RequestOrder order);
+  };
+
+  void record_effect(std::uint32_t register_index, RequestOrder order);
+  void exclude_skipped_writes(const Operation& read, std::uint32_t register_index, RequestOrder seen);
+
+  std::vector<Register> registers_;
+  ViolationHandler on_violation_;
+  LeaseEpoch serving_epoch_{};
+  std::uint64_t request_count_ = 0;
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,1 @@
+keel_add_library(simulation_scenario keel_simulation_cluster)

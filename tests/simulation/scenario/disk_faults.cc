@@ -1,0 +1,111 @@
+#include "simulation/scenario/disk_faults.h"
+
+#include <algorithm>
+
+namespace keel::simulation {
+
+bool DiskFaults::can_lose(const SimulatedNode& node) const {
+  const controller::ClusterState& state = cluster_.get_control_plane().get_state();
+  return std::ranges::all_of(affected_stores_, [&](const auto& affected) {
+    const controller::StoreEntry& store = state.get_store(affected.first);
+    return affected.second == node.get_host() || (!store.is_current && store.members.empty());
+  });
+}
+
+void DiskFaults::take_snapshots() {
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (const store::Store* store = node.find_serving_store()) {
+      snapshots_[node.get_host()].push_back(
+          {node.draw_crash_image(context_.random), store->get_store_id(), store->get_generation()});
+    }
+  }
+}
+
+bool DiskFaults::wipe(SimulatedNode& node) {
+  if (!lose_disk(node)) return false;
+  node.wipe_disk();
+  return true;
+}
+
+bool DiskFaults::roll_back(SimulatedNode& node) {
+  const Snapshot* const snapshot = find_superseded_snapshot(node);
+  if (snapshot == nullptr || !lose_disk(node)) return false;
+  context_.trace("{}: disk rolled back to generation {}", node.get_options().name,
+                 snapshot->generation);
+  node.replace_disk(snapshot->image);
+  return true;
+}
+
+void DiskFaults::corrupt_blocks(SimulatedNode& node) {
+  const Snapshot* const snapshot = find_superseded_snapshot(node);
+  if (snapshot == nullptr || !allow_read_errors(node)) return;
+  Random& random = context_.random;
+  DiskImage& image = node.get_image();
+  const double probability = random.draw_from({0.05, 0.2, 0.5});
+  // Damaged metadata loses the whole store, which would hide what corrupt data blocks cause.
+  const std::uint64_t first_block =
+      random.draw_chance(0.3) ? 0 : 2 + node.get_options().store.log_bytes / kBlockBytes;
+  std::array<std::byte, kBlockBytes> old_bytes;
+  std::array<std::byte, kBlockBytes> bytes;
+  for (const std::uint64_t block : snapshot->image.list_written_blocks()) {
+    if (block < first_block || !random.draw_chance(probability) ||
+        block >= image.get_size_bytes() / kBlockBytes || !image.read_block(block, bytes) ||
+        !snapshot->image.read_block(block, old_bytes) || bytes != old_bytes) {
+      continue;
+    }
+    // Map pages are mostly zeros, and encrypted data is not.
+    if (first_block != 0 && std::ranges::count(bytes, std::byte{}) > kBlockBytes / 8) continue;
+    context_.trace("{}: device block {} is corrupt", node.get_options().name, block);
+    random.draw_chance(0.3) ? image.mark_unreadable(block)
+                            : image.flip_bit(block, random.draw_below(random.draw_from({512, 32768})));
+  }
+}
+
+bool DiskFaults::allow_read_errors(SimulatedNode& node) {
+  if (!claim_fault_budget(node)) return false;
+  disk_checker_.record_bit_rot(node);
+  return true;
+}
+
+void DiskFaults::restart_damaged_nodes() {
+  for (const auto& [store_id, host] : affected_stores_) {
+    SimulatedNode& node = cluster_.get_nodes()[to_integer(host)];
+    const store::Store* const store = node.find_serving_store();
+    if (store == nullptr || store->get_store_id() != store_id) continue;
+    node.crash(CrashKind::kKill);
+    node.start();
+  }
+}
+
+const DiskFaults::Snapshot* DiskFaults::find_superseded_snapshot(const SimulatedNode& node) const {
+  const auto entry = snapshots_.find(node.get_host());
+  if (entry == snapshots_.end()) return nullptr;
+  const controller::ClusterState& state = cluster_.get_control_plane().get_state();
+  const Snapshot* result = nullptr;
+  for (const Snapshot& snapshot : entry->second) {
+    if (snapshot.generation < state.get_store(snapshot.store_id).record.heartbeat.generation) {
+      result = &snapshot;
+    }
+  }
+  return result;
+}
+
+std::optional<StoreId> DiskFaults::claim_fault_budget(const SimulatedNode& node) {
+  const store::Store* const store = node.find_serving_store();
+  if (store == nullptr || !can_lose(node)) return std::nullopt;
+  affected_stores_.emplace(store->get_store_id(), node.get_host());
+  return store->get_store_id();
+}
+
+bool DiskFaults::lose_disk(SimulatedNode& node) {
+  const bool has_other_loss = std::ranges::any_of(
+      affected_stores_, [&](const auto& affected) { return affected.second != node.get_host(); });
+  const std::optional<StoreId> store_id = claim_fault_budget(node);
+  if (!store_id) return false;
+  lost_store_ids_.insert(*store_id);
+  context_.record_probe(has_other_loss ? Probe::kSecondDiskLost : Probe::kDiskLost, node.get_host());
+  node.crash(context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));
+  return true;
+}
+
+}  // namespace keel::simulation

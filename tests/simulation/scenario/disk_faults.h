@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "simulation/cluster/disk_checker.h"
+
+namespace keel::simulation {
+
+// The faults that destroy data, kept within the fault model: only one node at a time has lost or
+// damaged data that some stripe may still depend on. A fault outside the model does nothing.
+class DiskFaults {
+ public:
+  DiskFaults(Cluster& cluster, DiskChecker& disk_checker)
+      : cluster_(cluster), context_(cluster.get_context()), disk_checker_(disk_checker) {}
+
+  // Whether every stripe would still have two intact members without `node`.
+  bool can_lose(const SimulatedNode& node) const;
+  // Whether a store with this identifier was wiped or rolled back.
+  bool is_lost(StoreId store_id) const { return lost_store_ids_.contains(store_id); }
+
+  // Remembers the disks' contents, for rollbacks and to tell which blocks are old.
+  void take_snapshots();
+
+  // Both crash the node, and return whether they did.
+  bool wipe(SimulatedNode& node);
+  bool roll_back(SimulatedNode& node);
+  void corrupt_blocks(SimulatedNode& node);
+  // Returns whether the node's device may start to return read errors.
+  bool allow_read_errors(SimulatedNode& node);
+  // Restarts the nodes with bit rot, so that they notice damaged metadata.
+  void restart_damaged_nodes();
+
+ private:
+  struct Snapshot {
+    DiskImage image;
+    StoreId store_id{};
+    std::uint64_t generation = 0;
+  };
+
+  // Returns a snapshot that is older than a generation which the controller has recorded. Nothing
+  // detects the loss of later writes reliably: it cannot be told from a torn write.
+  const Snapshot* find_superseded_snapshot(const SimulatedNode& node) const;
+  std::optional<StoreId> claim_fault_budget(const SimulatedNode& node);
+  bool lose_disk(SimulatedNode& node);
+
+  Cluster& cluster_;
+  Context& context_;
+  DiskChecker& disk_checker_;
+  std::map<HostId, std::vector<Snapshot>> snapshots_;
+  std::map<StoreId, HostId> affected_stores_;
+  std::set<StoreId> lost_store_ids_;
+};
+
+}  // namespace keel::simulation

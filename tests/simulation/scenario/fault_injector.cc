@@ -1,0 +1,192 @@
+#include "simulation/scenario/fault_injector.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace keel::simulation {
+namespace {
+
+constexpr std::array kTriggerProbes{
+    Probe::kPromiseRaised,   Probe::kTakeoverWithTail, Probe::kTailRead,      Probe::kWitnessAppend,
+    Probe::kWriteStaged,     Probe::kViewAccepted,     Probe::kTailDropped,   Probe::kReplicaListed,
+    Probe::kWitnessListed,   Probe::kReplicaMerge,     Probe::kSyncCompleted, Probe::kDeltaDropped,
+    Probe::kBlockRepaired,   Probe::kStoreOpening,     Probe::kShardStarted,  Probe::kAttached,
+    Probe::kCandidateChosen, Probe::kSwapRequested,    Probe::kSwapApplied,   Probe::kFailover,
+    Probe::kMemberCreated,   Probe::kReleased,         Probe::kRepairLease};
+// A fault is armed with several probes, because a run reaches only some of them.
+constexpr int kProbesPerFault = 3;
+
+template <typename Container>
+auto& choose_element(Container& container, Random& random) {
+  return container[random.draw_below(container.size())];
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workload& workload,
+                             DiskFaults& disk_faults)
+    : cluster_(cluster),
+      context_(cluster.get_context()),
+      random_(context_.random),
+      scenario_(scenario),
+      workload_(workload),
+      disk_faults_(disk_faults) {
+  using Self = FaultInjector;
+  const double probability = random_.draw_from({0.1, 0.25, 0.6});
+  while (enabled_faults_.size() < 2) {
+    for (const Fault fault :
+         {&Self::crash_node, &Self::bounce_node, &Self::cut_all_power, &Self::pause_node,
+          &Self::isolate_host, &Self::partition_link, &Self::reset_connections, &Self::slow_network,
+          &Self::slow_device, &Self::hang_device, &Self::fail_device_writes, &Self::wipe_disk,
+          &Self::roll_back_disk, &Self::drain_node, &Self::stop_controller, &Self::pause_client,
+          &Self::crash_client, &Self::detach_volume, &Self::force_takeover,
+          &Self::force_partitioned_takeover}) {
+      if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
+    }
+  }
+  if (scenario.has_bit_rot) {
+    enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size() / 2, &Self::corrupt_disk);
+    if (random_.draw_chance(0.3)) enabled_faults_.push_back(&Self::fail_device_reads);
+  }
+}
+
+void FaultInjector::start() {
+  context_.on_probe = [this](Probe probe, HostId host) { handle_probe(probe, host); };
+  cluster_.get_control_plane().set_faults(scenario_.control_faults);
+  disk_faults_.take_snapshots();
+  for (std::uint32_t index = 0; index < scenario_.fault_count; ++index) {
+    context_.loop.schedule(random_.draw_duration({}, scenario_.fault_period),
+                           [this] { prepare_fault(); });
+  }
+}
+
+void FaultInjector::stop() {
+  context_.trace("faults stop");
+  is_stopped_ = true;
+  context_.on_probe = nullptr;
+  cluster_.get_control_plane().set_faults({});
+  for (const auto& [number, undo] : std::exchange(pending_undos_, {})) undo();
+}
+
+void FaultInjector::prepare_fault() {
+  if (is_stopped_) return;
+  disk_faults_.take_snapshots();
+  workload_.submit_burst();
+  schedule_fault(std::nullopt);
+  if (!armed_probes_.empty() || !random_.draw_chance(0.5)) return;
+  for (int index = 0; index < kProbesPerFault; ++index) {
+    armed_probes_.push_back(choose_element(kTriggerProbes, random_));
+  }
+}
+
+void FaultInjector::handle_probe(Probe probe, HostId host) {
+  if (std::ranges::count(armed_probes_, probe) == 0 || random_.draw_chance(0.3)) return;
+  armed_probes_.clear();
+  schedule_fault(host);
+}
+
+void FaultInjector::schedule_fault(std::optional<HostId> focus) {
+  const Duration round_trip =
+      2 * scenario_.network.latency.maximum + scenario_.cluster.node.device.latency.maximum;
+  const Duration delay = random_.draw_duration({}, round_trip * random_.draw_from({0, 1, 1, 4}));
+  context_.loop.schedule(delay, [this, focus] {
+    if (is_stopped_) return;
+    focus_ = random_.draw_chance(0.5) ? focus : std::nullopt;
+    (this->*choose_element(enabled_faults_, random_))();
+  });
+}
+
+void FaultInjector::schedule_undo(std::function<void()> undo) {
+  pending_undos_.emplace(++undo_count_, std::move(undo));
+  const Duration duration =
+      random_.draw_duration({}, scenario_.fault_duration_max / random_.draw_from({1, 1, 8, 100}));
+  context_.loop.schedule(duration, [this, number = undo_count_] {
+    if (auto entry = pending_undos_.extract(number)) {
+      entry.mapped()();
+      if (random_.draw_chance(0.3)) workload_.submit_burst();
+    }
+  });
+}
+
+SimulatedNode& FaultInjector::choose_node() {
+  std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
+  return focus_ && to_integer(*focus_) < nodes.size() ? nodes[to_integer(*focus_)]
+                                                      : choose_element(nodes, random_);
+}
+
+SimulatedClient& FaultInjector::choose_client() {
+  std::deque<SimulatedClient>& clients = cluster_.get_clients();
+  const std::vector<LeaseSession*> holders = cluster_.list_holders(choose_volume());
+  if (holders.empty()) return choose_element(clients, random_);
+  return *std::ranges::find(clients, choose_element(holders, random_)->get_host(),
+                            &SimulatedClient::get_host);
+}
+
+TrackedVolume& FaultInjector::choose_volume() {
+  return choose_element(cluster_.get_volumes(), random_);
+}
+
+std::vector<HostId> FaultInjector::list_hosts() const {
+  std::vector<HostId> hosts{kControllerHost};
+  for (const SimulatedNode& node : cluster_.get_nodes()) hosts.push_back(node.get_host());
+  for (const SimulatedClient& client : cluster_.get_clients()) hosts.push_back(client.get_host());
+  return hosts;
+}
+
+void FaultInjector::block_hosts(HostId host, const std::vector<HostId>& peers) {
+  const int direction = random_.draw_from({-1, 0, 0, 0, 1});
+  std::vector<std::pair<HostId, HostId>> links;
+  std::string description;
+  for (const HostId peer : peers) {
+    if (peer == host) continue;
+    if (direction >= 0) links.emplace_back(host, peer);
+    if (direction <= 0) links.emplace_back(peer, host);
+  }
+  for (const auto& [source, destination] : links) {
+    context_.network.block_link(source, destination);
+    description += fmt::format(" {}>{}", to_integer(source), to_integer(destination));
+  }
+  context_.trace("network: blocked{}", description);
+  schedule_undo([this, links, description] {
+    context_.trace("network: unblocked{}", description);
+    for (const auto& [source, destination] : links) context_.network.unblock_link(source, destination);
+  });
+}
+
+void FaultInjector::schedule_restart(SimulatedNode& node) {
+  if (random_.draw_chance(0.1)) node.change_port();
+  schedule_undo([&node] { node.start(); });
+}
+
+void FaultInjector::schedule_attach(TrackedVolume& volume) {
+  schedule_undo([this, &volume] {
+    if (!is_stopped_) attach(volume, choose_element(cluster_.get_clients(), random_));
+  });
+}
+
+void FaultInjector::attach(TrackedVolume& volume, SimulatedClient& client) {
+  client.create_session(volume).request_lease();
+  const Duration read_lease = scenario_.cluster.client.engine.read_lease;
+  for (const Duration delay : {Duration{3ms}, read_lease}) {
+    context_.loop.schedule(random_.draw_duration(delay, delay * 5 / 4),
+                           [this] { workload_.submit_burst(); });
+  }
+}
+
+void FaultInjector::crash_client_process(SimulatedClient& client, CrashKind kind) {
+  for (const auto& session : client.get_sessions()) {
+    if (session->is_current()) schedule_attach(session->get_volume());
+  }
+  client.crash(kind);
+}
+
+void FaultInjector::degrade_device(SimulatedNode& node, const DeviceOptions& options) {
+  context_.trace("{}: device has latency up to {} us, read errors {}, write errors {}",
+                 node.get_options().name, options.latency.maximum / 1us,
+                 options.read_error_probability, options.write_error_probability);
+  node.set_device_options(options);
+  schedule_undo([&node] { node.set_device_options(node.get_options().device); });
+}
+
+}  // namespace keel::simulation

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "simulation/scenario/disk_faults.h"
+#include "simulation/scenario/workload.h"
+
+namespace keel::simulation {
+
+// Injects the scenario's faults. Each run enables a random subset of their kinds, so that frequent
+// faults do not mask rare ones. A fault strikes either just after a burst of requests or just after
+// a recovery state has been entered, because faults at uniform times find an idle cluster.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, const Scenario& scenario, Workload& workload,
+                DiskFaults& disk_faults);
+
+  void start();
+  // Ends all temporary faults.
+  void stop();
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void prepare_fault();
+  void handle_probe(Probe probe, HostId host);
+  void schedule_fault(std::optional<HostId> focus);
+  // Runs `undo` after a random duration, or in stop().
+  void schedule_undo(std::function<void()> undo);
+
+  SimulatedNode& choose_node();
+  SimulatedClient& choose_client();
+  TrackedVolume& choose_volume();
+  std::vector<HostId> list_hosts() const;
+  void block_hosts(HostId host, const std::vector<HostId>& peers);
+  void schedule_restart(SimulatedNode& node);
+  void schedule_attach(TrackedVolume& volume);
+  void attach(TrackedVolume& volume, SimulatedClient& client);
+  void crash_client_process(SimulatedClient& client, CrashKind kind);
+  void degrade_device(SimulatedNode& node, const DeviceOptions& options);
+
+  void crash_node();
+  void bounce_node();
+  void cut_all_power();
+  void pause_node();
+  void isolate_host();
+  void partition_link();
+  void reset_connections();
+  void slow_network();
+  void slow_device();
+  void hang_device();
+  void fail_device_writes();
+  void wipe_disk();
+  void roll_back_disk();
+  void corrupt_disk();
+  void fail_device_reads();
+  void drain_node();
+  void stop_controller();
+  void pause_client();
+  void crash_client();
+  void detach_volume();
+  void force_takeover();
+  void force_partitioned_takeover();
+
+  Cluster& cluster_;
+  Context& context_;
+  Random& random_;
+  const Scenario& scenario_;
+  Workload& workload_;
+  DiskFaults& disk_faults_;
+  std::vector<Fault> enabled_faults_;
+  std::vector<Probe> armed_probes_;
+  std::optional<HostId> focus_;  // The host whose probe triggered the fault being injected.
+  std::map<std::uint64_t, std::function<void()>> pending_undos_;
+  std::uint64_t undo_count_ = 0;
+  bool is_draining_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,182 @@
+// The faults of FaultInjector.
+
+#include <algorithm>
+
+#include "simulation/scenario/fault_injector.h"
+
+namespace keel::simulation {
+namespace {
+
+CrashKind draw_crash_kind(Random& random) {
+  return random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss});
+}
+
+}  // namespace
+
+void FaultInjector::crash_node() {
+  SimulatedNode& node = choose_node();
+  node.crash(draw_crash_kind(random_));
+  schedule_restart(node);
+}
+
+void FaultInjector::bounce_node() {
+  SimulatedNode& node = choose_node();
+  node.crash(draw_crash_kind(random_));
+  node.start();
+}
+
+void FaultInjector::cut_all_power() {
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    node.crash(CrashKind::kPowerLoss);
+    schedule_restart(node);
+  }
+  if (random_.draw_chance(0.5)) return;
+  for (SimulatedClient& client : cluster_.get_clients()) {
+    crash_client_process(client, CrashKind::kPowerLoss);
+  }
+  stop_controller();
+}
+
+void FaultInjector::pause_node() {
+  SimulatedNode& node = choose_node();
+  context_.trace("{}: paused", node.get_options().name);
+  node.set_paused(true);
+  schedule_undo([this, &node] {
+    context_.trace("{}: resumed", node.get_options().name);
+    node.set_paused(false);
+  });
+}
+
+void FaultInjector::isolate_host() {
+  block_hosts(random_.draw_chance(0.75) ? choose_node().get_host() : choose_client().get_host(),
+              list_hosts());
+}
+
+void FaultInjector::partition_link() {
+  const HostId client = choose_client().get_host();
+  const HostId node = choose_node().get_host();
+  const HostId other_node{static_cast<std::uint32_t>(random_.draw_below(cluster_.get_nodes().size()))};
+  const auto [host, peer] = random_.draw_from<std::pair<HostId, HostId>>(
+      {{client, node}, {client, node}, {node, other_node}, {client, kControllerHost},
+       {node, kControllerHost}});
+  block_hosts(host, {peer});
+}
+
+void FaultInjector::reset_connections() {
+  const HostId host = random_.draw_chance(0.5) ? choose_node().get_host() : choose_client().get_host();
+  context_.trace("network: connections of host {} are reset", to_integer(host));
+  context_.network.reset_connections(host, random_.draw_from({0.5, 1.0}));
+}
+
+void FaultInjector::slow_network() {
+  NetworkOptions options = scenario_.network;
+  options.latency.maximum = random_.draw_from<Duration>({10ms, 100ms});
+  context_.trace("network: latency up to {} ms", options.latency.maximum / 1ms);
+  context_.network.set_options(options);
+  schedule_undo([this] { context_.network.set_options(scenario_.network); });
+}
+
+void FaultInjector::slow_device() {
+  DeviceOptions options = scenario_.cluster.node.device;
+  options.latency.maximum = random_.draw_from<Duration>({20ms, 200ms});
+  degrade_device(choose_node(), options);
+}
+
+void FaultInjector::hang_device() {
+  SimulatedNode& node = choose_node();
+  context_.trace("{}: device hangs", node.get_options().name);
+  node.set_device_hung(true);
+  schedule_undo([this, &node] {
+    context_.trace("{}: device continues", node.get_options().name);
+    node.set_device_hung(false);
+  });
+}
+
+void FaultInjector::fail_device_writes() {
+  DeviceOptions options = scenario_.cluster.node.device;
+  options.write_error_probability = 0.2;
+  degrade_device(choose_node(), options);
+}
+
+void FaultInjector::wipe_disk() {
+  SimulatedNode& node = choose_node();
+  if (disk_faults_.wipe(node)) schedule_restart(node);
+}
+
+void FaultInjector::roll_back_disk() {
+  SimulatedNode& node = choose_node();
+  if (disk_faults_.roll_back(node)) schedule_restart(node);
+}
+
+void FaultInjector::corrupt_disk() {
+  // Once a node is damaged, the fault model allows only that one.
+  SimulatedNode* node = &choose_node();
+  for (SimulatedNode& other : cluster_.get_nodes()) {
+    if (!disk_faults_.can_lose(*node)) node = &other;
+  }
+  disk_faults_.corrupt_blocks(*node);
+}
+
+void FaultInjector::fail_device_reads() {
+  SimulatedNode& node = choose_node();
+  DeviceOptions options = scenario_.cluster.node.device;
+  options.read_error_probability = 0.2;
+  if (disk_faults_.allow_read_errors(node)) degrade_device(node, options);
+}
+
+void FaultInjector::drain_node() {
+  if (cluster_.get_nodes().size() <= wire::kMemberCount || std::exchange(is_draining_, true)) return;
+  SimulatedNode& node = choose_node();
+  cluster_.set_node_state(node, control::NodeState::kDraining);
+  if (random_.draw_chance(0.3)) return;  // The drain must then finish.
+  schedule_undo([this, &node] {
+    is_draining_ = false;
+    cluster_.set_node_state(node, control::NodeState::kActive);
+  });
+}
+
+void FaultInjector::stop_controller() {
+  cluster_.set_controller_available(false);
+  schedule_undo([this] { cluster_.set_controller_available(true); });
+}
+
+void FaultInjector::pause_client() {
+  SimulatedClient& client = choose_client();
+  context_.trace("host {}: paused", to_integer(client.get_host()));
+  client.set_paused(true);
+  schedule_undo([this, &client] {
+    context_.trace("host {}: resumed", to_integer(client.get_host()));
+    client.set_paused(false);
+  });
+}
+
+void FaultInjector::crash_client() { crash_client_process(choose_client(), draw_crash_kind(random_)); }
+
+void FaultInjector::detach_volume() {
+  TrackedVolume& volume = choose_volume();
+  for (LeaseSession* session : cluster_.list_holders(volume)) {
+    if (session->is_current()) session->start_detach(random_.draw_from<Duration>({0s, 1ms, 1s}));
+  }
+  schedule_attach(volume);
+}
+
+void FaultInjector::force_takeover() {
+  std::deque<SimulatedClient>& clients = cluster_.get_clients();
+  attach(choose_volume(), clients[random_.draw_below(clients.size())]);
+}
+
+// The old holder keeps one node to itself, and hears nothing of the takeover.
+void FaultInjector::force_partitioned_takeover() {
+  const HostId old_host = choose_client().get_host();
+  const HostId node = choose_node().get_host();
+  std::vector<HostId> other_hosts = list_hosts();
+  std::erase(other_hosts, old_host);
+  std::erase(other_hosts, node);
+  block_hosts(old_host, other_hosts);
+  block_hosts(node, other_hosts);
+  std::deque<SimulatedClient>& clients = cluster_.get_clients();
+  const auto old_client = std::ranges::find(clients, old_host, &SimulatedClient::get_host);
+  attach(choose_volume(), clients[(old_client - clients.begin() + 1) % clients.size()]);
+}
+
+}  // namespace keel::simulation

@@ -1,0 +1,115 @@
+#include "simulation/scenario/progress_checker.h"
+
+#include <algorithm>
+
+namespace keel::simulation {
+namespace {
+
+// Bit rot is repaired by the next scrub, and damaged metadata by a rebuild.
+constexpr int kComparisonCountMax = 30;
+constexpr Duration kComparisonInterval = 2s;
+
+}  // namespace
+
+bool ProgressChecker::check_service() {
+  if (!cluster_.expect_progress("every request completes", [&] { return is_idle(); })) return false;
+  for (TrackedVolume& volume : cluster_.get_volumes()) {
+    const RegisterLayout& layout = volume.layout;
+    for (std::uint32_t index = 0; index < layout.get_window_count(); ++index) {
+      if (!execute_request(volume, {Operation::kRead, layout.get_window(index)})) return false;
+    }
+    if (volume.may_run_out_of_space &&
+        !execute_request(volume, {Operation::kTrim, {0, layout.get_register_count()}})) {
+      return false;
+    }
+    const RegisterRange block =
+        RegisterLayout::get_block_registers(context_.random.draw_below(layout.get_register_count()));
+    if (!execute_request(volume, {Operation::kWrite, block}) ||
+        !execute_request(volume, {Operation::kRead, block})) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool ProgressChecker::check_redundancy() {
+  using Comparison = DiskChecker::Comparison;
+  for (const TrackedVolume& volume : cluster_.get_volumes()) {
+    for (int count = 0;; ++count) {
+      const std::string expectation = volume.name + " becomes clean, with empty witnesses";
+      if (!cluster_.expect_progress(expectation, [&] { return is_redundant(volume); })) return false;
+      const Comparison comparison = disk_checker_.compare_replicas(volume);
+      if (comparison == Comparison::kIdentical) break;
+      if (comparison == Comparison::kDamagedStore) disk_faults_.restart_damaged_nodes();
+      if (count == kComparisonCountMax) {
+        context_.report_violation("no progress: expected that corrupt blocks are repaired");
+      }
+      cluster_.run_for(kComparisonInterval);
+    }
+  }
+  return !context_.get_violation();
+}
+
+LeaseSession* ProgressChecker::find_or_attach_holder(TrackedVolume& volume) {
+  for (LeaseSession* session : cluster_.list_holders(volume)) {
+    if (session->is_current()) return session;
+  }
+  SimulatedClient& client = cluster_.get_clients().front();
+  const auto is_attaching = [&](const auto& session) {
+    return &session->get_volume() == &volume && !session->is_finished() &&
+           session->find_attached_volume() == nullptr;
+  };
+  if (std::ranges::none_of(client.get_sessions(), is_attaching)) {
+    client.create_session(volume).request_lease();
+  }
+  return nullptr;
+}
+
+bool ProgressChecker::execute_request(TrackedVolume& volume, const RequestSpecification& request) {
+  enum class State : std::uint8_t { kUnsent, kPending, kSucceeded };
+  const auto state = std::make_shared<State>();
+  return cluster_.expect_progress(volume.name + " serves a request", [&] {
+    LeaseSession* const holder = *state == State::kUnsent ? find_or_attach_holder(volume) : nullptr;
+    if (holder != nullptr) {
+      *state = State::kPending;
+      holder->submit(request, [state](const RequestOutcome& outcome) {
+        *state = outcome.code == StatusCode::kOk ? State::kSucceeded : State::kUnsent;
+      });
+    }
+    return *state == State::kSucceeded;
+  });
+}
+
+bool ProgressChecker::is_idle() const {
+  return std::ranges::all_of(cluster_.get_clients(), [](const SimulatedClient& client) {
+    return std::ranges::none_of(client.get_sessions(), &LeaseSession::get_request_count);
+  });
+}
+
+bool ProgressChecker::is_redundant(const TrackedVolume& volume) const {
+  if (!is_idle()) return false;
+  for (const controller::StripeRecord& stripe : cluster_.get_record(volume).stripes) {
+    if (!stripe.is_clean || stripe.candidate) return false;
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      if (!is_member_settled(stripe.members[slot], slot == wire::kWitnessSlot)) return false;
+    }
+  }
+  return std::ranges::all_of(cluster_.list_holders(volume), [](const LeaseSession* session) {
+    return session->is_current() && session->is_clean();
+  });
+}
+
+bool ProgressChecker::is_member_settled(const controller::Member& member, bool is_witness) const {
+  const controller::StoreEntry& entry =
+      cluster_.get_control_plane().get_state().get_store(member.store_id);
+  store::Store* const store = cluster_.get_store_node(member.store_id).find_serving_store();
+  if (store == nullptr || store->get_store_id() != member.store_id ||
+      entry.node_state != control::NodeState::kActive || disk_faults_.is_lost(member.store_id)) {
+    return false;
+  }
+  const store::MemberStore* const member_store = store->find_member(member.member_id);
+  return member_store != nullptr && (!is_witness || (member_store->get_tail_size() == 0 &&
+                                                     member_store->get_allocated_block_count() == 0));
+}
+
+}  // namespace keel::simulation

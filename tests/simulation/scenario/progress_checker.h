@@ -1,0 +1,38 @@
+#pragma once
+
+#include "simulation/scenario/disk_faults.h"
+
+namespace keel::simulation {
+
+// Checks that a cluster recovers once its faults have stopped. Each function returns false after a
+// violation.
+class ProgressChecker {
+ public:
+  ProgressChecker(Cluster& cluster, DiskChecker& disk_checker, DiskFaults& disk_faults)
+      : cluster_(cluster),
+        context_(cluster.get_context()),
+        disk_checker_(disk_checker),
+        disk_faults_(disk_faults) {}
+
+  // Every request completes, and every volume can be read and written.
+  bool check_service();
+  // Without any client's help, every stripe returns to three intact members on active nodes, with
+  // identical replicas and an empty witness.
+  bool check_redundancy();
+
+ private:
+  // Returns the volume's current holder, or null after starting an attach if none is under way.
+  LeaseSession* find_or_attach_holder(TrackedVolume& volume);
+  // Repeats the request until it succeeds.
+  bool execute_request(TrackedVolume& volume, const RequestSpecification& request);
+  bool is_idle() const;
+  bool is_redundant(const TrackedVolume& volume) const;
+  bool is_member_settled(const controller::Member& member, bool is_witness) const;
+
+  Cluster& cluster_;
+  Context& context_;
+  DiskChecker& disk_checker_;
+  DiskFaults& disk_faults_;
+};
+
+}  // namespace keel::simulation

@@ -1,0 +1,94 @@
+#include "simulation/scenario/run_seed.h"
+
+#include <utility>
+
+#include "simulation/scenario/fault_injector.h"
+#include "simulation/scenario/progress_checker.h"
+
+namespace keel::simulation {
+namespace {
+
+class Run {
+ public:
+  Run(Context& context, const Scenario& scenario)
+      : context_(context),
+        scenario_(scenario),
+        cluster_(context, scenario.cluster),
+        disk_checker_(cluster_),
+        disk_faults_(cluster_, disk_checker_),
+        workload_(cluster_, scenario.workload),
+        fault_injector_(cluster_, scenario, workload_, disk_faults_),
+        progress_checker_(cluster_, disk_checker_, disk_faults_) {}
+
+  void execute() {
+    if (context_.get_violation()) return;
+    create_volumes();
+    workload_.start(scenario_.fault_period);
+    fault_injector_.start();
+    cluster_.run_for(scenario_.fault_period);
+    workload_.stop();
+    fault_injector_.stop();
+    if (context_.random.draw_chance(0.3) && !check_service_without_one_node()) return;
+    // A full store may need trims before its replicas can catch up.
+    const bool is_service_first = scenario_.has_small_stores || context_.random.draw_chance(0.7);
+    if (is_service_first && !progress_checker_.check_service()) return;
+    if (progress_checker_.check_redundancy() && !is_service_first) progress_checker_.check_service();
+  }
+
+ private:
+  void create_volumes() {
+    for (const VolumeScenario& volume_scenario : scenario_.volumes) {
+      TrackedVolume& volume = cluster_.create_volume(volume_scenario.request, volume_scenario.layout);
+      volume.may_run_out_of_space = scenario_.has_small_stores;
+      volume.on_acknowledgement = [this, &volume](const HistoryChecker::Operation& write) {
+        if (context_.random.draw_chance(scenario_.durability_check_probability)) {
+          disk_checker_.check_two_copies(volume, write);
+        }
+      };
+      cluster_.get_clients().front().create_session(volume).request_lease();
+    }
+    cluster_.run_for(5ms);
+  }
+
+  // A write waits for a full witness, so small stores are not required to serve without a node.
+  bool check_service_without_one_node() {
+    std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
+    SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
+    if (scenario_.has_small_stores || !disk_faults_.can_lose(node)) return true;
+    node.crash(context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));
+    if (!progress_checker_.check_service()) return false;
+    context_.record_probe(Probe::kDegradedProgress, node.get_host());
+    node.start();
+    return true;
+  }
+
+  Context& context_;
+  const Scenario& scenario_;
+  Cluster cluster_;
+  DiskChecker disk_checker_;
+  DiskFaults disk_faults_;
+  Workload workload_;
+  FaultInjector fault_injector_;
+  ProgressChecker progress_checker_;
+};
+
+}  // namespace
+
+RunResult run_seed(std::uint64_t seed, TraceSink trace_sink) {
+  Context context{Random{seed}.draw(), std::move(trace_sink)};
+  const Scenario scenario = draw_scenario(context.random);
+  context.clock_drift_ppm = scenario.clock_drift_ppm;
+  context.network.set_options(scenario.network);
+  const ClusterOptions& cluster = scenario.cluster;
+  context.trace(
+      "{} nodes, log of {} blocks, small_stores={} bit_rot={} read_lease={}ms ping_timeout={}ms "
+      "heartbeat_interval={}ms",
+      cluster.node_count, cluster.node.store.log_bytes / kBlockBytes, scenario.has_small_stores,
+      scenario.has_bit_rot, cluster.client.engine.read_lease / 1ms,
+      cluster.client.engine.ping_timeout / 1ms, cluster.node.heartbeat_interval / 1ms);
+  Run{context, scenario}.execute();
+  return {context.get_violation(), context.get_probe_counts(), context.loop.get_step_count(),
+          context.loop.get_elapsed_time()};
+}
+
+}  // namespace keel::simulation

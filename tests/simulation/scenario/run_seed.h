@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "simulation/cluster/context.h"
+
+namespace keel::simulation {
+
+struct RunResult {
+  std::optional<std::string> violation;
+  ProbeCounts probe_counts{};
+  std::uint64_t step_count = 0;
+  Duration virtual_time{};
+
+  bool operator==(const RunResult&) const = default;
+};
+
+// Runs the scenario that `seed` selects: a period of faults, and then the checks of progress. The
+// result and the trace depend on nothing but `seed`.
+RunResult run_seed(std::uint64_t seed, TraceSink trace_sink = {});
+
+}  // namespace keel::simulation

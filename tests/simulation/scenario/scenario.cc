@@ -1,0 +1,118 @@
+#include "simulation/scenario/scenario.h"
+
+namespace keel::simulation {
+namespace {
+
+LatencyModel draw_latency(Random& random) {
+  const Duration minimum = random.draw_from<Duration>({5us, 30us, 200us});
+  return {.minimum = minimum,
+          .maximum = minimum * random.draw_from({1, 3, 10}),
+          .outlier_probability = random.draw_from({0.0, 0.02, 0.1}),
+          .outlier_maximum = random.draw_from<Duration>({1ms, 10ms})};
+}
+
+void draw_nodes(Random& random, Scenario& scenario) {
+  ClusterOptions& cluster = scenario.cluster;
+  cluster.node_count = random.draw_from({3, 3, 4, 4, 5});
+  cluster.disk_bytes = random.draw_from({0, 64, 1024}) * kBlockBytes;
+  NodeOptions& node = cluster.node;
+  node.store.log_bytes = random.draw_from({4, 16, 16, 64}) * kBlockBytes;
+  node.store.map_cache_bytes = random.draw_from({1, 16, 1024}) * kBlockBytes;
+  node.device.latency = draw_latency(random);
+  node.heartbeat_interval = random.draw_from<Duration>({200ms, 500ms, 1s});
+  if (scenario.has_bit_rot) {
+    node.shard.scrub_iops = 5000;
+    node.shard.scrub_interval = 2s;
+  }
+
+  controller::Policy& policy = cluster.policy;
+  policy.node_timeout = 3 * node.heartbeat_interval;
+  // To replace a silent node is to give up its copies, which with bit rot is a second loss.
+  if (!scenario.has_bit_rot && random.draw_chance(0.5)) {
+    policy.replacement_timeout = policy.node_timeout;
+  }
+  policy.holder_timeout = 4s;
+  policy.rebuilds_per_store = random.draw_from({1, 16});
+  policy.recovery_limit_percent = random.draw_from({1, 25});
+  policy.recovery_reservation_percent = 1;
+}
+
+void draw_clients(Random& random, ClientOptions& client) {
+  client.engine.is_connection_per_volume = random.draw_chance(0.3);
+  client.engine.ping_timeout = random.draw_from<Duration>({5ms, 40ms, 40ms});
+  client.engine.read_lease = random.draw_from<Duration>({50ms, 50ms, 200ms, 2s});
+  client.volume.request_count_max = random.draw_from({8, 4096, 4096, 4096});
+  client.report_interval = random.draw_from<Duration>({200ms, 1s});
+}
+
+VolumeScenario draw_volume(Random& random, bool has_small_stores) {
+  control::CreateVolumeRequest request{
+      .reservation_iops = random.draw_from({0, 300}),
+      .limit_iops = random.draw_from({3000, 1'000'000, 1'000'000}),
+      .limit_bytes_per_second = std::uint64_t{1} << random.draw_from({26, 34, 34}),
+      .stripe_count = has_small_stores ? 1 : random.draw_from({1, 1, 2, 3})};
+  const std::uint32_t window_count = has_small_stores ? 4 : random.draw_from({1, 1, 2, 4});
+  const std::uint32_t window_block_count =
+      has_small_stores ? 64 : random.draw_from({2, 4, 4, 20, 40});
+  // The larger sizes give the store's map more levels.
+  const std::uint64_t block_count = random.draw_from<std::uint64_t>(
+      {window_count * window_block_count, 3000, 1 << 20, kStripeBlockCountMax});
+  return {request, RegisterLayout{block_count, window_count, window_block_count, random}};
+}
+
+WorkloadScenario draw_workload(Random& random) {
+  return {.burst_count = random.draw_from<std::uint32_t>({2, 8, 16}),
+          .burst_request_count_max = random.draw_from<std::uint32_t>({2, 8, 16}),
+          .queue_depth_max = random.draw_from<std::uint32_t>({2, 8, 32}),
+          .request_block_count_max = random.draw_from<std::uint32_t>({1, 1, 3, 24}),
+          .read_probability = random.draw_from({0.2, 0.5}),
+          .trim_probability = random.draw_from({0.0, 0.1, 0.3}),
+          .unaligned_probability = random.draw_from({0.0, 0.1, 0.5})};
+}
+
+}  // namespace
+
+Scenario draw_scenario(Random& random) {
+  Scenario scenario;
+  scenario.has_small_stores = random.draw_chance(0.04);
+  scenario.has_bit_rot = random.draw_chance(0.12);
+  draw_nodes(random, scenario);
+  draw_clients(random, scenario.cluster.client);
+  scenario.network = {.latency = draw_latency(random),
+                      .buffer_bytes = random.draw_from<std::size_t>({3000, 32 << 10, 256 << 10}),
+                      .split_probability = random.draw_from({0.0, 0.05, 0.3}),
+                      .retransmission_delay_max = random.draw_from<Duration>({1ms, 200ms})};
+  scenario.control_faults.loss_probability = random.draw_from({0.0, 0.0, 0.2});
+  scenario.control_faults.duplication_probability = random.draw_from({0.0, 0.2});
+  scenario.control_faults.latency.outlier_probability = random.draw_from({0.0, 0.1});
+  scenario.control_faults.latency.outlier_maximum = random.draw_from<Duration>({50ms, 1s});
+  // Two clocks may differ by twice this, and the read lease tolerates 1/64.
+  scenario.clock_drift_ppm = random.draw_from({0, 100, 7000});
+
+  const int volume_count = scenario.has_small_stores ? 1 : random.draw_from({1, 1, 1, 2});
+  for (int index = 0; index < volume_count; ++index) {
+    scenario.volumes.push_back(draw_volume(random, scenario.has_small_stores));
+  }
+  scenario.workload = draw_workload(random);
+  if (scenario.has_small_stores) {
+    scenario.cluster.disk_bytes = 0;
+    scenario.cluster.disk_limit_bytes =
+        scenario.cluster.node.store.log_bytes + random.draw_between(220, 330) * kBlockBytes;
+    // A shard reserves space for the writes in flight, but at most a quarter of its store.
+    scenario.workload.queue_depth_max = 2;
+    scenario.workload.request_block_count_max = 8;
+    scenario.workload.burst_count = 24;
+    scenario.workload.burst_request_count_max = 16;
+    scenario.workload.read_probability = 0.2;
+    scenario.workload.trim_probability = 0.03;
+  }
+
+  scenario.fault_period = random.draw_from<Duration>({100ms, 500ms, 2s, 5s});
+  scenario.fault_count = random.draw_from({2, 6, 12, 24});
+  scenario.fault_duration_max = scenario.fault_period * random.draw_from({1, 4, 8}) / 8;
+  scenario.durability_check_probability = random.draw_from({0.02, 0.02, 0.02, 0.1, 0.1, 0.3});
+  if (random.draw_chance(0.03)) scenario.durability_check_probability = 1;
+  return scenario;
+}
+
+}  // namespace keel::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/cluster/cluster.h"
+
+namespace keel::simulation {
+
+struct VolumeScenario {
+  control::CreateVolumeRequest request;
+  RegisterLayout layout;
+};
+
+struct WorkloadScenario {
+  std::uint32_t burst_count = 0;  // Beside the bursts that precede faults.
+  std::uint32_t burst_request_count_max = 0;
+  // Of one holder.
+  std::uint32_t queue_depth_max = 0;
+  std::uint32_t request_block_count_max = 0;
+  double read_probability = 0;
+  double trim_probability = 0;
+  double unaligned_probability = 0;
+};
+
+// Everything that a seed decides before a run starts, except for the kinds of faults.
+struct Scenario {
+  ClusterOptions cluster;
+  NetworkOptions network;
+  ControlFaults control_faults;
+  std::int64_t clock_drift_ppm = 0;
+  std::vector<VolumeScenario> volumes;
+  WorkloadScenario workload;
+
+  Duration fault_period{};
+  std::uint32_t fault_count = 0;
+  Duration fault_duration_max{};
+  // The stores are too small for the volumes.
+  bool has_small_stores = false;
+  bool has_bit_rot = false;
+  // Of the acknowledgements that are checked against recovered disks.
+  double durability_check_probability = 0;
+};
+
+Scenario draw_scenario(Random& random);
+
+}  // namespace keel::simulation
