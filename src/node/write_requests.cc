@@ -68,8 +68,9 @@ void AcceptRequest::execute() {
 void RenewRequest::start(const wire::Frame& /*frame*/) {
   if (!admit(true, 1)) return;
   HostedMember& member = get_member();
-  const replication::Member& protocol = member.get_protocol();
-  if (protocol.is_witness() && header_.view_id > protocol.get_state().accepted_view_id) {
+  replication::Member& protocol = member.get_protocol();
+  if (protocol.is_witness() && (header_.flags & wire::kFlagCleanView) != 0) {
+    protocol.leave_pair(header_.view_id);
     get_context().members.set_serving(member, false);
   }
   if ((header_.flags & wire::kFlagCommit) != 0 ||

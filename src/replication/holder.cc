@@ -129,7 +129,7 @@ void Holder::step() {
   // The witness learns from any message of a clean view that it may drop its blocks.
   MemberLink& witness = group_.get_link(wire::kWitnessSlot);
   if (is_serving() && group_.pair.is_clean() && witness.committed_view_id != group_.view_id) {
-    group_.renew(witness, wire::kFlagCommit);
+    group_.renew(witness, wire::kFlagCommit | wire::kFlagCleanView);
   }
   update_report();
   check_idle();

@@ -67,6 +67,13 @@ Result Member::accept(const wire::FrameHeader& header, std::uint64_t staged_writ
   return Result::kOk;
 }
 
+void Member::leave_pair(ViewId view_id) {
+  const ViewId accepted_view_id = get_state().accepted_view_id;
+  if (view_id > accepted_view_id && store_.get_tail_size() > 0 && staging_.write_count == 0) {
+    store_.accept_view(accepted_view_id);
+  }
+}
+
 Result Member::check_read(const wire::FrameHeader& header) const {
   if (is_witness()) return Result::kInvalid;
   return get_state().settled_through < header.settled_through ? Result::kBehind : Result::kOk;

@@ -27,6 +27,9 @@ class Member {
   wire::Result append(ViewId view_id, Sequence previous_sequence, store::Write write);
   wire::Result stage(ViewId view_id, store::Write write);
   wire::Result accept(const wire::FrameHeader& header, std::uint64_t staged_write_count);
+  // For a witness, once both replicas have accepted `view_id`. Every later takeover then hears from
+  // a replica with a higher accepted view, so it never adopts this tail.
+  void leave_pair(ViewId view_id);
 
   // Whether the blocks hold every write that the holder had settled when it sent `header`.
   wire::Result check_read(const wire::FrameHeader& header) const;

@@ -57,7 +57,10 @@ inline constexpr std::uint8_t kFlagFirstPart = 1U << 0;  // Starts an applicatio
 inline constexpr std::uint8_t kFlagUrgent = 1U
                                             << 1;  // A sync that I/O waits for: the volume's class.
 inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member's state durable.
-inline constexpr std::uint8_t kRequestFlags = kFlagFirstPart | kFlagUrgent | kFlagCommit;
+// kRenew to a witness: both replicas have accepted this view, so its tail is obsolete.
+inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
+inline constexpr std::uint8_t kRequestFlags =
+    kFlagFirstPart | kFlagUrgent | kFlagCommit | kFlagCleanView;
 // Flags of replies.
 inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
 inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.
