@@ -55,7 +55,8 @@ void CheckedRequest::reject(StatusCode code) {
 
 void CheckedRequest::check_read_data() {
   for (std::uint32_t index = record_.range.first; index < record_.range.end; ++index) {
-    const auto content_id = volume_.layout.decode_content(index, offset_bytes, {data, length_bytes});
+    const auto content_id =
+        volume_.layout.decode_content(index, offset_bytes, {data, length_bytes});
     if (!content_id) {
       return context_.report_violation(
           fmt::format("garbage read: request {} returned bytes that no write put in register {}",
@@ -71,7 +72,8 @@ void CheckedRequest::check_block_status() {
   std::uint32_t index = record_.range.first;
   for (const VolumeExtent& extent : extents) {
     const std::uint64_t extent_start = std::exchange(extent_end, extent_end + extent.length_bytes);
-    for (; index < record_.range.end && volume_.layout.get_end_bytes(index) <= extent_end; ++index) {
+    for (; index < record_.range.end && volume_.layout.get_end_bytes(index) <= extent_end;
+         ++index) {
       if (!extent.is_allocated && volume_.layout.get_offset_bytes(index) >= extent_start) {
         volume_.history.check_read_result(record_, index, ContentId::kZeros);
       }

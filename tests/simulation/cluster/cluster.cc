@@ -49,7 +49,8 @@ Cluster::Cluster(Context& context, const ClusterOptions& options)
         .start();
   }
   for (std::uint32_t index = 0; index < options.client_count; ++index) {
-    clients_.emplace_back(context, control_plane_, HostId{kFirstClientHost + index}, options.client);
+    clients_.emplace_back(context, control_plane_, HostId{kFirstClientHost + index},
+                          options.client);
   }
   plan_repairs();
   expect_progress("every node serves",
@@ -60,7 +61,8 @@ TrackedVolume& Cluster::create_volume(control::CreateVolumeRequest request, Regi
   request.name = fmt::format("volume{}", volumes_.size());
   request.request_id = request.name;
   request.size_bytes = layout.get_volume_bytes();
-  control_plane_.execute([&](const auto& logic) { return controller::plan_create(logic, request); });
+  control_plane_.execute(
+      [&](const auto& logic) { return controller::plan_create(logic, request); });
   TrackedVolume& volume = volumes_.emplace_back(context_, request.name, std::move(layout));
   const controller::VolumeRecord& record = get_record(volume);
   for (std::uint32_t index = 0; index < record.stripes.size(); ++index) {
@@ -122,7 +124,8 @@ bool Cluster::run_for(Duration duration) {
   return !context_.get_violation();
 }
 
-bool Cluster::expect_progress(std::string_view expectation, const std::function<bool()>& condition) {
+bool Cluster::expect_progress(std::string_view expectation,
+                              const std::function<bool()>& condition) {
   for (Duration elapsed{}; !context_.get_violation() && !condition();) {
     if (elapsed >= kProgressTimeout) {
       context_.report_violation(fmt::format("no progress: expected that {}", expectation));
@@ -140,7 +143,8 @@ void Cluster::plan_repairs() {
   if (!repair_planner_) repair_planner_.emplace(fmt::format("repair{}", context_.random.draw()));
   controller::RepairPlan plan = repair_planner_->plan_repairs(control_plane_.get_logic_context());
   hold_repair_leases(plan.leases);
-  if (!plan.transaction.empty()) control_plane_.submit_transaction(std::move(plan.transaction), [] {});
+  if (!plan.transaction.empty())
+    control_plane_.submit_transaction(std::move(plan.transaction), [] {});
 }
 
 void Cluster::hold_repair_leases(const std::vector<wire::Lease>& leases) {

@@ -56,7 +56,8 @@ class Context {
   std::uint64_t get_probe_count(Probe probe) const { return probe_counts_[to_integer(probe)]; }
   const ProbeCounts& get_probe_counts() const { return probe_counts_; }
 
-  // Keeps the first violation. It does not throw, because checks run inside the product's callbacks.
+  // Keeps the first violation. It does not throw, because checks run inside the product's
+  // callbacks.
   void report_violation(const std::string& description) {
     trace("VIOLATION {}", description);
     if (!violation_) violation_ = description;

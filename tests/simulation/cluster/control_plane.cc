@@ -53,7 +53,10 @@ void ControlPlane::attach(const Caller& caller, const control::AttachRequest& re
 void ControlPlane::report(const Caller& caller, const control::HolderReport& report,
                           ReplyHandler<control::LeaseUpdate> on_reply) {
   start_call(
-      caller, [=](const auto& logic) { return controller::plan_reports(logic, {&report, 1}); },
+      caller,
+      [=](const auto& logic) {
+        return controller::plan_reports(logic, {&report, 1});
+      },
       [=](const auto& logic) { return controller::build_lease_update(logic, report); },
       std::move(on_reply));
 }
@@ -66,7 +69,8 @@ void ControlPlane::detach(const Caller& caller, const wire::LeaseReport& report,
 }
 
 void ControlPlane::execute(const Planner& plan) {
-  for (auto writes = plan(get_logic_context()); !writes.empty(); writes = plan(get_logic_context())) {
+  for (auto writes = plan(get_logic_context()); !writes.empty();
+       writes = plan(get_logic_context())) {
     commit(writes);
   }
 }

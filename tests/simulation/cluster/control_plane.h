@@ -69,7 +69,8 @@ class ControlPlane {
   void transmit(HostId source, HostId destination, const std::function<void()>& on_arrival);
   void serve_call(const std::shared_ptr<const Call>& call);
   void commit(const controller::Transaction& transaction);
-  void observe_change(const controller::VolumeRecord& before, const controller::VolumeRecord& after);
+  void observe_change(const controller::VolumeRecord& before,
+                      const controller::VolumeRecord& after);
 
   Context& context_;
   const controller::Policy policy_;

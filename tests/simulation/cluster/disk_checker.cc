@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "replication/member.h"
+
 namespace keel::simulation {
 
 using store::BlockState;
@@ -14,7 +16,8 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
   // The disks are recovered on demand, so those of the first block's members come first.
   std::vector<std::pair<HostId, const DiskImage*>> disks;
   const std::uint32_t stripe_index = locate_block(volume, write.range.first).stripe_index;
-  for (const controller::Member& member : cluster_.get_record(volume).stripes[stripe_index].members) {
+  for (const controller::Member& member :
+       cluster_.get_record(volume).stripes[stripe_index].members) {
     disks.emplace_back(cluster_.get_store_node(member.store_id).get_host(), nullptr);
   }
   for (const SimulatedNode& node : cluster_.get_nodes()) {
@@ -23,7 +26,8 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
   }
   // A disk may be lost while its reply is on the way, so its last contents still count.
   for (const SimulatedNode& node : cluster_.get_nodes()) {
-    for (const DiskImage& image : node.get_lost_images()) disks.emplace_back(node.get_host(), &image);
+    for (const DiskImage& image : node.get_lost_images())
+      disks.emplace_back(node.get_host(), &image);
   }
   std::vector<std::unique_ptr<RecoveredStore>> stores(disks.size());
 
@@ -52,40 +56,70 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
 }
 
 DiskChecker::Comparison DiskChecker::compare_replicas(const TrackedVolume& volume) {
-  Context& context = cluster_.get_context();
-  std::map<HostId, std::unique_ptr<RecoveredStore>> stores;
+  const std::vector<controller::StripeRecord>& stripes = cluster_.get_record(volume).stripes;
+  for (std::uint32_t stripe_index = 0; stripe_index < stripes.size(); ++stripe_index) {
+    std::array<Replica, 2> replicas;
+    for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
+      const controller::Member& member = stripes[stripe_index].members[slot];
+      Replica& replica = replicas[slot];
+      replica.node = &cluster_.get_store_node(member.store_id);
+      replica.store = recover_store(replica.node->draw_crash_image(random_));
+      if (replica.store->is_ready()) {
+        replica.member = replica.store->get_store().find_member(member.member_id);
+      }
+      if (replica.member == nullptr) return report_damage(replica, Comparison::kDamagedStore);
+    }
+    const Comparison comparison = compare_stripe(volume, stripe_index, replicas);
+    if (comparison != Comparison::kIdentical) return comparison;
+  }
+  cluster_.get_context().record_probe(Probe::kReplicasCompared, kControllerHost);
+  return Comparison::kIdentical;
+}
+
+DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
+                                                    std::uint32_t stripe_index,
+                                                    const std::array<Replica, 2>& replicas) {
+  // A holder that detached with writes in flight may have left them in one tail only.
+  Sequence sequence_max{UINT64_MAX};
+  if (cluster_.get_record(volume).lease.holder_kind == controller::HolderKind::kNone) {
+    for (const Replica& replica : replicas) {
+      sequence_max =
+          std::min(sequence_max, replication::Member{*replica.member}.get_status().last_sequence);
+    }
+  }
   for (std::uint32_t index = 0; index < volume.layout.get_register_count();
        index += kBlockRegisterCount) {
     const BlockAddress address = locate_block(volume, index);
+    if (address.stripe_index != stripe_index) continue;
     std::array<BlockCopy, 2> copies;
-    for (std::size_t slot = 0; slot < copies.size(); ++slot) {
-      const controller::Member& member =
-          cluster_.get_record(volume).stripes[address.stripe_index].members[slot];
-      const SimulatedNode& node = cluster_.get_store_node(member.store_id);
-      std::unique_ptr<RecoveredStore>& store = stores[node.get_host()];
-      if (!store) store = recover_store(node.draw_crash_image(random_));
-      auto* const replica =
-          store->is_ready() ? store->get_store().find_member(member.member_id) : nullptr;
-      const auto versions = replica == nullptr ? std::vector<BlockCopy>{}
-                                               : store->read_versions(*replica, address.stripe_block);
-      if (versions.empty() || versions.back().state == BlockState::kCorrupt) {
-        if (!rotten_hosts_.contains(node.get_host())) {
-          context.report_violation(fmt::format("unreadable replica: register {} of {} on {}", index,
-                                               volume.name, node.get_options().name));
-        }
-        return versions.empty() ? Comparison::kDamagedStore : Comparison::kCorruptBlock;
-      }
+    for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
+      const Replica& replica = replicas[slot];
+      auto versions = replica.store->read_versions(*replica.member, address.stripe_block);
+      if (versions.empty()) return report_damage(replica, Comparison::kDamagedStore);
+      std::erase_if(versions, [&](const BlockCopy& version) {
+        return version.is_in_tail && version.sequence > sequence_max;
+      });
       copies[slot] = *std::ranges::max_element(versions, {}, &BlockCopy::sequence);
+      if (copies[slot].state == BlockState::kCorrupt) {
+        return report_damage(replica, Comparison::kCorruptBlock);
+      }
     }
     if (std::tie(copies[0].sequence, copies[0].state, copies[0].ciphertext) !=
         std::tie(copies[1].sequence, copies[1].state, copies[1].ciphertext)) {
-      context.report_violation(
+      cluster_.get_context().report_violation(
           fmt::format("replicas differ: register {} of {} has sequences {} and {}", index,
                       volume.name, show_id(copies[0].sequence), show_id(copies[1].sequence)));
     }
   }
-  context.record_probe(Probe::kReplicasCompared, kControllerHost);
   return Comparison::kIdentical;
+}
+
+DiskChecker::Comparison DiskChecker::report_damage(const Replica& replica, Comparison damage) {
+  if (!rotten_hosts_.contains(replica.node->get_host())) {
+    cluster_.get_context().report_violation(
+        fmt::format("unreadable replica: {} has no bit rot", replica.node->get_options().name));
+  }
+  return damage;
 }
 
 std::unique_ptr<RecoveredStore> DiskChecker::recover_store(const DiskImage& image) {
@@ -132,8 +166,9 @@ bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
   for (std::uint32_t index = block.registers.first; index < block.registers.end; ++index) {
     const auto content_id = layout.decode_content(index, volume_block * kBlockBytes, plaintext);
     // A later write in a tail may still be discarded, so it does not stand in for this one.
-    if (content_id != written && (!content_id || version.is_in_tail ||
-                                  !block.volume.history.is_at_least(block.write, index, *content_id))) {
+    if (content_id != written &&
+        (!content_id || version.is_in_tail ||
+         !block.volume.history.is_at_least(block.write, index, *content_id))) {
       return false;
     }
   }

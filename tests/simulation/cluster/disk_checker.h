@@ -38,7 +38,16 @@ class DiskChecker {
     const HistoryChecker::Operation& write;
     RegisterRange registers;
   };
+  struct Replica {
+    const SimulatedNode* node = nullptr;
+    std::unique_ptr<RecoveredStore> store;
+    store::MemberStore* member = nullptr;
+  };
 
+  Comparison compare_stripe(const TrackedVolume& volume, std::uint32_t stripe_index,
+                            const std::array<Replica, 2>& replicas);
+  // Reports a violation unless bit rot explains `damage`, and returns it.
+  Comparison report_damage(const Replica& replica, Comparison damage);
   std::unique_ptr<RecoveredStore> recover_store(const DiskImage& image);
   BlockAddress locate_block(const TrackedVolume& volume, std::uint32_t register_index) const;
   bool has_copy(HostId host, RecoveredStore& store, const WrittenBlock& block);

@@ -44,7 +44,8 @@ bool LeaseSession::is_holding() const {
 }
 
 bool LeaseSession::is_current() const {
-  return environment_.control_plane.get_state().get_volume(volume_.name).lease.epoch == lease_epoch_;
+  return environment_.control_plane.get_state().get_volume(volume_.name).lease.epoch ==
+         lease_epoch_;
 }
 
 bool LeaseSession::is_clean() const {
@@ -61,7 +62,8 @@ void LeaseSession::submit(const RequestSpecification& specification, OutcomeHand
         check_outcome(specification, outcome.code);
         on_outcome(outcome);
       });
-  if (const Status status = attached_->submit(request); !status.is_ok()) request.reject(status.code);
+  if (const Status status = attached_->submit(request); !status.is_ok())
+    request.reject(status.code);
 }
 
 void LeaseSession::start_detach(Duration timeout) {
@@ -87,7 +89,8 @@ void LeaseSession::on_volume_change() {
   std::string stripes;
   for (const wire::StripeReport& stripe : report.stripes) {
     if (stripe.swap_membership_version) context_.record_probe(Probe::kSwapRequested, get_host());
-    if (!stripe.lost_member_ids.empty()) context_.record_probe(Probe::kMemberReportedLost, get_host());
+    if (!stripe.lost_member_ids.empty())
+      context_.record_probe(Probe::kMemberReportedLost, get_host());
     stripes += stripe.is_clean ? " clean" : stripe.is_available ? " degraded" : " unavailable";
     if (stripe.swap_membership_version) stripes += "+swap";
     if (!stripe.lost_member_ids.empty()) stripes += "+lost";
@@ -138,7 +141,8 @@ void LeaseSession::check_outcome(const RequestSpecification& specification, Stat
   const bool is_mutation =
       specification.operation == Operation::kWrite || specification.operation == Operation::kTrim;
   if (code == StatusCode::kOk) {
-    context_.record_probe(is_mutation ? Probe::kWriteAcknowledged : Probe::kReadCompleted, get_host());
+    context_.record_probe(is_mutation ? Probe::kWriteAcknowledged : Probe::kReadCompleted,
+                          get_host());
     if (!is_mutation && volume_.history.get_serving_epoch() > lease_epoch_) {
       context_.record_probe(Probe::kFormerHolderRead, get_host());
     }

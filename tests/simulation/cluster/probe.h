@@ -7,56 +7,56 @@
 namespace keel::simulation {
 
 // States that a run may reach. They are counted, and faults can be triggered by them.
-#define KEEL_PROBES(X)                                                                \
-  /* Members */                                                                       \
-  X(kMemberCreated, "member created")                                                 \
-  X(kMemberDeleted, "member deleted")                                                 \
-  X(kPromiseRaised, "promise raised")                                                 \
-  X(kTakeoverWithTail, "takeover promised by a member with a tail")                   \
-  X(kTailRead, "tail read for a takeover")                                            \
-  X(kReplicaAppend, "append to a replica")                                            \
-  X(kWitnessAppend, "append to a witness")                                            \
-  X(kWriteStaged, "write staged")                                                     \
-  X(kStagingDiscarded, "staged writes discarded")                                     \
-  X(kViewAccepted, "view accepted")                                                   \
-  X(kTailDropped, "view accepted that drops a write of the tail")                     \
-  X(kReplicaListed, "changes listed on a replica")                                    \
-  X(kWitnessListed, "changes listed on a witness")                                    \
-  X(kReplicaMerge, "write merged into a replica")                                     \
-  X(kWitnessMerge, "write merged into a witness")                                     \
-  X(kSyncCompleted, "sync advanced settled_through")                                  \
-  X(kDeltaDropped, "witness dropped blocks")                                          \
-  X(kBlockRepaired, "corrupt block repaired")                                         \
-  X(kStoreFull, "store refused data for lack of space")                               \
-  /* Nodes */                                                                         \
-  X(kStoreOpening, "store opening")                                                   \
-  X(kShardStarted, "shard started")                                                   \
-  X(kTornWrites, "crash with incomplete device writes")                               \
-  X(kStoreRefused, "store refused by the controller")                                 \
-  X(kStoreDamaged, "store damaged")                                                   \
-  X(kStoreFailed, "store failed after a write error")                                 \
-  /* Control plane */                                                                 \
-  X(kAttached, "lease granted")                                                       \
-  X(kRepairLease, "lease taken for repair")                                           \
-  X(kCandidateChosen, "candidate chosen")                                             \
-  X(kSwapRequested, "swap requested")                                                 \
-  X(kSwapApplied, "swap applied")                                                     \
-  X(kTransactionConflict, "control transaction conflicted")                           \
-  /* Holders */                                                                       \
-  X(kMemberReportedLost, "holder reported a lost member")                             \
-  X(kFailover, "failover")                                                            \
-  X(kFenced, "holder fenced")                                                         \
-  X(kReleased, "lease released without a wait for the next holder")                   \
-  X(kWriteAcknowledged, "write or trim acknowledged")                                 \
-  X(kReadCompleted, "read or block status completed")                                 \
-  X(kFormerHolderRead, "read completed by a holder after its successor took over")    \
-  X(kBusy, "request refused as busy")                                                 \
-  X(kNoSpace, "write failed for lack of space")                                       \
-  /* Checks */                                                                        \
-  X(kDurabilityChecked, "acknowledgement checked against recovered disks")            \
-  X(kReplicasCompared, "clean replicas compared")                                     \
-  X(kDegradedProgress, "progress checked with a node down")                           \
-  X(kDiskLost, "disk wiped or rolled back")                                           \
+#define KEEL_PROBES(X)                                                             \
+  /* Members */                                                                    \
+  X(kMemberCreated, "member created")                                              \
+  X(kMemberDeleted, "member deleted")                                              \
+  X(kPromiseRaised, "promise raised")                                              \
+  X(kTakeoverWithTail, "takeover promised by a member with a tail")                \
+  X(kTailRead, "tail read for a takeover")                                         \
+  X(kReplicaAppend, "append to a replica")                                         \
+  X(kWitnessAppend, "append to a witness")                                         \
+  X(kWriteStaged, "write staged")                                                  \
+  X(kStagingDiscarded, "staged writes discarded")                                  \
+  X(kViewAccepted, "view accepted")                                                \
+  X(kTailDropped, "view accepted that drops a write of the tail")                  \
+  X(kReplicaListed, "changes listed on a replica")                                 \
+  X(kWitnessListed, "changes listed on a witness")                                 \
+  X(kReplicaMerge, "write merged into a replica")                                  \
+  X(kWitnessMerge, "write merged into a witness")                                  \
+  X(kSyncCompleted, "sync advanced settled_through")                               \
+  X(kDeltaDropped, "witness dropped blocks")                                       \
+  X(kBlockRepaired, "corrupt block repaired")                                      \
+  X(kStoreFull, "store refused data for lack of space")                            \
+  /* Nodes */                                                                      \
+  X(kStoreOpening, "store opening")                                                \
+  X(kShardStarted, "shard started")                                                \
+  X(kTornWrites, "crash with incomplete device writes")                            \
+  X(kStoreRefused, "store refused by the controller")                              \
+  X(kStoreDamaged, "store damaged")                                                \
+  X(kStoreFailed, "store failed after a write error")                              \
+  /* Control plane */                                                              \
+  X(kAttached, "lease granted")                                                    \
+  X(kRepairLease, "lease taken for repair")                                        \
+  X(kCandidateChosen, "candidate chosen")                                          \
+  X(kSwapRequested, "swap requested")                                              \
+  X(kSwapApplied, "swap applied")                                                  \
+  X(kTransactionConflict, "control transaction conflicted")                        \
+  /* Holders */                                                                    \
+  X(kMemberReportedLost, "holder reported a lost member")                          \
+  X(kFailover, "failover")                                                         \
+  X(kFenced, "holder fenced")                                                      \
+  X(kReleased, "lease released without a wait for the next holder")                \
+  X(kWriteAcknowledged, "write or trim acknowledged")                              \
+  X(kReadCompleted, "read or block status completed")                              \
+  X(kFormerHolderRead, "read completed by a holder after its successor took over") \
+  X(kBusy, "request refused as busy")                                              \
+  X(kNoSpace, "write failed for lack of space")                                    \
+  /* Checks */                                                                     \
+  X(kDurabilityChecked, "acknowledgement checked against recovered disks")         \
+  X(kReplicasCompared, "clean replicas compared")                                  \
+  X(kDegradedProgress, "progress checked with a node down")                        \
+  X(kDiskLost, "disk wiped or rolled back")                                        \
   X(kSecondDiskLost, "another disk lost after a rebuild")
 
 #define KEEL_PROBE_ENUMERATOR(enumerator, description) enumerator,

@@ -16,8 +16,8 @@ struct SimulatedClient::ClientProcess {
       : process(context.loop, context.draw_clock()),
         interface(context.network, host),
         engine(client::create_engine(interface, draw_seed(options.engine, context.random))),
-        environment{context, control_plane,  host, process, *engine, options.volume,
-                    options.report_interval} {
+        environment{context,        control_plane,          host, process, *engine,
+                    options.volume, options.report_interval} {
     process.add_poller(interface);
     process.add_poller(*engine);
   }
@@ -45,7 +45,8 @@ LeaseSession& SimulatedClient::create_session(TrackedVolume& volume) {
 
 void SimulatedClient::crash(CrashKind kind) {
   if (!process_) return;
-  context_.trace("host {}: {}", to_integer(host_), kind == CrashKind::kKill ? "killed" : "power loss");
+  context_.trace("host {}: {}", to_integer(host_),
+                 kind == CrashKind::kKill ? "killed" : "power loss");
   if (kind == CrashKind::kPowerLoss) context_.network.power_off(host_);
   sessions_.clear();
   process_.reset();

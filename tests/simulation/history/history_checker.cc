@@ -28,7 +28,7 @@ void HistoryChecker::record_takeover(LeaseEpoch lease_epoch) {
 }
 
 HistoryChecker::Operation HistoryChecker::start_write(LeaseEpoch lease_epoch, RegisterRange range,
-                                                  bool is_trim) {
+                                                      bool is_trim) {
   Operation write = start_read(lease_epoch, range);
   write.is_trim = is_trim;
   Version version{write.order, is_trim ? ContentId::kZeros : get_content_id(write)};
@@ -45,7 +45,8 @@ void HistoryChecker::acknowledge_write(const Operation& write) {
     // fenced holder may complete it, under the conditions of a read.
     const bool may_be_read =
         write.is_trim && !write.range.contains(RegisterLayout::get_block_registers(index));
-    if (may_be_read && registers_[index].find_first_from(write.order)->exclusion_reason != nullptr) {
+    if (may_be_read &&
+        registers_[index].find_first_from(write.order)->exclusion_reason != nullptr) {
       check_read_result(write, index, ContentId::kZeros);
     } else {
       record_effect(index, write.order);

@@ -53,7 +53,8 @@ class HistoryChecker {
   void check_read_result(const Operation& read, std::uint32_t register_index, ContentId content_id);
 
   // Returns whether `content_id` is the register's content after `write` or after a later write.
-  bool is_at_least(const Operation& write, std::uint32_t register_index, ContentId content_id) const;
+  bool is_at_least(const Operation& write, std::uint32_t register_index,
+                   ContentId content_id) const;
 
  private:
   struct Version {
@@ -71,7 +72,8 @@ class HistoryChecker {
   };
 
   void record_effect(std::uint32_t register_index, RequestOrder order);
-  void exclude_skipped_writes(const Operation& read, std::uint32_t register_index, RequestOrder seen);
+  void exclude_skipped_writes(const Operation& read, std::uint32_t register_index,
+                              RequestOrder seen);
 
   std::vector<Register> registers_;
   ViolationHandler on_violation_;

@@ -56,8 +56,9 @@ void DiskFaults::corrupt_blocks(SimulatedNode& node) {
     // Map pages are mostly zeros, and encrypted data is not.
     if (first_block != 0 && std::ranges::count(bytes, std::byte{}) > kBlockBytes / 8) continue;
     context_.trace("{}: device block {} is corrupt", node.get_options().name, block);
-    random.draw_chance(0.3) ? image.mark_unreadable(block)
-                            : image.flip_bit(block, random.draw_below(random.draw_from({512, 32768})));
+    random.draw_chance(0.3)
+        ? image.mark_unreadable(block)
+        : image.flip_bit(block, random.draw_below(random.draw_from({512, 32768})));
   }
 }
 
@@ -103,7 +104,8 @@ bool DiskFaults::lose_disk(SimulatedNode& node) {
   const std::optional<StoreId> store_id = claim_fault_budget(node);
   if (!store_id) return false;
   lost_store_ids_.insert(*store_id);
-  context_.record_probe(has_other_loss ? Probe::kSecondDiskLost : Probe::kDiskLost, node.get_host());
+  context_.record_probe(has_other_loss ? Probe::kSecondDiskLost : Probe::kDiskLost,
+                        node.get_host());
   node.crash(context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));
   return true;
 }

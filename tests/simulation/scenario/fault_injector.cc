@@ -35,13 +35,16 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
   using Self = FaultInjector;
   const double probability = random_.draw_from({0.1, 0.25, 0.6});
   while (enabled_faults_.size() < 2) {
-    for (const Fault fault :
-         {&Self::crash_node, &Self::bounce_node, &Self::cut_all_power, &Self::pause_node,
-          &Self::isolate_host, &Self::partition_link, &Self::reset_connections, &Self::slow_network,
-          &Self::slow_device, &Self::hang_device, &Self::fail_device_writes, &Self::wipe_disk,
-          &Self::roll_back_disk, &Self::drain_node, &Self::stop_controller, &Self::pause_client,
-          &Self::crash_client, &Self::detach_volume, &Self::force_takeover,
-          &Self::force_partitioned_takeover}) {
+    for (const Fault fault : {&Self::crash_node,         &Self::bounce_node,
+                              &Self::cut_all_power,      &Self::pause_node,
+                              &Self::isolate_host,       &Self::partition_link,
+                              &Self::reset_connections,  &Self::slow_network,
+                              &Self::slow_device,        &Self::hang_device,
+                              &Self::fail_device_writes, &Self::wipe_disk,
+                              &Self::roll_back_disk,     &Self::drain_node,
+                              &Self::stop_controller,    &Self::pause_client,
+                              &Self::crash_client,       &Self::detach_volume,
+                              &Self::force_takeover,     &Self::force_partitioned_takeover}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }
@@ -150,7 +153,8 @@ void FaultInjector::block_hosts(HostId host, const std::vector<HostId>& peers) {
   context_.trace("network: blocked{}", description);
   schedule_undo([this, links, description] {
     context_.trace("network: unblocked{}", description);
-    for (const auto& [source, destination] : links) context_.network.unblock_link(source, destination);
+    for (const auto& [source, destination] : links)
+      context_.network.unblock_link(source, destination);
   });
 }
 

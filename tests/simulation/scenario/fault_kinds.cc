@@ -55,15 +55,19 @@ void FaultInjector::isolate_host() {
 void FaultInjector::partition_link() {
   const HostId client = choose_client().get_host();
   const HostId node = choose_node().get_host();
-  const HostId other_node{static_cast<std::uint32_t>(random_.draw_below(cluster_.get_nodes().size()))};
-  const auto [host, peer] = random_.draw_from<std::pair<HostId, HostId>>(
-      {{client, node}, {client, node}, {node, other_node}, {client, kControllerHost},
-       {node, kControllerHost}});
+  const HostId other_node{
+      static_cast<std::uint32_t>(random_.draw_below(cluster_.get_nodes().size()))};
+  const auto [host, peer] = random_.draw_from<std::pair<HostId, HostId>>({{client, node},
+                                                                          {client, node},
+                                                                          {node, other_node},
+                                                                          {client, kControllerHost},
+                                                                          {node, kControllerHost}});
   block_hosts(host, {peer});
 }
 
 void FaultInjector::reset_connections() {
-  const HostId host = random_.draw_chance(0.5) ? choose_node().get_host() : choose_client().get_host();
+  const HostId host =
+      random_.draw_chance(0.5) ? choose_node().get_host() : choose_client().get_host();
   context_.trace("network: connections of host {} are reset", to_integer(host));
   context_.network.reset_connections(host, random_.draw_from({0.5, 1.0}));
 }
@@ -125,7 +129,8 @@ void FaultInjector::fail_device_reads() {
 }
 
 void FaultInjector::drain_node() {
-  if (cluster_.get_nodes().size() <= wire::kMemberCount || std::exchange(is_draining_, true)) return;
+  if (cluster_.get_nodes().size() <= wire::kMemberCount || std::exchange(is_draining_, true))
+    return;
   SimulatedNode& node = choose_node();
   cluster_.set_node_state(node, control::NodeState::kDraining);
   if (random_.draw_chance(0.3)) return;  // The drain must then finish.
@@ -150,7 +155,9 @@ void FaultInjector::pause_client() {
   });
 }
 
-void FaultInjector::crash_client() { crash_client_process(choose_client(), draw_crash_kind(random_)); }
+void FaultInjector::crash_client() {
+  crash_client_process(choose_client(), draw_crash_kind(random_));
+}
 
 void FaultInjector::detach_volume() {
   TrackedVolume& volume = choose_volume();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/logic/replacement.h"
+
 namespace keel::simulation {
 namespace {
 
@@ -22,8 +24,8 @@ bool ProgressChecker::check_service() {
         !execute_request(volume, {Operation::kTrim, {0, layout.get_register_count()}})) {
       return false;
     }
-    const RegisterRange block =
-        RegisterLayout::get_block_registers(context_.random.draw_below(layout.get_register_count()));
+    const RegisterRange block = RegisterLayout::get_block_registers(
+        context_.random.draw_below(layout.get_register_count()));
     if (!execute_request(volume, {Operation::kWrite, block}) ||
         !execute_request(volume, {Operation::kRead, block})) {
       return false;
@@ -34,10 +36,11 @@ bool ProgressChecker::check_service() {
 
 bool ProgressChecker::check_redundancy() {
   using Comparison = DiskChecker::Comparison;
-  for (const TrackedVolume& volume : cluster_.get_volumes()) {
+  for (TrackedVolume& volume : cluster_.get_volumes()) {
     for (int count = 0;; ++count) {
       const std::string expectation = volume.name + " becomes clean, with empty witnesses";
-      if (!cluster_.expect_progress(expectation, [&] { return is_redundant(volume); })) return false;
+      const auto is_done = [&] { return has_reported_state(volume) && is_redundant(volume); };
+      if (!cluster_.expect_progress(expectation, is_done)) return false;
       const Comparison comparison = disk_checker_.compare_replicas(volume);
       if (comparison == Comparison::kIdentical) break;
       if (comparison == Comparison::kDamagedStore) disk_faults_.restart_damaged_nodes();
@@ -80,6 +83,15 @@ bool ProgressChecker::execute_request(TrackedVolume& volume, const RequestSpecif
   });
 }
 
+// A holder may have failed over without reporting it. If it has crashed since, and the controller
+// knows of nothing to repair, only the next holder finds out.
+bool ProgressChecker::has_reported_state(TrackedVolume& volume) {
+  const controller::VolumeRecord& record = cluster_.get_record(volume);
+  if (record.lease.holder_kind != controller::HolderKind::kClient) return true;
+  const controller::Context logic = cluster_.get_control_plane().get_logic_context();
+  return !controller::has_repair_work(logic, record) && find_or_attach_holder(volume) != nullptr;
+}
+
 bool ProgressChecker::is_idle() const {
   return std::ranges::all_of(cluster_.get_clients(), [](const SimulatedClient& client) {
     return std::ranges::none_of(client.get_sessions(), &LeaseSession::get_request_count);
@@ -108,8 +120,9 @@ bool ProgressChecker::is_member_settled(const controller::Member& member, bool i
     return false;
   }
   const store::MemberStore* const member_store = store->find_member(member.member_id);
-  return member_store != nullptr && (!is_witness || (member_store->get_tail_size() == 0 &&
-                                                     member_store->get_allocated_block_count() == 0));
+  return member_store != nullptr &&
+         (!is_witness ||
+          (member_store->get_tail_size() == 0 && member_store->get_allocated_block_count() == 0));
 }
 
 }  // namespace keel::simulation

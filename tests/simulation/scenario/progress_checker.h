@@ -16,7 +16,7 @@ class ProgressChecker {
 
   // Every request completes, and every volume can be read and written.
   bool check_service();
-  // Without any client's help, every stripe returns to three intact members on active nodes, with
+  // Every stripe returns to three intact members on active nodes, with
   // identical replicas and an empty witness.
   bool check_redundancy();
 
@@ -25,6 +25,7 @@ class ProgressChecker {
   LeaseSession* find_or_attach_holder(TrackedVolume& volume);
   // Repeats the request until it succeeds.
   bool execute_request(TrackedVolume& volume, const RequestSpecification& request);
+  bool has_reported_state(TrackedVolume& volume);
   bool is_idle() const;
   bool is_redundant(const TrackedVolume& volume) const;
   bool is_member_settled(const controller::Member& member, bool is_witness) const;

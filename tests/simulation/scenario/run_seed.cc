@@ -32,13 +32,15 @@ class Run {
     // A full store may need trims before its replicas can catch up.
     const bool is_service_first = scenario_.has_small_stores || context_.random.draw_chance(0.7);
     if (is_service_first && !progress_checker_.check_service()) return;
-    if (progress_checker_.check_redundancy() && !is_service_first) progress_checker_.check_service();
+    if (progress_checker_.check_redundancy() && !is_service_first)
+      progress_checker_.check_service();
   }
 
  private:
   void create_volumes() {
     for (const VolumeScenario& volume_scenario : scenario_.volumes) {
-      TrackedVolume& volume = cluster_.create_volume(volume_scenario.request, volume_scenario.layout);
+      TrackedVolume& volume =
+          cluster_.create_volume(volume_scenario.request, volume_scenario.layout);
       volume.may_run_out_of_space = scenario_.has_small_stores;
       volume.on_acknowledgement = [this, &volume](const HistoryChecker::Operation& write) {
         if (context_.random.draw_chance(scenario_.durability_check_probability)) {

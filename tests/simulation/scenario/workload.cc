@@ -60,7 +60,8 @@ RegisterRange Workload::draw_range(const RegisterLayout& layout) {
   const std::uint32_t first =
       window.first + random_.draw_below((window.end - window.first) / unit) * unit;
   const std::uint32_t length =
-      random_.draw_between(1, scenario_.request_block_count_max * kBlockRegisterCount / unit) * unit;
+      random_.draw_between(1, scenario_.request_block_count_max * kBlockRegisterCount / unit) *
+      unit;
   return {first, std::min(first + length, window.end)};
 }
 
