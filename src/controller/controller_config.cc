@@ -16,7 +16,7 @@ Duration read_interval(const config::Table& table, std::string_view key, Duratio
 }
 
 control::Tier read_tier(const config::Table& table) {
-  const control::Tier tier{
+  control::Tier tier{
       .name = table.get_string("name"),
       .qos = {.reservation_iops = table.get_integer("reservation_iops", 0, qos::kLimitIopsMax),
               .limit_iops = table.get_integer("limit_iops", 1, qos::kLimitIopsMax),

@@ -1,5 +1,6 @@
 #include "controller/database.h"
 
+#include <absl/algorithm/container.h>
 #include <openssl/rand.h>
 #include <spdlog/spdlog.h>
 
@@ -17,6 +18,9 @@ constexpr Duration kRequestTimeout = 2500ms;
 constexpr Duration kObservationGapMax = 2s;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr std::uint32_t kPageKeyCount = 1000;
+// Below etcd's limits of 128 operations and 1.5 MiB.
+constexpr std::size_t kBatchWriteCountMax = 100;
+constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
 
 std::uint64_t generate_secure_random() {
   std::uint64_t value = 0;
@@ -30,6 +34,22 @@ std::string get_end_key(std::string prefix) {
   return prefix;
 }
 
+// Transactions on different keys may share a revision, because neither depends on the other.
+bool try_merge_writes(std::vector<EtcdWrite>& batch, std::vector<EtcdWrite>& writes) {
+  std::size_t byte_count = 0;
+  for (const auto* part : {&batch, &writes})
+    for (const EtcdWrite& write : *part) byte_count += write.value ? write.value->size() : 0;
+  const auto has_same_key = [](const EtcdWrite& first, const EtcdWrite& second) {
+    return first.key == second.key;
+  };
+  if (batch.size() + writes.size() > kBatchWriteCountMax || byte_count > kBatchBytesMax ||
+      absl::c_find_first_of(batch, writes, has_same_key) != batch.end()) {
+    return false;
+  }
+  absl::c_move(writes, std::back_inserter(batch));
+  return true;
+}
+
 }  // namespace
 
 Database::Database(const ControllerConfig& config)
@@ -37,6 +57,9 @@ Database::Database(const ControllerConfig& config)
       head_key_(config.etcd_prefix + "head"),
       end_key_(get_end_key(config.etcd_prefix)),
       etcd_(config.etcd_urls),
+      head_reads_([this](std::monostate) { return etcd_.read_range(head_key_); },
+                  [](std::monostate, std::monostate) { return true; }),
+      commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
       follower_([this](const std::stop_token& stop) { follow_etcd(stop); }) {}
 
 Database::~Database() { cancel_calls(); }
@@ -78,7 +101,7 @@ void Database::synchronize_cache(TimePoint deadline) {
     const std::shared_lock lock(mutex_);
     return state_.get_revision();
   }();
-  const EtcdRange head = etcd_.read_range(head_key_);
+  const EtcdRange head = head_reads_.submit_input({});
   if (head.revision < cached_revision) {
     needs_snapshot_ = true;
     throw Error(StatusCode::kUnavailable, "etcd was restored or replaced; the cache is reloading");
@@ -111,7 +134,15 @@ std::optional<Revision> Database::commit_transaction(const Transaction& transact
   for (const Write& write : transaction)
     writes.push_back(
         {config_.etcd_prefix + write.key, encode_record(write.record), write.expected_revision});
-  writes.push_back({head_key_, std::to_string(transaction.size())});
+  // Other controllers contend for the admission record, and a failed condition fails a whole batch.
+  const bool is_contended =
+      absl::c_any_of(transaction, [](const Write& write) { return write.key == kAdmissionKey; });
+  return is_contended ? commit_with_head(std::move(writes))
+                      : commits_.submit_input(std::move(writes));
+}
+
+std::optional<Revision> Database::commit_with_head(std::vector<EtcdWrite> writes) {
+  writes.push_back({head_key_, std::to_string(writes.size())});
   return etcd_.commit_writes(writes);
 }
 

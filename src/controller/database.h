@@ -5,6 +5,7 @@
 #include <shared_mutex>
 #include <thread>
 
+#include "controller/batcher.h"
 #include "controller/controller_daemon.h"
 #include "controller/etcd_client.h"
 #include "controller/logic/context.h"
@@ -43,6 +44,7 @@ class Database {
   void synchronize_cache(TimePoint deadline);
   void wait_for_revision(Revision revision, TimePoint deadline);
   std::optional<Revision> commit_transaction(const Transaction& transaction);
+  std::optional<Revision> commit_with_head(std::vector<EtcdWrite> writes);
   Context get_context() const;
 
   void follow_etcd(const std::stop_token& stop);
@@ -53,6 +55,9 @@ class Database {
   const std::string head_key_;
   const std::string end_key_;  // The first key above the prefix.
   EtcdClient etcd_;
+  // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs.
+  Batcher<std::monostate, EtcdRange> head_reads_;
+  Batcher<std::vector<EtcdWrite>, std::optional<Revision>> commits_;
 
   std::shared_mutex mutex_;
   std::condition_variable_any state_changed_;

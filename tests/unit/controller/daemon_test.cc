@@ -148,6 +148,24 @@ TEST_F(DaemonTest, ExactlyOneRacingAttachSucceeds) {
   }
 }
 
+TEST_F(DaemonTest, ConcurrentWritesAreAllRecorded) {
+  constexpr unsigned kHeartbeatCount = 10;
+  std::vector<std::jthread> threads;
+  for (unsigned index = 4; index < 24; ++index) {
+    threads.emplace_back([&, heartbeat = test::make_heartbeat(index)]() mutable {
+      while (heartbeat.heartbeat_number < kHeartbeatCount) {
+        heartbeat.stores[0].generation = ++heartbeat.heartbeat_number;
+        EXPECT_FALSE(get_client().send_heartbeat(heartbeat).stores.at(0).is_refused);
+      }
+    });
+  }
+  threads.clear();
+  std::uint64_t generation_sum = 0;
+  for (const control::NodeInfo& node : start_controller().list_nodes())
+    generation_sum += node.stores.at(0).heartbeat.generation;
+  EXPECT_EQ(generation_sum, 4 + 20 * kHeartbeatCount);
+}
+
 TEST_F(DaemonTest, LeasesAndGenerationsSurviveARestartOfEverything) {
   get_client().create_volume({.name = "a", .size_bytes = kGiB, .stripe_count = 32});
   const wire::Lease lease = get_client().attach_volume({"a", "host"});
