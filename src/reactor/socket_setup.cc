@@ -68,6 +68,9 @@ FileDescriptor create_socket(const SocketAddress& address) {
     // On a connecting socket too, so that its ephemeral port never blocks a restarting listener.
     set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+    // A host's default may be BBR, which paces packets with timers and shrinks its window every few
+    // seconds. Credit windows already bound what is in flight. Reno is always built in and allowed.
+    setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", sizeof "reno");
     set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
