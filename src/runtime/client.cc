@@ -1,7 +1,6 @@
 #include "keel/client.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +15,7 @@
 #include "control/control_client.h"
 #include "reactor/reactor.h"
 #include "runtime/lease_manager.h"
+#include "runtime/logger.h"
 
 namespace keel {
 namespace {
@@ -150,7 +150,9 @@ struct Volume::State {
   ~State() {
     KEEL_ASSERT(!context.is_polling);
     start_detach(kDetachTimeout);
-    if (const std::optional<Error> error = finish_detach()) spdlog::warn("{}", error->what());
+    if (const std::optional<Error> error = finish_detach()) {
+      runtime::get_logger().warn("{}", error->what());
+    }
   }
 
   // Throws unless the volume has become usable by `deadline`.

@@ -1,9 +1,11 @@
 #include "runtime/lease_reporter.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
+
+#include "runtime/logger.h"
 
 namespace keel::runtime {
 namespace {
@@ -19,7 +21,9 @@ constexpr Duration kBackoffMax = 5s;
 }  // namespace
 
 LeaseReporter::LeaseReporter(control::ControlClient& control_client)
-    : control_client_(control_client), thread_([this] { run_loop(); }) {}
+    : control_client_(control_client), thread_([this] { run_loop(); }) {
+  get_logger();  // Constructed now, it outlives a Client with static storage duration.
+}
 
 LeaseReporter::~LeaseReporter() {
   {
@@ -55,14 +59,15 @@ void LeaseReporter::run_loop() {
     try {
       const bool is_periodic = Clock::now() >= periodic_time;
       send_reports(is_periodic);
-      if (backoff != Duration::zero()) spdlog::info("lease reports have resumed");
+      if (backoff > kBackoffMin) get_logger().info("lease reports have resumed");
       backoff = Duration::zero();
       earliest_time = Clock::now() + kCallGap;
       if (is_periodic) periodic_time = Clock::now() + get_random_duration(kPeriodMin, kPeriodMax);
     } catch (const Error& error) {
-      if (backoff == Duration::zero()) {
-        spdlog::warn("cannot report {} leases; I/O continues, and the report is retried: {}",
-                     entries_.size(), error.what());
+      // Logs the second failure, because a shutdown that cancels the call causes one.
+      if (backoff == kBackoffMin) {
+        get_logger().warn("cannot report {} leases; I/O continues, and the report is retried: {}",
+                          entries_.size(), error.what());
       }
       backoff = std::clamp(2 * backoff, kBackoffMin, kBackoffMax);
       earliest_time = Clock::now() + get_random_duration(Duration::zero(), backoff);
