@@ -47,6 +47,13 @@ void Checkpointer::poll(TimePoint now) {
   if (store_.runner.is_idle() && get_deadline() <= now) store_.runner.start(write_checkpoint());
 }
 
+unsigned Checkpointer::get_pace() const {
+  // One step for each used sixteenth of the log beyond nine. A checkpoint starts at eight.
+  const LogWriter& log = store_.log_writer;
+  const std::uint64_t sixteenth_count = 16 * log.get_used_block_count() / log.get_block_count();
+  return std::clamp<std::uint64_t>(sixteenth_count, 9, 14) - 8;
+}
+
 // ---- How ----
 
 Task Checkpointer::write_checkpoint() {
@@ -87,7 +94,7 @@ Task Checkpointer::write_bucket(std::size_t bucket_index) {
     const Member::Snapshot* snapshot = member.get_snapshot();
     if (snapshot == nullptr) break;  // The remaining members are younger than the checkpoint.
     co_await tree_merger_.merge_member(member, *snapshot);
-    const Duration cost = 8 * kItemCost + kPageCost * snapshot->encoding.size() / kBlockBytes;
+    const Duration cost = 2 * kLookupCost + kPageCost * snapshot->encoding.size() / kBlockBytes;
     if (snapshot->is_deleted) {
       store_.directory.destroy_deleted_member(bucket_index, member_index);
     } else {

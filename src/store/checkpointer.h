@@ -22,6 +22,9 @@ class Checkpointer {
   // Starts a checkpoint if one is due and none is running.
   void poll(TimePoint now);
 
+  // Returns 1, or up to 6 as the log fills: a checkpoint that falls behind would stop all commits.
+  unsigned get_pace() const;
+
  private:
   bool needs_timer() const;
   bool is_space_short() const;

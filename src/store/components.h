@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/config.h>
+
 #include <deque>
 #include <memory_resource>
 
@@ -21,7 +23,13 @@ struct Components {
   Allocator allocator{io_queue};
   LogWriter log_writer{io_queue, buffer_pool};
   Reader reader{io_queue, buffer_pool, cache, log_writer};
-  std::pmr::unsynchronized_pool_resource memory;  // For the deltas and the tails.
+  // For the deltas and the tails.
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  // Abseil's B-tree frees its nodes partly poisoned, so a pool cannot reuse them.
+  std::pmr::memory_resource& memory = *std::pmr::new_delete_resource();
+#else
+  std::pmr::unsynchronized_pool_resource memory;
+#endif
   MemberContext member_context{allocator, log_writer, reader, &memory};
   Directory directory{member_context};
 

@@ -58,13 +58,13 @@ BlockPointer PageCache::write(Address address, Buffer data) {
   return pointer;
 }
 
-void PageCache::submit_writes() {
+void PageCache::submit_writes(unsigned pace) {
   const auto get_next_address = [this] { return write_queue_.front().page_->pointer.address; };
   const auto is_next_writable = [&] {
     return !write_queue_.empty() && get_next_address() < io_queue_.get_block_count();
   };
 
-  while (write_request_count_ < kWriteRequestCountMax && is_next_writable()) {
+  while (write_request_count_ < pace * kWriteRequestCountPerPace && is_next_writable()) {
     PageWrite& write = write_pool_.create(*this);
     Address address = get_next_address();
     do {

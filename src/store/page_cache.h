@@ -58,14 +58,14 @@ class PageCache {
   BlockPointer write(Address address, Buffer data);
   void evict(Address address);
 
-  // Submits queued pages, in few and small requests.
-  void submit_writes();
+  // Submits queued pages in small requests, of which `pace` times a few may be outstanding.
+  void submit_writes(unsigned pace);
   bool is_write_queue_full() const { return unwritten_count_ >= kUnwrittenCountMax; }
   bool has_unwritten_pages() const { return unwritten_count_ > 0; }
 
  private:
-  static constexpr std::size_t kUnwrittenCountMax = 32;
-  static constexpr std::size_t kWriteRequestCountMax = 6;
+  static constexpr std::size_t kUnwrittenCountMax = 48;
+  static constexpr std::size_t kWriteRequestCountPerPace = 4;
   static constexpr std::size_t kWritePageCountMax = 8;
 
   using HashNode = boost::intrusive::unordered_set_base_hook<>;

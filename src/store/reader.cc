@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kPollCost = 20us;
 constexpr Duration kListCostMax = 15us;
-constexpr Duration kBlockCost = 300ns;
 
 // Adds the blocks from `first_key` to `end_key` to the result. Returns false if it is full.
 bool add_extent(ListOperation& operation, const MapEntry& entry, Key first_key, Key end_key) {
@@ -102,7 +101,7 @@ void Reader::submit_reads(ReadJob& job) {
 }
 
 Duration Reader::resume_read(ReadJob& job) {
-  const Duration cost = (job.versions.size() + 1) * kBlockCost;
+  const Duration cost = (job.versions.size() + 1) * kLookupCost;
   if (job.resolved_count < job.versions.size()) {
     resolve_blocks(job);
     return cost;
@@ -144,7 +143,7 @@ Duration Reader::resume_list(ListJob& job) {
     std::optional<Run> tree_run = job.cursor.find_run(job.key, sequence_min);
     if (!tree_run) {
       waiting_jobs_.push_back(job);
-      return job.cost - initial_cost + kBlockCost;
+      return job.cost - initial_cost + kLookupCost;
     }
     if (tree_run->version.entry.sequence == Sequence{}) {
       tree_run->end_key = job.cursor.skip_older(tree_run->end_key, sequence_min);
@@ -164,7 +163,7 @@ Duration Reader::resume_list(ListJob& job) {
     if (end_key == delta_run.end_key) ++job.delta_run_index;
   }
 
-  const Duration cost = job.cost - initial_cost + kBlockCost;
+  const Duration cost = job.cost - initial_cost + kLookupCost;
   const std::uint64_t next_block = job.key - layer_key;
   operation.next_block = next_block == kStripeBlockCountMax ? operation.end_block : next_block;
   complete(list_pool_, job);

@@ -8,6 +8,9 @@
 namespace keel::store {
 namespace {
 
+// The shard serves nothing during recovery.
+constexpr unsigned kRecoveryPace = 3;
+
 class DeviceStore final : public Store {
  public:
   DeviceStore(io::Device& device, BufferPool& buffer_pool, const StoreOptions& options)
@@ -128,8 +131,9 @@ class DeviceStore final : public Store {
   bool poll_background(TimePoint now) {
     if (is_open_) checkpointer_.poll(now);
     if (!store_.runner.is_runnable()) return false;
-    store_.runner.run_slice();
-    store_.cache.submit_writes();
+    const unsigned pace = is_open_ ? checkpointer_.get_pace() : kRecoveryPace;
+    store_.runner.run_slice(pace);
+    store_.cache.submit_writes(pace);
     if (!is_open_ && store_.runner.is_idle()) {
       is_open_ = true;
       schedule_checkpoint();

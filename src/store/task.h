@@ -65,9 +65,10 @@ class TaskRunner {
     is_runnable_ = true;
   }
 
-  void run_slice() {
+  // The slice is `pace` times as long as the shortest.
+  void run_slice(unsigned pace) {
     is_runnable_ = false;
-    slice_cost_ = {};
+    slice_budget_ = pace * kSliceCost;
     while (!stack_.empty()) {
       const Task::Handle handle = stack_.back();
       handle.resume();
@@ -89,8 +90,8 @@ class TaskRunner {
 
   // Awaiting the result continues in the next slice if `cost` has used up this one.
   Charge charge(Duration cost) {
-    slice_cost_ += cost;
-    const bool is_within_slice = slice_cost_ < kSliceCost;
+    slice_budget_ -= cost;
+    const bool is_within_slice = slice_budget_ > Duration{};
     if (!is_within_slice) wake();
     return {{}, is_within_slice};
   }
@@ -100,13 +101,15 @@ class TaskRunner {
 
   std::optional<Task> root_;
   std::vector<Task::Handle> stack_;
-  Duration slice_cost_{};
+  Duration slice_budget_{};
   bool is_runnable_ = false;
 };
 
 // The estimated CPU time to copy, scan and checksum one page that is not in a CPU cache.
-inline constexpr Duration kPageCost = 1500ns;
-// The same for one visit to a small object or bitmap word.
+inline constexpr Duration kPageCost = 3us;
+// The same for a lookup that follows a few pointers, such as one in the page cache.
+inline constexpr Duration kLookupCost = 400ns;
+// The same for one step through an array or a B-tree.
 inline constexpr Duration kItemCost = 25ns;
 
 }  // namespace keel::store

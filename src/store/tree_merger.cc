@@ -36,7 +36,7 @@ Task TreeMerger::prefetch_leaves(Bucket& bucket) {
   for (std::size_t index = 0; index < bucket.members.size(); ++index) {
     Member& member = *bucket.members[index];
     const Member::Snapshot* snapshot = member.get_snapshot();
-    co_await store_.runner.charge((8 + member.get_tail_size()) * kItemCost);
+    co_await store_.runner.charge(3 * kLookupCost + member.get_tail_size() * kItemCost);
     if (snapshot == nullptr || snapshot->is_deleted) continue;
 
     const Delta& delta = member.get_frozen_delta();
@@ -45,7 +45,7 @@ Task TreeMerger::prefetch_leaves(Bucket& bucket) {
       TreeCursor cursor(store_.cache, member.get_root());
       if (!cursor.find_run(key, Sequence{})) prefetches_.push_back({std::move(cursor), key});
       if (prefetches_.size() == kLoadCountMax) co_await advance_prefetches(kLoadCountMax - 1);
-      co_await store_.runner.charge(8 * kItemCost);
+      co_await store_.runner.charge(3 * kLookupCost);
       // A trim needs only the leaves at its ends.
       const Key leaf_end_key = (key | (kLeafEntryCount - 1)) + 1;
       const Run run = delta.find_run(key);
@@ -83,7 +83,7 @@ Task TreeMerger::merge_member(Member& member, const Member::Snapshot& snapshot) 
   // Lookups may still see the rest of the delta: each of its versions is in the tree or loses.
   while (!delta.is_empty()) {
     const std::size_t removed_count = delta.remove_some(kRemovalBatchSize);
-    co_await store_.runner.charge(removed_count * kItemCost);
+    co_await store_.runner.charge(2 * removed_count * kItemCost);
   }
 }
 
@@ -161,7 +161,7 @@ Task TreeMerger::merge_children(InteriorPage& page, unsigned child_level, Key fi
     if (prune(child, child_key)) co_await merge_page(child, child_key);
     page.entries[index] = child.entry;
     page.block_counts[index] = child.block_count;
-    co_await store_.runner.charge(4 * kItemCost);
+    co_await store_.runner.charge(kLookupCost);
   }
 }
 
@@ -192,7 +192,7 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
 
   const auto& blocks = delta_->get_blocks();
   for (auto block = blocks.lower_bound(first_key); block != blocks.end() && block->first < end_key;
-       ++block, ++item_count) {
+       ++block, item_count += 2) {
     const Version& version = block->second;
     MapEntry& entry = page.entries[block->first - first_key];
     if (version.entry.sequence > dropped_through && version.supersedes(entry)) {
@@ -251,7 +251,7 @@ void TreeMerger::free_page(Address address) {
 Task TreeMerger::evict_replaced_pages() {
   for (; !replaced_pages_.empty(); replaced_pages_.pop_back()) {
     store_.cache.evict(replaced_pages_.back());
-    co_await store_.runner.charge(4 * kItemCost);
+    co_await store_.runner.charge(kLookupCost);
   }
 }
 
