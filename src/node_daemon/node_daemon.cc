@@ -1,7 +1,6 @@
 #include "node_daemon/node_daemon.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <cstdlib>
 #include <deque>
@@ -12,14 +11,6 @@
 
 namespace keel::node_daemon {
 namespace {
-
-// The usual soft limit of 1,024 descriptors is below the number of a node's connections.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 std::vector<unsigned> list_polling_cpus(const NodeConfig& config) {
   std::vector<unsigned> cpus;
@@ -45,7 +36,6 @@ struct NodeDaemon::State {
 
 NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failure)
     : state_(std::make_unique<State>()) {
-  raise_descriptor_limit();
   state_->config = config;
   const std::vector<unsigned> background_cpus =
       reactor::get_background_cpus(list_polling_cpus(config));
