@@ -62,7 +62,11 @@ class FileDevice final : public GrowingDevice {
         ring_(options.background_cpus),
         completion_watch_(reactor.watch_descriptor(ring_.ring_fd)) {
     for (Transfer& transfer : transfers_) free_transfers_.push_back(&transfer);
-    start_growth(reactor, std::bind_front(prewrite_range, get_descriptor()));
+    start_growth(reactor, [this](std::uint64_t offset_bytes, std::uint64_t length_bytes) {
+      const int error_number = allocate_range(offset_bytes, length_bytes);
+      return error_number != 0 ? error_number
+                               : prewrite_range(get_descriptor(), offset_bytes, length_bytes);
+    });
   }
 
   // The kernel must have finished with the requests' memory before their owner frees it.

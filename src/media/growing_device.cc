@@ -30,6 +30,12 @@ void GrowingDevice::request_size(std::uint64_t size_bytes) {
   requested_bytes_.notify_one();
 }
 
+int GrowingDevice::allocate_range(std::uint64_t offset_bytes, std::uint64_t length_bytes) const {
+  return TEMP_FAILURE_RETRY(fallocate(get_descriptor(), 0, offset_bytes, length_bytes)) == 0
+             ? 0
+             : errno;
+}
+
 void GrowingDevice::start_growth(reactor::Reactor& reactor, Preparer prepare) {
   thread_ = reactor::start_thread_on_cpus(
       "keel-grow", options_.background_cpus,
@@ -58,14 +64,15 @@ void GrowingDevice::grow_on_request(reactor::Reactor& reactor, const Preparer& p
 void GrowingDevice::extend_file(std::uint64_t new_size_bytes, const Preparer& prepare) {
   const std::uint64_t old_size_bytes = get_size_bytes();
   const std::uint64_t length_bytes = new_size_bytes - old_size_bytes;
-  const bool is_allocated =
-      TEMP_FAILURE_RETRY(fallocate(get_descriptor(), 0, old_size_bytes, length_bytes)) == 0;
-  const int error_number = is_allocated ? prepare(old_size_bytes, length_bytes) : errno;
+  const int error_number = prepare(old_size_bytes, length_bytes);
   if (error_number == 0) {
     size_bytes_ = new_size_bytes;
     return;
   }
   size_limit_bytes_ = old_size_bytes;
+  // The next start would take a partly allocated range for part of the device.
+  std::error_code ignored;
+  resize_file(options_.path, old_size_bytes, ignored);
   spdlog::error("cannot grow {} from {} to {} bytes: {}; it keeps its size until the next start",
                 options_.path.native(), old_size_bytes, new_size_bytes,
                 std::generic_category().message(error_number));

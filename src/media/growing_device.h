@@ -15,7 +15,7 @@ namespace keel::media {
 // prepared, so that the polling core never waits for the file system.
 class GrowingDevice : public io::Device {
  public:
-  // Makes an allocated range fast to use. Returns zero or an errno value.
+  // Allocates a new range and makes it fast to use. Returns zero or an errno value.
   using Preparer = std::function<int(std::uint64_t offset_bytes, std::uint64_t length_bytes)>;
 
   ~GrowingDevice() override { stop_growth(); }
@@ -30,6 +30,8 @@ class GrowingDevice : public io::Device {
   GrowingDevice(const DeviceOptions& options, int open_flags);
 
   int get_descriptor() const { return file_.descriptor.get(); }
+  // Returns zero or an errno value.
+  int allocate_range(std::uint64_t offset_bytes, std::uint64_t length_bytes) const;
 
   // `prepare` runs on the background thread until stop_growth() returns.
   void start_growth(reactor::Reactor& reactor, Preparer prepare);

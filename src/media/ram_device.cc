@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
+#include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
 
@@ -20,6 +21,8 @@ namespace {
 // Bounds one poll to about 50 µs of copying.
 constexpr std::uint64_t kPollBytesMax = std::uint64_t{256} << 10;
 
+constexpr std::uint64_t kHugePageBytes = std::uint64_t{2} << 20;
+
 struct Unmapper {
   std::size_t length_bytes = 0;
   void operator()(std::byte* address) const { munmap(address, length_bytes); }
@@ -32,8 +35,10 @@ class RamDevice final : public GrowingDevice {
     map_file(options.path);
     fault_in(0, get_size_bytes());
     start_growth(reactor, [this](std::uint64_t offset_bytes, std::uint64_t length_bytes) {
-      fault_in(offset_bytes, length_bytes);
-      return 0;
+      request_huge_pages(offset_bytes, length_bytes);
+      const int error_number = allocate_range(offset_bytes, length_bytes);
+      if (error_number == 0) fault_in(offset_bytes, length_bytes);
+      return error_number;
     });
   }
 
@@ -42,7 +47,7 @@ class RamDevice final : public GrowingDevice {
   void submit(io::DeviceRequest& request) override {
     // Starts the page walk, so that those of a batch overlap. Prefetching more lines is slower:
     // see journal/media-growth-and-copy.md.
-    __builtin_prefetch(mapping_.get() + request.offset_bytes);
+    __builtin_prefetch(mapping_ + request.offset_bytes);
     requests_.push(request);
   }
 
@@ -79,17 +84,36 @@ class RamDevice final : public GrowingDevice {
     if (get_size_bytes() > 0 && fallocate(get_descriptor(), 0, 0, get_size_bytes()) != 0) {
       reactor::throw_system_error("allocate", path.native());
     }
+    // Huge pages need an aligned address, so the file is mapped inside a larger reservation.
     const std::size_t length_bytes = std::max<std::size_t>(get_size_limit_bytes(), kBlockBytes);
-    void* address =
-        mmap(nullptr, length_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, get_descriptor(), 0);
+    std::size_t reserved_bytes = length_bytes + kHugePageBytes;
+    void* address = mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) reactor::throw_system_error("map", path.native());
-    mapping_ = {static_cast<std::byte*>(address), Unmapper{length_bytes}};
+    reservation_ = {static_cast<std::byte*>(address), Unmapper{reserved_bytes}};
+    std::align(kHugePageBytes, length_bytes, address, reserved_bytes);
+    if (mmap(address, length_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+             get_descriptor(), 0) == MAP_FAILED) {
+      reactor::throw_system_error("map", path.native());
+    }
+    mapping_ = static_cast<std::byte*>(address);
+  }
+
+  // MADV_COLLAPSE works whatever the host's setting for tmpfs is, and needs one page of each huge
+  // page to exist. Where it fails, the range gets small pages. journal/huge-pages.md has the gains.
+  void request_huge_pages(std::uint64_t offset_bytes, std::uint64_t length_bytes) const {
+    for (std::uint64_t start = divide_rounding_up(offset_bytes, kHugePageBytes) * kHugePageBytes;
+         start + kHugePageBytes <= offset_bytes + length_bytes; start += kHugePageBytes) {
+      const std::uint64_t last_page = start + kHugePageBytes - kBlockBytes;
+      if (allocate_range(last_page, kBlockBytes) != 0) return;
+      fault_in(last_page, kBlockBytes);
+      madvise(mapping_ + start, kHugePageBytes, MADV_COLLAPSE);
+    }
   }
 
   // tmpfs maps a page writable on a read fault. MADV_POPULATE_WRITE would hold mmap_lock for the
   // whole range, and stall any thread whose allocator calls mmap.
   void fault_in(std::uint64_t offset_bytes, std::uint64_t length_bytes) const {
-    const volatile std::byte* start = mapping_.get() + offset_bytes;
+    const volatile std::byte* start = mapping_ + offset_bytes;
     for (std::uint64_t index = 0; index < length_bytes; index += kBlockBytes) {
       [[maybe_unused]] const std::byte value = start[index];
     }
@@ -98,7 +122,7 @@ class RamDevice final : public GrowingDevice {
   std::uint64_t copy_segments(const io::DeviceRequest& request) {
     const std::uint64_t length_bytes = get_length_bytes(request);
     KEEL_ASSERT(request.offset_bytes + length_bytes <= get_size_bytes());
-    std::byte* position = mapping_.get() + request.offset_bytes;
+    std::byte* position = mapping_ + request.offset_bytes;
     for (const MutableBytes segment : request.segments) {
       if (request.is_write) {
         std::memcpy(position, segment.data(), segment.size());
@@ -110,7 +134,8 @@ class RamDevice final : public GrowingDevice {
     return length_bytes;
   }
 
-  std::unique_ptr<std::byte, Unmapper> mapping_;
+  std::unique_ptr<std::byte, Unmapper> reservation_;
+  std::byte* mapping_ = nullptr;
   RequestQueue requests_;
 };
 
