@@ -24,6 +24,8 @@ if(KEEL_SANITIZERS)
                       -fno-omit-frame-pointer)
   # With sanitizers, GCC 12 reports false positives in <regex>.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  # Boost.Asio has fences, which ThreadSanitizer ignores. That cannot hide a race.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${KEEL_SANITIZERS})
 endif()
 if(KEEL_FUZZ)

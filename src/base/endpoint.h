@@ -13,6 +13,7 @@ struct Endpoint {
   std::uint16_t port = 0;
 
   bool is_ipv4() const;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison with 0.
   auto operator<=>(const Endpoint&) const = default;
 };
 
