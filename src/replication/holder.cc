@@ -283,6 +283,7 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
     if (!view_change_) return header.result == wire::Result::kOk;
   }
   if (!group_.pair.contains(link.slot)) return false;
+  if (header.result == wire::Result::kNoSpace) writes_.record_refusal();
   if (view_change_) {
     if (is_view_broken_) return true;
     if (!view_change_->handle_reply(link, frame)) return false;

@@ -72,8 +72,8 @@ bool WritePath::has_window(const store::Extent& extent) const {
          (forward_target == nullptr || forward_target->channel.has_credit());
 }
 
-// Space is checked before a write has a sequence, because afterwards it could not be withdrawn, and
-// would block the trims behind it. Members keep room for the writes that are already in flight.
+// Space is checked before a write has a sequence, because withdrawing it takes a view change.
+// Members keep room for the writes that are already in flight.
 bool WritePath::handle_full(MemberLink& link) {
   const TimePoint expiry_time = link.reply_time + kFullReportLifetime;
   if (group_.get_time() >= expiry_time) {
@@ -88,6 +88,22 @@ bool WritePath::handle_full(MemberLink& link) {
   }
   take_front(queued_).on_completion(StatusCode::kNoSpace, qos::Phase::kWeight);
   return true;
+}
+
+// A withdrawn write fails or is sequenced again only once both members have accepted the view,
+// after which no takeover adopts its old sequence. An adopted write may have been acknowledged, and
+// stays.
+void WritePath::begin_view() {
+  stored_through_ = {};
+  if (!std::exchange(has_refusal_, false)) return;
+  while (!unsettled_.empty() &&
+         get_epoch(unsettled_.back().write.extent.sequence) == get_epoch(last_assigned_)) {
+    StripeOperation& operation = unsettled_.back();
+    unsettled_.pop_back();
+    --unsettled_write_count_;
+    unsettled_block_count_ -= operation.write.extent.get_data_block_count();
+    queued_.push_front(operation);
+  }
 }
 
 void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {

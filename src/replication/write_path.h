@@ -11,7 +11,7 @@
 namespace keel::replication {
 
 // The writes and trims of one stripe: assigns sequences, sends each write to both members of the
-// pair, and acknowledges in sequence order. A write that has a sequence is never withdrawn.
+// pair, and acknowledges in sequence order. Only a view change withdraws a sequence.
 class WritePath {
  public:
   WritePath(StripeGroup& group, Recovery& recovery);
@@ -30,7 +30,10 @@ class WritePath {
   bool start_next();
 
   // Forgets what the members have stored, because a new view replaces their tails.
-  void begin_view() { stored_through_ = {}; }
+  void begin_view();
+  // A member has refused a write for lack of space. The next view then leaves out this holder's own
+  // unsettled writes, which return to the queue, so that they do not block reads and trims.
+  void record_refusal() { has_refusal_ = true; }
   void record_stored(std::uint32_t slot, Sequence last_sequence);
   // Settles the writes that both members have stored. Requires an accepted view.
   void acknowledge(qos::Phase phase);
@@ -52,6 +55,7 @@ class WritePath {
   OperationList unsettled_;
   std::uint32_t unsettled_write_count_ = 0;
   std::uint32_t unsettled_block_count_ = 0;
+  bool has_refusal_ = false;
   Sequence last_assigned_;
   std::array<Sequence, wire::kMemberCount> stored_through_{};
   TimePoint first_write_time_ = kNever;

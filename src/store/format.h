@@ -88,7 +88,10 @@ constexpr bool has_write(RecordType type) {
 
 struct RecordHeader {
   RecordType type{};
-  std::uint32_t staged_count = 0;  // For kAcceptView: how many preceding kStage records it takes.
+  // For kAcceptView: how many preceding kStage records it takes, and how many writes at the start
+  // of the tail it keeps before them.
+  std::uint16_t staged_count = 0;
+  std::uint16_t kept_count = 0;
   MemberId member_id{};
   std::uint64_t value = 0;  // The view, sequence, generation or revision.
 };

@@ -185,7 +185,11 @@ class LogReplay {
                         header.staged_count, staged_writes_.size());
     }
     Member& member = get_member(header);
-    member.apply_record(RecordType::kAcceptView, header.value);
+    if (header.kept_count > member.get_tail_size()) {
+      throw make_damage("a view has kept_count={}, but the tail holds {} writes", header.kept_count,
+                        member.get_tail_size());
+    }
+    member.apply_accepted_view(ViewId{header.value}, header.kept_count);
     for (const StoredWrite& write : std::span{staged_writes_}.last(header.staged_count)) {
       apply_write(member, RecordType::kAppend, write);
     }

@@ -18,6 +18,13 @@ unsigned count_paths(const Extent& extent) {
   return extent.first_block % kLeafEntryCount + extent.block_count > kLeafEntryCount ? 2 : 1;
 }
 
+bool is_same_write(const StoredWrite& stored, const Write& write) {
+  return stored.extent == write.extent &&
+         std::ranges::equal(stored.get_pointers(),
+                            std::span{write.checksums}.first(stored.get_pointers().size()), {},
+                            &BlockPointer::checksum);
+}
+
 }  // namespace
 
 Member::Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRecord& record)
@@ -83,17 +90,26 @@ void Member::raise_delta_base(Sequence sequence) {
   log_and_apply(RecordType::kRaiseDeltaBase, to_integer(sequence));
 }
 
+// A view change mostly stages what the tail already holds. That needs no space, so a full store can
+// still accept a view, and it is not written again.
 bool Member::stage(Write write) {
-  if (!has_space_for(write)) return false;
-  context_.allocator.adjust_reservation(write.data.get_block_count());
-  add_open_write(write.extent);
-  staged_writes_.push_back(std::move(write));
-  update_page_demand();
+  const auto stored =
+      std::ranges::lower_bound(tail_, write.extent.sequence, {},
+                               [](const StoredWrite& entry) { return entry.extent.sequence; });
+  const bool needs_space = stored == tail_.end() || !is_same_write(*stored, write);
+  if (needs_space) {
+    if (!has_space_for(write)) return false;
+    context_.allocator.adjust_reservation(write.data.get_block_count());
+    add_open_write(write.extent);
+    update_page_demand();
+  }
+  staged_writes_.push_back({std::move(write), needs_space});
   return true;
 }
 
 void Member::discard_staged() {
-  for (const Write& write : std::exchange(staged_writes_, {})) {
+  for (const auto& [write, has_reservation] : std::exchange(staged_writes_, {})) {
+    if (!has_reservation) continue;
     open_path_count_ -= count_paths(write.extent);
     context_.allocator.adjust_reservation(-std::int64_t{write.extent.get_data_block_count()});
   }
@@ -101,16 +117,26 @@ void Member::discard_staged() {
 }
 
 void Member::accept_view(ViewId view_id) {
-  apply_record(RecordType::kAcceptView, to_integer(view_id));
-  for (Write& write : staged_writes_) {
-    if (write.extent.sequence <= state_.settled_through) continue;
-    apply_write(RecordType::kAppend, log_write(RecordType::kStage, write));
+  auto staged = std::ranges::find_if(staged_writes_, [&](const StagedWrite& entry) {
+    return entry.write.extent.sequence > state_.settled_through;
+  });
+  std::uint16_t kept_count = 0;
+  for (; staged != staged_writes_.end() && kept_count < tail_.size() &&
+         is_same_write(tail_[kept_count], staged->write);
+       ++staged) {
+    ++kept_count;
+  }
+  apply_accepted_view(view_id, kept_count);
+  for (; staged != staged_writes_.end(); ++staged) {
+    apply_write(RecordType::kAppend, log_write(RecordType::kStage, staged->write));
   }
   discard_staged();
-  context_.log_writer.add_record({.type = RecordType::kAcceptView,
-                                  .staged_count = static_cast<std::uint32_t>(tail_.size()),
-                                  .member_id = record_.member_id,
-                                  .value = to_integer(view_id)});
+  context_.log_writer.add_record(
+      {.type = RecordType::kAcceptView,
+       .staged_count = static_cast<std::uint16_t>(tail_.size() - kept_count),
+       .kept_count = kept_count,
+       .member_id = record_.member_id,
+       .value = to_integer(view_id)});
 }
 
 void Member::log_and_apply(RecordType type, std::uint64_t value) {
@@ -157,13 +183,15 @@ void Member::apply_record(RecordType type, std::uint64_t value) {
     case RecordType::kRaiseDeltaBase:
       apply_delta_base(Sequence{value});
       break;
-    case RecordType::kAcceptView:
-      discard_tail();
-      state_.accepted_view_id = ViewId{value};
-      break;
     default:
       throw make_damage("a log record has the unknown type={}", to_integer(type));
   }
+}
+
+void Member::apply_accepted_view(ViewId view_id, std::size_t kept_count) {
+  prepare_mutation();
+  discard_tail(kept_count);
+  state_.accepted_view_id = view_id;
 }
 
 void Member::apply_write(RecordType type, const StoredWrite& write) {
@@ -225,12 +253,15 @@ void Member::pop_tail() {
   tail_.pop_front();
 }
 
-void Member::discard_tail() {
-  context_.changes.update_count += tail_block_count_;
-  for (; !tail_.empty(); pop_tail()) {
-    for (const BlockPointer& pointer : tail_.front().get_pointers()) {
+void Member::discard_tail(std::size_t kept_count) {
+  for (; tail_.size() > kept_count; tail_.pop_back()) {
+    const StoredWrite& write = tail_.back();
+    for (const BlockPointer& pointer : write.get_pointers()) {
       context_.allocator.release(pointer.address);
     }
+    context_.changes.update_count += write.extent.get_data_block_count();
+    tail_block_count_ -= write.extent.get_data_block_count();
+    open_path_count_ -= count_paths(write.extent);
   }
   update_page_demand();
 }

@@ -71,6 +71,7 @@ class Member final : public MemberStore {
 
   // These apply a record without logging it. kAcceptView leaves the tail empty.
   void apply_record(RecordType type, std::uint64_t value);
+  void apply_accepted_view(ViewId view_id, std::size_t kept_count);
   void apply_write(RecordType type, const StoredWrite& write);
   // Sets the state that a checkpoint holds, except for the tail.
   void restore(const MemberState& state, const Subtree& root);
@@ -84,6 +85,11 @@ class Member final : public MemberStore {
   void set_root(const Subtree& root);
 
  private:
+  struct StagedWrite {
+    Write write;
+    bool has_reservation = false;
+  };
+
   MapView get_map() const;
   Sequence get_dropped_through() const;
   bool is_in_tail(Sequence sequence) const;
@@ -100,7 +106,7 @@ class Member final : public MemberStore {
   void apply_delta_base(Sequence sequence);
   void add_to_delta(const StoredWrite& write, bool is_repair);
   void pop_tail();
-  void discard_tail();
+  void discard_tail(std::size_t kept_count = 0);
   void note_garbage();
   void add_open_write(const Extent& extent);
   void update_page_demand();
@@ -113,7 +119,7 @@ class Member final : public MemberStore {
 
   std::pmr::deque<StoredWrite> tail_;
   std::uint32_t tail_block_count_ = 0;
-  std::vector<Write> staged_writes_;
+  std::vector<StagedWrite> staged_writes_;
 
   Subtree root_;
   std::array<Delta, 2> deltas_;

@@ -153,7 +153,8 @@ class MemberStore {
   // blocks up to it: it frees them in the background, and never again returns them.
   virtual void raise_delta_base(Sequence sequence) = 0;
 
-  // Staged writes are the next tail, in ascending sequence order. A crash discards them.
+  // Staged writes are the next tail, in ascending sequence order. A crash discards them. One that
+  // the tail already holds needs no space.
   [[nodiscard]] virtual bool stage(Write write) = 0;
   virtual void discard_staged() = 0;
   // In one step, replaces the tail with the staged writes above settled_through and sets
