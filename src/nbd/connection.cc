@@ -14,8 +14,6 @@ constexpr std::size_t kSystemCallCostBytes = 4 << 10;
 // From this size, a system call of its own is cheaper than a copy through the buffers.
 constexpr std::size_t kDirectTransferBytesMin = 32 << 10;
 
-Bytes get_first_slice(Bytes bytes) { return bytes.first(std::min(bytes.size(), kSliceBytes)); }
-
 }  // namespace
 
 Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socket)
@@ -31,13 +29,13 @@ Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socke
   Connection::wake();
 }
 
-std::size_t Connection::serve() {
+std::size_t Connection::serve(std::size_t slice_bytes) {
   // Replies go first, because sending them frees the memory that new requests need.
-  std::size_t cost = send_slice();
-  cost += parse_input();
+  std::size_t cost = send_slice(slice_bytes);
+  cost += parse_input(slice_bytes);
   if (input_state_ == InputState::kIncomplete && is_readable_) {
-    cost += receive_slice();
-    cost += parse_input();
+    cost += receive_slice(slice_bytes);
+    cost += parse_input(slice_bytes);
   }
   update_read_interest();
   if (input_state_ == InputState::kRunnable || (has_output() && is_writable_)) wake();
@@ -81,27 +79,29 @@ void Connection::on_reply(Command& command) {
 
 void Connection::on_resubmission(Command& command) { context_.flow_control.submit(*this, command); }
 
-std::size_t Connection::receive_slice() {
+std::size_t Connection::receive_slice(std::size_t slice_bytes) {
   is_readable_ = false;
   io::TransferResult result;
   if (incoming_write_.remaining_bytes >= kDirectTransferBytesMin && !incoming_write_.error) {
     const MutableBytes rest =
         incoming_write_.command->get_payload().last(incoming_write_.remaining_bytes);
-    result = socket_->receive(rest.first(get_first_slice(rest).size()));
+    result = socket_->receive(rest.first(std::min(rest.size(), slice_bytes)));
     incoming_write_.remaining_bytes -= result.byte_count;
   } else {
     if (!input_.empty()) std::memmove(input_storage_.data(), input_.data(), input_.size());
-    result = socket_->receive(MutableBytes{input_storage_}.subspan(input_.size()));
+    // What remains is one incomplete header or option, which is smaller than any slice.
+    const MutableBytes storage{input_storage_.data(), slice_bytes + kHeaderAllowanceBytes};
+    result = socket_->receive(storage.subspan(input_.size()));
     input_ = {input_storage_.data(), input_.size() + result.byte_count};
   }
   if (result.is_closed) end_input();
   return kSystemCallCostBytes + result.byte_count;
 }
 
-std::size_t Connection::parse_input() {
+std::size_t Connection::parse_input(std::size_t slice_bytes) {
   if (input_state_ == InputState::kEnded) return 0;
   std::size_t cost = 0;
-  for (; cost < kSliceBytes; cost += kMessageCostBytes) {
+  for (; cost < slice_bytes; cost += kMessageCostBytes) {
     if (incoming_write_.command != nullptr) {
       input_state_ = parse_write_payload();
     } else if (negotiation_.get_state() == Negotiation::State::kSucceeded) {
@@ -187,14 +187,15 @@ void Connection::update_read_interest() {
   socket_->set_read_interest(needs_input);
 }
 
-std::size_t Connection::send_slice() {
+std::size_t Connection::send_slice(std::size_t slice_bytes) {
   if (!is_writable_ || !has_output()) return 0;
   std::size_t byte_count = 0;
   if (output_.empty() && replies_.front().peek_reply().size() >= kDirectTransferBytesMin) {
-    byte_count = send_bytes(get_first_slice(replies_.front().peek_reply()));
+    const Bytes rest = replies_.front().peek_reply();
+    byte_count = send_bytes(rest.first(std::min(rest.size(), slice_bytes)));
     consume_reply(byte_count);
   } else {
-    if (output_.empty()) fill_output();
+    if (output_.empty()) fill_output(slice_bytes + kHeaderAllowanceBytes);
     byte_count = send_bytes(output_);
     output_ = output_.subspan(byte_count);
   }
@@ -210,11 +211,14 @@ std::size_t Connection::send_bytes(Bytes bytes) {
   return result.byte_count;
 }
 
-void Connection::fill_output() {
+void Connection::fill_output(std::size_t size_bytes_max) {
   std::size_t size_bytes = 0;
-  while (!replies_.empty() && size_bytes < output_storage_.size()) {
+  while (!replies_.empty() && size_bytes < size_bytes_max) {
     const Bytes part = replies_.front().peek_reply();
-    const std::size_t byte_count = std::min(part.size(), output_storage_.size() - size_bytes);
+    // Of a large payload, only as much is copied as makes the header's system call worthwhile.
+    const bool is_large = part.size() > kSliceBytes;
+    if (is_large) size_bytes_max = std::min(size_bytes_max, size_bytes + kDirectTransferBytesMin);
+    const std::size_t byte_count = std::min(part.size(), size_bytes_max - size_bytes);
     std::memcpy(&output_storage_[size_bytes], part.data(), byte_count);
     size_bytes += byte_count;
     consume_reply(byte_count);

@@ -39,7 +39,7 @@ class Connection : public ListNode<Connection>,
   Connection(ExportContext& context, std::unique_ptr<io::Socket> socket);
 
   // Sends and receives at most one slice each. Returns the cost of the work, in bytes.
-  std::size_t serve();
+  std::size_t serve(std::size_t slice_bytes);
 
   // Closes the socket. Commands that were fully received still run, without a reply.
   void close();
@@ -48,6 +48,9 @@ class Connection : public ListNode<Connection>,
   bool is_finished() const;
 
  private:
+  // Lets a slice of payload and its headers share one system call.
+  static constexpr std::size_t kHeaderAllowanceBytes = 4 << 10;
+
   enum class InputState : std::uint8_t {
     kRunnable,    // The buffered input may allow progress.
     kIncomplete,  // Needs bytes from the socket.
@@ -68,8 +71,8 @@ class Connection : public ListNode<Connection>,
   void on_reply(Command& command) override;
   void on_resubmission(Command& command) override;
 
-  std::size_t receive_slice();
-  std::size_t parse_input();
+  std::size_t receive_slice(std::size_t slice_bytes);
+  std::size_t parse_input(std::size_t slice_bytes);
   InputState parse_handshake();
   InputState parse_request();
   InputState parse_write_payload();
@@ -77,9 +80,9 @@ class Connection : public ListNode<Connection>,
   void end_input();
   void update_read_interest();
 
-  std::size_t send_slice();
+  std::size_t send_slice(std::size_t slice_bytes);
   std::size_t send_bytes(Bytes bytes);
-  void fill_output();
+  void fill_output(std::size_t size_bytes_max);
   void consume_reply(std::size_t byte_count);
   void copy_handshake_output();
   void discard_output();
@@ -103,9 +106,8 @@ class Connection : public ListNode<Connection>,
   Bytes output_;  // The unsent part of output_storage_.
   IntrusiveList<Command> replies_;
 
-  // The extra block lets a slice of payload and its headers share one system call.
-  std::array<std::byte, kSliceBytes + kBlockBytes> input_storage_;
-  std::array<std::byte, kSliceBytes + kBlockBytes> output_storage_;
+  std::array<std::byte, kExclusiveSliceBytes + kHeaderAllowanceBytes> input_storage_;
+  std::array<std::byte, kExclusiveSliceBytes + kHeaderAllowanceBytes> output_storage_;
 };
 
 }  // namespace keel::nbd

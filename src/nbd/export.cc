@@ -20,15 +20,15 @@ void Export::close() {
   for (Connection& connection : connections_) connection.close();
 }
 
-void Export::run_slice() {
+void Export::run_slice(std::size_t slice_bytes) {
   if (is_listener_ready_) accept_connection();
   // A completion wakes its connection and so schedules this task, and may have ended a busy period.
   context_.flow_control.retry_deferred_commands();
 
   std::size_t cost = 0;
-  while (cost < kSliceBytes && !context_.ready_connections.empty()) {
+  while (cost < slice_bytes && !context_.ready_connections.empty()) {
     Connection& connection = take_front(context_.ready_connections);
-    cost += connection.serve();
+    cost += connection.serve(slice_bytes);
     if (connection.is_finished()) {
       connections_.remove_if([&](const Connection& other) { return &other == &connection; });
     }

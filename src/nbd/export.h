@@ -30,7 +30,7 @@ class Export : private Task, private io::SocketObserver {
   std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
-  void run_slice() override;
+  void run_slice(std::size_t slice_bytes) override;
   void on_readable() override;
   void accept_connection();
 

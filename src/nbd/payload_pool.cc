@@ -9,6 +9,7 @@ namespace keel::nbd {
 
 PayloadPool::PayloadPool(std::size_t preallocated_bytes) : small_buffers_(preallocated_bytes) {
   KEEL_ASSERT(preallocated_bytes <= kTransferBytesMax);
+  if (preallocated_bytes == 0) return;
   std::memset(regions_.emplace_back().memory->bytes.data(), 0, preallocated_bytes);
 }
 

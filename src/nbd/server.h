@@ -9,8 +9,12 @@
 
 namespace keel::nbd {
 
-// What a connection receives or sends in one system call, and an export in one poll.
+// A slice is what a connection receives or sends in one system call, and an export in one poll. It
+// bounds the wait of the core's other exports. While none of those has had work for
+// kExclusiveDelay, a larger slice saves system calls and wake-ups: see journal/nbd-slices.md.
 inline constexpr std::size_t kSliceBytes = 64 << 10;
+inline constexpr std::size_t kExclusiveSliceBytes = 256 << 10;
+inline constexpr Duration kExclusiveDelay = 1s;
 
 struct ServerOptions {
   // Further connections to an export are closed as soon as they are accepted.
@@ -30,8 +34,8 @@ class Task : public ListNode<Task> {
  public:
   virtual ~Task() = default;
 
-  // Does about kSliceBytes of work. It schedules itself again if more remains.
-  virtual void run_slice() = 0;
+  // Does about `slice_bytes` of work. It schedules itself again if more remains.
+  virtual void run_slice(std::size_t slice_bytes) = 0;
 };
 
 // Runs the Exports of one core and holds what they share. It must outlive them. Performs I/O only
@@ -54,10 +58,16 @@ class Server : public io::Poller {
   PayloadPool& get_payloads() { return payloads_; }
 
  private:
+  void run_task(Task& task, TimePoint now);
+
   ServerOptions options_;
   TimerQueue timers_;
   PayloadPool payloads_;
   IntrusiveList<Task, Task> ready_tasks_;
+
+  const Task* last_task_ = nullptr;  // Only compared: it may have been destroyed.
+  TimePoint last_run_time_;
+  TimePoint other_task_run_time_;  // When a task other than last_task_ last ran.
 };
 
 }  // namespace keel::nbd

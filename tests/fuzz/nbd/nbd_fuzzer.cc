@@ -28,13 +28,10 @@ enum class Step : std::uint8_t {
   kMaxValue = kRunIterations,  // For ConsumeEnum.
 };
 
-Server& get_server() {
-  static Server server({.export_connection_count_max = 4,
-                        .connection_memory_bytes_max = 128 << 10,
-                        .export_memory_bytes_max = 256 << 10,
-                        .preallocated_bytes = 0});
-  return server;
-}
+constexpr ServerOptions kOptions{.export_connection_count_max = 4,
+                                 .connection_memory_bytes_max = 128 << 10,
+                                 .export_memory_bytes_max = 256 << 10,
+                                 .preallocated_bytes = 0};
 
 class Program {
  public:
@@ -110,7 +107,7 @@ class Program {
 
   bool run_iteration() {
     disk_.clients.deliver_readiness();
-    const bool has_worked = get_server().poll(now_);
+    const bool has_worked = server_.poll(now_);
     return disk_.volume.poll(now_) || has_worked;
   }
 
@@ -127,7 +124,8 @@ class Program {
 
   FuzzedDataProvider input_;
   TimePoint now_{1s};
-  MemoryExport disk_{get_server(), kVolumeBytes};
+  Server server_{kOptions};
+  MemoryExport disk_{server_, kVolumeBytes};
   std::array<Channel*, 3> channels_{};
 };
 

@@ -209,6 +209,7 @@ TEST_F(TransmissionTest, ExhaustedExportMemoryDelaysOnlyLargeRequestsOfThatExpor
 }
 
 TEST_F(TransmissionTest, LargeRequestsMoveOneSliceAnIterationAndAreSubmittedWhole) {
+  connect_client(exports_.emplace_back(server_, kVolumeBytes));
   Channel& reader = connect_client(disk_);
   write_request(client_, kWrite, 0, kMebibyte);
   write_request(reader, kRead, kMebibyte, kMebibyte);
@@ -220,6 +221,25 @@ TEST_F(TransmissionTest, LargeRequestsMoveOneSliceAnIterationAndAreSubmittedWhol
   EXPECT_EQ(volume_.submission_count, 2);
   EXPECT_EQ(count_written_bytes(), kMebibyte);
   EXPECT_THAT(take_errors(reader, kMebibyte), ElementsAre(0));
+}
+
+TEST_F(TransmissionTest, SlicesGrowOnlyWhileNoOtherExportHasWork) {
+  Channel& neighbor = connect_client(exports_.emplace_back(server_, kVolumeBytes));
+  write_request(client_, kWrite, 0, kVolumeBytes);
+  const auto measure_slice = [&] {
+    const std::size_t previous_offset = client_.input_offset;
+    run_iteration();
+    return client_.input_offset - previous_offset;
+  };
+  run_iteration();
+  EXPECT_EQ(measure_slice(), kSliceBytes);
+
+  now_ += kExclusiveDelay + 1ms;
+  EXPECT_EQ(measure_slice(), kExclusiveSliceBytes);
+
+  write_reads(neighbor, 1, 4096);
+  run_iteration();
+  for (int iteration = 0; iteration < 10; ++iteration) EXPECT_EQ(measure_slice(), kSliceBytes);
 }
 
 TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnections) {
