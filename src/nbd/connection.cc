@@ -45,7 +45,8 @@ std::size_t Connection::serve(std::size_t slice_bytes) {
 void Connection::close() {
   socket_.reset();
   end_input();
-  discard_output();
+  output_ = {};
+  while (!replies_.empty()) destroy_command(replies_.front());
   wake();
 }
 
@@ -69,7 +70,7 @@ void Connection::on_writable() {
 }
 
 void Connection::on_reply(Command& command) {
-  if (is_output_closed_) {
+  if (socket_ == nullptr) {
     destroy_command(command);
   } else {
     replies_.push_back(command);
@@ -189,26 +190,26 @@ void Connection::update_read_interest() {
 
 std::size_t Connection::send_slice(std::size_t slice_bytes) {
   if (!is_writable_ || !has_output()) return 0;
-  std::size_t byte_count = 0;
+  io::TransferResult result;
   if (output_.empty() && replies_.front().peek_reply().size() >= kDirectTransferBytesMin) {
     const Bytes rest = replies_.front().peek_reply();
-    byte_count = send_bytes(rest.first(std::min(rest.size(), slice_bytes)));
-    consume_reply(byte_count);
+    result = send_bytes(rest.first(std::min(rest.size(), slice_bytes)));
+    consume_reply(result.byte_count);
   } else {
     if (output_.empty()) fill_output(slice_bytes + kHeaderAllowanceBytes);
-    byte_count = send_bytes(output_);
-    output_ = output_.subspan(byte_count);
+    result = send_bytes(output_);
+    output_ = output_.subspan(result.byte_count);
   }
-  // The input stays open: a client may send requests and a disconnect, and close without waiting.
-  if (is_output_closed_) discard_output();
-  return kSystemCallCostBytes + byte_count;
+  // The writes that a dead client left in the socket must not run: they could overwrite newer,
+  // acknowledged writes of its successor.
+  if (result.is_closed) close();
+  return kSystemCallCostBytes + result.byte_count;
 }
 
-std::size_t Connection::send_bytes(Bytes bytes) {
+io::TransferResult Connection::send_bytes(Bytes bytes) {
   const io::TransferResult result = socket_->send(bytes);
-  is_output_closed_ = result.is_closed;
   is_writable_ = result.byte_count == bytes.size();
-  return result.byte_count;
+  return result;
 }
 
 void Connection::fill_output(std::size_t size_bytes_max) {
@@ -234,15 +235,8 @@ void Connection::consume_reply(std::size_t byte_count) {
 
 void Connection::copy_handshake_output() {
   const std::vector<std::byte> bytes = negotiation_.take_output();
-  if (is_output_closed_) return;
   std::copy(bytes.begin(), bytes.end(), output_storage_.begin());
   output_ = {output_storage_.data(), bytes.size()};
-}
-
-void Connection::discard_output() {
-  is_output_closed_ = true;
-  output_ = {};
-  while (!replies_.empty()) destroy_command(replies_.front());
 }
 
 void Connection::destroy_command(Command& command) {

@@ -41,7 +41,7 @@ class Connection : public ListNode<Connection>,
   // Sends and receives at most one slice each. Returns the cost of the work, in bytes.
   std::size_t serve(std::size_t slice_bytes);
 
-  // Closes the socket. Commands that were fully received still run, without a reply.
+  // Closes the socket. Commands that have started still run, without a reply.
   void close();
 
   // Whether the connection has ended and no command refers to it, so that it can be destroyed.
@@ -81,11 +81,10 @@ class Connection : public ListNode<Connection>,
   void update_read_interest();
 
   std::size_t send_slice(std::size_t slice_bytes);
-  std::size_t send_bytes(Bytes bytes);
+  io::TransferResult send_bytes(Bytes bytes);
   void fill_output(std::size_t size_bytes_max);
   void consume_reply(std::size_t byte_count);
   void copy_handshake_output();
-  void discard_output();
   bool has_output() const { return !output_.empty() || !replies_.empty(); }
 
   void destroy_command(Command& command);
@@ -102,7 +101,6 @@ class Connection : public ListNode<Connection>,
   IncomingWrite incoming_write_;
 
   bool is_writable_ = true;
-  bool is_output_closed_ = false;
   Bytes output_;  // The unsent part of output_storage_.
   IntrusiveList<Command> replies_;
 

@@ -102,15 +102,28 @@ TEST_F(TransmissionTest, TruncatedWriteIsNotApplied) {
   EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
 }
 
-TEST_F(TransmissionTest, WritesBeforeADisconnectAreAppliedEvenIfTheClientHasClosed) {
+TEST_F(TransmissionTest, RequestsBeforeADisconnectAreAnswered) {
   for (int index = 0; index < 4; ++index) {
     write_request(client_, kWrite, index * kMebibyte, kMebibyte);
   }
   write_request(client_, kDisconnect, 0, 0);
-  client_.is_input_closed = client_.is_output_closed = true;
   run_until_idle();
+  EXPECT_THAT(take_errors(client_), ElementsAre(0, 0, 0, 0));
   EXPECT_EQ(count_written_bytes(), kVolumeBytes);
-  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
+  EXPECT_TRUE(client_.is_server_closed());
+}
+
+TEST_F(TransmissionTest, BacklogOfADeadClientDoesNotOverwriteItsSuccessor) {
+  volume_.request_count_max = 1;
+  for (int index = 0; index < 50; ++index) write_request(client_, kWrite, 0, 4096);
+  client_.is_input_closed = client_.is_output_closed = true;
+
+  Channel& successor = disk_.clients.connect();
+  write_handshake(successor, /*has_extensions=*/false);
+  write_request(successor, kWriteZeroes, 0, 4096);
+  run_until_idle();
+  EXPECT_EQ(count_written_bytes(), 0);
+  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 1);
 }
 
 TEST_F(TransmissionTest, VolumeErrorsCarryNoData) {
