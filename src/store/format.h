@@ -2,7 +2,6 @@
 
 // The disk format, which docs/store.md specifies.
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -156,10 +155,10 @@ inline constexpr unsigned kLeafEntryCount = 256;
 inline constexpr unsigned kInteriorEntryCount = 128;
 
 // An entry of `level` covers 2^get_span_bits(level) keys.
-constexpr unsigned get_span_bits(unsigned level) { return level == 0 ? 0 : 1 + 7 * level; }
-constexpr Key get_span(unsigned level) {
-  return Key{1} << get_span_bits(std::min(level, kLevelMax));
+constexpr unsigned get_span_bits(unsigned level) {
+  return level == 0 ? 0 : 1 + 7 * (level < kLevelMax ? level : kLevelMax);
 }
+constexpr Key get_span(unsigned level) { return Key{1} << get_span_bits(level); }
 static_assert(get_span(kLevelMax) >= kKeyEnd);
 
 // Returns the lowest level of a root that covers `key`.

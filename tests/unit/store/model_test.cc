@@ -343,7 +343,7 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
 
 TEST(StoreModelTest, MatchesReferenceAcrossCrashes) {
   const std::uint64_t first_seed = read_environment_number("KEEL_STORE_FIRST_SEED", 0);
-  const std::uint64_t end_seed = first_seed + read_environment_number("KEEL_STORE_SEED_COUNT", 24);
+  const std::uint64_t end_seed = first_seed + read_environment_number("KEEL_STORE_SEED_COUNT", 32);
   for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE("KEEL_STORE_FIRST_SEED=" + std::to_string(seed));
     EXPECT_NO_THROW(ModelRun(seed).run());
