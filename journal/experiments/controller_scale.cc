@@ -22,7 +22,7 @@ namespace {
 using namespace keel;
 
 constexpr unsigned kHeartbeatThreadCount = 48;
-constexpr unsigned kSampleCount = 100;
+constexpr Duration kMeasurementTime = 15s;
 
 class Samples {
  public:
@@ -110,12 +110,12 @@ void measure_requests(control::ControlClient& client, unsigned node_count, unsig
   std::vector<std::jthread> threads;
   for (auto& group : groups)
     threads.emplace_back(send_heartbeats, std::ref(client), std::span{group}, std::ref(heartbeats));
-  while (client.get_cluster_status().up_node_count < node_count) std::this_thread::sleep_for(100ms);
+  std::this_thread::sleep_for(3s);
 
   const auto create_volume = [&](const std::string& name) {
     client.create_volume({.name = name, .size_bytes = 1 << 30, .stripe_count = 4});
   };
-  for (unsigned index = 0; index < kSampleCount; ++index) {
+  for (const TimePoint end = BootClock::now() + kMeasurementTime; BootClock::now() < end;) {
     wire::Lease lease;
     creates.measure_call([&] { create_volume("sample"); });
     attaches.measure_call([&] { lease = client.attach_volume({"sample", "host"}); });

@@ -40,7 +40,8 @@ struct NodeInfo {
 };
 
 struct ClusterStatus {
-  // Every node that is not removed is up, there is at least one, and every volume is clean.
+  // Every node that is not removed is up, there is at least one, no drain is in progress, and every
+  // volume is clean.
   bool is_healthy = false;
   std::vector<std::string> problems;  // Why it is not healthy, as sentences. At most 20.
   std::optional<std::string> leader;  // The controller that repairs.

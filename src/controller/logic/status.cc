@@ -76,6 +76,9 @@ void count_nodes(const Context& context, ClusterStatus& status) {
   for (const auto& [name, node] : context.state.get_nodes()) {
     if (node.record.state == NodeState::kRemoved) continue;
     ++status.node_count;
+    // Without this, a drain would look healthy before and between its batches of replacements.
+    if (node.record.state == NodeState::kDraining && context.state.count_members(node.record) > 0)
+      add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
     if (context.is_up(node)) {
       ++status.up_node_count;
     } else {

@@ -167,7 +167,8 @@ TEST_F(RepairTest, DrainEmptiesANodeWhichCanThenBeRemoved) {
   add_nodes(4);
   for (int index = 0; index < 10; ++index) create_small_volume(std::to_string(index), 4);
   set_node_state(0, NodeState::kDraining);
-  repair_until([&] { return state.count_members(state.get_node("node-0").record) == 0; });
+  EXPECT_FALSE(get_status().is_healthy);
+  repair_until([&] { return get_status().is_healthy; });
   set_node_state(0, NodeState::kRemoved);
   EXPECT_TRUE(get_status().is_healthy);
 }
