@@ -1,0 +1,70 @@
+"""The controller restores redundancy without an operator."""
+
+import pytest
+
+from checked_disk import CheckedDisk
+from harness import wait_until
+
+
+def create_filled_volume(cluster):
+    """Returns a CheckedDisk of the attached volume "data", which has one stripe."""
+    cluster.create_volume("data", "8MiB", stripes=1)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    disk.fill_volume()
+    return disk
+
+
+def wipe_node(cluster, node_name):
+    for command in ("kill", "wipe", "start"):
+        cluster.run_dev(command, node_name)
+
+
+@pytest.mark.parametrize("is_attached", [True, False])
+def test_every_member_of_three_nodes_is_rebuilt_in_turn(start_cluster, is_attached):
+    cluster = start_cluster(nodes=3, media="ram")
+    disk = create_filled_volume(cluster)
+    if not is_attached:
+        cluster.run_keel("volume", "detach", "data")
+
+    for node_name in cluster.get_stripe_nodes("data"):
+        wipe_node(cluster, node_name)
+        cluster.wait_until_healthy()
+
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
+
+
+def test_volume_that_was_detached_while_degraded_is_resynced_and_released(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    disk = create_filled_volume(cluster)
+    stale_replica, current_replica, _ = cluster.get_stripe_nodes("data")
+    cluster.run_dev("kill", stale_replica)
+    disk.write_random_blocks(100)
+    cluster.run_keel("volume", "detach", "data")
+
+    cluster.run_dev("start", stale_replica)
+    cluster.wait_until_healthy()
+    wait_until(lambda: not cluster.query_json("volume", "show", "data")["is_held_for_repair"],
+               "the controller has released the lease")
+
+    cluster.run_dev("kill", current_replica)
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
+
+
+def test_next_leader_finishes_a_repair(start_cluster):
+    cluster = start_cluster(controllers=3, nodes=3, media="ram")
+    disk = create_filled_volume(cluster)
+    cluster.run_keel("volume", "detach", "data")
+    wiped_replica, other_replica, _ = cluster.get_stripe_nodes("data")
+
+    wipe_node(cluster, wiped_replica)
+    wait_until(lambda: cluster.query_json("volume", "show", "data")["lease_epoch"] > 1,
+               "the leader has taken the lease")
+    cluster.run_dev("kill", cluster.query_json("cluster", "status")["leader"])
+    cluster.wait_until_healthy()
+    wipe_node(cluster, other_replica)
+    cluster.wait_until_healthy()
+
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
