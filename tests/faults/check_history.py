@@ -1,0 +1,218 @@
+#!/usr/bin/python3
+"""Checks one volume's history, as record_history.py writes it. Prints statistics as JSON, or the
+first violation with exit code 1. Memory is proportional to the volume, not to the history.
+
+    check_history.py FILE
+    tail -f -n +1 FILE | check_history.py -
+
+Each line is a Unix time and an event. Only the order of the lines matters.
+
+    start                                     A recorder starts. Earlier requests get no reply.
+    send ID HOST OPERATION SECTOR COUNT       OPERATION is read, write, trim or zero.
+    ok ID [VALUE*COUNT ...]                   A sector's VALUE is a write's ID, zeros or corrupt.
+    error ID ERRNO                            ENOTCONN means that the connection was lost.
+    attaching HOST                            The lease may move to HOST from now on.
+    attached HOST                             It has moved.
+
+The checks:
+
+  * Each 512-byte sector is a linearizable register. A write without an acknowledgement takes effect
+    before its error and before the next completed attach, or never.
+  * No read shows two writes interleaved within a 4 KiB block that both cover.
+  * A write that a previous holder receives after a completed attach is neither acknowledged nor
+    ever read.
+  * The holder returns no error, unless the lease moves during the request.
+"""
+
+import argparse
+import collections
+import dataclasses
+import json
+import math
+import sys
+
+BLOCK_SECTORS = 8
+
+
+class Violation(Exception):
+    pass
+
+
+@dataclasses.dataclass(slots=True)
+class Request:
+    value: str  # What it writes: its own id, or "zeros". Empty for a read.
+    host: int
+    sectors: range
+    start: int  # Times are line numbers.
+    start_seconds: float
+    is_fenced: bool = False
+    may_fail: bool = False
+    versions: list = dataclasses.field(default_factory=list)  # One for each sector that it writes.
+
+
+@dataclasses.dataclass(slots=True, eq=False)
+class Version:
+    """One write of one sector, together with the reads that returned it.
+
+    In a linearization they are adjacent. So version A precedes version B if any operation of A ends
+    before any operation of B starts, and the sector is linearizable unless two versions each
+    precede the other (Gibbons and Korach, "Testing Shared Memories", 1997).
+    """
+    value: str
+    sectors: range  # Of the whole write.
+    latest_start: int
+    earliest_end: float = math.inf
+    # The earliest end of any version that this one precedes and that is known to have taken effect.
+    overwrite_time: float = math.inf
+
+
+def overwrite_versions(versions, start, end):
+    """Records that another value was current at some time after `start`, and at or before `end`."""
+    for version in versions:
+        if version.earliest_end < start and end < version.overwrite_time:
+            version.overwrite_time = end
+
+
+class Checker:
+    def __init__(self):
+        self.now = 0
+        self.now_seconds = 0.0
+        self.requests = {}  # Those without a reply, in the order of their start.
+        self.versions = collections.defaultdict(lambda: [Version("zeros", range(0), 0, 0)])
+        self.holder = 0
+        self.attaching_host = None
+        self.statistics = collections.Counter()
+
+    def check_line(self, line):
+        self.now += 1
+        seconds, event, *fields = line.split()
+        self.now_seconds = float(seconds)
+        try:
+            getattr(self, f"handle_{event}")(*fields)
+        except Violation as violation:
+            raise Violation(f"line {self.now}: {violation}\n{line[:500]}") from None
+
+    def handle_start(self):
+        for request_id in list(self.requests):
+            self.handle_error(request_id, "ENOTCONN")
+
+    def handle_attaching(self, host):
+        self.attaching_host = int(host)
+        for request in self.requests.values():
+            request.may_fail = True
+
+    def handle_attached(self, host):
+        self.holder = int(host)
+        self.attaching_host = None
+        self.statistics["attach_count"] += 1
+        for request in self.requests.values():
+            if request.host != self.holder:
+                self.end_write(request)
+
+    def handle_send(self, request_id, host, operation, first_sector, sector_count):
+        request = self.requests[request_id] = Request(
+            value={"read": "", "write": request_id, "trim": "zeros", "zero": "zeros"}[operation],
+            host=int(host), sectors=range(int(first_sector), int(first_sector) + int(sector_count)),
+            start=self.now, start_seconds=self.now_seconds)
+        request.is_fenced = request.host not in (self.holder, self.attaching_host)
+        request.may_fail = request.is_fenced or self.attaching_host is not None
+        if not request.value or request.is_fenced:
+            return
+        oldest_start = next(iter(self.requests.values())).start
+        for sector in request.sectors:
+            version = Version(request.value, request.sectors, self.now)
+            request.versions.append(version)
+            # No pending or future read may return the versions that are dropped here.
+            self.versions[sector] = [other for other in self.versions[sector]
+                                     if other.overwrite_time > oldest_start] + [version]
+
+    def handle_error(self, request_id, error_name):
+        request = self.requests.pop(request_id)
+        if error_name != "ENOTCONN" and not (error_name == "EIO" and request.may_fail):
+            raise Violation(f"host {request.host} failed the request of line {request.start}")
+        self.end_write(request)
+        if request.value:
+            self.statistics["fenced_write_count" if request.is_fenced
+                            else "indeterminate_write_count"] += 1
+
+    def handle_ok(self, request_id, *runs):
+        request = self.requests.pop(request_id)
+        if not request.value:
+            self.check_read(request, runs)
+        elif request.is_fenced:
+            raise Violation(f"host {request.host} acknowledged the write of line {request.start}, "
+                            "which it received after it had lost the lease")
+        for sector, version in zip(request.sectors, request.versions):
+            self.confirm_version(sector, version, request.start)
+        self.statistics["write_count" if request.value else "read_count"] += 1
+        self.statistics["longest_request_seconds"] = max(
+            self.statistics["longest_request_seconds"],
+            round(self.now_seconds - request.start_seconds, 3))
+
+    def end_write(self, request):
+        for version in request.versions:
+            version.earliest_end = min(version.earliest_end, self.now)
+
+    def confirm_version(self, sector, version, start):
+        """Adds an operation from `start` until now, which shows that `version` took effect."""
+        version.latest_start = max(version.latest_start, start)
+        version.earliest_end = min(version.earliest_end, self.now)
+        if version.overwrite_time < version.latest_start:
+            raise Violation(f"sector {sector} holds {version.value} after line "
+                            f"{version.latest_start}, but that value was overwritten by line "
+                            f"{version.overwrite_time}")
+        overwrite_versions([other for other in self.versions[sector] if other is not version],
+                           version.latest_start, version.earliest_end)
+
+    def check_read(self, request, runs):
+        values = []
+        for run in runs:
+            value, count = run.split("*")
+            values += [value] * int(count)
+        previous = None
+        for sector, value in zip(request.sectors, values, strict=True):
+            version = self.check_sector(sector, value, request.start)
+            if (previous and version and previous.value != value and sector % BLOCK_SECTORS
+                    and sector in previous.sectors and sector - 1 in version.sectors):
+                raise Violation(f"the block of sector {sector} is torn between the writes "
+                                f"{previous.value} and {value}")
+            previous = version
+
+    def check_sector(self, sector, value, start):
+        """Returns the version that a read from `start` until now returned, if only one fits."""
+        versions = self.versions[sector]
+        matches = [version for version in versions
+                   if version.value == value and version.overwrite_time > start]
+        if not matches:
+            expected = [version.value for version in versions if version.overwrite_time > start]
+            raise Violation(f"the read of line {start} returned {value} for sector {sector}; "
+                            f"expected one of {expected}")
+        if len(matches) == 1:
+            self.confirm_version(sector, matches[0], start)
+            return matches[0]
+        # Zeros do not say which of several trims took effect, but they rule out the other values.
+        overwrite_versions([version for version in versions if version.value != value],
+                           start, self.now)
+        return None
+
+
+def check_history(lines):
+    """Returns statistics, or raises Violation."""
+    checker = Checker()
+    for line in lines:
+        checker.check_line(line)
+    return dict(checker.statistics)
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("history", type=argparse.FileType(), metavar="FILE")
+    try:
+        print(json.dumps(check_history(parser.parse_args().history)))
+    except Violation as violation:
+        sys.exit(f"violation at {violation}")
+
+
+if __name__ == "__main__":
+    main()

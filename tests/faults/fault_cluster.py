@@ -1,0 +1,128 @@
+"""A cluster of `keel dev up` with a second agent, whose processes are children of this one.
+
+`keel dev start` waits for readiness, which a process cannot reach during some faults.
+"""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+import tomllib
+from pathlib import Path
+
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags
+
+FIRST_GROUP_ID = 60_000
+
+
+class Process:
+    def __init__(self, directory, arguments, ports, group_id):
+        self.name = directory.name
+        self.directory = directory
+        self.arguments = arguments
+        self.ports = ports
+        self.group_id = group_id  # None keeps the caller's.
+        self.child = None
+
+    def __str__(self):
+        return self.name
+
+    def start(self):
+        group_flags = [f"--regid={self.group_id}", "--keep-groups"] if self.group_id else []
+        with (self.directory / "log").open("a") as log:
+            self.child = subprocess.Popen(
+                ["setpriv", "--pdeathsig=KILL", *group_flags, *self.arguments], cwd=self.directory,
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def check_is_alive(self):
+        assert not self.child or self.child.poll() is None, (
+            f"{self} exited by itself with {self.child.returncode}; see {self.directory}/log")
+
+    def stop(self, signal_number=signal.SIGKILL):
+        self.check_is_alive()
+        self.child.send_signal(signal_number)
+        exit_code = self.child.wait(TIMEOUT_SECONDS)
+        self.child = None
+        # A process that is still starting has no handler for SIGTERM.
+        assert exit_code in (0, -signal_number), f"{self} exited with {exit_code}"
+
+    def pause(self):
+        self.child.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.child.send_signal(signal.SIGCONT)
+
+
+def read_config(directory):
+    for path in directory.glob("*.json"):
+        return json.loads(path.read_text())
+    path, = directory.glob("*.toml")
+    return tomllib.loads(path.read_text())
+
+
+def list_ports(config):
+    addresses = [table[key] for table in [config, *config.get("shard", [])]
+                 for key in table if key.startswith("listen")]
+    return [int(address.rpartition(":")[2]) for address in addresses]
+
+
+class FaultCluster(DevCluster):
+    def __init__(self, directory, network):
+        """`network` is None if there are no partitions."""
+        super().__init__(directory)
+        self.network = network
+        self.group_ids = itertools.count(FIRST_GROUP_ID) if network else itertools.repeat(None)
+        self.processes = []
+
+    def start(self, **options):
+        self.run_dev("up", *format_flags({"polling": "block", "controllers": 3, **options}))
+        for name, status in reversed(self.get_processes().items()):
+            arguments = Path(f"/proc/{status['pid']}/cmdline").read_text().split("\0")[:-1]
+            self.add_process(self.directory / name, arguments)
+            self.run_dev("kill", name)
+        self.add_second_agent()
+        self.processes.sort(key=str)
+        self.agents, self.controllers, self.etcd_members, self.nodes = (
+            [process for process in self.processes if process.name.startswith(prefix)]
+            for prefix in ("agent", "controller", "etcd", "node"))
+        if self.network:
+            self.network.mark_connections(self.processes)
+        for process in self.processes:
+            process.start()
+
+    def add_process(self, directory, arguments):
+        self.processes.append(
+            Process(directory, arguments, list_ports(read_config(directory)), next(self.group_ids)))
+
+    def add_second_agent(self):
+        directory = self.directory / "agent-1"
+        directory.mkdir()
+        client_config = tomllib.loads(self.config_path.read_text())
+        access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
+                         for key in ("controllers", "token"))
+        (directory / "agent.toml").write_text(f'{access}name = "agent-1"\nstate_directory = "."\n')
+        (self.directory / "client-1.toml").write_text(
+            f'{access}agent_socket = "agent-1/agent.sock"\n')
+        self.add_process(directory, [KEEL_BINARY, "agent", "run", "--config", "agent.toml"])
+
+    def kill_processes(self):
+        for process in self.processes:
+            if process.child:
+                process.child.kill()
+                process.child.wait()
+
+    def try_keel(self, *arguments, host=0):
+        """Runs `keel` with the agent of `host`, and returns the CompletedProcess."""
+        config_path = self.directory / ("client-1.toml" if host else "client.toml")
+        return subprocess.run(
+            [KEEL_BINARY, *map(str, arguments)], capture_output=True, text=True,
+            env={**os.environ, "KEEL_CONFIG": str(config_path)}, timeout=TIMEOUT_SECONDS)
+
+    def list_uris(self, first_agent_uri):
+        """Returns a volume's URI on each host."""
+        socket_path = self.agents[1].directory / Path(first_agent_uri).name
+        return [first_agent_uri, f"nbd+unix:///?socket={socket_path}"]
+
+    def list_store_paths(self, node):
+        return [node.directory / shard["path"] for shard in read_config(node.directory)["shard"]]

@@ -1,0 +1,305 @@
+"""Injects seeded, overlapping faults, in episodes. Each episode ends with all processes running."""
+
+import collections
+import datetime
+import itertools
+import json
+import random
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import TIMEOUT_SECONDS, run_command, wait_until
+from workload import run_recorder_command
+
+
+def log_event(*words):
+    print(datetime.datetime.now().strftime("%H:%M:%S.%f")[:-3], *words, flush=True)
+
+
+class Nemesis:
+    """A fault is a method that returns a function which ends it, or None if nothing is left to do.
+
+    Only the main thread draws random numbers, so a seed fixes the sequence of faults.
+    """
+
+    def __init__(self, cluster, volumes, seed, repair_delay_seconds):
+        self.cluster = cluster
+        self.volumes = volumes
+        self.generator = random.Random(seed)
+        self.repair_delay_seconds = repair_delay_seconds
+        self.fault_counts = collections.Counter()
+        self.table_names = (f"partition{index}" for index in itertools.count())
+        self.busy_targets = set()  # The processes and volumes that this episode has used.
+        # Commands that need the control plane are repeated in the background during the faults.
+        self.executor = ThreadPoolExecutor(16)
+        self.commands = []
+        self.is_healthy = True  # No fault has happened since the last wait_until_healthy.
+
+        self.node_faults = {self.kill_node: 6, self.pause_node: 5}
+        self.other_faults = {
+            self.kill_agent: 3, self.pause_agent: 2, self.kill_control_process: 3,
+            self.pause_control_process: 2, self.kill_group: 2, self.pause_group: 1,
+            self.force_takeover: 5, self.move_volume: 2, self.drain_node: 2}
+        if cluster.network:
+            self.node_faults[self.isolate_node] = 4
+            self.other_faults |= {self.isolate_process: 3, self.cut_links: 4, self.split_cluster: 2}
+
+    def run_episode(self):
+        self.busy_targets.clear()
+        kind, = self.generator.choices(["single", "overlap", "loss"], [2, 7, 2])
+        log_event("episode:", kind)
+        if kind == "single":
+            self.run_single_fault()
+        elif kind == "overlap":
+            self.run_overlapping_faults(self.generator.randint(2, 4))
+        else:
+            self.run_loss()
+        self.is_healthy = False
+        for command in self.commands:
+            command.result()
+        self.commands.clear()
+        self.check_progress()
+        # Mostly, the next episode begins while the cluster still recovers.
+        if kind == "loss" or self.generator.random() < 0.2:
+            self.wait_until_healthy()
+            run_recorder_command(self.volumes, "scan")
+
+    def run_single_fault(self):
+        """I/O must continue while one node is away."""
+        self.wait_until_healthy()
+        end_fault = self.inject_fault(self.node_faults)
+        self.check_progress()
+        self.hold_faults()
+        end_fault()
+
+    def run_overlapping_faults(self, fault_count):
+        endings = []
+        for _ in range(fault_count):
+            endings.append(self.inject_fault(self.node_faults | self.other_faults))
+            time.sleep(self.generator.choice([0, 0.01, 0.05, 0.2, 1]))
+        self.hold_faults()
+        self.generator.shuffle(endings)
+        for end_fault in filter(None, endings):
+            end_fault()
+            time.sleep(self.generator.choice([0, 0, 0.05, 0.5]))
+
+    def run_loss(self):
+        """Destroys one node's data, and injects other faults during the rebuild."""
+        self.wait_until_healthy()
+        node = self.generator.choice(self.cluster.nodes)
+        store_ids = self.get_store_ids(node)
+        self.inject_fault({self.wipe_node: 3, self.roll_back_node: 2}, node)
+        self.run_overlapping_faults(self.generator.randint(0, 2))
+        wait_until(lambda: store_ids.isdisjoint(self.get_store_ids(node) or store_ids),
+                   f"{node} has new stores")
+
+    def hold_faults(self):
+        time.sleep(self.generator.choices(
+            [0.05, 0.5, 2.5, self.repair_delay_seconds + 2], [2, 4, 3, 2])[0])
+
+    def inject_fault(self, weights, *arguments):
+        fault, = self.generator.choices(list(weights), list(weights.values()))
+        return fault(*arguments)
+
+    def count_fault(self, name, *details):
+        self.fault_counts[name] += 1
+        log_event(f"  {self.fault_counts.total()}. {name}", *details)
+
+    def check_progress(self):
+        for process in self.cluster.processes:
+            process.check_is_alive()
+        run_recorder_command(self.volumes, "probe")
+
+    def wait_until_healthy(self):
+        if not self.is_healthy:
+            start_time = time.monotonic()
+            self.cluster.wait_until_healthy()
+            log_event(f"healthy after {time.monotonic() - start_time:.1f} s")
+        self.is_healthy = True
+
+    def get_node(self, node):
+        """Returns what the controller knows, or nothing if none answers."""
+        nodes = json.loads(self.cluster.try_keel("node", "list", "--json").stdout or "[]")
+        return next((info for info in nodes if info["name"] == node.name), {"stores": []})
+
+    def get_store_ids(self, node):
+        return {store["heartbeat"]["store_id"] for store in self.get_node(node)["stores"]}
+
+    def choose_targets(self, candidates, count=1):
+        """Returns up to `count` of the candidates that this episode has not used."""
+        available = [target for target in candidates if target not in self.busy_targets]
+        targets = self.generator.sample(available, min(count, len(available)))
+        self.busy_targets.update(targets)
+        return targets
+
+    def choose_group(self):
+        cluster = self.cluster
+        group = self.generator.choice([
+            cluster.processes, cluster.nodes, cluster.controllers, cluster.etcd_members,
+            cluster.controllers + cluster.etcd_members])
+        return self.choose_targets(group, len(group))
+
+    # Signals.
+
+    def kill_processes(self, name, processes):
+        if not processes:
+            return None
+        is_orderly = self.generator.random() < 0.2 and "etcd" not in " ".join(map(str, processes))
+        self.count_fault(name, *processes, *["(SIGTERM)"] * is_orderly)
+        for process in processes:
+            process.stop(signal.SIGTERM if is_orderly else signal.SIGKILL)
+        return lambda: apply_to_processes("start", processes)
+
+    def pause_processes(self, name, processes):
+        if not processes:
+            return None
+        self.count_fault(name, *processes)
+        for process in processes:
+            process.pause()
+        return lambda: apply_to_processes("resume", processes)
+
+    def kill_node(self):
+        return self.kill_processes("kill_node", self.choose_targets(self.cluster.nodes))
+
+    def pause_node(self):
+        return self.pause_processes("pause_node", self.choose_targets(self.cluster.nodes))
+
+    def kill_agent(self):
+        return self.kill_processes("kill_agent", self.choose_targets(self.cluster.agents))
+
+    def pause_agent(self):
+        return self.pause_processes("pause_agent", self.choose_targets(self.cluster.agents))
+
+    def kill_control_process(self):
+        return self.kill_processes("kill_control_process", self.choose_targets(
+            self.cluster.controllers + self.cluster.etcd_members))
+
+    def pause_control_process(self):
+        return self.pause_processes("pause_control_process", self.choose_targets(
+            self.cluster.controllers + self.cluster.etcd_members))
+
+    def kill_group(self):
+        return self.kill_processes("kill_group", self.choose_group())
+
+    def pause_group(self):
+        return self.pause_processes("pause_group", self.choose_group())
+
+    # Partitions.
+
+    def partition(self, name, side, other_side):
+        is_outbound_lost, is_inbound_lost, arrow = self.generator.choice(
+            [(True, True, "<->"), (True, True, "<->"), (True, False, "->"), (False, True, "<-")])
+        self.count_fault(name, *side, arrow, *other_side)
+        pairs = [(first, second) for first in side for second in other_side if first != second]
+        table_name = next(self.table_names)
+        self.cluster.network.drop_packets(
+            table_name, pairs * is_outbound_lost + [pair[::-1] for pair in pairs] * is_inbound_lost)
+
+        def heal_partition():
+            log_event("     heal", name)
+            self.cluster.network.restore_packets(table_name)
+        return heal_partition
+
+    def isolate_node(self):
+        return self.partition("isolate_node", [self.generator.choice(self.cluster.nodes)],
+                              self.cluster.processes)
+
+    def isolate_process(self):
+        cluster = self.cluster
+        process = self.generator.choice(
+            cluster.agents * 2 + cluster.controllers + cluster.etcd_members)
+        return self.partition("isolate_process", [process], cluster.processes)
+
+    def cut_links(self):
+        """Separates an agent or a node from some nodes or the controllers, and from nothing else."""
+        cluster = self.cluster
+        peers = self.generator.sample(cluster.nodes, self.generator.randint(1, 2))
+        return self.partition(
+            "cut_links", [self.generator.choice(cluster.agents * 2 + cluster.nodes)],
+            self.generator.choice([peers, peers, cluster.controllers]))
+
+    def split_cluster(self):
+        processes = self.generator.sample(self.cluster.processes, len(self.cluster.processes))
+        middle = len(processes) // 2
+        return self.partition("split_cluster", processes[:middle], processes[middle:])
+
+    # Loss of data.
+
+    def wipe_node(self, node):
+        self.count_fault("wipe_node", node)
+        node.stop()
+        for path in self.cluster.list_store_paths(node):
+            path.unlink()
+        node.start()
+
+    def roll_back_node(self, node):
+        self.count_fault("roll_back_node", node)
+        paths = self.cluster.list_store_paths(node)
+        instance_id = self.get_node(node).get("instance_id")
+        node.stop()
+        for path in paths:
+            run_command("cp", path, f"{path}.old")
+        node.start()
+        wait_until(lambda: self.get_node(node).get("instance_id") not in (None, instance_id),
+                   f"{node} has sent a heartbeat")
+        self.cluster.wait_until_healthy()
+        self.check_progress()
+        node.stop()
+        for path in paths:
+            shutil.move(f"{path}.old", path)
+        node.start()
+
+    # Operator commands.
+
+    def repeat_keel(self, *arguments, host=0, final_error=None):
+        """Runs `keel` until it succeeds, or prints `final_error`."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (result := self.cluster.try_keel(*arguments, host=host)).returncode != 0:
+            if final_error and final_error in result.stderr:
+                break
+            assert time.monotonic() < deadline, f"keel {arguments} fails: {result.stderr}"
+            time.sleep(0.2)
+        log_event("     done:", *arguments, f"(host {host})")
+
+    def attach_volume(self, volume, host, is_forced):
+        run_recorder_command([volume], f"attaching {host}")
+        if not is_forced:
+            self.repeat_keel("volume", "detach", volume.name, host=volume.holder,
+                             final_error="is not attached")
+        self.repeat_keel("volume", "attach", volume.name, *["--force"] * is_forced, host=host)
+        run_recorder_command([volume], f"attached {host}")
+        volume.holder = host
+
+    def force_takeover(self):
+        """The previous holder is not told, and keeps receiving requests."""
+        for volume in self.choose_targets(self.volumes):
+            host = 1 - volume.holder
+            self.count_fault("force_takeover", volume.name, "to", self.cluster.agents[host])
+            self.commands.append(self.executor.submit(self.attach_volume, volume, host, True))
+
+    def move_volume(self):
+        for volume in self.choose_targets(self.volumes):
+            host = self.generator.randrange(2)
+            self.count_fault("move_volume", volume.name, "to", self.cluster.agents[host])
+            self.commands.append(self.executor.submit(self.attach_volume, volume, host, False))
+
+    def drain_node(self):
+        def drain_and_activate(node, wait_flags):
+            self.repeat_keel("node", "drain", node, *wait_flags)
+            self.repeat_keel("node", "activate", node)
+
+        if self.choose_targets(["drain"]):
+            node = self.generator.choice(self.cluster.nodes)
+            self.count_fault("drain_node", node)
+            # Half of the drains are cancelled midway.
+            is_complete = self.generator.random() < 0.5
+            self.commands.append(self.executor.submit(
+                drain_and_activate, node, ["--wait=30"] * is_complete))
+
+
+def apply_to_processes(method_name, processes):
+    log_event(f"     {method_name}", *processes)
+    for process in processes:
+        getattr(process, method_name)()

@@ -1,0 +1,120 @@
+#!/usr/bin/python3
+"""Runs a real cluster under load and random faults, and checks what its NBD clients saw.
+
+    tests/faults/run_faults.py --directory /tmp/faults --seconds 3600 --seed 1 --partitions
+
+Prints each fault, and at the end one line of JSON. The directory keeps the histories and the logs.
+After a failure it also keeps the stores, until `keel dev down --delete` runs on DIR/cluster.
+"""
+
+import argparse
+import json
+import os
+import signal
+import sys
+import time
+import traceback
+from pathlib import Path
+
+from fault_cluster import FaultCluster
+from harness import CRASH_PATTERN, wait_until
+from nemesis import Nemesis, log_event
+from network import Network
+from workload import RecordedVolume, finish_volumes, run_recorder_command
+
+STRIPE_COUNTS = [1, 2, 4, 8]
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--directory", type=Path, required=True, help="must not exist")
+    parser.add_argument("--seconds", type=float, default=30, help="duration of the faults")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--partitions", action="store_true", help="needs root, ip and nft")
+    parser.add_argument("--media", choices=["file", "ram"], default="file")
+    parser.add_argument("--nodes", type=int, default=5, help="at least 4")
+    parser.add_argument("--cores-per-node", type=int, default=1)
+    parser.add_argument("--repair-delay", type=int, default=4, metavar="SECONDS")
+    parser.add_argument("--volumes", type=int, default=4)
+    parser.add_argument("--volume-size", default="16MiB")
+    parser.add_argument("--rate", type=int, default=300, help="requests a second to each volume")
+    return parser.parse_args()
+
+
+def start_volumes(cluster, options):
+    wait_until(lambda: cluster.try_keel("cluster", "status", "--wait-healthy=10").returncode == 0,
+               "the cluster has started")
+    volumes = []
+    for index in range(options.volumes):
+        name = f"volume-{index}"
+        # Without a reservation, admission does not depend on the calibration of a busy disk.
+        cluster.create_volume(name, options.volume_size, reservation_iops=0,
+                              stripes=STRIPE_COUNTS[index % len(STRIPE_COUNTS)])
+        volumes.append(RecordedVolume(
+            name, cluster.list_uris(cluster.attach_volume(name)),
+            options.directory / f"{name}.history",
+            [f"--rate={options.rate}", f"--seed={options.seed}/{index}"]))
+    run_recorder_command(volumes, "fill")
+    cluster.wait_until_healthy()
+    return volumes
+
+
+def read_without_each_node(cluster, volumes):
+    """Every sector must be readable whichever node is down, so two nodes have it."""
+    run_recorder_command(volumes, "idle")
+    for node in cluster.nodes:
+        cluster.wait_until_healthy()
+        log_event("read everything without", node)
+        node.stop()
+        run_recorder_command(volumes, "scan")
+        node.start()
+    cluster.wait_until_healthy()
+
+
+def stop_cluster(cluster):
+    # An orderly stop lets LeakSanitizer run.
+    for process in cluster.agents + cluster.nodes + cluster.controllers:
+        process.stop(signal.SIGTERM)
+    cluster.kill_processes()
+    for process in cluster.processes:
+        log_path = (process.directory / "log").rename(cluster.directory.parent / f"{process}.log")
+        crash = CRASH_PATTERN.search(log_path.read_text(errors="replace"))
+        assert not crash, f"{log_path} has {crash[0]!r}"
+    cluster.run_dev("down", "--delete")
+
+
+def run_faults(cluster, options):
+    cluster.start(media=options.media, nodes=options.nodes, cores_per_node=options.cores_per_node,
+                  repair_delay=options.repair_delay)
+    volumes = start_volumes(cluster, options)
+    nemesis = Nemesis(cluster, volumes, options.seed, options.repair_delay)
+    run_recorder_command(volumes, "load")
+    start_time = time.monotonic()
+    while (seconds := time.monotonic() - start_time) < options.seconds:
+        nemesis.run_episode()
+    read_without_each_node(cluster, volumes)
+    statistics = finish_volumes(volumes)
+    stop_cluster(cluster)
+    return {"seconds": round(seconds), "fault_count": nemesis.fault_counts.total(), **statistics,
+            "faults": dict(nemesis.fault_counts.most_common())}
+
+
+def main():
+    options = parse_options()
+    options.directory = options.directory.resolve()
+    options.directory.mkdir(parents=True)
+    cluster = FaultCluster(options.directory / "cluster", Network() if options.partitions else None)
+    try:
+        print(json.dumps(run_faults(cluster, options)))
+    except Exception:
+        traceback.print_exc()
+        for arguments in [("cluster", "status"), ("node", "list"), *(
+                ("volume", "show", f"volume-{index}") for index in range(options.volumes))]:
+            print(cluster.try_keel(*arguments).stdout, file=sys.stderr, flush=True)
+        # Does not wait for the background commands. Every child ends with this process.
+        os._exit(1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,70 @@
+"""Runs a recorder and a checker for each volume."""
+
+import collections
+import json
+import select
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import TIMEOUT_SECONDS
+
+SCRIPT_DIRECTORY = Path(__file__).parent
+
+
+def start_child(*arguments, **options):
+    return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *map(str, arguments)],
+                            stdout=subprocess.PIPE, text=True, **options)
+
+
+class RecordedVolume:
+    """The checker follows the history as it grows, so a violation ends a long run at once."""
+
+    def __init__(self, name, uris, history_path, recorder_flags):
+        self.name = name
+        self.holder = 0
+        history_path.touch()
+        self.recorder = start_child(
+            sys.executable, SCRIPT_DIRECTORY / "record_history.py", f"--history={history_path}",
+            *recorder_flags, *uris, stdin=subprocess.PIPE, bufsize=1)
+        self.tail = start_child("tail", "-f", "-n", "+1", f"--pid={self.recorder.pid}", history_path)
+        self.checker = start_child(
+            sys.executable, SCRIPT_DIRECTORY / "check_history.py", "-", stdin=self.tail.stdout)
+
+    def check_is_alive(self):
+        assert self.checker.poll() is None, f"the history of {self.name} has a violation"
+        assert self.recorder.poll() is None, f"the recorder of {self.name} has failed"
+
+    def finish(self):
+        """Returns the checker's statistics."""
+        self.recorder.stdin.close()
+        assert self.recorder.wait() == 0, f"the recorder of {self.name} has failed"
+        statistics, _ = self.checker.communicate()
+        self.tail.kill()
+        self.tail.wait()
+        assert self.checker.returncode == 0, f"the history of {self.name} has a violation"
+        return json.loads(statistics)
+
+
+def run_recorder_command(volumes, command):
+    """Returns when every volume's recorder has finished `command`."""
+    for volume in volumes:
+        volume.recorder.stdin.write(f"{command}\n")
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    for volume in volumes:
+        while not select.select([volume.recorder.stdout], [], [], 1)[0]:
+            volume.check_is_alive()
+            assert time.monotonic() < deadline, f"no progress: {command} on {volume.name} timed out"
+        volume.recorder.stdout.readline()
+        volume.check_is_alive()
+
+
+def finish_volumes(volumes):
+    """Returns the statistics of all histories together."""
+    totals = collections.Counter()
+    for volume in volumes:
+        for name, value in volume.finish().items():
+            totals[name] = value + totals[name] if name.endswith("count") \
+                else max(value, totals[name])
+    return dict(totals)
