@@ -37,13 +37,9 @@ void Piece::start() {
   holder_.submit(*this);
 }
 
-std::uint32_t Piece::get_transfer_bytes() const {
-  const bool has_data = operation_ == Operation::kRead || operation_ == Operation::kWrite;
-  return has_data ? end_bytes_ - offset_bytes_ : 0;
-}
-
 std::uint32_t Piece::get_transfer_block_count() const {
-  return get_transfer_bytes() > 0 ? write.extent.block_count : 1;
+  const bool has_data = operation_ == Operation::kRead || operation_ == Operation::kWrite;
+  return has_data ? write.extent.block_count : 1;
 }
 
 bool Piece::overlaps(const Piece& other) const {

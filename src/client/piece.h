@@ -58,8 +58,7 @@ class Piece : public replication::StripeOperation,
   void start();
 
   PendingRequest& get_pending_request() const { return pending_; }
-  // The bytes that count against the bandwidth cap, and the blocks that it occupies in queues.
-  std::uint32_t get_transfer_bytes() const;
+  // The 4 KiB equivalents that the piece counts as.
   std::uint32_t get_transfer_block_count() const;
 
   bool overlaps(const Piece& other) const;

@@ -16,6 +16,10 @@ bool has_data(const Request& request) {
   return request.operation == Operation::kRead || request.operation == Operation::kWrite;
 }
 
+std::uint32_t get_transfer_bytes(const Request& request) {
+  return has_data(request) ? request.length_bytes : 0;
+}
+
 // The next part of a request that passes the gate and the scheduler as one.
 struct Slice {
   std::uint64_t offset_bytes = 0;
@@ -88,7 +92,7 @@ Status RequestPipeline::submit(Request& request) {
   queued_.push_back(pending);
   ++request_count_;
   ++queued_request_count_;
-  if (has_data(request)) queued_bytes_ += request.length_bytes;
+  queued_bytes_ += get_transfer_bytes(request);
   link_once(context_.woken_pipelines, *this);
   return {};
 }
@@ -156,32 +160,28 @@ void RequestPipeline::issue_slice() {
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {
+  PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
-  piece.ListNode<Piece>::unlink();
-  completed_pieces_.push_back(piece);
+  active_block_count_ -= piece.get_transfer_block_count();
+  context_.pieces.destroy(piece);
+  if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
+  if (--pending.piece_count > 0 || pending.issued_bytes < pending.request.length_bytes) return;
+  pending.unlink();
+  gated_.push_back(pending);
   release_completions();
 }
 
 // After a stall, the requests in flight complete together. This gate spreads them, so that no
-// window exceeds the caps at completion either; at other times it holds nothing.
+// window exceeds the caps at completion either; at other times it holds nothing. It charges whole
+// requests, because the application sees no byte of one before its last piece.
 void RequestPipeline::release_completions() {
   const TimePoint now = context_.timers.get_time();
-  while (!completed_pieces_.empty()) {
-    Piece& piece = completed_pieces_.front();
-    PendingRequest& pending = piece.get_pending_request();
-    const bool is_last =
-        pending.piece_count == 1 && pending.issued_bytes == pending.request.length_bytes;
-    const std::uint32_t request_count = is_last ? 1 : 0;
-    const TimePoint release_time =
-        completion_gate_.get_release_time(request_count, piece.get_transfer_bytes());
+  while (!gated_.empty()) {
+    const std::uint32_t byte_count = get_transfer_bytes(gated_.front().request);
+    const TimePoint release_time = completion_gate_.get_release_time(1, byte_count);
     if (release_time > now) return context_.timers.schedule(completion_timer_, release_time);
-    completion_gate_.charge(request_count, piece.get_transfer_bytes(), now);
-
-    active_block_count_ -= piece.get_transfer_block_count();
-    --pending.piece_count;
-    context_.pieces.destroy(piece);
-    if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
-    if (is_last) complete_request(pending);
+    completion_gate_.charge(1, byte_count, now);
+    complete_request(gated_.front());
   }
 }
 
@@ -212,8 +212,8 @@ void RequestPipeline::discard_pieces() {
   if (std::exchange(is_scheduled_, false)) {
     context_.scheduler.cancel(flow_, *this, context_.timers.get_time());
   }
-  active_pieces_.splice(active_pieces_.end(), completed_pieces_);
   while (!active_pieces_.empty()) context_.pieces.destroy(active_pieces_.front());
+  issued_.splice(issued_.begin(), gated_);
   issued_.splice(issued_.end(), queued_);
 }
 

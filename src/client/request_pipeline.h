@@ -55,6 +55,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   IntrusiveList<PendingRequest, PendingRequest> queued_;  // Not yet split completely.
   IntrusiveList<PendingRequest, PendingRequest> issued_;
+  IntrusiveList<PendingRequest, PendingRequest> gated_;  // Waiting for the completion gate.
   std::uint32_t request_count_ = 0;
   std::uint32_t queued_request_count_ = 0;
   std::uint64_t queued_bytes_ = 0;
@@ -65,8 +66,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool is_scheduled_ = false;
 
   IntrusiveList<Piece, Piece> active_pieces_;
-  IntrusiveList<Piece, Piece> completed_pieces_;  // Waiting for the completion gate.
-  std::uint32_t active_block_count_ = 0;          // Of both lists.
+  std::uint32_t active_block_count_ = 0;
   OverlapTracker overlaps_;
 
   qos::CapGate completion_gate_;

@@ -21,8 +21,8 @@ class CapGate {
   CapGate(const Settings& settings, double burst);
   void set_settings(const Settings& settings);
 
-  // Returns the earliest time at which `request_count` (0 or 1) requests and `byte_count` bytes (at
-  // most kChunkBytes) may pass. It may be in the past.
+  // Returns the earliest time at which `request_count` (0 or 1) requests and `byte_count` bytes
+  // may pass. It may be in the past.
   TimePoint get_release_time(std::uint32_t request_count, std::uint32_t byte_count) const;
   // Requires get_release_time(request_count, byte_count) <= now.
   void charge(std::uint32_t request_count, std::uint32_t byte_count, TimePoint now);
