@@ -40,8 +40,6 @@ class Client {
 struct IoContextOptions {
   // Makes wait() busy-poll instead of blocking, for a thread that has a CPU to itself.
   bool is_spinning = false;
-  // Opens a connection for each volume and shard, instead of one for each shard.
-  bool is_connection_per_volume = false;
 };
 
 struct AttachOptions {

@@ -68,9 +68,8 @@ std::unique_ptr<Transport> Backend::create_transport(const std::vector<const Vol
     exports.push_back({.uri = volume->nbd_uri, .size_bytes_min = volume->group->working_set_bytes});
   }
   if (!client_) return std::make_unique<NbdTransport>(exports, is_spinning);
-  const IoContextOptions context_options{
-      .is_spinning = is_spinning, .is_connection_per_volume = options_.is_connection_per_volume};
-  return std::make_unique<NativeTransport>(*client_, context_options, names);
+  return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},
+                                           names);
 }
 
 void Backend::add_agent_failovers(std::span<VolumeResult> results) {

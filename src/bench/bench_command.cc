@@ -41,9 +41,6 @@ RunOptions get_run_options(const Arguments& arguments) {
   const bool is_nbd = arguments.interface_name == "nbd" || !options.nbd_uris.empty();
   options.interface = is_nbd ? Interface::kNbd : Interface::kNative;
   if (!arguments.cpu_list.empty()) options.cpus = config::parse_cpu_list(arguments.cpu_list);
-  if (is_nbd && options.is_connection_per_volume) {
-    throw Error(StatusCode::kInvalidArgument, "--connection-per-volume needs --interface native");
-  }
   if (!is_nbd && !options.aggressor_agent_socket.empty()) {
     throw Error(StatusCode::kInvalidArgument, "--aggressor-agent needs --interface nbd");
   }
@@ -83,8 +80,6 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--cpus", arguments->cpu_list,
                      "CPUs for the workers, which are pinned and spin if there is one for each");
   command.add_flag("--mix", run.mixes_groups, "Spread every group over all workers");
-  command.add_flag("--connection-per-volume", run.is_connection_per_volume,
-                   "Open a connection for each volume and shard, instead of one for each shard");
   command.add_option("--aggressor-agent", run.aggressor_agent_socket,
                      "Attach aggressors through the agent with this control socket");
   command

@@ -19,7 +19,6 @@ struct RunOptions {
   std::vector<std::string> nbd_uris;
   // With kNbd, the control socket of the aggressors' agent. Empty selects the victims' agent.
   std::filesystem::path aggressor_agent_socket;
-  bool is_connection_per_volume = false;
 
   // The development cluster to inject faults into. Empty selects the cluster of KEEL_CONFIG.
   std::filesystem::path cluster_directory;

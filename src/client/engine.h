@@ -14,8 +14,6 @@ namespace keel::client {
 struct EngineOptions {
   std::uint64_t random_seed = 0;  // For backoff jitter.
   std::size_t preallocated_bytes = std::size_t{8} << 20;
-  // Opens a connection for each volume and shard, instead of one for each shard.
-  bool is_connection_per_volume = false;
   // How long a shard may leave a ping unanswered, beyond its usual round-trip time.
   Duration ping_timeout = 40ms;
   // Must be the same for all clients of a cluster.

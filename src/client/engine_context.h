@@ -15,9 +15,7 @@ struct EngineContext {
   EngineContext(io::Network& network, const EngineOptions& options)
       : buffer_pool(options.preallocated_bytes),
         connection_pool(network, connections, timers,
-                        {.random_seed = options.random_seed,
-                         .ping_timeout = options.ping_timeout,
-                         .is_connection_per_volume = options.is_connection_per_volume}),
+                        {.random_seed = options.random_seed, .ping_timeout = options.ping_timeout}),
         holders{.connection_pool = connection_pool,
                 .buffer_pool = buffer_pool,
                 .read_lease = options.read_lease} {}

@@ -108,9 +108,7 @@ struct IoContext::State {
   State(Client::State& client, const IoContextOptions& options)
       : client(client),
         reactor({.is_spinning = options.is_spinning}),
-        engine(client::create_engine(
-            reactor, {.random_seed = std::random_device{}(),
-                      .is_connection_per_volume = options.is_connection_per_volume})) {
+        engine(client::create_engine(reactor, {.random_seed = std::random_device{}()})) {
     reactor.add_poller(*engine);
   }
 

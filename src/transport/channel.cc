@@ -20,7 +20,7 @@ void Channel::open(const ChannelTarget& target) {
   if (connection_ != nullptr && target.capability == target_.capability) return;
   target_ = target;
   if (connection_ == nullptr) {
-    connection_ = &pool_.get_connection(target.endpoint, target.capability.volume_id);
+    connection_ = &pool_.get_connection(target.endpoint);
     connection_->add_channel(*this);
   }
   // Otherwise the reply to the kOpen that is in flight would stand for the new capability too.

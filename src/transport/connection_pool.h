@@ -6,13 +6,13 @@
 
 namespace keel::transport {
 
-// The outgoing connections of one core. It must outlive its channels.
+// The outgoing connections of one core: one to each shard, which batches the frames of all volumes
+// (journal/shared-connections.md). It must outlive its channels.
 class ConnectionPool {
  public:
   struct Options {
     std::uint64_t random_seed = 0;
     Duration ping_timeout{};
-    bool is_connection_per_volume = false;
   };
 
   ConnectionPool(io::Network& network, ConnectionSet& connection_set, TimerQueue& timers,
@@ -23,11 +23,10 @@ class ConnectionPool {
         options_(options),
         random_(options.random_seed) {}
 
-  ShardConnection& get_connection(const Endpoint& endpoint, VolumeId volume_id) {
-    const ConnectionKey key{endpoint, options_.is_connection_per_volume ? volume_id : VolumeId{}};
-    return connections_.try_emplace(key, *this, key).first->second;
+  ShardConnection& get_connection(const Endpoint& endpoint) {
+    return connections_.try_emplace(endpoint, *this, endpoint).first->second;
   }
-  void destroy_connection(ConnectionKey key) { connections_.erase(key); }
+  void destroy_connection(Endpoint endpoint) { connections_.erase(endpoint); }
 
   io::Network& get_network() { return network_; }
   ConnectionSet& get_connection_set() { return connection_set_; }
@@ -41,7 +40,7 @@ class ConnectionPool {
   TimerQueue& timers_;
   const Options options_;
   RandomEngine random_;
-  std::map<ConnectionKey, ShardConnection> connections_;
+  std::map<Endpoint, ShardConnection> connections_;
 };
 
 }  // namespace keel::transport

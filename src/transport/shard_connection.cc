@@ -14,14 +14,14 @@ constexpr Duration kLinger = 2s;
 
 }  // namespace
 
-ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
+ShardConnection::ShardConnection(ConnectionPool& pool, const Endpoint& endpoint)
     : Connection(pool.get_connection_set(), SIZE_MAX),
       pool_(pool),
-      key_(key),
+      endpoint_(endpoint),
       detector_(pool.get_ping_timeout()),
       connect_timer_([this] { connect(); }),
       check_timer_([this] { check_liveness(); }),
-      release_timer_([this] { pool_.destroy_connection(key_); }) {
+      release_timer_([this] { pool_.destroy_connection(endpoint_); }) {
   connect();
 }
 
@@ -97,7 +97,7 @@ void ShardConnection::on_disconnect() {
 }
 
 void ShardConnection::connect() {
-  attach_socket(pool_.get_network().connect(key_.first));
+  attach_socket(pool_.get_network().connect(endpoint_));
   start_checks();
 }
 

@@ -3,20 +3,17 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
-#include <utility>
 
 #include "transport/channel.h"
 #include "transport/failure_detector.h"
 
 namespace keel::transport {
 
-using ConnectionKey = std::pair<Endpoint, VolumeId>;
-
 // The client's end of a connection to a shard, shared by channels. While it has channels, it
 // reconnects with backoff and tracks the shard's health for all of them.
 class ShardConnection final : public Connection {
  public:
-  ShardConnection(ConnectionPool& pool, const ConnectionKey& key);
+  ShardConnection(ConnectionPool& pool, const Endpoint& endpoint);
 
   void add_channel(Channel& channel);
   void remove_channel(Channel& channel);
@@ -45,7 +42,7 @@ class ShardConnection final : public Connection {
   void set_health(Health health);
 
   ConnectionPool& pool_;
-  const ConnectionKey key_;
+  const Endpoint endpoint_;
   IntrusiveList<Channel, Channel> channels_;
   absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
   std::uint32_t last_channel_id_ = 0;

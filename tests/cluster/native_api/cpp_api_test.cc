@@ -132,7 +132,7 @@ TEST_F(CppApiTest, ThreadsShareOneClient) {
   std::vector<std::jthread> threads;
   for (const std::string& name : std::span(names).first(4)) {
     threads.emplace_back([&] {
-      IoContext context(client_, {.is_connection_per_volume = true});
+      IoContext context(client_);
       Volume volume = context.attach(name);
       EXPECT_EQ(write_text(context, volume, name), StatusCode::kOk);
       EXPECT_EQ(read_text(context, volume, name.size()), name);

@@ -38,7 +38,6 @@ void draw_nodes(Random& random, Scenario& scenario) {
 }
 
 void draw_clients(Random& random, ClientOptions& client) {
-  client.engine.is_connection_per_volume = random.draw_chance(0.3);
   client.engine.ping_timeout = random.draw_from<Duration>({5ms, 40ms, 40ms});
   client.engine.read_lease = random.draw_from<Duration>({50ms, 50ms, 200ms, 2s});
   client.volume.request_count_max = random.draw_from({8, 4096, 4096, 4096});
