@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <map>
 #include <string>
@@ -46,7 +48,7 @@ class Booking {
   std::uint64_t base_iops_ = 0;
   std::uint64_t bytes_ = 0;
   std::map<std::uint64_t, std::uint64_t> replica_counts_by_shifted_iops_;
-  std::map<std::string, std::uint64_t> witness_iops_by_domain_;
+  absl::flat_hash_map<std::string, std::uint64_t> witness_iops_by_domain_;
   std::uint64_t witness_iops_max_ = 0;
 };
 

@@ -189,6 +189,7 @@ TEST_F(LeasesTest, CandidateOnAWipedStoreIsNotSwappedIn) {
 
 TEST_F(LeasesTest, LargeBatchTakesSeveralTransactions) {
   std::vector<control::HolderReport> reports;
+  reports.reserve(120);
   for (int index = 0; index < 120; ++index)
     reports.push_back(
         {make_clean_report(attach_volume(create_small_volume(std::to_string(index)).name), 1)});
