@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.h"
 #include "keel/status.h"
@@ -178,7 +179,8 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       store.node_state = record.state;
       store.is_current = stores == &record.stores;
       store.shard_index = store.is_current ? index : 0;
-      store.start_revision = record.start_revision;
+      if (std::exchange(store.start_revision, record.start_revision) != record.start_revision)
+        index_node_start(store);
       store.start_time = node.start_time;
       store.heartbeat_time = node.heartbeat_time;
     }
@@ -215,9 +217,20 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
   if (!is_added) {
     unsettled_volume_ids_.erase(volume.volume_id);
-  } else if (is_unsettled(volume)) {
-    unsettled_volume_ids_.insert(volume.volume_id);
+    unconfirmed_volume_ids_.erase(volume.volume_id);
+    return;
   }
+  if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
+  for (const StripeRecord& stripe : volume.stripes)
+    for (const Member& member : stripe.members)
+      if (is_unconfirmed(volume, get_or_create_store(member.store_id)))
+        unconfirmed_volume_ids_.insert(volume.volume_id);
+}
+
+void ClusterState::index_node_start(const StoreEntry& store) {
+  for (const auto& [member_id, record] : store.members)
+    if (is_unconfirmed(*find_volume(record.volume_id), store))
+      unconfirmed_volume_ids_.insert(record.volume_id);
 }
 
 void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,

@@ -36,6 +36,12 @@ struct StoreEntry {
   std::uint32_t outgoing_rebuild_count = 0;
 };
 
+// Returns whether the store's node has started since the holder's state was last confirmed.
+inline bool is_unconfirmed(const VolumeRecord& volume, const StoreEntry& store) {
+  return volume.lease.holder_kind != HolderKind::kNone &&
+         store.start_revision > volume.lease.confirmed_revision;
+}
+
 struct NodeEntry {
   NodeRecord record;
   TimePoint start_time;
@@ -83,6 +89,8 @@ class ClusterState {
   const VolumeRecord& get_volume(std::string_view name) const;
   // Volumes that are held for repair, or have a stripe with a candidate or that is not clean.
   const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
+  // Volumes with a member for which is_unconfirmed holds.
+  const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
 
   const std::map<std::string, NodeEntry, std::less<>>& get_nodes() const { return nodes_; }
@@ -108,6 +116,7 @@ class ClusterState {
   void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision);
   void index_volume(const VolumeRecord& volume, bool is_added);
   void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
+  void index_node_start(const StoreEntry& store);
   StoreEntry& get_or_create_store(StoreId store_id);
 
   Revision revision_{};
@@ -116,6 +125,7 @@ class ClusterState {
   VolumeMap volumes_;
   absl::flat_hash_map<VolumeId, std::shared_ptr<const VolumeRecord>> volumes_by_id_;
   std::set<VolumeId> unsettled_volume_ids_;
+  std::set<VolumeId> unconfirmed_volume_ids_;
   VolumeTotals volume_totals_;
   std::map<std::string, NodeEntry, std::less<>> nodes_;
   absl::node_hash_map<StoreId, StoreEntry> stores_;

@@ -112,11 +112,8 @@ void apply_report(const ClusterState& state, const wire::LeaseReport& report,
 }
 
 bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
-  if (volume.lease.is_report_requested) return true;
-  for (const StripeRecord& stripe : volume.stripes)
-    for (const Member& member : stripe.members)
-      if (is_unconfirmed(volume, state.get_store(member.store_id))) return true;
-  return false;
+  return volume.lease.is_report_requested ||
+         state.get_unconfirmed_volume_ids().contains(volume.volume_id);
 }
 
 }  // namespace

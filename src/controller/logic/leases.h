@@ -26,10 +26,4 @@ void end_lease(VolumeRecord& volume, bool is_releasable);
 // Returns whether a node reports corrupt blocks in one of the stripe's three members.
 bool needs_inspection(const ClusterState& state, const StripeRecord& stripe);
 
-// Returns whether the store's node has started since the holder's state was last confirmed.
-inline bool is_unconfirmed(const VolumeRecord& volume, const StoreEntry& store) {
-  return volume.lease.holder_kind != HolderKind::kNone &&
-         store.start_revision > volume.lease.confirmed_revision;
-}
-
 }  // namespace keel::controller

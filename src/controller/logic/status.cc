@@ -91,10 +91,16 @@ void count_nodes(const Context& context, ClusterStatus& status) {
 }
 
 void count_stripes(const Context& context, ClusterStatus& status) {
-  const auto is_affected = [&](const StoreEntry& store) {
-    return !context.is_up(store) || has_started_recently(context, store);
-  };
-  for (const VolumeId volume_id : find_affected_volumes(context.state, is_affected)) {
+  // A node without a heartbeat yet is a problem by itself. Right after a controller's start that is
+  // every node, and visiting their volumes would block the cache.
+  std::set<VolumeId> volume_ids =
+      find_affected_volumes(context.state, [&](const StoreEntry& store) {
+        return !store.is_current ||
+               context.get_observed_time(store.heartbeat_time) >= context.policy.node_timeout;
+      });
+  const std::set<VolumeId>& unconfirmed_ids = context.state.get_unconfirmed_volume_ids();
+  volume_ids.insert(unconfirmed_ids.begin(), unconfirmed_ids.end());
+  for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *context.state.find_volume(volume_id);
     Health worst_health = Health::kClean;
     for (const StripeRecord& stripe : volume.stripes) {
