@@ -1,9 +1,21 @@
 #include "replication/block_repair.h"
 
 namespace keel::replication {
+namespace {
+
+// A member that is being drained may hold the only good copy of a block. Giving it up is final, so
+// it must first be silent for as long as the controller by default waits for any node.
+constexpr Duration kReplacedMemberTimeout = 10min;
+
+}  // namespace
 
 bool BlockRepair::step() {
   const TimePoint now = group_.get_time();
+  const wire::Capability& capability = group_.get_grant().capability;
+  const bool is_replaced_silent =
+      capability.has_candidate() &&
+      group_.get_link(capability.replaced_slot).channel.get_health() == transport::Health::kSilent;
+  replaced_silence_start_ = is_replaced_silent ? std::min(replaced_silence_start_, now) : kNever;
   if (!is_running_) {
     if (!has_corrupt_member()) return false;
     if (now < next_round_time_) {
@@ -58,12 +70,9 @@ bool BlockRepair::has_corrupt_member() const {
 }
 
 bool BlockRepair::is_gone(const MemberLink& link) const {
-  const wire::Capability& capability = group_.get_grant().capability;
-  const transport::Health health = link.channel.get_health();
-  const bool is_being_replaced =
-      capability.has_candidate() && capability.replaced_slot == link.slot;
-  return link.is_lost || health == transport::Health::kGone ||
-         (is_being_replaced && health == transport::Health::kSilent);
+  return link.is_lost || link.channel.get_health() == transport::Health::kGone ||
+         (link.slot == group_.get_grant().capability.replaced_slot &&
+          replaced_silence_start_ <= group_.get_time() - kReplacedMemberTimeout);
 }
 
 void BlockRepair::start_attempt() {

@@ -48,6 +48,7 @@ class BlockRepair {
   std::uint64_t started_round_count_ = 0;
   std::uint64_t last_exhaustive_round_ = 0;
   TimePoint next_round_time_;
+  TimePoint replaced_silence_start_ = kNever;  // Of the member that the candidate replaces.
   Backoff round_backoff_{20ms, 2s};
 };
 
