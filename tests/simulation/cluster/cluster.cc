@@ -57,6 +57,13 @@ Cluster::Cluster(Context& context, const ClusterOptions& options)
                   [&] { return std::ranges::all_of(nodes_, &SimulatedNode::find_serving_store); });
 }
 
+std::vector<HostId> Cluster::list_hosts() const {
+  std::vector<HostId> hosts{kControllerHost};
+  for (const SimulatedNode& node : nodes_) hosts.push_back(node.get_host());
+  for (const SimulatedClient& client : clients_) hosts.push_back(client.get_host());
+  return hosts;
+}
+
 TrackedVolume& Cluster::create_volume(control::CreateVolumeRequest request, RegisterLayout layout) {
   request.name = fmt::format("volume{}", volumes_.size());
   request.request_id = request.name;

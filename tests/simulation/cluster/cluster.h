@@ -34,6 +34,7 @@ class Cluster {
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   std::deque<SimulatedClient>& get_clients() { return clients_; }
   std::deque<TrackedVolume>& get_volumes() { return volumes_; }
+  std::vector<HostId> list_hosts() const;
 
   TrackedVolume& create_volume(control::CreateVolumeRequest request, RegisterLayout layout);
   const controller::VolumeRecord& get_record(const TrackedVolume& volume) const;

@@ -43,7 +43,7 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
       if (!stores[index]) {
         stores[index] = recover_store(image != nullptr ? *image : node.draw_crash_image(random_));
       }
-      if (has_copy(host, *stores[index], {volume, write, {first, end}})) hosts.insert(host);
+      if (has_copy(node, *stores[index], {volume, write, {first, end}})) hosts.insert(host);
     }
     if (hosts.size() < 2) {
       return cluster_.get_context().report_violation(fmt::format(
@@ -115,7 +115,7 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
 }
 
 DiskChecker::Comparison DiskChecker::report_damage(const Replica& replica, Comparison damage) {
-  if (!rotten_hosts_.contains(replica.node->get_host())) {
+  if (!replica.node->has_bit_rot()) {
     cluster_.get_context().report_violation(
         fmt::format("unreadable replica: {} has no bit rot", replica.node->get_options().name));
   }
@@ -134,18 +134,20 @@ DiskChecker::BlockAddress DiskChecker::locate_block(const TrackedVolume& volume,
   return {stripe_index, layout.count_stripe_blocks(stripe_index, volume_block)};
 }
 
-bool DiskChecker::has_copy(HostId host, RecoveredStore& store, const WrittenBlock& block) {
-  const bool is_rotten = rotten_hosts_.contains(host);
-  if (!store.is_ready()) return is_rotten;
+bool DiskChecker::has_copy(const SimulatedNode& node, RecoveredStore& store,
+                           const WrittenBlock& block) {
+  const bool has_bit_rot = node.has_bit_rot();
+  if (!store.is_ready()) return has_bit_rot;
   const VolumeId volume_id = cluster_.get_record(block.volume).volume_id;
   const BlockAddress address = locate_block(block.volume, block.registers.first);
   for (store::MemberStore* const member : store.get_store().list_members()) {
     const store::MemberRecord& record = member->get_record();
     if (record.volume_id != volume_id || record.stripe_index != address.stripe_index) continue;
     const std::vector<BlockCopy> versions = store.read_versions(*member, address.stripe_block);
-    if (versions.empty()) return is_rotten;
+    if (versions.empty()) return has_bit_rot;
     for (const BlockCopy& version : versions) {
-      if (version.state == BlockState::kCorrupt ? is_rotten : is_copy(version, block)) return true;
+      if (version.state == BlockState::kCorrupt ? has_bit_rot : is_copy(version, block))
+        return true;
     }
   }
   return false;

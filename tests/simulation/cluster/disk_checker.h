@@ -18,10 +18,8 @@ class DiskChecker {
   explicit DiskChecker(Cluster& cluster)
       : cluster_(cluster), random_(cluster.get_context().random.draw()) {}
 
-  // From now on, what is unreadable on this node counts as a copy.
-  void record_bit_rot(const SimulatedNode& node) { rotten_hosts_.insert(node.get_host()); }
-
   // Reports a violation unless two nodes have each block of `write`, or a later settled version.
+  // What is unreadable on a node with bit rot counts as a copy.
   void check_two_copies(const TrackedVolume& volume, const HistoryChecker::Operation& write);
   // Requires an idle, clean volume. Reports a violation if its replicas differ in anything but the
   // effects of bit rot.
@@ -50,14 +48,13 @@ class DiskChecker {
   Comparison report_damage(const Replica& replica, Comparison damage);
   std::unique_ptr<RecoveredStore> recover_store(const DiskImage& image);
   BlockAddress locate_block(const TrackedVolume& volume, std::uint32_t register_index) const;
-  bool has_copy(HostId host, RecoveredStore& store, const WrittenBlock& block);
+  bool has_copy(const SimulatedNode& node, RecoveredStore& store, const WrittenBlock& block);
   bool is_copy(const BlockCopy& version, const WrittenBlock& block);
 
   Cluster& cluster_;
   Random random_;
   BufferPool buffer_pool_;
   std::map<VolumeId, client::BlockCipher> ciphers_;
-  std::set<HostId> rotten_hosts_;
 };
 
 }  // namespace keel::simulation

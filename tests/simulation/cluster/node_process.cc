@@ -9,6 +9,9 @@ namespace keel::simulation {
 
 using store::StoreStatus;
 
+// The time between heartbeats until the shard serves.
+constexpr Duration kStartupInterval = 50ms;
+
 NodeProcess::NodeProcess(Context& context, ControlPlane& control_plane, HostId host,
                          std::uint16_t port, DiskImage& image, const NodeOptions& options,
                          Observer& observer)
@@ -98,7 +101,7 @@ void NodeProcess::poll_heartbeat(TimePoint now) {
   }
   if (generation_commit_index_ && store_->get_durable_index() < *generation_commit_index_) return;
   generation_commit_index_.reset();
-  const Duration interval = options_.heartbeat_interval / (shard_ ? 1 : 8);
+  const Duration interval = shard_ ? options_.heartbeat_interval : kStartupInterval;
   heartbeat_time_ = now + context_.random.draw_duration(interval * 4 / 5, interval * 6 / 5);
   send_heartbeat();
 }
@@ -117,9 +120,12 @@ void NodeProcess::send_heartbeat() {
       .reconciled_revision = store_->get_reconciled_revision(),
       .statistics = shard_ ? shard_->get_statistics() : node::ShardStatistics{},
   }};
+  // The daemon gives up on a call before it makes the next one.
   control_plane_.send_heartbeat({host_, process_.get_poster()}, heartbeat_,
-                                [this, generation](const control::HeartbeatReply& reply) {
-                                  apply_directive(reply.stores.at(0), generation);
+                                [this, generation, number = heartbeat_.heartbeat_number](
+                                    const control::HeartbeatReply& reply) {
+                                  if (number == heartbeat_.heartbeat_number)
+                                    apply_directive(reply.stores.at(0), generation);
                                 });
 }
 

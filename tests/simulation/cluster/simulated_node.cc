@@ -54,6 +54,13 @@ void SimulatedNode::wipe_disk() {
   replace_disk(std::move(image));
 }
 
+void SimulatedNode::on_format() {
+  if (!has_bit_rot_ && lost_images_.empty()) {
+    context_.report_violation(fmt::format("store lost: {} had no disk fault", options_.name));
+  }
+  lost_images_.push_back(image_);
+}
+
 // The daemon exits and is restarted. If its device has unreadable blocks, an operator replaces it.
 void SimulatedNode::on_store_failure() {
   context_.loop.schedule({}, [this, start_number = start_count_] {

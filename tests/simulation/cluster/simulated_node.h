@@ -39,6 +39,9 @@ class SimulatedNode final : private NodeProcess::Observer {
   // Both require that the node is not running.
   void replace_disk(DiskImage image);
   void wipe_disk();
+  // Without bit rot or a replaced disk, it is a violation if the node discards its store.
+  void record_bit_rot() { has_bit_rot_ = true; }
+  bool has_bit_rot() const { return has_bit_rot_; }
 
   // These last until the next call or crash.
   void set_paused(bool is_paused);
@@ -46,7 +49,7 @@ class SimulatedNode final : private NodeProcess::Observer {
   void set_device_options(const DeviceOptions& options);
 
  private:
-  void on_format() override { lost_images_.push_back(image_); }
+  void on_format() override;
   void on_store_failure() override;
 
   Context& context_;
@@ -56,6 +59,7 @@ class SimulatedNode final : private NodeProcess::Observer {
   std::uint16_t port_ = 7500;
   DiskImage image_;
   std::vector<DiskImage> lost_images_;
+  bool has_bit_rot_ = false;
   std::uint64_t start_count_ = 0;
   std::unique_ptr<NodeProcess> process_;
 };

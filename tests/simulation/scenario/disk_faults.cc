@@ -43,18 +43,16 @@ void DiskFaults::corrupt_blocks(SimulatedNode& node) {
   DiskImage& image = node.get_image();
   const double probability = random.draw_from({0.05, 0.2, 0.5});
   // Damaged metadata loses the whole store, which would hide what corrupt data blocks cause.
-  const std::uint64_t first_block =
-      random.draw_chance(0.3) ? 0 : 2 + node.get_options().store.log_bytes / kBlockBytes;
+  const bool is_data_only = random.draw_chance(0.85);
   std::array<std::byte, kBlockBytes> old_bytes;
   std::array<std::byte, kBlockBytes> bytes;
   for (const std::uint64_t block : snapshot->image.list_written_blocks()) {
-    if (block < first_block || !random.draw_chance(probability) ||
+    if (!random.draw_chance(is_data_only ? probability : probability / 4) ||
         block >= image.get_size_bytes() / kBlockBytes || !image.read_block(block, bytes) ||
         !snapshot->image.read_block(block, old_bytes) || bytes != old_bytes) {
       continue;
     }
-    // Map pages are mostly zeros, and encrypted data is not.
-    if (first_block != 0 && std::ranges::count(bytes, std::byte{}) > kBlockBytes / 8) continue;
+    if (is_data_only && !image.has_dense_data(block)) continue;
     context_.trace("{}: device block {} is corrupt", node.get_options().name, block);
     random.draw_chance(0.3)
         ? image.mark_unreadable(block)
@@ -64,7 +62,7 @@ void DiskFaults::corrupt_blocks(SimulatedNode& node) {
 
 bool DiskFaults::allow_read_errors(SimulatedNode& node) {
   if (!claim_fault_budget(node)) return false;
-  disk_checker_.record_bit_rot(node);
+  node.record_bit_rot();
   return true;
 }
 

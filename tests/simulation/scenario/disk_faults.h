@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <vector>
 
-#include "simulation/cluster/disk_checker.h"
+#include "simulation/cluster/cluster.h"
 
 namespace keel::simulation {
 
@@ -11,11 +13,11 @@ namespace keel::simulation {
 // damaged data that some stripe may still depend on. A fault outside the model does nothing.
 class DiskFaults {
  public:
-  DiskFaults(Cluster& cluster, DiskChecker& disk_checker)
-      : cluster_(cluster), context_(cluster.get_context()), disk_checker_(disk_checker) {}
+  explicit DiskFaults(Cluster& cluster) : cluster_(cluster), context_(cluster.get_context()) {}
 
   // Whether every stripe would still have two intact members without `node`.
   bool can_lose(const SimulatedNode& node) const;
+  bool has_damaged_any() const { return !affected_stores_.empty(); }
   // Whether a store with this identifier was wiped or rolled back.
   bool is_lost(StoreId store_id) const { return lost_store_ids_.contains(store_id); }
 
@@ -46,7 +48,6 @@ class DiskFaults {
 
   Cluster& cluster_;
   Context& context_;
-  DiskChecker& disk_checker_;
   std::map<HostId, std::vector<Snapshot>> snapshots_;
   std::map<StoreId, HostId> affected_stores_;
   std::set<StoreId> lost_store_ids_;

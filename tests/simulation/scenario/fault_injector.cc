@@ -130,13 +130,6 @@ TrackedVolume& FaultInjector::choose_volume() {
   return choose_element(cluster_.get_volumes(), random_);
 }
 
-std::vector<HostId> FaultInjector::list_hosts() const {
-  std::vector<HostId> hosts{kControllerHost};
-  for (const SimulatedNode& node : cluster_.get_nodes()) hosts.push_back(node.get_host());
-  for (const SimulatedClient& client : cluster_.get_clients()) hosts.push_back(client.get_host());
-  return hosts;
-}
-
 void FaultInjector::block_hosts(HostId host, const std::vector<HostId>& peers) {
   const int direction = random_.draw_from({-1, 0, 0, 0, 1});
   std::vector<std::pair<HostId, HostId>> links;

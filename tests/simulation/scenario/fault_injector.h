@@ -34,7 +34,6 @@ class FaultInjector {
   SimulatedNode& choose_node();
   SimulatedClient& choose_client();
   TrackedVolume& choose_volume();
-  std::vector<HostId> list_hosts() const;
   void block_hosts(HostId host, const std::vector<HostId>& peers);
   void schedule_restart(SimulatedNode& node);
   void schedule_attach(TrackedVolume& volume);

@@ -49,7 +49,7 @@ void FaultInjector::pause_node() {
 
 void FaultInjector::isolate_host() {
   block_hosts(random_.draw_chance(0.75) ? choose_node().get_host() : choose_client().get_host(),
-              list_hosts());
+              cluster_.list_hosts());
 }
 
 void FaultInjector::partition_link() {
@@ -176,7 +176,7 @@ void FaultInjector::force_takeover() {
 void FaultInjector::force_partitioned_takeover() {
   const HostId old_host = choose_client().get_host();
   const HostId node = choose_node().get_host();
-  std::vector<HostId> other_hosts = list_hosts();
+  std::vector<HostId> other_hosts = cluster_.list_hosts();
   std::erase(other_hosts, old_host);
   std::erase(other_hosts, node);
   block_hosts(old_host, other_hosts);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/cluster/disk_checker.h"
 #include "simulation/scenario/disk_faults.h"
 
 namespace keel::simulation {

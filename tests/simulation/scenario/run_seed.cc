@@ -15,7 +15,7 @@ class Run {
         scenario_(scenario),
         cluster_(context, scenario.cluster),
         disk_checker_(cluster_),
-        disk_faults_(cluster_, disk_checker_),
+        disk_faults_(cluster_),
         workload_(cluster_, scenario.workload),
         fault_injector_(cluster_, scenario, workload_, disk_faults_),
         progress_checker_(cluster_, disk_checker_, disk_faults_) {}
@@ -23,11 +23,14 @@ class Run {
   void execute() {
     if (context_.get_violation()) return;
     create_volumes();
+    if (scenario_.has_old_data) write_old_data();
     workload_.start(scenario_.fault_period);
     fault_injector_.start();
     cluster_.run_for(scenario_.fault_period);
     workload_.stop();
     fault_injector_.stop();
+    // Trims free a full store only while two members can still accept a view.
+    if (scenario_.exceeds_space_reserve || disk_faults_.has_damaged_any()) add_space();
     if (context_.random.draw_chance(0.3) && !check_service_without_one_node()) return;
     // A full store may need trims before its replicas can catch up.
     const bool is_service_first = scenario_.has_small_stores || context_.random.draw_chance(0.7);
@@ -49,7 +52,27 @@ class Run {
       };
       cluster_.get_clients().front().create_session(volume).request_lease();
     }
-    cluster_.run_for(5ms);
+    cluster_.run_until(
+        [&] { return !cluster_.list_holders(cluster_.get_volumes().back()).empty(); }, 1s);
+  }
+
+  // Rollbacks and bit rot need data from before a heartbeat.
+  void write_old_data() {
+    for (TrackedVolume& volume : cluster_.get_volumes()) {
+      for (LeaseSession* session : cluster_.list_holders(volume)) {
+        session->submit({Operation::kWrite, volume.layout.get_window(0)}, [](const auto&) {});
+      }
+    }
+    workload_.submit_burst();
+    cluster_.run_for(50ms);
+    disk_faults_.take_snapshots();
+    cluster_.run_for(scenario_.cluster.node.heartbeat_interval * 5 / 4);
+  }
+
+  void add_space() {
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      node.get_image().set_size_limit(ClusterOptions{}.disk_limit_bytes);
+    }
   }
 
   // A write waits for a full witness, so small stores are not required to serve without a node.

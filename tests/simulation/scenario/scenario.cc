@@ -75,6 +75,7 @@ Scenario draw_scenario(Random& random) {
   Scenario scenario;
   scenario.has_small_stores = random.draw_chance(0.04);
   scenario.has_bit_rot = random.draw_chance(0.12);
+  scenario.has_old_data = scenario.has_bit_rot || random.draw_chance(0.2);
   draw_nodes(random, scenario);
   draw_clients(random, scenario.cluster.client);
   scenario.network = {.latency = draw_latency(random),
@@ -97,9 +98,9 @@ Scenario draw_scenario(Random& random) {
     scenario.cluster.disk_bytes = 0;
     scenario.cluster.disk_limit_bytes =
         scenario.cluster.node.store.log_bytes + random.draw_between(220, 330) * kBlockBytes;
-    // A shard reserves space for the writes in flight, but at most a quarter of its store.
-    scenario.workload.queue_depth_max = 2;
-    scenario.workload.request_block_count_max = 8;
+    scenario.exceeds_space_reserve = random.draw_chance(0.5);
+    if (!scenario.exceeds_space_reserve) scenario.workload.queue_depth_max = 2;
+    scenario.workload.request_block_count_max = scenario.exceeds_space_reserve ? 16 : 8;
     scenario.workload.burst_count = 24;
     scenario.workload.burst_request_count_max = 16;
     scenario.workload.read_probability = 0.2;

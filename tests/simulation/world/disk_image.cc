@@ -57,6 +57,12 @@ std::vector<std::uint64_t> DiskImage::list_written_blocks() const {
   return block_indexes;
 }
 
+bool DiskImage::has_dense_data(std::uint64_t block_index) const {
+  Block block;
+  read_block(block_index, block);
+  return std::ranges::count(block, std::byte{}) < kBlockBytes / 64;
+}
+
 void DiskImage::flip_bit(std::uint64_t block_index, std::uint32_t bit_index) {
   Block block;
   if (!read_block(block_index, block)) return;

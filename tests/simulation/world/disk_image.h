@@ -30,6 +30,8 @@ class DiskImage {
   bool read_block(std::uint64_t block_index, MutableBytes destination) const;
   void write_block(std::uint64_t block_index, Bytes source);
   std::vector<std::uint64_t> list_written_blocks() const;
+  // Whether few of the block's bytes are zero. That tells encrypted data from a store's metadata.
+  bool has_dense_data(std::uint64_t block_index) const;
 
   // Media faults, which last until the block is overwritten.
   void flip_bit(std::uint64_t block_index, std::uint32_t bit_index);

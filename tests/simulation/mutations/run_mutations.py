@@ -1,0 +1,114 @@
+#!/usr/bin/env python3
+"""Checks that the simulator detects each deliberate bug of mutations.toml.
+
+The bugs are applied one at a time to a copy of the source, so the work tree is never modified.
+"""
+
+import argparse
+import dataclasses
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[2]
+BASELINE_NAME = "unmutated_simulator"
+
+
+@dataclasses.dataclass
+class Mutation:
+    name: str
+    file: str
+    find: str
+    replace: str
+
+    def apply(self, text: str) -> str:
+        """Returns the mutated text. Exits unless `find` occurs exactly once in `text`."""
+        pattern = r"\s*".join(re.escape(word) for word in self.find.split())
+        mutated_text, match_count = re.subn(pattern, lambda _: self.replace, text)
+        if match_count != 1:
+            sys.exit(f"{self.name}: `find` occurs {match_count} times in {self.file}; expected 1")
+        return mutated_text
+
+
+def load_mutations(names: list[str]) -> list[Mutation]:
+    definitions = tomllib.loads((SCRIPT_DIRECTORY / "mutations.toml").read_text())
+    if unknown_names := set(names) - set(definitions):
+        sys.exit(f"mutations.toml does not define {', '.join(sorted(unknown_names))}")
+    return [Mutation(name, **definitions[name]) for name in names or definitions]
+
+
+def run_build_command(*command: str | Path) -> None:
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode != 0:
+        sys.exit(result.stdout + result.stderr)
+
+
+def configure_copy(directory: Path) -> None:
+    shutil.copytree(SOURCE_DIRECTORY, directory, dirs_exist_ok=True, copy_function=shutil.copy,
+                    ignore=shutil.ignore_patterns(".git", "build", "build-*"))
+    run_build_command("cmake", "-S", directory, "-B", directory / "build", "-G", "Ninja",
+                      "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache",
+                      # A mutation may leave a variable unused.
+                      "-DCMAKE_CXX_FLAGS=-w")
+
+
+def build_simulator(directory: Path, job_count: int) -> Path:
+    run_build_command("ninja", "-C", directory / "build", f"-j{job_count}", "keel_simulator")
+    return directory / "build/bin/keel_simulator"
+
+
+def find_failure(directory: Path, options: argparse.Namespace) -> str | None:
+    """Builds and runs the simulator. Returns the failure of the lowest seed, if any failed."""
+    output = subprocess.run(
+        [build_simulator(directory, options.jobs), f"--count={options.seeds}",
+         f"--jobs={options.jobs}", "--max-failures=1"], capture_output=True, text=True).stdout
+    failures = re.findall(r"^seed (\d+): ([^:\n]*)", output, re.MULTILINE)
+    if not failures:
+        return None
+    seed, kind = min(failures, key=lambda failure: int(failure[0]))
+    if subprocess.run([directory / BASELINE_NAME, f"--seed={seed}"], capture_output=True).returncode:
+        sys.exit(f"seed {seed} fails without any mutation; fix that first")
+    return f"seed {seed}: {kind}"
+
+
+def detect_mutation(mutation: Mutation, directory: Path, options: argparse.Namespace) -> bool:
+    path = directory / mutation.file
+    original_text = path.read_text()
+    path.write_text(mutation.apply(original_text))
+    try:
+        failure = find_failure(directory, options)
+    finally:
+        path.write_text(original_text)
+    print(f"{mutation.name:30} {failure or 'NOT DETECTED'}", flush=True)
+    return failure is not None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the mutations to apply; default: all")
+    parser.add_argument("--seeds", type=int, default=100_000, help="the most seeds for each")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--directory", type=Path, help="keeps the copy here, for later runs")
+    options = parser.parse_args()
+
+    mutations = load_mutations(options.names)
+    for mutation in mutations:
+        mutation.apply((SOURCE_DIRECTORY / mutation.file).read_text())
+    with tempfile.TemporaryDirectory(prefix="keel-mutations-") as temporary_directory:
+        directory = options.directory or Path(temporary_directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        configure_copy(directory)
+        shutil.copy(build_simulator(directory, options.jobs), directory / BASELINE_NAME)
+        detected_count = sum(detect_mutation(each, directory, options) for each in mutations)
+    print(f"{detected_count} of {len(mutations)} mutations detected")
+    return 0 if detected_count == len(mutations) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,289 @@
+// Schedules that each break a protocol without one particular rule.
+
+#include "replication/member.h"
+#include "simulation/tests/script_fixture.h"
+
+namespace keel::simulation {
+namespace {
+
+class ScheduleTest : public ScriptFixture {
+ protected:
+  // H1 starts in a clean view, in which x=1 is settled on both replicas.
+  explicit ScheduleTest(Duration heartbeat_interval = 200ms) : ScriptFixture(heartbeat_interval) {
+    read(first_, kX);
+    wait_until_clean(first_);
+  }
+
+  // x=2 reaches only B and H1 crashes. H2 takes over with A+W, and reads 1.
+  LeaseSession& take_over_without_last_write() {
+    partition(h1_.get_host(), a_.get_host());
+    start_request(first_, Operation::kWrite, kX);
+    cluster_.run_for(10ms);
+    EXPECT_EQ(get_member(b_).get_tail_size(), 1);
+    h1_.crash(CrashKind::kPowerLoss);
+    isolate(b_);
+    LeaseSession& second = attach(h2_);
+    EXPECT_EQ(read(second, kX), x1_);
+    return second;
+  }
+
+  void expect_older_value_at_third_holder() {
+    h2_.crash(CrashKind::kKill);
+    a_.crash(CrashKind::kKill);
+    reconnect(b_);
+    EXPECT_EQ(read(attach(h3_), kX), x1_);
+  }
+
+  // Returns what `block` holds on B, once B has rejoined and the witness has dropped its blocks.
+  ContentId read_from_rejoined_replica(std::uint32_t block) {
+    wait_until_clean(first_);
+    a_.crash(CrashKind::kKill);
+    cluster_.run_for(10ms);
+    return read(first_, block);
+  }
+
+  // H1 keeps its read lease and reaches only A, which no later holder reaches.
+  void leave_first_holder_with_one_replica() {
+    for (const HostId host : {b_.get_host(), w_.get_host(), kControllerHost}) {
+      context_.network.block_link(host, h1_.get_host());
+    }
+    partition(h2_.get_host(), a_.get_host());
+    partition(h3_.get_host(), a_.get_host());
+  }
+
+  static const store::MemberState& get_state(const SimulatedNode& node) {
+    return get_member(node).get_state();
+  }
+
+  LeaseSession& first_ = attach(h1_);
+  const ContentId x1_ = write(first_, kX);
+};
+
+TEST_F(ScheduleTest, UnsettledWriteDoesNotOverwriteTheOlderBlock) {
+  LeaseSession& second = take_over_without_last_write();
+  a_.crash(CrashKind::kKill);
+  reconnect(b_);
+  EXPECT_EQ(read(second, kX), x1_);
+}
+
+TEST_F(ScheduleTest, AbandonedCleanViewKeepsTheDelta) {
+  isolate(b_);
+  write(first_, kY);
+  const Sequence delta_base = get_state(w_).delta_base;
+  reconnect(b_);
+  wait_for_probe(Probe::kSyncCompleted, b_.get_host());
+  b_.set_device_hung(true);
+  const ContentId x2 = write(first_, kX);
+  partition(a_.get_host(), b_.get_host());
+  b_.set_device_hung(false);
+  wait_for_probe(Probe::kViewAccepted, a_.get_host());
+  const ViewId clean_view_id = get_state(a_).accepted_view_id;
+  wait_for_probe(Probe::kViewAccepted, w_.get_host());
+  EXPECT_EQ(get_state(b_).promised_view_id, clean_view_id);
+  EXPECT_LT(get_state(b_).accepted_view_id, clean_view_id);
+  EXPECT_EQ(get_state(w_).delta_base, delta_base);
+  a_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
+TEST_F(ScheduleTest, ForwardedWriteDoesNotHideAMissedOne) {
+  isolate(b_);
+  const ContentId x2 = write(first_, kX);
+  heal(h1_.get_host(), b_.get_host());
+  cluster_.run_for(1500ms);
+  write(first_, kY);
+  wait_for_probe(Probe::kReplicaMerge, b_.get_host());
+  reconnect(b_);
+  EXPECT_EQ(read_from_rejoined_replica(kX), x2);
+}
+
+TEST_F(ScheduleTest, SyncDoesNotClaimAWriteBehindItsScan) {
+  isolate(b_);
+  write(first_, kY);
+  reconnect(b_);
+  wait_for_probe(Probe::kReplicaListed, a_.get_host());
+  partition(a_.get_host(), b_.get_host());
+  const ContentId x2 = write(first_, kX);
+  read(first_, kX);
+  heal(a_.get_host(), b_.get_host());
+  wait_for_probe(Probe::kSyncCompleted, b_.get_host());
+  EXPECT_LT(get_state(b_).settled_through, get_state(a_).settled_through);
+  EXPECT_EQ(read_from_rejoined_replica(kX), x2);
+}
+
+TEST_F(ScheduleTest, SyncSurvivesASourceThatForgetsASettle) {
+  isolate(b_);
+  const ContentId x2 = write(first_, kX);
+  reconnect(b_);
+  wait_for_probe(Probe::kReplicaListed, a_.get_host());
+  a_.crash(CrashKind::kPowerLoss);
+  a_.start();
+  EXPECT_EQ(read_from_rejoined_replica(kX), x2);
+}
+
+TEST_F(ScheduleTest, HalfAcceptedViewKeepsTheAcknowledgedTail) {
+  const ContentId x2 = write(first_, kX);
+  h1_.crash(CrashKind::kKill);
+  attach(h2_);
+  partition(h2_.get_host(), b_.get_host());
+  wait_for_probe(Probe::kViewAccepted, a_.get_host());
+  h2_.crash(CrashKind::kPowerLoss);
+  isolate(b_);
+  EXPECT_EQ(get_member(a_).get_tail_size(), 1);
+  EXPECT_EQ(read(attach(h3_), kX), x2);
+}
+
+// A connection never duplicates a frame, so the message goes to the member directly.
+TEST_F(ScheduleTest, RepeatedAcceptKeepsTheTail) {
+  write(first_, kX);
+  replication::Member member{get_member(a_)};
+  EXPECT_EQ(member.accept({.view_id = get_state(a_).accepted_view_id}, 0), wire::Result::kOk);
+  EXPECT_EQ(get_member(a_).get_tail_size(), 1);
+}
+
+TEST_F(ScheduleTest, LongerTailOfAnOlderViewIsNotAdopted) {
+  take_over_without_last_write();
+  expect_older_value_at_third_holder();
+}
+
+TEST_F(ScheduleTest, LaterWriteDoesNotSettleAnAbandonedOne) {
+  LeaseSession& second = take_over_without_last_write();
+  write(second, kY);
+  read(second, kY);
+  expect_older_value_at_third_holder();
+}
+
+TEST_F(ScheduleTest, StaleReplicaLearnsATrimFromTheOtherReplica) {
+  isolate(b_);
+  execute_request(first_, Operation::kTrim, kX);
+  reconnect(b_);
+  EXPECT_EQ(read_from_rejoined_replica(kX), ContentId::kZeros);
+}
+
+TEST_F(ScheduleTest, StaleReplicaLearnsATrimFromTheWitness) {
+  isolate(b_);
+  execute_request(first_, Operation::kTrim, kX);
+  a_.crash(CrashKind::kKill);
+  reconnect(b_);
+  EXPECT_EQ(read(first_, kX), ContentId::kZeros);
+}
+
+TEST_F(ScheduleTest, UnansweredSwapDefersFailover) {
+  cluster_.set_node_state(b_, control::NodeState::kDraining);
+  wait_for_probe(Probe::kSwapRequested, h1_.get_host());
+  context_.network.block_link(kControllerHost, h1_.get_host());
+  partition(kControllerHost, b_.get_host());
+  wait_for_probe(Probe::kSwapApplied, c_.get_host());
+  const ViewId view_id = get_state(w_).promised_view_id;
+  partition(h1_.get_host(), a_.get_host());
+  const PendingOutcome outcome = start_request(first_, Operation::kWrite, kY);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(outcome->has_value());
+  EXPECT_EQ(get_state(w_).promised_view_id, view_id);
+  isolate(w_);
+  EXPECT_EQ(read(attach(h2_), kX), x1_);
+}
+
+TEST_F(ScheduleTest, DrainedReplicaLeavesThePairBeforeTheSwap) {
+  cluster_.set_node_state(b_, control::NodeState::kDraining);
+  wait_for_probe(Probe::kSwapRequested, h1_.get_host());
+  EXPECT_EQ(get_state(w_).accepted_view_id, get_state(a_).accepted_view_id);
+  EXPECT_LT(get_state(b_).accepted_view_id, get_state(a_).accepted_view_id);
+}
+
+TEST_F(ScheduleTest, EarlyDetachDoesNotSpareTheNextHolderItsWait) {
+  leave_first_holder_with_one_replica();
+  LeaseSession& second = attach(h2_);
+  second.start_detach(1s);
+  wait_until([&] { return second.is_finished(); });
+  write(attach(h3_), kX);
+  const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(outcome->has_value());
+}
+
+TEST_F(ScheduleTest, ReadWaitsForAnOverlappingWriteThatWasAdopted) {
+  leave_first_holder_with_one_replica();
+  start_request(first_, Operation::kWrite, kX);
+  cluster_.run_for(5ms);
+  h1_.set_paused(true);
+  EXPECT_NE(read(attach(h2_), kX), x1_);
+  h1_.set_paused(false);
+  const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(outcome->has_value());
+}
+
+TEST_F(ScheduleTest, PromiseSurvivesARestart) {
+  partition(h1_.get_host(), kControllerHost);
+  isolate(w_);
+  partition(h2_.get_host(), a_.get_host());
+  start_attach(h2_);
+  cluster_.run_for(10ms);
+  h2_.crash(CrashKind::kPowerLoss);
+  b_.crash(CrashKind::kPowerLoss);
+  b_.start();
+  EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code,
+            StatusCode::kFenced);
+}
+
+TEST_F(ScheduleTest, WipedReplicaDoesNotAnswerForItsMember) {
+  h1_.crash(CrashKind::kKill);
+  b_.crash(CrashKind::kKill);
+  b_.wipe_disk();
+  b_.start();
+  isolate(a_);
+  const PendingOutcome outcome = start_request(start_attach(h2_), Operation::kRead, kX);
+  cluster_.run_for(3s);
+  EXPECT_FALSE(outcome->has_value());
+  reconnect(a_);
+  EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+TEST_F(ScheduleTest, DrainedReplicaThatIsBrieflySilentStillRepairsABlock) {
+  cluster_.run_for(2s);
+  a_.record_bit_rot();
+  DiskImage& image = a_.get_image();
+  for (const std::uint64_t block : image.list_written_blocks()) {
+    if (image.has_dense_data(block)) image.flip_bit(block, 0);
+  }
+  isolate(b_);
+  cluster_.set_node_state(b_, control::NodeState::kDraining);
+  const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(3s);
+  reconnect(b_);
+  EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+// No heartbeat falls between the snapshot and the rollback, so the controller cannot detect it.
+class ShortRollbackTest : public ScheduleTest {
+ protected:
+  ShortRollbackTest() : ScheduleTest(10s) {
+    const DiskImage snapshot = b_.get_image();
+    x2_ = write(first_, kX);
+    b_.crash(CrashKind::kPowerLoss);
+    b_.replace_disk(snapshot);
+    b_.start();
+    wait_until([&] { return b_.find_serving_store() != nullptr; });
+    EXPECT_EQ(context_.get_probe_count(Probe::kStoreRefused), 0);
+  }
+
+  ContentId x2_{};
+};
+
+TEST_F(ShortRollbackTest, HolderHasTheMemberReplaced) {
+  const MemberId member_id = get_stripe().members[1].member_id;
+  write(first_, kY);
+  wait_until([&] { return get_stripe().members[1].member_id != member_id; });
+  EXPECT_EQ(read_from_rejoined_replica(kX), x2_);
+}
+
+TEST_F(ShortRollbackTest, TakeoverWaitsForTheThirdPromise) {
+  h1_.crash(CrashKind::kKill);
+  a_.set_paused(true);
+  context_.loop.schedule(30ms, [&] { a_.set_paused(false); });
+  EXPECT_EQ(read(attach(h2_), kX), x2_);
+}
+
+}  // namespace
+}  // namespace keel::simulation

@@ -1,0 +1,130 @@
+#include "simulation/tests/script_fixture.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <stdexcept>
+
+namespace keel::simulation {
+namespace {
+
+constexpr Duration kWaitTimeout = 60s;
+
+TraceSink make_trace_sink() {
+  if (std::getenv("KEEL_SIMULATION_TRACE") == nullptr) return {};
+  return [](std::string_view line) { fmt::print("{}\n", line); };
+}
+
+ClusterOptions make_options(Duration heartbeat_interval) {
+  ClusterOptions options;
+  options.node_count = 4;
+  options.node.heartbeat_interval = heartbeat_interval;
+  options.policy.node_timeout = 25 * heartbeat_interval;
+  return options;
+}
+
+SimulatedNode& find_spare_node(Cluster& cluster, std::initializer_list<SimulatedNode*> used_nodes) {
+  return *std::ranges::find_if(cluster.get_nodes(), [&](const SimulatedNode& node) {
+    return std::ranges::count(used_nodes, &node) == 0;
+  });
+}
+
+}  // namespace
+
+ScriptFixture::ScriptFixture(Duration heartbeat_interval)
+    : context_(1, make_trace_sink()),
+      cluster_(context_, make_options(heartbeat_interval)),
+      volume_(cluster_.create_volume({.stripe_count = 1}, {16, 1, 16, context_.random})),
+      a_(cluster_.get_store_node(get_stripe().members[0].store_id)),
+      b_(cluster_.get_store_node(get_stripe().members[1].store_id)),
+      w_(cluster_.get_store_node(get_stripe().members[wire::kWitnessSlot].store_id)),
+      c_(find_spare_node(cluster_, {&a_, &b_, &w_})),
+      h1_(cluster_.get_clients()[0]),
+      h2_(cluster_.get_clients()[1]),
+      h3_(cluster_.get_clients()[2]) {
+  volume_.on_acknowledgement = [this](const HistoryChecker::Operation& write) {
+    disk_checker_.check_two_copies(volume_, write);
+  };
+}
+
+void ScriptFixture::TearDown() { EXPECT_EQ(context_.get_violation(), std::nullopt); }
+
+LeaseSession& ScriptFixture::start_attach(SimulatedClient& client) {
+  LeaseSession& session = client.create_session(volume_);
+  session.request_lease();
+  wait_until([&] { return session.is_holding(); });
+  return session;
+}
+
+LeaseSession& ScriptFixture::attach(SimulatedClient& client) {
+  LeaseSession& session = start_attach(client);
+  wait_until([&] { return volume_.history.get_serving_epoch() == session.get_epoch(); });
+  return session;
+}
+
+ScriptFixture::PendingOutcome ScriptFixture::start_request(LeaseSession& holder,
+                                                           Operation operation,
+                                                           std::uint32_t block) {
+  auto pending = std::make_shared<std::optional<RequestOutcome>>();
+  holder.submit(
+      {operation, RegisterLayout::get_block_registers(block * RegisterLayout::kBlockRegisterCount)},
+      [pending](const RequestOutcome& outcome) { *pending = outcome; });
+  return pending;
+}
+
+RequestOutcome ScriptFixture::wait_for_outcome(const PendingOutcome& outcome) {
+  wait_until([&] { return outcome->has_value(); });
+  return **outcome;
+}
+
+ContentId ScriptFixture::execute_request(LeaseSession& holder, Operation operation,
+                                         std::uint32_t block) {
+  const RequestOutcome outcome = wait_for_outcome(start_request(holder, operation, block));
+  EXPECT_EQ(outcome.code, StatusCode::kOk);
+  return outcome.content_id;
+}
+
+void ScriptFixture::wait_until(const std::function<bool()>& condition) {
+  if (!cluster_.run_until(condition, kWaitTimeout)) {
+    throw std::runtime_error(context_.get_violation().value_or(
+        "a wait timed out; set KEEL_SIMULATION_TRACE=1 to print the trace"));
+  }
+}
+
+void ScriptFixture::wait_for_probe(Probe probe, HostId host) {
+  const auto is_reached = std::make_shared<bool>(false);
+  context_.on_probe = [=](Probe reached_probe, HostId reached_host) {
+    *is_reached |= reached_probe == probe && reached_host == host;
+  };
+  wait_until([&] { return *is_reached; });
+}
+
+void ScriptFixture::wait_until_clean(const LeaseSession& holder) {
+  wait_until([&] { return holder.is_clean(); });
+}
+
+void ScriptFixture::partition(HostId first, HostId second) {
+  context_.network.block_link(first, second);
+  context_.network.block_link(second, first);
+}
+
+void ScriptFixture::heal(HostId first, HostId second) {
+  context_.network.unblock_link(first, second);
+  context_.network.unblock_link(second, first);
+}
+
+void ScriptFixture::isolate(const SimulatedNode& node) {
+  for (const HostId host : cluster_.list_hosts()) {
+    if (host != kControllerHost) partition(node.get_host(), host);
+  }
+  context_.network.reset_connections(node.get_host(), 1);
+}
+
+void ScriptFixture::reconnect(const SimulatedNode& node) {
+  for (const HostId host : cluster_.list_hosts()) heal(node.get_host(), host);
+}
+
+store::MemberStore& ScriptFixture::get_member(const SimulatedNode& node) {
+  return *node.find_serving_store()->list_members().at(0);
+}
+
+}  // namespace keel::simulation
