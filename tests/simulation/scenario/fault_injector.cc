@@ -48,6 +48,11 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }
+  // Takeovers have the narrowest races, so some runs have little else.
+  if (random_.draw_chance(0.1)) {
+    enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size(),
+                           &Self::force_partitioned_takeover);
+  }
   if (scenario.has_bit_rot) {
     enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size() / 2, &Self::corrupt_disk);
     if (random_.draw_chance(0.3)) enabled_faults_.push_back(&Self::fail_device_reads);
@@ -90,26 +95,34 @@ void FaultInjector::handle_probe(Probe probe, HostId host) {
 }
 
 void FaultInjector::schedule_fault(std::optional<HostId> focus) {
-  const Duration round_trip =
-      2 * scenario_.network.latency.maximum + scenario_.cluster.node.device.latency.maximum;
-  const Duration delay = random_.draw_duration({}, round_trip * random_.draw_from({0, 1, 1, 4}));
-  context_.loop.schedule(delay, [this, focus] {
+  context_.loop.schedule(draw_short_delay(), [this, focus] {
     if (is_stopped_) return;
     focus_ = random_.draw_chance(0.5) ? focus : std::nullopt;
     (this->*choose_element(enabled_faults_, random_))();
   });
 }
 
-void FaultInjector::schedule_undo(std::function<void()> undo) {
+void FaultInjector::schedule_undo(std::function<void()> undo, std::optional<Duration> duration) {
+  if (is_stopped_) return undo();
   pending_undos_.emplace(++undo_count_, std::move(undo));
-  const Duration duration =
-      random_.draw_duration({}, scenario_.fault_duration_max / random_.draw_from({1, 1, 8, 100}));
-  context_.loop.schedule(duration, [this, number = undo_count_] {
-    if (auto entry = pending_undos_.extract(number)) {
-      entry.mapped()();
-      if (random_.draw_chance(0.3)) workload_.submit_burst();
-    }
-  });
+  context_.loop.schedule(duration ? *duration : draw_fault_duration(),
+                         [this, number = undo_count_] {
+                           if (auto entry = pending_undos_.extract(number)) {
+                             entry.mapped()();
+                             if (random_.draw_chance(0.3)) workload_.submit_burst();
+                           }
+                         });
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  return random_.draw_duration({},
+                               scenario_.fault_duration_max / random_.draw_from({1, 1, 8, 100}));
+}
+
+Duration FaultInjector::draw_short_delay() {
+  const Duration write_latency =
+      2 * scenario_.network.latency.maximum + scenario_.cluster.node.device.latency.maximum;
+  return random_.draw_duration({}, write_latency * random_.draw_from({0, 1, 1, 4}));
 }
 
 SimulatedNode& FaultInjector::choose_node() {
@@ -130,7 +143,7 @@ TrackedVolume& FaultInjector::choose_volume() {
   return choose_element(cluster_.get_volumes(), random_);
 }
 
-void FaultInjector::block_hosts(HostId host, const std::vector<HostId>& peers) {
+void FaultInjector::block_hosts(HostId host, const std::vector<HostId>& peers, Duration duration) {
   const int direction = random_.draw_from({-1, 0, 0, 0, 1});
   std::vector<std::pair<HostId, HostId>> links;
   std::string description;
@@ -144,11 +157,13 @@ void FaultInjector::block_hosts(HostId host, const std::vector<HostId>& peers) {
     description += fmt::format(" {}>{}", to_integer(source), to_integer(destination));
   }
   context_.trace("network: blocked{}", description);
-  schedule_undo([this, links, description] {
-    context_.trace("network: unblocked{}", description);
-    for (const auto& [source, destination] : links)
-      context_.network.unblock_link(source, destination);
-  });
+  schedule_undo(
+      [this, links, description] {
+        context_.trace("network: unblocked{}", description);
+        for (const auto& [source, destination] : links)
+          context_.network.unblock_link(source, destination);
+      },
+      duration);
 }
 
 void FaultInjector::schedule_restart(SimulatedNode& node) {
@@ -165,10 +180,28 @@ void FaultInjector::schedule_attach(TrackedVolume& volume) {
 void FaultInjector::attach(TrackedVolume& volume, SimulatedClient& client) {
   client.create_session(volume).request_lease();
   const Duration read_lease = scenario_.cluster.client.engine.read_lease;
-  for (const Duration delay : {Duration{3ms}, read_lease}) {
+  for (const Duration delay : {Duration{3ms}, Duration{60ms}, read_lease + 60ms}) {
     context_.loop.schedule(random_.draw_duration(delay, delay * 5 / 4),
                            [this] { workload_.submit_burst(); });
   }
+}
+
+void FaultInjector::detach_current_holder(TrackedVolume& volume) {
+  for (LeaseSession* session : cluster_.list_holders(volume)) {
+    if (session->is_current()) session->start_detach(random_.draw_from<Duration>({0s, 1ms, 1s}));
+  }
+  schedule_attach(volume);
+}
+
+void FaultInjector::pause_client_for(SimulatedClient& client, Duration duration) {
+  context_.trace("host {}: paused", to_integer(client.get_host()));
+  client.set_paused(true);
+  schedule_undo(
+      [this, &client] {
+        context_.trace("host {}: resumed", to_integer(client.get_host()));
+        client.set_paused(false);
+      },
+      duration);
 }
 
 void FaultInjector::crash_client_process(SimulatedClient& client, CrashKind kind) {

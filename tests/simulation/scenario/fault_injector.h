@@ -28,16 +28,21 @@ class FaultInjector {
   void prepare_fault();
   void handle_probe(Probe probe, HostId host);
   void schedule_fault(std::optional<HostId> focus);
-  // Runs `undo` after a random duration, or in stop().
-  void schedule_undo(std::function<void()> undo);
+  // Runs `undo` after `duration`, by default a random one, or in stop().
+  void schedule_undo(std::function<void()> undo, std::optional<Duration> duration = {});
+  Duration draw_fault_duration();
+  // Returns at most a few times the latency of a write.
+  Duration draw_short_delay();
 
   SimulatedNode& choose_node();
   SimulatedClient& choose_client();
   TrackedVolume& choose_volume();
-  void block_hosts(HostId host, const std::vector<HostId>& peers);
+  void block_hosts(HostId host, const std::vector<HostId>& peers, Duration duration);
   void schedule_restart(SimulatedNode& node);
   void schedule_attach(TrackedVolume& volume);
   void attach(TrackedVolume& volume, SimulatedClient& client);
+  void detach_current_holder(TrackedVolume& volume);
+  void pause_client_for(SimulatedClient& client, Duration duration);
   void crash_client_process(SimulatedClient& client, CrashKind kind);
   void degrade_device(SimulatedNode& node, const DeviceOptions& options);
 
@@ -63,6 +68,7 @@ class FaultInjector {
   void detach_volume();
   void force_takeover();
   void force_partitioned_takeover();
+  void take_over_across_partition(TrackedVolume& volume, HostId old_host);
 
   Cluster& cluster_;
   Context& context_;

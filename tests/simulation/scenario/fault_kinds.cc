@@ -49,7 +49,7 @@ void FaultInjector::pause_node() {
 
 void FaultInjector::isolate_host() {
   block_hosts(random_.draw_chance(0.75) ? choose_node().get_host() : choose_client().get_host(),
-              cluster_.list_hosts());
+              cluster_.list_hosts(), draw_fault_duration());
 }
 
 void FaultInjector::partition_link() {
@@ -62,7 +62,7 @@ void FaultInjector::partition_link() {
                                                                           {node, other_node},
                                                                           {client, kControllerHost},
                                                                           {node, kControllerHost}});
-  block_hosts(host, {peer});
+  block_hosts(host, {peer}, draw_fault_duration());
 }
 
 void FaultInjector::reset_connections() {
@@ -145,45 +145,55 @@ void FaultInjector::stop_controller() {
   schedule_undo([this] { cluster_.set_controller_available(true); });
 }
 
-void FaultInjector::pause_client() {
-  SimulatedClient& client = choose_client();
-  context_.trace("host {}: paused", to_integer(client.get_host()));
-  client.set_paused(true);
-  schedule_undo([this, &client] {
-    context_.trace("host {}: resumed", to_integer(client.get_host()));
-    client.set_paused(false);
-  });
-}
+void FaultInjector::pause_client() { pause_client_for(choose_client(), draw_fault_duration()); }
 
 void FaultInjector::crash_client() {
   crash_client_process(choose_client(), draw_crash_kind(random_));
 }
 
-void FaultInjector::detach_volume() {
-  TrackedVolume& volume = choose_volume();
-  for (LeaseSession* session : cluster_.list_holders(volume)) {
-    if (session->is_current()) session->start_detach(random_.draw_from<Duration>({0s, 1ms, 1s}));
-  }
-  schedule_attach(volume);
-}
+void FaultInjector::detach_volume() { detach_current_holder(choose_volume()); }
 
 void FaultInjector::force_takeover() {
   std::deque<SimulatedClient>& clients = cluster_.get_clients();
   attach(choose_volume(), clients[random_.draw_below(clients.size())]);
 }
 
-// The old holder keeps one node to itself, and hears nothing of the takeover.
+// The old holder keeps one replica to itself, and hears nothing of the takeover. It may also be
+// paused with replies on their way, and its successor may hand the volume on at once.
 void FaultInjector::force_partitioned_takeover() {
-  const HostId old_host = choose_client().get_host();
-  const HostId node = choose_node().get_host();
+  TrackedVolume& volume = choose_volume();
+  const std::vector<LeaseSession*> holders = cluster_.list_holders(volume);
+  const auto holder = std::ranges::find_if(holders, &LeaseSession::is_current);
+  if (holder == holders.end()) return force_takeover();
+  // An idle holder keeps its view, and after a read it has a fresh read lease.
+  const Duration delay = random_.draw_from({0ms, 20ms, 20ms});
+  context_.loop.schedule(delay, [this, &volume, session = (*holder)->weak_from_this()] {
+    if (is_stopped_ || session.expired()) return;
+    session.lock()->submit({Operation::kRead, {0, 1}}, [](const RequestOutcome& /*outcome*/) {});
+    context_.loop.schedule(draw_short_delay(), [this, &volume, host = session.lock()->get_host()] {
+      if (!is_stopped_) take_over_across_partition(volume, host);
+    });
+  });
+}
+
+void FaultInjector::take_over_across_partition(TrackedVolume& volume, HostId old_host) {
+  const controller::StripeRecord& stripe = cluster_.get_record(volume).stripes.front();
+  const HostId node =
+      cluster_.get_store_node(stripe.members[random_.draw_below(2)].store_id).get_host();
   std::vector<HostId> other_hosts = cluster_.list_hosts();
   std::erase(other_hosts, old_host);
   std::erase(other_hosts, node);
-  block_hosts(old_host, other_hosts);
-  block_hosts(node, other_hosts);
+  const Duration duration = draw_fault_duration() + random_.draw_from({0ms, 400ms, 400ms});
+  block_hosts(old_host, other_hosts, duration);
+  block_hosts(node, other_hosts, duration);
+
   std::deque<SimulatedClient>& clients = cluster_.get_clients();
   const auto old_client = std::ranges::find(clients, old_host, &SimulatedClient::get_host);
-  attach(choose_volume(), clients[(old_client - clients.begin() + 1) % clients.size()]);
+  if (random_.draw_chance(0.4)) pause_client_for(*old_client, random_.draw_duration({}, duration));
+  attach(volume, clients[(old_client - clients.begin() + 1) % clients.size()]);
+  if (!random_.draw_chance(0.3)) return;
+  schedule_undo([this, &volume] { detach_current_holder(volume); },
+                random_.draw_duration({}, 100ms));
 }
 
 }  // namespace keel::simulation

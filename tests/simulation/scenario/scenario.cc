@@ -39,7 +39,7 @@ void draw_nodes(Random& random, Scenario& scenario) {
 
 void draw_clients(Random& random, ClientOptions& client) {
   client.engine.ping_timeout = random.draw_from<Duration>({5ms, 40ms, 40ms});
-  client.engine.read_lease = random.draw_from<Duration>({50ms, 50ms, 200ms, 2s});
+  client.engine.read_lease = random.draw_from<Duration>({50ms, 150ms, 300ms, 2s});
   client.volume.request_count_max = random.draw_from({8, 4096, 4096, 4096});
   client.report_interval = random.draw_from<Duration>({200ms, 1s});
 }
@@ -64,6 +64,7 @@ WorkloadScenario draw_workload(Random& random) {
           .burst_request_count_max = random.draw_from<std::uint32_t>({2, 8, 16}),
           .queue_depth_max = random.draw_from<std::uint32_t>({2, 8, 32}),
           .request_block_count_max = random.draw_from<std::uint32_t>({1, 1, 3, 24}),
+          .former_holder_probability = random.draw_from({0.0, 0.3, 1.0}),
           .read_probability = random.draw_from({0.2, 0.5}),
           .trim_probability = random.draw_from({0.0, 0.1, 0.3}),
           .unaligned_probability = random.draw_from({0.0, 0.1, 0.5})};

@@ -17,6 +17,8 @@ struct WorkloadScenario {
   // Of one holder.
   std::uint32_t queue_depth_max = 0;
   std::uint32_t request_block_count_max = 0;
+  // That a former holder joins a burst. One that stays idle keeps its view, and so can still read.
+  double former_holder_probability = 0;
   double read_probability = 0;
   double trim_probability = 0;
   double unaligned_probability = 0;

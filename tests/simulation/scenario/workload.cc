@@ -16,6 +16,8 @@ void Workload::start(Duration period) {
 void Workload::submit_burst() {
   std::deque<TrackedVolume>& volumes = cluster_.get_volumes();
   for (LeaseSession* session : cluster_.list_holders(volumes[random_.draw_below(volumes.size())])) {
+    if (!session->is_current() && !random_.draw_chance(scenario_.former_holder_probability))
+      continue;
     const std::uint32_t request_count = random_.draw_between(1, scenario_.burst_request_count_max);
     const std::uint32_t chain_count = random_.draw_between(1, request_count);
     for (std::uint32_t index = 0; index < chain_count; ++index) {
@@ -31,10 +33,22 @@ void Workload::submit_chain(const std::weak_ptr<LeaseSession>& weak_session,
       session->get_request_count() >= scenario_.queue_depth_max) {
     return;
   }
-  session->submit(draw_request(session->get_volume().layout),
-                  [this, weak_session, request_count](const RequestOutcome& /*outcome*/) {
-                    submit_chain(weak_session, request_count - 1);
-                  });
+  const RequestSpecification request = draw_request(session->get_volume().layout);
+  session->submit(request, [=, this](const RequestOutcome& outcome) {
+    if (request.operation == Operation::kWrite && outcome.code == StatusCode::kOk) {
+      read_from_former_holders(*weak_session.lock(), request.range);
+    }
+    submit_chain(weak_session, request_count - 1);
+  });
+}
+
+void Workload::read_from_former_holders(const LeaseSession& writer, RegisterRange range) {
+  for (LeaseSession* session : cluster_.list_holders(writer.get_volume())) {
+    if (session->get_epoch() < writer.get_epoch() &&
+        session->get_request_count() < scenario_.queue_depth_max) {
+      session->submit({Operation::kRead, range}, [](const RequestOutcome& /*outcome*/) {});
+    }
+  }
 }
 
 RequestSpecification Workload::draw_request(const RegisterLayout& layout) {

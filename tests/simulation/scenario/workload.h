@@ -20,6 +20,8 @@ class Workload {
  private:
   // Each completion submits the next request.
   void submit_chain(const std::weak_ptr<LeaseSession>& weak_session, std::uint32_t request_count);
+  // A stale read shows only if a former holder reads what its successor has just written.
+  void read_from_former_holders(const LeaseSession& writer, RegisterRange range);
   RequestSpecification draw_request(const RegisterLayout& layout);
   RegisterRange draw_range(const RegisterLayout& layout);
 
