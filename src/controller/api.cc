@@ -67,7 +67,8 @@ std::vector<Route> Api::get_routes() {
 
 std::string Api::create_volume(const ApiRequest& request) {
   const auto creation = decode_identified_request<control::CreateVolumeRequest>(request);
-  const std::unique_lock lock(creation_mutex_, kCreationWaitMax);
+  // GCC 12's ThreadSanitizer does not see a lock that is taken with a steady_clock deadline.
+  const std::unique_lock lock(creation_mutex_, std::chrono::system_clock::now() + kCreationWaitMax);
   if (!lock) throw Error(StatusCode::kUnavailable, "too many volumes are being created at once");
   return execute_request([&](const Context& context) { return plan_create(context, creation); },
                          [&](const Context& context) {
