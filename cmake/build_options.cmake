@@ -20,6 +20,8 @@ set(KEEL_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefi
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -fno-semantic-interposition)
 if(KEEL_SANITIZERS)
+  # With ASan and UBSan, -O1 compiles a third faster than -O2.
+  add_compile_options(-O1)
   add_compile_options(-fsanitize=${KEEL_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   # With sanitizers, GCC 12 reports false positives in <regex>.
