@@ -80,7 +80,7 @@ void FaultInjector::stop() {
 void FaultInjector::prepare_fault() {
   if (is_stopped_) return;
   disk_faults_.take_snapshots();
-  workload_.submit_burst();
+  if (random_.draw_chance(0.85)) workload_.submit_burst();
   schedule_fault(std::nullopt);
   if (!armed_probes_.empty() || !random_.draw_chance(0.5)) return;
   for (int index = 0; index < kProbesPerFault; ++index) {

@@ -1,5 +1,7 @@
 #include "simulation/scenario/scenario.h"
 
+#include <algorithm>
+
 namespace keel::simulation {
 namespace {
 
@@ -44,15 +46,13 @@ void draw_clients(Random& random, ClientOptions& client) {
   client.report_interval = random.draw_from<Duration>({200ms, 1s});
 }
 
-VolumeScenario draw_volume(Random& random, bool has_small_stores) {
-  control::CreateVolumeRequest request{
+VolumeScenario draw_volume(Random& random, std::uint32_t window_count,
+                           std::uint32_t window_block_count) {
+  const control::CreateVolumeRequest request{
       .reservation_iops = random.draw_from({0, 300}),
       .limit_iops = random.draw_from({3000, 1'000'000, 1'000'000}),
       .limit_bytes_per_second = std::uint64_t{1} << random.draw_from({26, 34, 34}),
-      .stripe_count = has_small_stores ? 1 : random.draw_from({1, 1, 2, 3})};
-  const std::uint32_t window_count = has_small_stores ? 4 : random.draw_from({1, 1, 2, 4});
-  const std::uint32_t window_block_count =
-      has_small_stores ? 64 : random.draw_from({2, 4, 4, 20, 40});
+      .stripe_count = random.draw_from({1, 1, 2, 3})};
   // The larger sizes give the store's map more levels.
   const std::uint64_t block_count = random.draw_from<std::uint64_t>(
       {window_count * window_block_count, 3000, 1 << 20, kStripeBlockCountMax});
@@ -70,11 +70,55 @@ WorkloadScenario draw_workload(Random& random) {
           .unaligned_probability = random.draw_from({0.0, 0.1, 0.5})};
 }
 
+void shrink_stores(Random& random, Scenario& scenario) {
+  scenario.has_small_stores = true;
+  scenario.exceeds_space_reserve = random.draw_chance(0.5);
+  scenario.volumes = {draw_volume(random, 4, 64)};
+  scenario.volumes.front().request.stripe_count = 1;
+  scenario.cluster.disk_bytes = 0;
+  scenario.cluster.disk_limit_bytes =
+      scenario.cluster.node.store.log_bytes + random.draw_between(220, 330) * kBlockBytes;
+  WorkloadScenario& workload = scenario.workload;
+  if (!scenario.exceeds_space_reserve) workload.queue_depth_max = 2;
+  workload.request_block_count_max = scenario.exceeds_space_reserve ? 16 : 8;
+  workload.burst_count = 24;
+  workload.burst_request_count_max = 16;
+  workload.read_probability = 0.2;
+  workload.trim_probability = 0.03;
+}
+
+// Syncs then take several listings and rounds, and writes fill their credit windows.
+void enlarge_workload(Random& random, Scenario& scenario) {
+  scenario.volumes = {draw_volume(random, 2, 400)};
+  scenario.volumes.front().request.stripe_count = 1;
+  WorkloadScenario& workload = scenario.workload;
+  workload.burst_count = 8;
+  workload.burst_request_count_max = 300;
+  workload.queue_depth_max = 300;
+  workload.request_block_count_max = 1;
+  workload.read_probability = 0.1;
+  workload.trim_probability = 0.003;
+  scenario.fault_count = 6;
+  scenario.durability_check_probability = 0.005;
+}
+
+// Holders then close the channels of idle stripes, and faults strike while they are closed.
+void add_idle_periods(Scenario& scenario) {
+  scenario.fault_period = 200s;
+  scenario.fault_count = 6;
+  scenario.workload.burst_count = 2;
+  scenario.cluster.node.heartbeat_interval = 5s;
+  scenario.cluster.node.shard.scrub_interval = 20s;
+  scenario.cluster.client.report_interval = 2s;
+  controller::Policy& policy = scenario.cluster.policy;
+  policy.node_timeout = policy.holder_timeout = 15s;
+  policy.replacement_timeout = std::max(policy.replacement_timeout, policy.node_timeout);
+}
+
 }  // namespace
 
 Scenario draw_scenario(Random& random) {
   Scenario scenario;
-  scenario.has_small_stores = random.draw_chance(0.04);
   scenario.has_bit_rot = random.draw_chance(0.12);
   scenario.has_old_data = scenario.has_bit_rot || random.draw_chance(0.2);
   draw_nodes(random, scenario);
@@ -90,29 +134,24 @@ Scenario draw_scenario(Random& random) {
   // Two clocks may differ by twice this, and the read lease tolerates 1/64.
   scenario.clock_drift_ppm = random.draw_from({0, 100, 7000});
 
-  const int volume_count = scenario.has_small_stores ? 1 : random.draw_from({1, 1, 1, 2});
-  for (int index = 0; index < volume_count; ++index) {
-    scenario.volumes.push_back(draw_volume(random, scenario.has_small_stores));
+  for (int count = random.draw_from({1, 1, 1, 2}); count > 0; --count) {
+    const std::uint32_t window_count = random.draw_from({1, 1, 2, 4});
+    scenario.volumes.push_back(draw_volume(random, window_count, random.draw_from({2, 4, 4, 20, 40})));
   }
   scenario.workload = draw_workload(random);
-  if (scenario.has_small_stores) {
-    scenario.cluster.disk_bytes = 0;
-    scenario.cluster.disk_limit_bytes =
-        scenario.cluster.node.store.log_bytes + random.draw_between(220, 330) * kBlockBytes;
-    scenario.exceeds_space_reserve = random.draw_chance(0.5);
-    if (!scenario.exceeds_space_reserve) scenario.workload.queue_depth_max = 2;
-    scenario.workload.request_block_count_max = scenario.exceeds_space_reserve ? 16 : 8;
-    scenario.workload.burst_count = 24;
-    scenario.workload.burst_request_count_max = 16;
-    scenario.workload.read_probability = 0.2;
-    scenario.workload.trim_probability = 0.03;
-  }
-
   scenario.fault_period = random.draw_from<Duration>({100ms, 500ms, 2s, 5s});
   scenario.fault_count = random.draw_from({2, 6, 12, 24});
   scenario.fault_duration_max = scenario.fault_period * random.draw_from({1, 4, 8}) / 8;
   scenario.durability_check_probability = random.draw_from({0.02, 0.02, 0.02, 0.1, 0.1, 0.3});
   if (random.draw_chance(0.03)) scenario.durability_check_probability = 1;
+
+  if (random.draw_chance(0.04)) {
+    shrink_stores(random, scenario);
+  } else if (random.draw_chance(0.015)) {
+    enlarge_workload(random, scenario);
+  } else if (random.draw_chance(0.04)) {
+    add_idle_periods(scenario);
+  }
   return scenario;
 }
 

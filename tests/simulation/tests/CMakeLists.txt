@@ -1,1 +1,2 @@
 keel_add_test(simulation keel_simulation_scenario)
+set_property(DIRECTORY PROPERTY LABELS simulation)
