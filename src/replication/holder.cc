@@ -182,7 +182,7 @@ void Holder::enter_accepted_view(TimePoint proposal_time) {
     reads_.extend_lease(group_.get_link(slot), proposal_time);
   }
   view_change_.reset();
-  has_served_ = true;
+  if (!std::exchange(has_served_, true)) observer_.on_stripe_change();
   // In a clean view, delta_base follows settled_through, so the witness misses nothing.
   group_.get_link(group_.pair.excluded_slot).is_current = group_.pair.is_clean();
   if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;

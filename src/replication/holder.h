@@ -48,8 +48,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   const wire::StripeReport& get_report() const { return report_; }
   std::uint64_t get_failover_count() const { return failover_count_; }
 
-  // The previous holder can no longer have a write acknowledged.
-  bool has_taken_over() const { return !takeover_; }
+  // No further write of a previous holder can take effect. That takes an accepted view: after the
+  // promises alone, a later holder could still adopt a write that reached the third member.
+  bool has_taken_over() const { return has_served_; }
   // Another holder has taken over, or this lease has used all its sequences.
   bool is_fenced() const { return is_fenced_; }
   // The time from which no previous holder reads, or kNever if it is not known yet.

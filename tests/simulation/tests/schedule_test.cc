@@ -124,7 +124,8 @@ TEST_F(ScheduleTest, SyncSurvivesASourceThatForgetsASettle) {
 TEST_F(ScheduleTest, HalfAcceptedViewKeepsTheAcknowledgedTail) {
   const ContentId x2 = write(first_, kX);
   h1_.crash(CrashKind::kKill);
-  attach(h2_);
+  start_attach(h2_);
+  wait_for_probe(Probe::kTailRead, a_.get_host());
   partition(h2_.get_host(), b_.get_host());
   wait_for_probe(Probe::kViewAccepted, a_.get_host());
   h2_.crash(CrashKind::kPowerLoss);
@@ -225,6 +226,17 @@ TEST_F(ScheduleTest, PromiseSurvivesARestart) {
   b_.start();
   EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code,
             StatusCode::kFenced);
+}
+
+TEST_F(ScheduleTest, HolderIsNotAttachedWhileAStaleWriteCanStillBeAdopted) {
+  h1_.set_paused(true);
+  partition(h2_.get_host(), a_.get_host());
+  LeaseSession& second = start_attach(h2_);
+  wait_for_probe(Probe::kPromiseRaised, b_.get_host());
+  cluster_.run_for(10ms);
+  isolate(w_);
+  cluster_.run_for(1s);
+  EXPECT_EQ(second.find_attached_volume()->get_state(), client::VolumeState::kAttaching);
 }
 
 TEST_F(ScheduleTest, WipedReplicaDoesNotAnswerForItsMember) {
