@@ -50,7 +50,7 @@ class BackgroundOperation final : private Task {
 
   void finish() {
     if constexpr (kIsRead) {
-      if (!member_->is_deleted()) member_->record_read(operation_);
+      if (!member_->is_deleted()) member_->corrupt_blocks.record_read(operation_);
       operation_.data = {};
     }
     context_.dispatcher.release(*this);

@@ -24,7 +24,7 @@ std::shared_ptr<HostedMember> MemberTable::find_member(MemberId member_id) {
   store::MemberStore* const member_store = store_.find_member(member_id);
   if (member_store == nullptr) return nullptr;
   auto& member = members_[member_id];
-  if (!member) member = std::make_shared<HostedMember>(*member_store);
+  if (!member) member = std::make_shared<HostedMember>(*member_store, timers_.get_time());
   return member;
 }
 
@@ -153,7 +153,7 @@ bool MemberTable::is_full(HostedMember& member) const {
 std::vector<MemberId> MemberTable::list_corrupt_members() const {
   std::vector<MemberId> member_ids;
   for (const auto& [member_id, member] : members_) {
-    if (!member->corrupt_blocks.empty()) member_ids.push_back(member_id);
+    if (!member->corrupt_blocks.is_empty()) member_ids.push_back(member_id);
   }
   return member_ids;
 }

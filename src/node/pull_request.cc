@@ -130,7 +130,8 @@ void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
       ++end;
     }
     if (info.sequence == Sequence{} ||
-        (info.state == BlockState::kCorrupt && !handle_corrupt_source(transfer.blocks[first]))) {
+        (info.state == BlockState::kCorrupt &&
+         !handle_corrupt_source(transfer.blocks[first], wire::CorruptionId{info.checksum}))) {
       continue;
     }
     transfer.writes.push_back(make_write(transfer.blocks[first], {&blocks[first], end - first}));

@@ -24,7 +24,7 @@ class PullRequest : public Request, private transport::ChannelObserver {
   // Handles a successful reply to kPullList.
   virtual void handle_list_reply(const wire::Frame& /*frame*/) {}
   // Returns whether a block that is corrupt at the source is stored as corrupt here.
-  virtual bool handle_corrupt_source(std::uint64_t block) = 0;
+  virtual bool handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) = 0;
   [[nodiscard]] virtual bool store_write(store::Write write) = 0;
 
   bool can_pull() const;

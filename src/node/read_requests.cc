@@ -75,21 +75,22 @@ void ReadRequest::execute() {
 void ReadRequest::send_blocks() {
   HostedMember& member = get_member();
   if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
-  if (header_.type != MessageType::kReadTail) member.record_read(read_);
+  if (header_.type != MessageType::kReadTail) member.corrupt_blocks.record_read(read_);
   const bool is_pull = header_.type == MessageType::kPullBlocks;
   // A witness may have dropped blocks during the read.
   if (is_pull && member.get_protocol().check_pull(after_sequence_) != Result::kOk) {
     return finish_with_status(Result::kBehind);
   }
+  session_->copy_member_state(header_);
   std::array<Bytes, kChunkBlockCount> data;
   std::size_t data_block_count = 0;
   for (std::uint32_t index = 0; index < read_.block_count; ++index) {
     const store::BlockState state = read_.blocks[index].state;
-    if (state == store::BlockState::kCorrupt && !is_pull)
-      return finish_with_status(Result::kCorrupt);
+    if (state == store::BlockState::kCorrupt && !is_pull) {
+      return finish(Result::kCorrupt, {get_object_bytes(read_.blocks[index])});
+    }
     if (state == store::BlockState::kData) data[data_block_count++] = read_.data.get_block(index);
   }
-  session_->copy_member_state(header_);
   finish(Result::kOk, {std::as_bytes(std::span{read_.blocks.data(), read_.block_count})},
          {data.data(), data_block_count});
 }

@@ -18,16 +18,19 @@ void RepairRequest::advance() {
                       [&](std::uint64_t block) { return !corrupt_blocks.contains(block); });
   }
 
-  batch.block_count = 0;
-  for (auto block = corrupt_blocks.lower_bound(next_block_);
-       block != corrupt_blocks.end() && batch.block_count < kChunkBlockCount; ++block) {
-    batch.block_indexes[batch.block_count++] = *block;
-    next_block_ = *block + 1;
-  }
+  corrupt_blocks.select_batch(next_block_, batch);
   if (batch.block_count == 0) return set_result(wire::Result::kOk);
+  next_block_ = batch.block_indexes[batch.block_count - 1] + 1;
   step_ = Step::kPulling;
   // A witness is asked for whatever it has: a block that it dropped comes back without a sequence.
   pull_blocks({batch.block_indexes.data(), batch.block_count}, Sequence{UINT64_MAX});
+}
+
+bool RepairRequest::store_write(store::Write write) {
+  const store::Extent extent = write.extent;
+  if (!get_member().get_store().repair(std::move(write))) return false;
+  get_member().corrupt_blocks.record_repair(extent);
+  return true;
 }
 
 }  // namespace keel::node

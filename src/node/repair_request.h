@@ -17,10 +17,10 @@ class RepairRequest : public PullRequest {
 
   void advance() override;
   bool has_pending_operation() const override { return verification_.is_pending(); }
-  bool handle_corrupt_source(std::uint64_t /*block*/) override { return false; }
-  bool store_write(store::Write write) override {
-    return get_member().get_store().repair(std::move(write));
+  bool handle_corrupt_source(std::uint64_t /*block*/, wire::CorruptionId /*id*/) override {
+    return false;
   }
+  bool store_write(store::Write write) override;
 
   Step step_ = Step::kSelecting;
   std::uint64_t next_block_ = 0;

@@ -19,7 +19,7 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   if (context.is_media_slow) header.flags |= wire::kFlagSlowMedia;
   if (has_member()) {
     if (context.members.is_full(*member)) header.flags |= wire::kFlagFull;
-    if (!member->corrupt_blocks.empty()) header.flags |= wire::kFlagCorruptBlocks;
+    if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
   connection->send(header, body, data);

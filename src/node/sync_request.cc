@@ -99,10 +99,13 @@ void SyncRequest::pull_missing_blocks() {
   }
 }
 
-bool SyncRequest::handle_corrupt_source(std::uint64_t block) {
-  if (block == body_.lost_block) return true;
+bool SyncRequest::handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) {
+  if (block == body_.lost_block && id == body_.lost_corruption_id) return true;
   // Replies come in any order. The lowest block is the one that the next sync meets first.
-  reply_.corrupt_block = std::min(reply_.corrupt_block, block);
+  if (block < reply_.corrupt_block) {
+    reply_.corrupt_block = block;
+    reply_.corruption_id = id;
+  }
   set_result(Result::kCorrupt);
   return false;
 }

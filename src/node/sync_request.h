@@ -20,7 +20,7 @@ class SyncRequest : public PullRequest, private CommitWaiter {
     return local_list_.is_pending() || CommitWaiter::is_linked();
   }
   void handle_list_reply(const wire::Frame& frame) override;
-  bool handle_corrupt_source(std::uint64_t block) override;
+  bool handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) override;
   bool store_write(store::Write write) override;
   void on_commit() override;
 

@@ -93,8 +93,10 @@ MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
 
 bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
-  if (header.request_id >= in_flight_.size() || in_flight_[header.request_id] == nullptr)
+  if (link.slot == wire::kWitnessSlot || header.request_id >= in_flight_.size() ||
+      in_flight_[header.request_id] == nullptr) {
     return false;
+  }
   StripeOperation& operation = *in_flight_[header.request_id];
   const bool is_corrupt = header.result == wire::Result::kCorrupt;
   if (!is_corrupt && (header.result != wire::Result::kOk || !deliver_result(operation, frame))) {
@@ -104,6 +106,11 @@ bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
   free_ids_.push_back(header.request_id);
   if (is_corrupt) {
     link.has_corrupt_blocks = true;
+    // Only a failure that has outlasted a round of repair is final.
+    const wire::CorruptionId id{
+        wire::read_body<store::BlockInfo>(frame).value_or(store::BlockInfo{}).checksum};
+    if (std::exchange(operation.corruption_ids_[link.slot], id) != id)
+      operation.repair_ticket_.reset();
     handle_corruption(operation, link);
   } else {
     operation.corrupt_slot_mask_ = 0;

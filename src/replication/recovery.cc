@@ -92,7 +92,10 @@ void Recovery::start_next_sync(std::uint32_t source_slot) {
 void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags) {
   source_slot_ = source_slot;
   wire::PullRequest request = repair_.make_pull_request(source_slot);
-  if (repair_.is_exhausted(corrupt_ticket_)) request.lost_block = corrupt_block_;
+  if (repair_.is_exhausted(corrupt_ticket_)) {
+    request.lost_block = corrupt_block_;
+    request.lost_corruption_id = corruption_id_;
+  }
   group_.send(target,
               {.type = wire::MessageType::kSync, .flags = flags, .request_id = ++sync_request_id_},
               {get_object_bytes(request)});
@@ -103,7 +106,8 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
   const auto reply = wire::read_body<wire::PullReply>(frame).value_or(wire::PullReply{});
   if (frame.header.result == wire::Result::kCorrupt) {
     group_.get_link(source_slot_).has_corrupt_blocks = true;
-    if (std::exchange(corrupt_block_, reply.corrupt_block) != reply.corrupt_block) {
+    corrupt_block_ = reply.corrupt_block;
+    if (std::exchange(corruption_id_, reply.corruption_id) != reply.corruption_id) {
       corrupt_ticket_ = repair_.get_ticket();
     }
   } else if (frame.header.result == wire::Result::kOk) {

@@ -59,6 +59,7 @@ class Recovery {
 
   // The block at which a sync last failed.
   std::uint64_t corrupt_block_ = wire::kNoBlock;
+  wire::CorruptionId corruption_id_{};
   BlockRepair::Ticket corrupt_ticket_{};
 
   TimePoint start_time_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -36,6 +37,7 @@ class StripeOperation : public ListNode<StripeOperation> {
   friend class ReadPath;
 
   std::uint8_t corrupt_slot_mask_ = 0;
+  std::array<wire::CorruptionId, 2> corruption_ids_{};  // The last one from each replica.
   std::optional<BlockRepair::Ticket> repair_ticket_;
 };
 

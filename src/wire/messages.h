@@ -47,7 +47,13 @@ struct AcceptRequest {
   std::uint64_t staged_write_count = 0;
 };
 
-// kRead. The reply is a store::BlockInfo for each block, and the data of those in state kData.
+// Identifies one failure of one block on one member. It stays the same until a read succeeds or a
+// repair rewrites the block, so a holder can tell a lost block from one that has failed again. In a
+// store::BlockInfo in state kCorrupt, it takes the place of the checksum.
+enum class CorruptionId : std::uint32_t {};
+
+// kRead. The reply is a store::BlockInfo for each block, and the data of those in state kData. With
+// kCorrupt, it is only the store::BlockInfo of the first corrupt block.
 struct ReadRequest {
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;
@@ -79,13 +85,16 @@ struct PullRequest {
   // kSync: a block that no member can repair. It is copied as corrupt, instead of failing the sync.
   std::uint64_t lost_block = kNoBlock;
   Endpoint source_endpoint;
-  std::array<std::uint8_t, 6> reserved{};
+  std::uint16_t reserved = 0;
+  CorruptionId lost_corruption_id{};
 };
 
 struct PullReply {
   std::uint64_t listed_extent_count = 0;
   std::uint64_t pulled_block_count = 0;
   std::uint64_t corrupt_block = kNoBlock;  // With kCorrupt: the block that the source cannot read.
+  CorruptionId corruption_id{};
+  std::uint32_t reserved = 0;
 };
 
 // The parsers below return nothing for a malformed frame, and verify every data checksum.

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+
+#include "store/member_store.h"
+#include "wire/messages.h"
+
+namespace keel::node {
+
+// The settled blocks of one member that failed their last read and await repair.
+class CorruptBlocks {
+ public:
+  // `first_id` should differ from the identifiers that the member used before a restart.
+  explicit CorruptBlocks(wire::CorruptionId first_id) : last_id_(first_id) {}
+
+  bool is_empty() const { return entries_.empty(); }
+  bool contains(std::uint64_t block) const { return entries_.contains(block); }
+  // Sets the blocks of `read` to the first corrupt ones from `first_block`, if any.
+  void select_batch(std::uint64_t first_block, store::ReadOperation& read) const;
+
+  // Also replaces the checksum of each corrupt block in `read` with its CorruptionId.
+  void record_read(store::ReadOperation& read);
+  // Forgets the blocks for which `extent` is at least as new as the corrupt version.
+  void record_repair(const store::Extent& extent);
+
+ private:
+  static constexpr std::size_t kEntryCountMax = 4096;
+
+  struct Entry {
+    Sequence sequence{};
+    wire::CorruptionId id{};
+  };
+
+  absl::btree_map<std::uint64_t, Entry> entries_;
+  wire::CorruptionId last_id_;
+};
+
+}  // namespace keel::node
