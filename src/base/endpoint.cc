@@ -14,11 +14,15 @@ namespace {
 constexpr std::array<std::uint8_t, 12> kIpv4MappedPrefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
 bool parse_address(std::string_view host, Endpoint& endpoint) {
-  const bool is_ipv6 = host.starts_with('[') && host.ends_with(']');
-  const std::string address =
-      is_ipv6 ? std::string{host.substr(1, host.size() - 2)} : fmt::format("::ffff:{}", host);
-  return (is_ipv6 || std::ranges::count(host, '.') == 3) &&
-         inet_pton(AF_INET6, address.c_str(), endpoint.address.data()) == 1;
+  // inet_pton would ignore the text after a NUL.
+  if (host.find('\0') != std::string_view::npos) return false;
+  if (host.starts_with('[') && host.ends_with(']')) {
+    const std::string address{host.substr(1, host.size() - 2)};
+    return inet_pton(AF_INET6, address.c_str(), endpoint.address.data()) == 1;
+  }
+  std::ranges::copy(kIpv4MappedPrefix, endpoint.address.begin());
+  const std::string address{host};
+  return inet_pton(AF_INET, address.c_str(), &endpoint.address[kIpv4MappedPrefix.size()]) == 1;
 }
 
 bool parse_port(std::string_view port, Endpoint& endpoint) {

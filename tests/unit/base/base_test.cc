@@ -36,9 +36,11 @@ TEST(EndpointTest, RoundTripsBothFamiliesAndRejectsOtherText) {
   for (const char* text : {"127.0.0.1:7000", "[::1]:1"}) {
     EXPECT_EQ(to_string(parse_endpoint(text)), text);
   }
-  for (const char* text : {"", "127.0.0.1", "127.0.0.1:65536", "localhost:1", "1:2", "::1:5"}) {
+  for (const char* text :
+       {"", "127.0.0.1", "127.0.0.1:65536", "localhost:1", "1:2", "::1:5", "1:1.2.3.4:5"}) {
     EXPECT_THROW(parse_endpoint(text), Error) << text;
   }
+  EXPECT_THROW(parse_endpoint({"1.2.3.4\0x:5", 11}), Error);
 }
 
 TEST(BufferPoolTest, ReusesAnAlignedBufferOfTheSameSizeClass) {
