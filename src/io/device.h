@@ -35,7 +35,7 @@ class Device : public Poller {
 
   // Requests must lie below this size. It never decreases, also across restarts.
   virtual std::uint64_t get_size_bytes() const = 0;
-  // The size that the device can grow to. It decreases if the underlying file system fills up.
+  // The size that the device can grow to. It follows the space of the underlying file system.
   virtual std::uint64_t get_size_limit_bytes() const = 0;
   // Starts to grow toward `size_bytes` in the background. The core is woken as the size rises.
   virtual void request_size(std::uint64_t size_bytes) = 0;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <thread>
@@ -76,10 +77,15 @@ BackingFile open_backing_file(const DeviceOptions& options, int open_flags) {
   file.size_bytes = get_usable_bytes(size_bytes);
   // A block device ignores the limit: a lower one after a restart would cut off stored data.
   const std::uint64_t limit_bytes =
-      is_block_file(path) ? size_bytes
-                          : options.size_limit_bytes.value_or(size_bytes + space(path).available);
-  file.size_limit_bytes = std::max(file.size_bytes, get_usable_bytes(limit_bytes));
+      is_block_file(path) ? size_bytes : options.size_limit_bytes.value_or(space(path).capacity);
+  file.size_bytes_max = std::max(file.size_bytes, get_usable_bytes(limit_bytes));
   return file;
+}
+
+std::uint64_t get_available_bytes(const BackingFile& file) {
+  struct statvfs status {};
+  if (fstatvfs(file.descriptor.get(), &status) != 0) return 0;
+  return get_usable_bytes(status.f_bavail * status.f_frsize);
 }
 
 }  // namespace keel::media

@@ -28,11 +28,14 @@ struct BackingFile {
   reactor::FileDescriptor descriptor;
   // Both are multiples of kBlockBytes. They are equal for a block device.
   std::uint64_t size_bytes = 0;
-  std::uint64_t size_limit_bytes = 0;
+  std::uint64_t size_bytes_max = 0;  // The limit of the options, or the size of the file system.
 };
 
 // Creates the file if it is missing. Its name and contents are durable on return. `open_flags` are
 // added to those of open(2). Throws Error, with kConflict if the file is in use.
 BackingFile open_backing_file(const DeviceOptions& options, int open_flags);
+
+// Returns the free space of the file's file system, as a multiple of kBlockBytes.
+std::uint64_t get_available_bytes(const BackingFile& file);
 
 }  // namespace keel::media

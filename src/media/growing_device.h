@@ -12,7 +12,8 @@
 namespace keel::media {
 
 // The size management of a device on a BackingFile. A background thread allocates space and has it
-// prepared, so that the polling core never waits for the file system.
+// prepared, so that the polling core never waits for the file system. If the file system
+// fills up, the size limit falls to the size, and it rises again when space is freed.
 class GrowingDevice : public io::Device {
  public:
   // Allocates a new range and makes it fast to use. Returns zero or an errno value.
@@ -30,6 +31,8 @@ class GrowingDevice : public io::Device {
   GrowingDevice(const DeviceOptions& options, int open_flags);
 
   int get_descriptor() const { return file_.descriptor.get(); }
+  // The size limit never exceeds this.
+  std::uint64_t get_size_bytes_max() const { return file_.size_bytes_max; }
   // Returns zero or an errno value.
   int allocate_range(std::uint64_t offset_bytes, std::uint64_t length_bytes) const;
 
@@ -41,7 +44,9 @@ class GrowingDevice : public io::Device {
   static constexpr std::uint64_t kStopRequest = UINT64_MAX;
 
   void grow_on_request(reactor::Reactor& reactor, const Preparer& prepare);
-  void extend_file(std::uint64_t new_size_bytes, const Preparer& prepare);
+  bool extend_file(std::uint64_t new_size_bytes, const Preparer& prepare);
+  void raise_size_limit();
+  void wait_for_request() const;
 
   DeviceOptions options_;
   BackingFile file_;
@@ -49,6 +54,8 @@ class GrowingDevice : public io::Device {
   std::atomic<std::uint64_t> size_bytes_;
   std::atomic<std::uint64_t> size_limit_bytes_;
   std::atomic<std::uint64_t> requested_bytes_{0};
+  reactor::FileDescriptor request_event_;
+  bool is_file_system_full_ = false;  // Only the background thread uses it.
   std::jthread thread_;
 };
 

@@ -78,14 +78,14 @@ class RamDevice final : public GrowingDevice {
     }
   }
 
-  // Maps up to the size limit at once, so that growth never takes the address space's write lock.
+  // Maps up to the largest size at once, so that growth never takes the address space's write lock.
   void map_file(const std::filesystem::path& path) {
     // A hole, as in a sparse copy of the file, would raise SIGBUS on a full file system.
     if (get_size_bytes() > 0 && fallocate(get_descriptor(), 0, 0, get_size_bytes()) != 0) {
       reactor::throw_system_error("allocate", path.native());
     }
     // Huge pages need an aligned address, so the file is mapped inside a larger reservation.
-    const std::size_t length_bytes = std::max<std::size_t>(get_size_limit_bytes(), kBlockBytes);
+    const std::size_t length_bytes = std::max<std::size_t>(get_size_bytes_max(), kBlockBytes);
     std::size_t reserved_bytes = length_bytes + kHugePageBytes;
     void* address = mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) reactor::throw_system_error("map", path.native());

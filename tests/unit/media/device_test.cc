@@ -122,6 +122,17 @@ TEST_P(DeviceTest, FailedGrowthLowersTheLimitAndKeepsTheDeviceUsable) {
   expect_written(last_block_index, 1);
 }
 
+TEST_P(DeviceTest, GrowthResumesWhenSpaceIsFreed) {
+  {
+    const test::ScopedResourceLimit limit(RLIMIT_FSIZE, kMebibyte);
+    grow_device(12 * kMebibyte);
+    ASSERT_EQ(device->get_size_limit_bytes(), 0);
+  }
+  run_until(reactor, [&] { return device->get_size_limit_bytes() == 20 * kMebibyte; });
+  EXPECT_EQ(device->get_size_bytes(), 12 * kMebibyte);
+  ASSERT_TRUE(wait_for_result(submit_request(true, 12 * kMebibyte / kBlockBytes - 1, 1)));
+}
+
 TEST_P(DeviceTest, SecondOpenIsRefused) {
   options.lock_timeout = 10ms;
   EXPECT_THAT([&] { GetParam().open_device(reactor, options); },
