@@ -20,7 +20,21 @@ holder's check of confirmed writes and promises covers that interval.
 leave clients waiting for a timeout. The shard binds its port without listening, so connections are
 refused at once and the kernel gives the port to no outgoing connection.
 
-**Formatting.** A refused or damaged store is formatted in place. Keeping the old file would double
-the space, and is impossible on a block device. The store treats any device without its magic numbers
+**Formatting.** The first version formatted a refused or damaged store at once. One common cause,
+such as a write cache that loses the last commit in a power loss or a release whose recovery rejects
+valid metadata, would have made every node erase its copy within a second of starting.
+
+| Option | Result |
+|---|---|
+| Rename the file and start a new one | Impossible on a block device. A store takes all free space by default, so the new one may have no room for its rebuild. |
+| Stop until an operator empties the device | Safe, but each single failure needs a person. |
+| Format once the store has no members left | With three nodes, its members have nowhere to go until it is formatted. |
+| Format once each of its stripes has two other intact members (chosen) | A single failure heals about two heartbeats later, and a common cause erases nothing. |
+
+"Intact" cannot mean "up": a node counts as up for `node_timeout` after its last heartbeat, so the
+first node to return from a short power loss would see intact partners. Their heartbeats must be
+recorded after the one that reported the quarantine.
+
+**Foreign data.** The store treats any device without its magic numbers
 as blank, so the daemon first refuses a path that holds other data: a typing error must not destroy a
 file system. The price is a manual step if the whole first 1 MiB of a real store turns to garbage.

@@ -37,6 +37,8 @@ struct Heartbeat {
   std::uint64_t heartbeat_number = 0;
   // In shard order. The members of a store that the node no longer lists are replaced at once.
   std::vector<StoreHeartbeat> stores;
+  // The shards that `stores` omits because their store is damaged or refused.
+  std::vector<Endpoint> quarantined_endpoints;
 };
 
 // All members of one store at one revision: the arguments of Shard::reconcile_members.
@@ -47,7 +49,7 @@ struct MemberList {
 
 struct StoreDirective {
   StoreId store_id{};
-  // The store must not serve. The node formats it under a new StoreId.
+  // The store must not serve. The node quarantines it. Nothing of this heartbeat was recorded.
   bool is_refused = false;
   std::string refusal_reason;
   std::optional<MemberList> members;  // Absent if unchanged since reconciled_revision.
@@ -56,6 +58,8 @@ struct StoreDirective {
 
 struct HeartbeatReply {
   std::vector<StoreDirective> stores;  // In the order of Heartbeat::stores.
+  // No quarantined store can hold the last copy of anything, so the node formats them.
+  bool may_format_quarantined = false;
 };
 
 }  // namespace keel::control

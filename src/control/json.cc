@@ -33,12 +33,13 @@ KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_e
 KEEL_JSON_FIELDS(HolderReport, report, grants_revision);
 KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants);
 
-KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores);
+KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
+                 quarantined_endpoints);
 KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, known_revision);
 KEEL_JSON_FIELDS(MemberList, revision, records);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget);
-KEEL_JSON_FIELDS(HeartbeatReply, stores);
+KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes);
 KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores);

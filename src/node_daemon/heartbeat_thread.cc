@@ -56,9 +56,14 @@ bool HeartbeatThread::collect_reports() {
   const auto deadline = std::chrono::steady_clock::now() + interval_ / 2;
   bool is_serving = true;
   heartbeat_.stores.clear();
+  heartbeat_.quarantined_endpoints.clear();
   for (ShardThread& shard : shards_) {
     const ShardReport& report = shard.wait_for_report(deadline);
-    heartbeat_.stores.push_back(report.heartbeat);
+    if (report.is_quarantined) {
+      heartbeat_.quarantined_endpoints.push_back(report.heartbeat.endpoint);
+    } else {
+      heartbeat_.stores.push_back(report.heartbeat);
+    }
     is_serving &= report.is_serving;
   }
   return is_serving;
@@ -67,10 +72,8 @@ bool HeartbeatThread::collect_reports() {
 bool HeartbeatThread::exchange_heartbeat() {
   ++heartbeat_.heartbeat_number;
   try {
-    control::HeartbeatReply reply = client_.send_heartbeat(heartbeat_);
-    for (std::size_t index = 0; index < std::min(reply.stores.size(), shards_.size()); ++index) {
-      shards_[index].apply_directive(std::move(reply.stores[index]));
-    }
+    const control::HeartbeatReply reply = client_.send_heartbeat(heartbeat_);
+    for (ShardThread& shard : shards_) shard.apply_reply(reply);
   } catch (const Error& error) {
     const bool is_stopping = stop_signal_.wait_for(0s) == std::future_status::ready;
     if (last_error_ != error.what() && !is_stopping) {

@@ -43,17 +43,18 @@ ShardRunner::~ShardRunner() { close_store(); }
 
 void ShardRunner::request_report(std::promise<ShardReport> promise) {
   report_promise_ = std::move(promise);
+  if (store_ == nullptr) send_report();
 }
 
 void ShardRunner::apply_directive(const control::StoreDirective& directive,
                                   std::uint64_t reported_generation) {
-  // The store may have been formatted since the report.
-  if (store_->get_status() != store::StoreStatus::kReady ||
+  // The store may have been quarantined or formatted since the report.
+  if (store_ == nullptr || store_->get_status() != store::StoreStatus::kReady ||
       store_->get_store_id() != directive.store_id) {
     return;
   }
   if (directive.is_refused) {
-    format_store("the controller refused it: " + directive.refusal_reason);
+    quarantine_store("the controller refused it: " + directive.refusal_reason);
     return;
   }
   if (!first_accepted_generation_) first_accepted_generation_ = reported_generation;
@@ -75,7 +76,7 @@ bool ShardRunner::poll(TimePoint now) {
     return advance_report() || has_worked;
   }
   if (status == store::StoreStatus::kDamaged && !is_formatting_) {
-    format_store("it is damaged: " + store_->get_error());
+    quarantine_store("it is damaged: " + store_->get_error());
     return true;
   }
   const std::string_view remedy =
@@ -115,10 +116,20 @@ void ShardRunner::close_store() {
   report_commit_index_.reset();
 }
 
-void ShardRunner::format_store(std::string_view reason) {
-  spdlog::error("discarding the store at {} because {}; its members are rebuilt from other nodes",
-                device_options_.path.native(), reason);
+void ShardRunner::quarantine_store(std::string_view reason) {
+  spdlog::error(
+      "the store at {} is quarantined because {}; it stays unchanged until the controller confirms "
+      "that other nodes have all its data. To discard it now, stop the node and remove the file or "
+      "zero the device's first 1 MiB",
+      device_options_.path.native(), reason);
   close_store();
+  if (report_promise_) send_report();
+}
+
+void ShardRunner::format_quarantined_store() {
+  if (store_ != nullptr) return;
+  spdlog::warn("formatting the quarantined store at {}; its members are rebuilt from other nodes",
+               device_options_.path.native());
   open_store(true);
 }
 
@@ -143,13 +154,18 @@ bool ShardRunner::advance_report() {
     return true;
   }
   if (report_commit_index_ && store_->get_durable_index() < *report_commit_index_) return false;
-  report_promise_->set_value(build_report());
-  report_promise_.reset();
-  report_commit_index_.reset();
+  send_report();
   return true;
 }
 
+void ShardRunner::send_report() {
+  report_promise_->set_value(build_report());
+  report_promise_.reset();
+  report_commit_index_.reset();
+}
+
 ShardReport ShardRunner::build_report() const {
+  if (store_ == nullptr) return {.heartbeat = {.endpoint = endpoint_}, .is_quarantined = true};
   const store::StoreUsage usage = store_->get_usage();
   return {
       .heartbeat =

@@ -17,10 +17,12 @@ namespace keel::node_daemon {
 struct ShardReport {
   control::StoreHeartbeat heartbeat;
   bool is_serving = false;
+  bool is_quarantined = false;  // Then only the endpoint of `heartbeat` is meaningful.
 };
 
 // The life cycle of one shard, on the thread of its reactor: it opens the store, serves once the
-// controller has accepted it, and formats a store that is damaged or refused.
+// controller has accepted it, and quarantines a store that is damaged or refused. A quarantined
+// store is closed and unchanged, because it may hold the last copy of some data.
 //
 // Acceptance takes two heartbeats. The first carries the generation found on the device, however
 // often the node restarts, so a rolled-back store never overtakes the controller's record. The
@@ -40,6 +42,8 @@ class ShardRunner final : public io::Poller {
   void request_report(std::promise<ShardReport> promise);
   // `directive` answers a heartbeat that carried `reported_generation`.
   void apply_directive(const control::StoreDirective& directive, std::uint64_t reported_generation);
+  // Replaces a quarantined store with an empty one. Does nothing to any other.
+  void format_quarantined_store();
 
   bool poll(TimePoint now) override;
   TimePoint get_next_deadline() const override;
@@ -47,9 +51,10 @@ class ShardRunner final : public io::Poller {
  private:
   void open_store(bool is_format_forced);
   void close_store();
-  void format_store(std::string_view reason);
+  void quarantine_store(std::string_view reason);
   void start_serving(const node::RecoveryBudget& recovery_budget);
   bool advance_report();
+  void send_report();
   ShardReport build_report() const;
 
   reactor::Reactor& reactor_;
@@ -61,8 +66,8 @@ class ShardRunner final : public io::Poller {
   BufferPool buffer_pool_;
 
   std::unique_ptr<io::Device> device_;
-  std::unique_ptr<store::Store> store_;
-  std::unique_ptr<node::Shard> shard_;  // Null until the store is accepted.
+  std::unique_ptr<store::Store> store_;  // Null in quarantine.
+  std::unique_ptr<node::Shard> shard_;   // Null until the store is accepted.
   bool is_formatting_ = false;
   std::optional<std::uint64_t> first_accepted_generation_;
 

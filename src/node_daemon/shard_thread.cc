@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "reactor/thread.h"
 
 namespace keel::node_daemon {
@@ -40,11 +42,25 @@ const ShardReport& ShardThread::wait_for_report(std::chrono::steady_clock::time_
   return report_;
 }
 
-void ShardThread::apply_directive(control::StoreDirective directive) {
-  reactor_.post(
-      [this, directive = std::move(directive), generation = report_.heartbeat.generation] {
-        runner_->apply_directive(directive, generation);
-      });
+void ShardThread::apply_reply(const control::HeartbeatReply& reply) {
+  if (report_.is_quarantined) {
+    if (!reply.may_format_quarantined) return;
+    reactor_.post([this] { runner_->format_quarantined_store(); });
+    return;
+  }
+  const auto directive = std::ranges::find(reply.stores, report_.heartbeat.store_id,
+                                           &control::StoreDirective::store_id);
+  if (directive == reply.stores.end()) return;
+  // The refusal of another store means that this store's generation was not recorded.
+  if (!directive->is_refused &&
+      std::ranges::any_of(reply.stores, &control::StoreDirective::is_refused)) {
+    return;
+  }
+  // Repeating the refused report for a hung device would keep all heartbeats from being recorded.
+  report_.is_quarantined = directive->is_refused;
+  reactor_.post([this, directive = *directive, generation = report_.heartbeat.generation] {
+    runner_->apply_directive(directive, generation);
+  });
 }
 
 void ShardThread::run_shard(const NodeConfig& node, const ShardConfig& shard,

@@ -25,8 +25,8 @@ class ShardThread {
   // Returns the new report, or the previous one at `deadline`: a device that hangs must not stop
   // the heartbeats of the node's other shards.
   const ShardReport& wait_for_report(std::chrono::steady_clock::time_point deadline);
-  // `directive` answers the result of the last wait_for_report().
-  void apply_directive(control::StoreDirective directive);
+  // Passes on the part of `reply` that answers the result of the last wait_for_report().
+  void apply_reply(const control::HeartbeatReply& reply);
 
  private:
   void run_shard(const NodeConfig& node, const ShardConfig& shard,

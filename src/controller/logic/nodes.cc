@@ -89,7 +89,10 @@ void check_duplicate_name(const Context& context, const NodeEntry& node,
                           const Heartbeat& heartbeat) {
   if (node.record.instance_id == heartbeat.instance_id || !context.is_up(node)) return;
   for (const StoreRecord& record : node.record.stores) {
-    if (lists_store(heartbeat, record)) return;
+    if (lists_store(heartbeat, record) ||
+        absl::c_linear_search(heartbeat.quarantined_endpoints, record.heartbeat.endpoint)) {
+      return;
+    }
     for (const StoreHeartbeat& store : heartbeat.stores)
       if (store.endpoint == record.heartbeat.endpoint) return;
   }
@@ -137,9 +140,10 @@ StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& 
 std::vector<StoreRecord> get_former_stores(const ClusterState& state, const NodeRecord& previous,
                                            const Heartbeat& heartbeat) {
   std::vector<StoreRecord> stores;
-  for (const auto* records : {&previous.former_stores, &previous.stores})
-    for (const StoreRecord& record : *records)
-      if (!lists_store(heartbeat, record)) stores.push_back(record);
+  for (const StoreRecord& record : previous.former_stores)
+    if (!lists_store(heartbeat, record)) stores.push_back(record);
+  for (const StoreRecord& record : previous.stores)
+    if (!lists_store(heartbeat, record)) stores.push_back({record.heartbeat, kCommitRevision});
   // Stores that became former ones in this heartbeat may still receive members from a concurrent
   // transaction, so only earlier ones are dropped.
   std::size_t index = 0;
@@ -169,6 +173,32 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
       directive.members->records.emplace_back(record).known_revision = state.get_revision();
   }
   return directive;
+}
+
+// Any two members of a stripe have all its acknowledged writes. Their heartbeats must be newer than
+// the loss of `former`, because what damaged it, such as a power loss, may have damaged them too.
+bool is_redundant(const ClusterState& state, const StoreEntry& former) {
+  const auto is_intact = [&](const Member& member) {
+    const StoreEntry& store = state.get_store(member.store_id);
+    return !member.is_lost && store.is_current &&
+           state.get_key_revision(std::string{kNodeKeyPrefix} + store.node_name) >
+               former.record.grant_revision;
+  };
+  return absl::c_all_of(former.members, [&](const auto& entry) {
+    const store::MemberRecord& member = entry.second;
+    const StripeRecord& stripe = state.find_volume(member.volume_id)->stripes[member.stripe_index];
+    return absl::c_count_if(stripe.members, is_intact) >= 2;
+  });
+}
+
+// A damaged store may have lost its id, so all former stores of the node must be redundant. If
+// there is none, the store may belong to another cluster.
+bool may_format_quarantined(const ClusterState& state, const Heartbeat& heartbeat) {
+  if (heartbeat.quarantined_endpoints.empty() || !is_recorded(state, heartbeat)) return false;
+  const auto& former_stores = state.get_node(heartbeat.node_name).record.former_stores;
+  return !former_stores.empty() && absl::c_all_of(former_stores, [&](const StoreRecord& record) {
+    return is_redundant(state, state.get_store(record.heartbeat.store_id));
+  });
 }
 
 void check_drain(const ClusterState& state, const NodeRecord& node) {
@@ -217,7 +247,8 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
 }
 
 control::HeartbeatReply build_heartbeat_reply(const Context& context, const Heartbeat& heartbeat) {
-  control::HeartbeatReply reply;
+  control::HeartbeatReply reply{.may_format_quarantined =
+                                    may_format_quarantined(context.state, heartbeat)};
   for (const StoreHeartbeat& store : heartbeat.stores)
     reply.stores.push_back(build_directive(context, store, is_recorded(context.state, heartbeat)));
   return reply;

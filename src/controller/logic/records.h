@@ -89,7 +89,8 @@ struct VolumeRecord {
 
 struct StoreRecord {
   control::StoreHeartbeat heartbeat;
-  // The last change of what grants say about the store: its endpoint and its corrupt members.
+  // The last change of what grants say about the store: its endpoint and its corrupt members. For a
+  // former store, the heartbeat that first omitted it.
   Revision grant_revision = kCommitRevision;
 };
 

@@ -15,6 +15,14 @@ class NodesTest : public LogicTest {
   }
 
   control::StoreHeartbeat& get_store() { return nodes[0].stores[0]; }
+
+  // Restarts the node with its only store quarantined.
+  void quarantine_store(std::size_t node_index) {
+    control::Heartbeat& node = nodes[node_index];
+    node.quarantined_endpoints = {node.stores[0].endpoint};
+    node.stores.clear();
+    restart_node(node_index);
+  }
 };
 
 TEST_F(NodesTest, MemberListIsSentOnlyWhenItChanged) {
@@ -48,6 +56,33 @@ TEST_F(NodesTest, RolledBackStoreIsRefusedWithoutAWrite) {
 
   get_store().generation = 5;
   EXPECT_FALSE(send_heartbeat(0).stores[0].is_refused);
+}
+
+TEST_F(NodesTest, QuarantinedStoreIsFormattedOnlyAfterHeartbeatsOfBothOtherMembers) {
+  quarantine_store(0);
+  EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+  send_heartbeat(1);
+  EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+  send_heartbeat(2);
+  EXPECT_TRUE(send_heartbeat(0).may_format_quarantined);
+}
+
+TEST_F(NodesTest, TwoQuarantinedStoresOfAStripeAreKeptUntilItsVolumeIsDeleted) {
+  quarantine_store(0);
+  quarantine_store(1);
+  advance_time(2s);
+  EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+  EXPECT_FALSE(send_heartbeat(1).may_format_quarantined);
+  const VolumeId volume_id = state.get_volume("a").volume_id;
+  execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+  EXPECT_TRUE(send_heartbeat(0).may_format_quarantined);
+}
+
+TEST_F(NodesTest, QuarantinedStoreOfAnUnknownNodeIsKept) {
+  nodes.push_back(test::make_heartbeat(3));
+  quarantine_store(3);
+  advance_time(2s);
+  EXPECT_FALSE(send_heartbeat(3).may_format_quarantined);
 }
 
 TEST_F(NodesTest, DelayedHeartbeatChangesNothing) {

@@ -19,6 +19,7 @@ class FakeController {
  public:
   struct State {
     bool is_available = true;
+    bool may_format_quarantined = true;
     std::optional<control::MemberList> members;  // Sent to every store.
     std::map<StoreId, std::uint64_t> generations;
     std::vector<control::Heartbeat> heartbeats;  // Also those that it did not answer.
@@ -63,7 +64,7 @@ class FakeController {
       response.body = control::encode_json(control::ErrorBody{"unavailable", "etcd is down"});
       return;
     }
-    control::HeartbeatReply reply;
+    control::HeartbeatReply reply{.may_format_quarantined = state_.may_format_quarantined};
     for (const control::StoreHeartbeat& store : heartbeat.stores) {
       std::uint64_t& recorded_generation = state_.generations[store.store_id];
       reply.stores.push_back({.store_id = store.store_id,

@@ -49,7 +49,30 @@ class NodeDaemonTest : public testing::Test {
 
   // Skips a heartbeat, which may have been in flight since before the call.
   StoreHeartbeat wait_for_report() {
-    return controller.wait_for_heartbeats(2).back().stores.back();
+    for (const TimePoint deadline = BootClock::now() + 60s; BootClock::now() < deadline;) {
+      const control::Heartbeat heartbeat = controller.wait_for_heartbeats(2).back();
+      if (heartbeat.quarantined_endpoints.empty()) return heartbeat.stores.back();
+    }
+    throw std::runtime_error("the store was still quarantined after 60 s");
+  }
+
+  // Expects that the store stays closed and unchanged until the controller releases it.
+  void expect_quarantine(const StoreHeartbeat& original) {
+    while (controller.wait_for_heartbeats(1)[0].quarantined_endpoints.empty()) continue;
+    const std::string contents = read_store_prefix();
+    const control::Heartbeat heartbeat = controller.wait_for_heartbeats(5).back();
+    EXPECT_THAT(heartbeat.stores, testing::IsEmpty());
+    EXPECT_FALSE(is_listening(heartbeat.quarantined_endpoints.at(0)));
+    EXPECT_TRUE(read_store_prefix() == contents);
+
+    controller.update_state([](auto& state) { state.may_format_quarantined = true; });
+    EXPECT_NE(wait_until_serving().store_id, original.store_id);
+  }
+
+  std::string read_store_prefix() const {
+    std::string contents(4 * kBlockBytes, '\0');
+    std::ifstream{store_path}.read(contents.data(), std::ssize(contents));
+    return contents;
   }
 
   StoreHeartbeat wait_until_serving() {
@@ -138,13 +161,24 @@ TEST_F(NodeDaemonTest, StoreRefusedWhileServingIsFormattedOnTheSameEndpoint) {
   EXPECT_EQ(controller.wait_for_heartbeats(1)[0].stores[0].store_id, other_id);
 }
 
-TEST_F(NodeDaemonTest, DamagedStoreIsFormatted) {
+TEST_F(NodeDaemonTest, RefusedStoreIsKeptUntilTheControllerReleasesIt) {
   start_node();
-  const StoreId original_id = wait_until_serving().store_id;
+  const StoreHeartbeat original = wait_until_serving();
+  controller.update_state([&](auto& state) {
+    state.may_format_quarantined = false;
+    state.generations[original.store_id] = UINT64_MAX;
+  });
+  expect_quarantine(original);
+}
+
+TEST_F(NodeDaemonTest, DamagedStoreIsKeptUntilTheControllerReleasesIt) {
+  start_node();
+  const StoreHeartbeat original = wait_until_serving();
   node.reset();
   std::fstream{store_path} << std::string(2 * kBlockBytes, 'x');  // Both superblocks.
+  controller.update_state([](auto& state) { state.may_format_quarantined = false; });
   start_node();
-  EXPECT_NE(wait_until_serving().store_id, original_id);
+  expect_quarantine(original);
 }
 
 TEST_F(NodeDaemonTest, ForeignFileIsLeftUnchanged) {
