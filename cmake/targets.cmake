@@ -34,3 +34,16 @@ function(keel_add_test name)
                                                 ${PROJECT_BINARY_DIR}/test_bin)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS ${name})
 endfunction()
+
+# Defines the libFuzzer program <name>_fuzzer from the .cc files of the current directory. The
+# remaining arguments are the targets that it depends on. Without KEEL_FUZZ it only has compile
+# commands, for the linters.
+function(keel_add_fuzzer name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${sources})
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+  if(KEEL_FUZZ)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  endif()
+endfunction()

@@ -22,7 +22,9 @@ get_job_count() {
   echo "${KEEL_JOBS:-$((job_count > 1 ? job_count : 1))}"
 }
 
+# The arguments are passed to CMake.
+# shellcheck disable=SC2120
 configure_build() {
   cmake -S . -B "$build_directory" -G Ninja --log-level=WARNING -DKEEL_SANITIZERS="$sanitizers" \
-    -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
+    -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold "$@"
 }

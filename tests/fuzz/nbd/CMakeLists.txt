@@ -1,6 +1,1 @@
-if(KEEL_FUZZ)
-  add_executable(nbd_fuzzer nbd_fuzzer.cc)
-  target_include_directories(nbd_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(nbd_fuzzer PRIVATE keel_nbd)
-  target_link_options(nbd_fuzzer PRIVATE -fsanitize=fuzzer)
-endif()
+keel_add_fuzzer(nbd keel_nbd)

@@ -13,12 +13,14 @@ StoreId get_store_id(std::uint32_t node_index) { return StoreId{node_index + 1};
 }  // namespace
 
 TestNode::TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& network,
-                   simulation::DiskImage& image, std::uint32_t index)
+                   simulation::DiskImage& image, std::uint32_t index, std::uint64_t log_bytes)
     : process(loop),
       interface(network, simulation::HostId{index}),
       device(image, index),
       store(store::open_store(device, buffer_pool,
-                              {.new_store_id = get_store_id(index), .log_bytes = 1 << 20})) {
+                              {.new_store_id = get_store_id(index),
+                               .log_bytes = log_bytes,
+                               .map_cache_bytes = 1 << 20})) {
   process.add_poller(interface);
   process.add_poller(device);
   process.add_poller(*store);
@@ -38,13 +40,14 @@ TestNode::TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& ne
   process.add_poller(*shard);
 }
 
-TestCluster::TestCluster(std::uint64_t disk_bytes)
-    : images{{{disk_bytes, disk_bytes}, {disk_bytes, disk_bytes}, {disk_bytes, disk_bytes}}} {
+TestCluster::TestCluster(std::uint64_t disk_bytes, std::uint64_t log_bytes)
+    : images{{{disk_bytes, disk_bytes}, {disk_bytes, disk_bytes}, {disk_bytes, disk_bytes}}},
+      log_bytes_(log_bytes) {
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) start_node(index);
 }
 
 void TestCluster::start_node(std::uint32_t index) {
-  nodes_[index] = std::make_unique<TestNode>(loop, network, images[index], index);
+  nodes_[index] = std::make_unique<TestNode>(loop, network, images[index], index, log_bytes_);
 }
 
 Endpoint TestCluster::get_endpoint(std::uint32_t node_index) {

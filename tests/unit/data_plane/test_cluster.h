@@ -18,7 +18,7 @@ inline constexpr wire::ClusterSecret kSecret{1, 2, 3};
 class TestNode {
  public:
   TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& network,
-           simulation::DiskImage& image, std::uint32_t index);
+           simulation::DiskImage& image, std::uint32_t index, std::uint64_t log_bytes);
 
   simulation::Process process;
   simulation::NetworkInterface interface;
@@ -31,7 +31,8 @@ class TestNode {
 // Three nodes without a controller. Stripe i has its members on nodes i, i + 1 and i + 2, modulo 3.
 class TestCluster {
  public:
-  explicit TestCluster(std::uint64_t disk_bytes = std::uint64_t{256} << 20);
+  explicit TestCluster(std::uint64_t disk_bytes = std::uint64_t{256} << 20,
+                       std::uint64_t log_bytes = 1 << 20);
 
   static Endpoint get_endpoint(std::uint32_t node_index);
   static wire::Lease make_lease(std::uint32_t stripe_count, const qos::Settings& settings = {},
@@ -46,6 +47,7 @@ class TestCluster {
   std::array<simulation::DiskImage, 3> images;
 
  private:
+  std::uint64_t log_bytes_;
   std::array<std::unique_ptr<TestNode>, 3> nodes_;
 };
 

@@ -1,11 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cstring>
 #include <map>
 
-#include "base/checksum.h"
-#include "store/format.h"
+#include "unit/store/image_editor.h"
 #include "unit/store/state_description.h"
 
 namespace keel::store {
@@ -13,7 +11,6 @@ namespace {
 
 using simulation::DiskImage;
 using simulation::Random;
-using Block = std::array<std::byte, kBlockBytes>;
 
 constexpr std::uint64_t kDeviceBytes = 2 * kMebibyte;
 
@@ -47,44 +44,6 @@ std::string exercise_store(StoreDriver& driver) {
   } catch (const std::runtime_error& error) {
     EXPECT_EQ(driver.get_store().get_status(), StoreStatus::kDamaged) << error.what();
     return "";
-  }
-}
-
-template <typename T>
-void store_value(Block& block, std::size_t offset, T value) {
-  std::memcpy(&block[offset], &value, sizeof(value));
-}
-
-// Recomputes the checksum within `block` if it is a superblock or a log block.
-void update_own_checksum(Block& block) {
-  LogHeader header;
-  std::memcpy(static_cast<void*>(&header), block.data(), sizeof(header));
-  if (header.magic != kSuperblockMagic && header.magic != kLogMagic) return;
-  const std::size_t size_bytes =
-      header.magic == kLogMagic
-          ? std::clamp<std::size_t>(header.size_bytes, kChecksumEndOffset, kBlockBytes)
-          : kBlockBytes;
-  store_value(block, offsetof(LogHeader, checksum),
-              compute_checksum(Bytes{block}.first(size_bytes).subspan(kChecksumEndOffset)));
-}
-
-// Replaces a block, and updates all checksums on the paths from the superblocks to it.
-void rewrite_block(DiskImage& image, Address address, Block block, unsigned depth = 0) {
-  Block old_block;
-  image.read_block(address, old_block);
-  update_own_checksum(block);
-  image.write_block(address, block);
-  if (address < kSuperblockCount || depth == kLevelMax) return;
-
-  const BlockPointer old_pointer{address, compute_checksum(old_block)};
-  for (const std::uint64_t parent_address : image.list_written_blocks()) {
-    Block parent;
-    image.read_block(parent_address, parent);
-    for (std::size_t offset = 0; offset < kBlockBytes; offset += sizeof(BlockPointer)) {
-      if (std::memcmp(&parent[offset], &old_pointer, sizeof(old_pointer)) != 0) continue;
-      store_value(parent, offset, BlockPointer{address, compute_checksum(block)});
-      rewrite_block(image, parent_address, parent, depth + 1);
-    }
   }
 }
 

@@ -1,0 +1,1 @@
+keel_add_fuzzer(client keel_fuzz_support)

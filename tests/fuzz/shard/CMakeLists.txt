@@ -1,0 +1,1 @@
+keel_add_fuzzer(shard keel_fuzz_support)

@@ -1,0 +1,167 @@
+#include "fuzz/shard/hostile_client.h"
+
+#include "base/assert.h"
+#include "base/checksum.h"
+#include "fuzz/support/mutating_proxy.h"
+
+namespace keel::fuzz {
+namespace {
+
+using data_plane_test::TestCluster;
+using wire::MessageType;
+
+// Few enough that requests often meet the blocks of earlier ones.
+constexpr std::uint32_t kUsedBlockCount = 64;
+
+std::uint64_t take_block(Input& input) {
+  return input.take_near<std::uint64_t>(input.take_below(kUsedBlockCount));
+}
+
+std::uint64_t take_block_count(Input& input) {
+  return input.take_near<std::uint64_t>(1 + input.take_below(kChunkBlockCount));
+}
+
+}  // namespace
+
+HostileClient::HostileClient(TestCluster& cluster, FrameHost& host, std::uint32_t node_index)
+    : node_index_(node_index),
+      stream_(host, host.interface.connect(TestCluster::get_endpoint(node_index)),
+              [this](const wire::Frame& frame) { record_reply(frame); }) {
+  const auto wait_for_reply = [&](std::uint64_t count) {
+    KEEL_ASSERT(cluster.loop.run_until([&] { return reply_count_ == count; }, 10s));
+  };
+  wait_for_reply(1);
+  stream_.send({.type = MessageType::kOpen},
+               {get_object_bytes(make_open_request(0, LeaseEpoch{1}))});
+  wait_for_reply(2);
+  stream_.send({.type = MessageType::kAccept, .view_id = view_id_},
+               {get_object_bytes(wire::AcceptRequest{})});
+  wait_for_reply(3);
+}
+
+void HostileClient::record_reply(const wire::Frame& frame) {
+  ++reply_count_;
+  if (!challenge_) challenge_ = wire::read_body<wire::Hello>(frame).value().challenge;
+  const auto status = wire::read_body<wire::MemberStatus>(frame);
+  if (status && frame.header.result != wire::Result::kOk && frame.header.channel_id == 0) {
+    view_id_ = std::max(view_id_, status->promised_view_id);
+    if (frame.header.type == MessageType::kAppend) last_sequence_ = status->last_sequence;
+  }
+}
+
+wire::OpenRequest HostileClient::make_open_request(std::uint32_t stripe_index,
+                                                   LeaseEpoch lease_epoch) const {
+  const wire::StripeGrant grant = TestCluster::make_lease(2, {}, lease_epoch).stripes[stripe_index];
+  return {grant.capability.members[(node_index_ + 3 - stripe_index) % 3].member_id,
+          grant.capability, wire::compute_proof(grant.signature, challenge_.value())};
+}
+
+void HostileClient::send_request(Input& input) {
+  Message message{.header = take_header(input)};
+  take_body(input, message);
+  switch (input.take_below(16)) {
+    case 12:
+      FieldMutation{input}.apply(std::as_writable_bytes(std::span{&message.header, 1}));
+      break;
+    case 13:
+      FieldMutation{input}.apply(message.body);
+      break;
+    case 14:
+      message.body.resize(input.take_near<std::uint16_t>(message.body.size() / 2));
+      break;
+    case 15:
+      message.data.resize(input.take_below(kChunkBlockCount + 2) * kBlockBytes);
+      break;
+    default:
+      break;
+  }
+  // Copies exceed the credit window.
+  const unsigned copy_count = input.take_below(32) == 31 ? 80 : 1;
+  const Bytes data{message.data};
+  for (unsigned count = 0; count < copy_count; ++count) {
+    stream_.send(message.header, {message.body}, {&data, 1});
+  }
+}
+
+wire::FrameHeader HostileClient::take_header(Input& input) {
+  wire::FrameHeader header{
+      .type = static_cast<MessageType>(input.take_below(to_integer(MessageType::kPullBlocks) + 2)),
+      .channel_id = input.take_below(8) / 7,
+      .flags = input.ConsumeIntegral<std::uint8_t>()};
+  if (input.take_below(8) == 7) {
+    view_id_ = get_successor(view_id_);
+    staged_write_count_ = 0;
+  }
+  header.view_id = view_id_;
+  const auto take_sequence = [&] {
+    return input.ConsumeBool() ? input.take_near(last_sequence_) : Sequence{};
+  };
+  header.settled_through = take_sequence();
+  header.delta_base = take_sequence();
+  return header;
+}
+
+void HostileClient::take_body(Input& input, Message& message) {
+  switch (message.header.type) {
+    case MessageType::kOpen: {
+      const LeaseEpoch lease_epoch{1 + input.take_below(2)};
+      view_id_ = std::max(view_id_, get_first_of_epoch<ViewId>(lease_epoch));
+      return message.append(make_open_request(input.take_below(2), lease_epoch));
+    }
+    case MessageType::kReadTail:
+      message.header.request_id = to_integer(input.take_near(last_sequence_));
+      return;
+    case MessageType::kStage:
+      ++staged_write_count_;
+      [[fallthrough]];
+    case MessageType::kAppend:
+    case MessageType::kForward:
+      return take_write(input, message);
+    case MessageType::kAccept:
+      return message.append(wire::AcceptRequest{input.take_near(staged_write_count_)});
+    case MessageType::kRead:
+      return message.append(wire::ReadRequest{take_block(input), take_block_count(input)});
+    case MessageType::kList:
+    case MessageType::kPullList:
+      return message.append(wire::ListRequest{input.take_near(Sequence{}), take_block(input),
+                                              input.take_near<std::uint64_t>(1000)});
+    case MessageType::kSync:
+    case MessageType::kRepair: {
+      const std::uint32_t source_index = input.take_below(3);
+      return message.append(
+          wire::PullRequest{.source_id = MemberId{source_index + 1},
+                            .lost_block = take_block(input),
+                            .source_endpoint = MutatingProxy::get_endpoint(source_index)});
+    }
+    case MessageType::kPullBlocks: {
+      message.append(wire::PullBlocksRequest{input.take_near(Sequence{})});
+      std::uint64_t block = take_block(input);
+      const std::uint64_t stride = input.take_near<std::uint64_t>(1);
+      for (auto count = input.take_below(kChunkBlockCount + 2); count > 0; --count) {
+        message.append(block);
+        block += stride;
+      }
+      return;
+    }
+    default:
+      return;
+  }
+}
+
+void HostileClient::take_write(Input& input, Message& message) {
+  wire::WriteRequest request{.extent = {input.take_near(get_successor(last_sequence_)),
+                                        take_block(input), take_block_count(input)},
+                             .previous_sequence = last_sequence_};
+  if (input.take_below(4) == 3) request.extent.kind = store::ExtentKind::kTrim;
+  last_sequence_ = request.extent.sequence;
+  message.append(request);
+  const std::array<std::byte, kBlockBytes> block{};
+  const std::uint32_t block_count =
+      std::min(request.extent.get_data_block_count(), kChunkBlockCount);
+  message.data.resize(block_count * kBlockBytes);
+  for (std::uint32_t index = 0; index < block_count; ++index) {
+    message.append(compute_checksum(block));
+  }
+}
+
+}  // namespace keel::fuzz

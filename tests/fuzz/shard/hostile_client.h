@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "fuzz/support/frame_host.h"
+#include "fuzz/support/input.h"
+#include "unit/data_plane/test_cluster.h"
+#include "wire/messages.h"
+
+namespace keel::fuzz {
+
+// A connection with a valid capability for the member of stripe 0 on one node. Each field of its
+// requests defaults to a value that the member accepts, and the input may change any of them.
+class HostileClient {
+ public:
+  // Returns with an open channel and an accepted view.
+  HostileClient(data_plane_test::TestCluster& cluster, FrameHost& host, std::uint32_t node_index);
+
+  FrameStream& get_stream() { return stream_; }
+
+  // The reply is not awaited, so that requests overlap.
+  void send_request(Input& input);
+
+ private:
+  struct Message {
+    template <Packed T>
+    void append(const T& value) {
+      const Bytes bytes = get_object_bytes(value);
+      body.insert(body.end(), bytes.begin(), bytes.end());
+    }
+
+    wire::FrameHeader header;
+    std::vector<std::byte> body;
+    std::vector<std::byte> data;
+  };
+
+  void record_reply(const wire::Frame& frame);
+  wire::OpenRequest make_open_request(std::uint32_t stripe_index, LeaseEpoch lease_epoch) const;
+  wire::FrameHeader take_header(Input& input);
+  void take_body(Input& input, Message& message);
+  void take_write(Input& input, Message& message);
+
+  std::uint32_t node_index_;
+  FrameStream stream_;
+  std::optional<wire::Challenge> challenge_;
+  std::uint64_t reply_count_ = 0;
+  ViewId view_id_ = get_successor(get_first_of_epoch<ViewId>(LeaseEpoch{1}));
+  Sequence last_sequence_{};
+  std::uint64_t staged_write_count_ = 0;
+};
+
+}  // namespace keel::fuzz

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "simulation/world/simulated_network.h"
+#include "transport/connection.h"
+
+namespace keel::fuzz {
+
+// A simulated host whose sockets carry frames.
+class FrameHost final : private io::Poller {
+ public:
+  FrameHost(simulation::EventLoop& loop, simulation::SimulatedNetwork& network,
+            simulation::HostId host_id)
+      : interface(network, host_id), process_(loop) {
+    process_.add_poller(interface);
+    process_.add_poller(*this);
+  }
+
+  simulation::NetworkInterface interface;
+  transport::ConnectionSet connection_set;
+
+ private:
+  bool poll(TimePoint /*now*/) override {
+    const bool has_received = connection_set.receive();
+    return connection_set.flush() || has_received;
+  }
+  TimePoint get_next_deadline() const override {
+    return connection_set.has_work() ? kImmediately : kNever;
+  }
+
+  simulation::Process process_;
+};
+
+// A connection that can also send bytes that are not a frame.
+class FrameStream final : public transport::Connection {
+ public:
+  using FrameHandler = std::function<void(const wire::Frame&)>;
+
+  FrameStream(FrameHost& host, std::unique_ptr<io::Socket> socket, FrameHandler handle_frame)
+      : Connection(host.connection_set, SIZE_MAX),
+        socket_(socket.get()),
+        handle_frame_(std::move(handle_frame)) {
+    attach_socket(std::move(socket));
+  }
+
+  using Connection::disconnect;
+  using Connection::has_socket;
+
+  // The bytes overtake the frames that are not yet flushed.
+  void send_raw(Bytes bytes) {
+    if (has_socket() && !bytes.empty()) socket_->send(bytes);
+  }
+
+  std::function<void()> handle_disconnect;
+
+ private:
+  bool on_frame(const wire::Frame& frame) override {
+    handle_frame_(frame);
+    return true;
+  }
+  void on_disconnect() override {
+    if (handle_disconnect) handle_disconnect();
+  }
+
+  io::Socket* socket_;
+  FrameHandler handle_frame_;
+};
+
+}  // namespace keel::fuzz

@@ -1,0 +1,1 @@
+keel_add_fuzzer(text keel_config)
