@@ -17,7 +17,7 @@ bool BlockRepair::step() {
       group_.get_link(capability.replaced_slot).channel.get_health() == transport::Health::kSilent;
   replaced_silence_start_ = is_replaced_silent ? std::min(replaced_silence_start_, now) : kNever;
   if (!is_running_) {
-    if (!has_corrupt_member()) return false;
+    if (!has_corrupt_member()) return true;
     if (now < next_round_time_) {
       group_.step_at(next_round_time_);
       return false;

@@ -15,7 +15,8 @@ class BlockRepair {
 
   explicit BlockRepair(StripeGroup& group) : group_(group) {}
 
-  // Returns whether a round ended, after which reads of corrupt blocks are worth repeating.
+  // Returns whether reads of corrupt blocks are worth repeating: a round has ended, or no member
+  // reports such blocks any more.
   bool step();
   void handle_reply(const wire::Frame& frame);
   void handle_reset(const MemberLink& link);
