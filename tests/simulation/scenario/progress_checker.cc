@@ -8,8 +8,7 @@ namespace keel::simulation {
 namespace {
 
 // Bit rot is repaired by the next scrub, and damaged metadata by a rebuild.
-constexpr int kComparisonCountMax = 30;
-constexpr Duration kComparisonInterval = 2s;
+constexpr int kComparisonCountMax = 15;
 
 }  // namespace
 
@@ -47,7 +46,8 @@ bool ProgressChecker::check_redundancy() {
       if (count == kComparisonCountMax) {
         context_.report_violation("no progress: expected that corrupt blocks are repaired");
       }
-      cluster_.run_for(kComparisonInterval);
+      if (context_.get_violation()) return false;
+      cluster_.run_for(2 * cluster_.get_options().node.shard.scrub_interval);
     }
   }
   return !context_.get_violation();
