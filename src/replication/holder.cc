@@ -120,7 +120,9 @@ void Holder::step() {
     if (repair_.step()) reads_.retry_corrupt();
   }
   if (is_serving()) {
-    if (const auto pair = recovery_.step()) propose_view(*pair);
+    // After an idle period, a view is still accepted while its channels open again.
+    const std::optional<Pair> pair = recovery_.step();
+    if (pair && group_.is_usable(*pair)) propose_view(*pair);
   }
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
     const TimePoint retry_time = group_.get_link(slot).retry_time;

@@ -67,12 +67,15 @@ std::optional<Pair> StripeGroup::choose_pair() const {
   };
   std::optional<Pair> best;
   for (const Pair option : {Pair{wire::kWitnessSlot}, Pair{0}, Pair{1}}) {
-    const bool is_usable = std::ranges::all_of(option.get_slots(), [&](std::uint32_t slot) {
-      return links_[slot]->is_usable(get_time());
-    });
-    if (is_usable && (!best || get_rank(option) > get_rank(*best))) best = option;
+    if (is_usable(option) && (!best || get_rank(option) > get_rank(*best))) best = option;
   }
   return best;
+}
+
+bool StripeGroup::is_usable(Pair candidate) const {
+  return std::ranges::all_of(candidate.get_slots(), [&](std::uint32_t slot) {
+    return links_[slot]->is_usable(get_time());
+  });
 }
 
 unsigned StripeGroup::count_healthy(Pair candidate) const {

@@ -52,6 +52,7 @@ class StripeGroup {
 
   // Returns the usable pair with the most healthy members, then the most current ones.
   std::optional<Pair> choose_pair() const;
+  bool is_usable(Pair candidate) const;
   unsigned count_healthy(Pair candidate) const;
   unsigned count_current(Pair candidate) const;
 
