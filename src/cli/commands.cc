@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <iostream>
 
 #include "bench/bench_command.h"
 #include "cli/arguments.h"
@@ -15,6 +16,9 @@ namespace {
 
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
+
+// Unlike fmt::print, this does not throw if standard error is a closed pipe or a full disk.
+void print_error(std::string_view message) { std::cerr << fmt::format("keel: {}\n", message); }
 
 void configure_process() {
   // Standard output carries only results, such as the URI of an attached volume.
@@ -54,9 +58,10 @@ int report_usage_error(const CLI::App& app, const CLI::ParseError& error) {
   const std::vector<std::string> unknown_words = app.remaining(true);
   const bool is_mistyped =
       error.get_name() == "RequiredError" && !unknown_words.empty() && unknown_words[0] != "--";
-  fmt::print(stderr, "keel: {}\nRun `{} --help` for the usage.\n",
-             is_mistyped ? fmt::format("unknown argument \"{}\"", unknown_words[0]) : error.what(),
-             command_line);
+  print_error(fmt::format(
+      "{}\nRun `{} --help` for the usage.",
+      is_mistyped ? fmt::format("unknown argument \"{}\"", unknown_words[0]) : error.what(),
+      command_line));
   return kUsageExitCode;
 }
 
@@ -78,7 +83,7 @@ int run_command_line(int argument_count, char** arguments) {
     return report_usage_error(app, error);
   } catch (const std::exception& error) {
     std::fflush(stdout);
-    fmt::print(stderr, "keel: {}\n", error.what());
+    print_error(error.what());
     return kFailureExitCode;
   }
 }

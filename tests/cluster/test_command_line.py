@@ -2,11 +2,12 @@
 
 import json
 import re
+import subprocess
 
 import pytest
 
 from checked_disk import CheckedDisk
-from harness import GIB, MIB, TIMEOUT_SECONDS, run_keel, wait_until
+from harness import GIB, KEEL_BINARY, MIB, TIMEOUT_SECONDS, run_keel, wait_until
 
 
 def list_volume_names(cluster):
@@ -15,6 +16,13 @@ def list_volume_names(cluster):
 
 def test_version_needs_no_cluster():
     assert re.fullmatch(r"keel \d+\.\d+\.\d+\n", run_keel("--version").stdout)
+
+
+@pytest.mark.parametrize("arguments, expected_exit_code", [
+    (["node", "run", "--config", "/dev/null"], 1), (["unknown-command"], 2)])
+def test_exit_code_survives_unwritable_stderr(arguments, expected_exit_code):
+    with open("/dev/full", "w") as full_device:
+        assert subprocess.call([KEEL_BINARY, *arguments], stderr=full_device) == expected_exit_code
 
 
 def test_volume_life_cycle(shared_cluster):
