@@ -27,8 +27,8 @@ class PollingEngine final : public Engine {
     context_.timers.set_time(now);
     bool has_worked = issue_slices(now);
     has_worked |= run_holders();
-    has_worked |= context_.connections.flush();
-    has_worked |= context_.connections.receive();
+    has_worked |= context_.connections.flush(now);
+    has_worked |= context_.connections.receive(now);
     has_worked |= context_.timers.run_due_timers(kTimersPerPollMax);
     return has_worked;
   }

@@ -18,7 +18,7 @@ constexpr Duration kAuthenticationTimeout = 10s;
 ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
                                    std::unique_ptr<io::Socket> socket,
                                    const wire::Challenge& challenge, std::function<void()> on_close)
-    : Connection(context.connections, kUnsentBytesMax),
+    : SessionConnection(context.connections, kUnsentBytesMax),
       context_(context),
       router_(router),
       challenge_(challenge),
@@ -118,7 +118,7 @@ Result ClientConnection::authorize(Session& session, const wire::OpenRequest& re
 }
 
 void ClientConnection::close_session(std::uint32_t channel_id) {
-  if (const auto entry = sessions_.extract(channel_id)) entry.mapped()->connection = nullptr;
+  if (const auto entry = sessions_.extract(channel_id)) entry.mapped()->close();
 }
 
 }  // namespace keel::node

@@ -11,7 +11,7 @@ namespace keel::node {
 
 // The shard's end of a connection from a client core or a peer: the handshake, pings, and the
 // sessions that requests are routed to.
-class ClientConnection final : public transport::Connection {
+class ClientConnection final : public SessionConnection {
  public:
   // `on_close` must destroy the connection.
   ClientConnection(ShardContext& context, RequestRouter& router, std::unique_ptr<io::Socket> socket,

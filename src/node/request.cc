@@ -45,11 +45,12 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   block_count = std::max(request_block_count, 1U);
   is_first_part = (header_.flags & wire::kFlagFirstPart) != 0;
   get_member().queued_requests.push_back(*this);
+  session_->add_queued_blocks(block_count);
   get_context().dispatcher.enqueue(flow, *this);
 }
 
 void Request::run() {
-  QueuedRequest::unlink();
+  leave_queue();
   header_.phase = phase;
   const wire::Result result = check_member();
   if (result != wire::Result::kOk) return finish_with_status(result);
@@ -67,7 +68,13 @@ void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
   release();
 }
 
+void Request::leave_queue() {
+  QueuedRequest::unlink();
+  session_->add_queued_blocks(-std::int64_t{block_count});
+}
+
 void Request::release() {
+  if (QueuedRequest::is_linked()) leave_queue();
   get_context().dispatcher.release(*this);
   if (credit_ > 0) get_context().members.return_credit(get_member(), credit_);
   destroy();

@@ -8,12 +8,35 @@
 
 namespace keel::node {
 
+// A connection that carries sessions. It is backlogged while they have blocks waiting for dispatch.
+class SessionConnection : public transport::Connection {
+ public:
+  using Connection::Connection;
+
+  void add_queued_blocks(std::int64_t block_count) {
+    queued_block_count_ += block_count;
+    set_backlogged(queued_block_count_ >= kBacklogBlockCount);
+  }
+
+ private:
+  static constexpr std::int64_t kBacklogBlockCount = 8;
+
+  std::int64_t queued_block_count_ = 0;
+};
+
 // The shard's end of a channel. Requests keep it alive after the channel closes.
 struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
-  Session(ShardContext& shard_context, transport::Connection& client_connection)
+  Session(ShardContext& shard_context, SessionConnection& client_connection)
       : context(shard_context), connection(&client_connection) {}
 
   bool has_member() const { return member && !member->is_deleted(); }
+
+  // Counts the blocks of requests that enter the scheduler, or with a negative count, leave it.
+  void add_queued_blocks(std::int64_t block_count) {
+    queued_block_count += block_count;
+    if (connection != nullptr) connection->add_queued_blocks(block_count);
+  }
+  void close() { std::exchange(connection, nullptr)->add_queued_blocks(-queued_block_count); }
 
   // Stores the member's settled_through and delta_base in `header`.
   void copy_member_state(wire::FrameHeader& header) const;
@@ -24,7 +47,8 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   void send_status(wire::FrameHeader header, wire::Result result) const;
 
   ShardContext& context;
-  transport::Connection* connection;  // Null once the channel has closed.
+  std::int64_t queued_block_count = 0;
+  SessionConnection* connection;  // Null once the channel has closed.
   // These are set once the capability is verified.
   std::shared_ptr<HostedMember> member;
   wire::Capability capability;

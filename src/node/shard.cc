@@ -38,9 +38,9 @@ class PollingShard final : public Shard, private io::SocketObserver {
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
     check_media(now);
     has_worked |= context_.dispatcher.complete_commits();
-    has_worked |= context_.connections.flush();
+    has_worked |= context_.connections.flush(now);
     has_worked |= accept_connections();
-    has_worked |= context_.connections.receive();
+    has_worked |= context_.connections.receive(now);
     has_worked |= context_.timers.run_due_timers(kTimersPerPollMax);
     has_worked |= context_.dispatcher.run_tasks();
     return context_.store.poll(now) || has_worked;

@@ -8,10 +8,9 @@
 namespace keel::transport {
 namespace {
 
-// Together these bound one iteration's time in system calls and frame handlers.
+// These bound the time of one system call and of its frames' handlers.
 constexpr std::size_t kReceiveBytesMax = 128 << 10;
 constexpr std::size_t kSendBytesMax = 256 << 10;
-constexpr unsigned kConnectionsPerPollMax = 16;
 
 constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
 
@@ -61,15 +60,24 @@ void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> bod
   std::memcpy(&output_[frame_offset], &checksum, sizeof(checksum));
   for (const Bytes segment : data) append(output_, segment);
 
-  if (!is_socket_full_) link_once(set_.unflushed_, *this);
+  if (!is_socket_full_) set_.unflushed_.add(*this, !is_backlogged_);
   update_read_interest();
 }
 
-void Connection::on_readable() { link_once(set_.readable_, *this); }
+void Connection::expedite() { set_.unflushed_.expedite(*this); }
+
+void Connection::set_backlogged(bool is_backlogged) {
+  if (std::exchange(is_backlogged_, is_backlogged) && !is_backlogged) {
+    set_.readable_.expedite(*this);
+    set_.unflushed_.expedite(*this);
+  }
+}
+
+void Connection::on_readable() { set_.readable_.add(*this, !is_backlogged_); }
 
 void Connection::on_writable() {
   is_socket_full_ = false;
-  link_once(set_.unflushed_, *this);
+  set_.unflushed_.add(*this, !is_backlogged_);
 }
 
 void Connection::receive(MutableBytes scratch) {
@@ -118,7 +126,7 @@ void Connection::flush() {
   if (2 * sent_bytes_ >= output_.size()) {
     output_.erase(output_.begin(), output_.begin() + std::exchange(sent_bytes_, 0));
   }
-  if (!output_.empty() && !is_socket_full_) link_once(set_.unflushed_, *this);
+  if (!output_.empty() && !is_socket_full_) set_.unflushed_.add(*this, !is_backlogged_);
   update_read_interest();
 }
 
@@ -132,20 +140,15 @@ void Connection::update_read_interest() {
 ConnectionSet::ConnectionSet()
     : scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
 
-bool ConnectionSet::receive() {
-  unsigned count = 0;
-  for (; count < kConnectionsPerPollMax && !readable_.empty(); ++count) {
-    take_front(readable_).receive({scratch_.get(), kScratchBytes});
-  }
-  return count > 0;
+bool ConnectionSet::receive(TimePoint now) {
+  auto batch = readable_.take_batch(now);
+  const bool has_received = !batch.empty();
+  while (!batch.empty()) take_front(batch).receive({scratch_.get(), kScratchBytes});
+  return has_received;
 }
 
-bool ConnectionSet::flush() {
-  // A connection with more than one slice to send goes to the back, and waits for the next call.
-  IntrusiveList<Connection, UnflushedTag> batch;
-  for (unsigned count = 0; count < kConnectionsPerPollMax && !unflushed_.empty(); ++count) {
-    batch.push_back(take_front(unflushed_));
-  }
+bool ConnectionSet::flush(TimePoint now) {
+  auto batch = unflushed_.take_batch(now);
   const bool has_flushed = !batch.empty();
   while (!batch.empty()) take_front(batch).flush();
   return has_flushed;

@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "base/intrusive_list.h"
 #include "io/network.h"
+#include "transport/service_queue.h"
 #include "wire/frame.h"
 
 namespace keel::transport {
@@ -18,16 +18,22 @@ using Segments = std::span<const Bytes>;
 
 // Frames over one socket. Frames that are sent in one iteration share one system call.
 class Connection : private io::SocketObserver,
-                   public ListNode<ReadableTag>,
-                   public ListNode<UnflushedTag> {
+                   public ServiceEntry<ReadableTag>,
+                   public ServiceEntry<UnflushedTag> {
  public:
   // The connection stops receiving while more than `unsent_bytes_max` wait for the peer to read.
   Connection(ConnectionSet& set, std::size_t unsent_bytes_max);
 
   // Copies the frame, and fills in its sizes and checksum. Drops it if there is no socket.
   void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Segments data = {});
+  // Has the frames sent so far leave with the next flush, even if the connection is backlogged.
+  void expedite();
 
  protected:
+  // A backlogged connection has so many requests waiting on this side that neither receiving more
+  // nor sending replies is urgent.
+  void set_backlogged(bool is_backlogged);
+
   bool has_socket() const { return socket_ != nullptr; }
   void attach_socket(std::unique_ptr<io::Socket> socket);
   // Closes the socket and calls on_disconnect. It must not be called from on_frame.
@@ -59,6 +65,7 @@ class Connection : private io::SocketObserver,
   std::size_t sent_bytes_ = 0;  // The prefix of output_ that the socket has taken.
   bool is_socket_full_ = false;
   bool is_receiving_ = true;
+  bool is_backlogged_ = false;
 };
 
 // The connections of one core. They share one receive buffer, which therefore stays in the cache,
@@ -67,18 +74,18 @@ class ConnectionSet {
  public:
   ConnectionSet();
 
-  // Each serves a bounded number of connections in FIFO order, and returns whether it served any.
-  bool receive();
-  bool flush();
+  // Each serves a bounded number of connections, and returns whether it served any.
+  bool receive(TimePoint now);
+  bool flush(TimePoint now);
 
-  bool has_work() const { return !readable_.empty() || !unflushed_.empty(); }
+  bool has_work() const { return !readable_.is_empty() || !unflushed_.is_empty(); }
 
  private:
   friend class Connection;
 
   std::unique_ptr<std::byte[]> scratch_;
-  IntrusiveList<Connection, ReadableTag> readable_;
-  IntrusiveList<Connection, UnflushedTag> unflushed_;
+  ServiceQueue<Connection, ReadableTag> readable_;
+  ServiceQueue<Connection, UnflushedTag> unflushed_;
 };
 
 }  // namespace keel::transport

@@ -22,9 +22,9 @@ class FrameHost final : private io::Poller {
   transport::ConnectionSet connection_set;
 
  private:
-  bool poll(TimePoint /*now*/) override {
-    const bool has_received = connection_set.receive();
-    return connection_set.flush() || has_received;
+  bool poll(TimePoint now) override {
+    const bool has_received = connection_set.receive(now);
+    return connection_set.flush(now) || has_received;
   }
   TimePoint get_next_deadline() const override {
     return connection_set.has_work() ? kImmediately : kNever;

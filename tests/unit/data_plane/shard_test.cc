@@ -61,9 +61,9 @@ class RawClient final : public transport::Connection, public io::Poller {
   }
 
  private:
-  bool poll(TimePoint /*now*/) override {
-    const bool has_flushed = set_.flush();
-    return set_.receive() || has_flushed;
+  bool poll(TimePoint now) override {
+    const bool has_flushed = set_.flush(now);
+    return set_.receive(now) || has_flushed;
   }
   TimePoint get_next_deadline() const override { return set_.has_work() ? kImmediately : kNever; }
   void on_disconnect() override {}
