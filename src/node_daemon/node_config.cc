@@ -118,6 +118,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
       read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, node.map_cache_bytes);
   node.heartbeat_interval =
       read_duration(root, "heartbeat_interval", 10ms, 1min, node.heartbeat_interval);
+  node.scrub_interval = read_duration(root, "scrub_interval", 1s, 8760h, node.scrub_interval);
   node.shards = read_shards(root);
   root.reject_unknown_keys();
   return node;

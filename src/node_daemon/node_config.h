@@ -9,6 +9,7 @@
 #include "base/endpoint.h"
 #include "config/client_config.h"
 #include "media/device_profile.h"
+#include "node/shard.h"
 #include "wire/capability.h"
 
 namespace keel::node_daemon {
@@ -35,6 +36,7 @@ struct ShardConfig {
 //   capacity_iops = 150000                   # of each shard; default: from the cost model
 //   map_cache = "256MiB"                     # of each shard
 //   heartbeat_interval = "1s"
+//   scrub_interval = "168h"                  # between the starts of two passes over a store
 //
 //   [profile]                                # optional: replaces values of the nvme profile
 //   read_latency = "80us"
@@ -58,6 +60,7 @@ struct NodeConfig {
   std::optional<std::uint64_t> capacity_iops;
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;
   Duration heartbeat_interval = 1s;
+  Duration scrub_interval = node::ShardOptions{}.scrub_interval;
   std::vector<ShardConfig> shards;
 };
 

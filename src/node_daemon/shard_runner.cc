@@ -139,7 +139,8 @@ void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
                          {.cluster_secret = node_.cluster_secret,
                           .random_seed = generate_random<wire::Digest>(),
                           .cost_model = cost_model_,
-                          .recovery_budget = recovery_budget});
+                          .recovery_budget = recovery_budget,
+                          .scrub_interval = node_.scrub_interval});
   spdlog::info("serving {} on {}: store_id={:016x} generation={} capacity_iops={}",
                device_options_.path.native(), to_string(endpoint_),
                to_integer(store_->get_store_id()), store_->get_generation(),
