@@ -82,6 +82,11 @@ void RequestPipeline::set_settings(const qos::Settings& settings) {
   link_once(context_.woken_pipelines, *this);
 }
 
+void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
+  are_writes_blocked_ = are_writes_blocked;
+  if (are_writes_blocked) link_once(context_.woken_pipelines, *this);
+}
+
 Status RequestPipeline::submit(Request& request) {
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
   if (const Status status = check_backlog(); !status.is_ok()) return status;
@@ -115,8 +120,26 @@ Status RequestPipeline::check_backlog() const {
   return {StatusCode::kBusy, std::chrono::ceil<std::chrono::microseconds>(delay)};
 }
 
+// Blocked writes fill the window, so the first request that is not a write gets a second window.
+// Returns whether that request is now the first in the queue.
+bool RequestPipeline::overtake_blocked_writes() {
+  if (!are_writes_blocked_ || active_block_count_ >= 2 * active_block_count_max_) return false;
+  const auto next = std::find_if(queued_.begin(), queued_.end(), [](const PendingRequest& pending) {
+    return pending.request.operation != Operation::kWrite;
+  });
+  const auto overlaps_next = [&](const PendingRequest& earlier) {
+    const Request& write = earlier.request;
+    return write.offset_bytes < next->request.offset_bytes + next->request.length_bytes &&
+           next->request.offset_bytes < write.offset_bytes + write.length_bytes;
+  };
+  if (next == queued_.end() || std::any_of(queued_.begin(), next, overlaps_next)) return false;
+  queued_.splice(queued_.begin(), queued_, next);
+  return true;
+}
+
 void RequestPipeline::schedule_next_slice() {
-  if (is_scheduled_ || queued_.empty() || active_block_count_ >= active_block_count_max_) return;
+  if (is_scheduled_ || queued_.empty()) return;
+  if (active_block_count_ >= active_block_count_max_ && !overtake_blocked_writes()) return;
   const TimePoint now = context_.timers.get_time();
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =

@@ -24,6 +24,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   ~RequestPipeline() override;
 
   void set_settings(const qos::Settings& settings);
+  // While writes wait for space indefinitely, other requests may overtake them.
+  void set_writes_blocked(bool are_writes_blocked);
 
   Status submit(Request& request);
   bool is_idle() const { return request_count_ == 0; }
@@ -42,6 +44,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   bool is_valid(const Request& request) const;
   Status check_backlog() const;
+  bool overtake_blocked_writes();
   void release_completions();
   void complete_request(PendingRequest& pending);
   void discard_pieces();
@@ -64,6 +67,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   Timer submission_timer_;
   qos::Flow flow_;
   bool is_scheduled_ = false;
+  bool are_writes_blocked_ = false;
 
   IntrusiveList<Piece, Piece> active_pieces_;
   std::uint32_t active_block_count_ = 0;

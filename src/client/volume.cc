@@ -80,6 +80,7 @@ void LeasedVolume::step() {
   } else if (std::ranges::all_of(holders_, &Holder::has_taken_over)) {
     state_ = VolumeState::kAttached;
   }
+  pipeline_.set_writes_blocked(std::ranges::any_of(holders_, &Holder::is_witness_full));
   const bool has_report_changed = update_report();
   if (std::exchange(notified_state_, state_) != state_ || has_report_changed) {
     observer_.on_volume_change();

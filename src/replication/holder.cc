@@ -133,6 +133,10 @@ void Holder::step() {
   if (is_serving() && group_.pair.is_clean() && witness.committed_view_id != group_.view_id) {
     group_.renew(witness, wire::kFlagCommit | wire::kFlagCleanView);
   }
+  const bool is_witness_full = !group_.pair.is_clean() && witness.is_full;
+  if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
+    observer_.on_stripe_change();
+  }
   update_report();
   check_idle();
 }

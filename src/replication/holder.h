@@ -25,8 +25,8 @@ class HolderObserver {
  public:
   virtual ~HolderObserver() = default;
 
-  // The holder's report, is_fenced, has_taken_over or is_flushed may have changed. The observer
-  // must not call the holder's mutating functions from here.
+  // The holder's report, is_fenced, has_taken_over, is_flushed or is_witness_full may have
+  // changed. The observer must not call the holder's mutating functions from here.
   virtual void on_stripe_change() = 0;
 };
 
@@ -38,7 +38,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   Holder(HolderContext& context, HolderObserver& observer, const qos::ServiceCounters& counters,
          const wire::StripeGrant& grant, bool must_wait);
 
-  // Queues `operation`. Writes take effect in the order of submission.
+  // Queues `operation`. Overlapping writes take effect in the order of submission.
   void submit(StripeOperation& operation);
   // Sends what it can. The core's time must have been read after the application submitted the
   // queued reads, because the read lease is checked against it.
@@ -53,6 +53,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool has_taken_over() const { return has_served_; }
   // Another holder has taken over, or this lease has used all its sequences.
   bool is_fenced() const { return is_fenced_; }
+  // Writes wait until the stale replica rejoins or the witness has space again.
+  bool is_witness_full() const { return is_witness_full_; }
   // The time from which no previous holder reads, or kNever if it is not known yet.
   TimePoint get_exclusive_time() const { return exclusive_time_; }
 
@@ -106,6 +108,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_stopped_ = false;
   bool is_flush_requested_ = false;
   bool is_flushed_ = false;
+  bool is_witness_full_ = false;
   TimePoint exclusive_time_;
   TimePoint activity_time_;
   Duration rejoin_timeout_;

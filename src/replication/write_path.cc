@@ -84,9 +84,22 @@ bool WritePath::handle_full(MemberLink& link) {
   if (link.slot == wire::kWitnessSlot ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
     group_.step_at(expiry_time);
-    return false;
+    return promote_trim();
   }
   take_front(queued_).on_completion(StatusCode::kNoSpace, qos::Phase::kWeight);
+  return true;
+}
+
+bool WritePath::promote_trim() {
+  const auto trim = std::find_if(queued_.begin(), queued_.end(), [](const auto& operation) {
+    return operation.write.extent.kind == store::ExtentKind::kTrim;
+  });
+  const auto overlaps_trim = [&](const StripeOperation& earlier) {
+    return earlier.write.extent.first_block < trim->write.extent.get_end_block() &&
+           trim->write.extent.first_block < earlier.write.extent.get_end_block();
+  };
+  if (trim == queued_.end() || std::any_of(queued_.begin(), trim, overlaps_trim)) return false;
+  queued_.splice(queued_.begin(), queued_, trim);
   return true;
 }
 

@@ -46,8 +46,10 @@ class WritePath {
   };
 
   bool has_window(const store::Extent& extent) const;
-  // Fails the first queued write or leaves it waiting. Returns whether it failed it.
+  // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
   bool handle_full(MemberLink& link);
+  // Moves the first queued trim ahead of the waiting writes, unless it overlaps one of them.
+  bool promote_trim();
 
   StripeGroup& group_;
   Recovery& recovery_;

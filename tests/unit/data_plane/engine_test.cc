@@ -265,6 +265,34 @@ TEST(EngineTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
 
+TEST(EngineTest, ReadsAndTrimsOvertakeWritesThatWaitForAFullWitnessUnlessTheyOverlap) {
+  constexpr std::uint64_t kMiB = 1 << 20;
+  TestCluster cluster;
+  cluster.kill_node(wire::kWitnessSlot);
+  cluster.images[wire::kWitnessSlot] = {16 * kMiB, 16 * kMiB};
+  cluster.start_node(wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, 2 * kBlockBytes, 1);
+  cluster.kill_node(1);
+  for (std::uint64_t index = 1; index <= 24; ++index) {
+    ASSERT_TRUE(client.submit(Operation::kWrite, index * kMiB, kMiB, 2).is_ok());
+  }
+  cluster.loop.run_for(1s);
+  const TestRequest& last_write = client.requests.back();
+
+  EXPECT_EQ(client.run(Operation::kTrim, kBlockBytes, kBlockBytes).code, StatusCode::kOk);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kBlockBytes).bytes, 1));
+  ASSERT_TRUE(client.submit(Operation::kRead, 24 * kMiB, kBlockBytes).is_ok());
+  const TestRequest& overlapping_read = client.requests.back();
+  cluster.loop.run_for(1s);
+  EXPECT_FALSE(last_write.code || overlapping_read.code);
+
+  cluster.start_node(1);
+  client.wait_for_requests();
+  EXPECT_EQ(last_write.code, StatusCode::kOk);
+  EXPECT_TRUE(is_filled(overlapping_read.bytes, 2));
+}
+
 TEST(EngineTest, ATakeoverFencesTheFirstHolderAndWaitsForItsReadLease) {
   TestCluster cluster;
   TestClient first{cluster, TestCluster::make_lease(1)};
