@@ -29,6 +29,13 @@ class CheckedDisk:
             assert time.monotonic() < deadline, "an NBD request timed out"
             self.handle.poll(1000)
 
+    def check_request_waits(self, cookie):
+        """Fails if the request completes or fails within 3 s, which exceeds the read lease."""
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            self.handle.poll(100)
+            assert not self.handle.aio_command_completed(cookie), "an NBD request did not wait"
+
     def read_range(self, offset, byte_count):
         buffer = nbd.Buffer(byte_count)
         self.wait_for_request(self.handle.aio_pread(buffer, offset))
@@ -57,3 +64,11 @@ class CheckedDisk:
             offset for offset in range(0, len(self.expected_data), BLOCK_BYTES)
             if data[offset:offset + BLOCK_BYTES] != self.expected_data[offset:offset + BLOCK_BYTES]]
         assert not wrong_offsets, f"{len(wrong_offsets)} blocks differ: {wrong_offsets[:10]}"
+
+
+def create_filled_volume(cluster, size="8MiB", stripes=1):
+    """Creates and attaches the volume "data", and returns its CheckedDisk."""
+    cluster.create_volume("data", size, stripes=stripes)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    disk.fill_volume()
+    return disk

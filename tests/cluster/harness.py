@@ -1,8 +1,10 @@
 """Drives the `keel` binary that the environment variable KEEL_BINARY names."""
 
+import http.client
 import json
 import os
 import re
+import socket
 import subprocess
 import time
 import tomllib
@@ -94,6 +96,36 @@ class DevCluster:
         """Returns a ShardStatistics counter from the node's last heartbeat, summed over shards."""
         node, = [node for node in self.query_json("node", "list") if node["name"] == node_name]
         return sum(store["heartbeat"]["statistics"][counter_name] for store in node["stores"])
+
+    def get_failover_count(self):
+        """Returns the sum over the agent's attachments."""
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(tomllib.loads(self.config_path.read_text())["agent_socket"])
+            connection.sendall(b"GET /v1/attachments HTTP/1.0\r\n\r\n")
+            response = http.client.HTTPResponse(connection)
+            response.begin()
+            return sum(attachment["failover_count"] for attachment in json.load(response))
+
+    def wipe_node(self, node_name):
+        """Restarts a running node with empty stores."""
+        for command in "kill", "wipe", "start":
+            self.run_dev(command, node_name)
+
+    def get_config_path(self, process_name):
+        config_path, = (self.directory / process_name).glob("*.toml")
+        return config_path
+
+    def reconfigure_process(self, process_name, first_lines="", last_lines=""):
+        """Restarts a process with more lines in its configuration."""
+        self.run_dev("kill", process_name)
+        path = self.get_config_path(process_name)
+        path.write_text(f"{first_lines}\n{path.read_text()}\n{last_lines}\n")
+        self.run_dev("start", process_name)
+
+    def get_store_path(self, node_name):
+        """Returns the file of the node's first shard."""
+        config = tomllib.loads(self.get_config_path(node_name).read_text())
+        return self.directory / node_name / config["shard"][0]["path"]
 
     def wait_until_healthy(self):
         self.run_keel("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)

@@ -2,21 +2,8 @@
 
 import pytest
 
-from checked_disk import CheckedDisk
+from checked_disk import create_filled_volume
 from harness import wait_until
-
-
-def create_filled_volume(cluster):
-    """Returns a CheckedDisk of the attached volume "data", which has one stripe."""
-    cluster.create_volume("data", "8MiB", stripes=1)
-    disk = CheckedDisk(cluster.attach_volume("data"))
-    disk.fill_volume()
-    return disk
-
-
-def wipe_node(cluster, node_name):
-    for command in ("kill", "wipe", "start"):
-        cluster.run_dev(command, node_name)
 
 
 @pytest.mark.parametrize("is_attached", [True, False])
@@ -27,7 +14,7 @@ def test_every_member_of_three_nodes_is_rebuilt_in_turn(start_cluster, is_attach
         cluster.run_keel("volume", "detach", "data")
 
     for node_name in cluster.get_stripe_nodes("data"):
-        wipe_node(cluster, node_name)
+        cluster.wipe_node(node_name)
         cluster.wait_until_healthy()
 
     disk.connect(cluster.attach_volume("data"))
@@ -58,12 +45,12 @@ def test_next_leader_finishes_a_repair(start_cluster):
     cluster.run_keel("volume", "detach", "data")
     wiped_replica, other_replica, _ = cluster.get_stripe_nodes("data")
 
-    wipe_node(cluster, wiped_replica)
+    cluster.wipe_node(wiped_replica)
     wait_until(lambda: cluster.query_json("volume", "show", "data")["lease_epoch"] > 1,
                "the leader has taken the lease")
     cluster.run_dev("kill", cluster.query_json("cluster", "status")["leader"])
     cluster.wait_until_healthy()
-    wipe_node(cluster, other_replica)
+    cluster.wipe_node(other_replica)
     cluster.wait_until_healthy()
 
     disk.connect(cluster.attach_volume("data"))

@@ -213,7 +213,7 @@ class Nemesis:
         return self.partition("isolate_process", [process], cluster.processes)
 
     def cut_links(self):
-        """Separates an agent or a node from some nodes or the controllers, and from nothing else."""
+        """Separates an agent or a node from some nodes or the controllers only."""
         cluster = self.cluster
         peers = self.generator.sample(cluster.nodes, self.generator.randint(1, 2))
         return self.partition(

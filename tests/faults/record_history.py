@@ -95,7 +95,7 @@ class Connection:
         self.pending_ids = set()
 
     def maintain(self, now):
-        if self.handle and (self.handle.aio_is_dead() or self.handle.aio_is_closed()):
+        if self.handle and not self.is_open():
             self.handle = None
             self.retry_time = now + RETRY_DELAY_SECONDS
         if not self.handle and now >= self.retry_time:
@@ -104,7 +104,9 @@ class Connection:
                 self.handle.aio_connect_uri(self.uri)
 
     def is_open(self):
-        return self.handle and not (self.handle.aio_is_dead() or self.handle.aio_is_closed())
+        return self.handle and not (
+            self.handle.aio_is_created() or self.handle.aio_is_dead()
+            or self.handle.aio_is_closed())
 
     def is_usable(self, now):
         return self.is_open() and not self.handle.aio_is_connecting() and now >= self.retry_time

@@ -28,7 +28,8 @@ STRIPE_COUNTS = [1, 2, 4, 8]
 def parse_options():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--directory", type=Path, required=True, help="must not exist")
+    parser.add_argument("--directory", type=Path, required=True,
+                        help="a short path that does not exist, since it holds Unix sockets")
     parser.add_argument("--seconds", type=float, default=30, help="duration of the faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--partitions", action="store_true", help="needs root, ip and nft")

@@ -28,7 +28,8 @@ class RecordedVolume:
         self.recorder = start_child(
             sys.executable, SCRIPT_DIRECTORY / "record_history.py", f"--history={history_path}",
             *recorder_flags, *uris, stdin=subprocess.PIPE, bufsize=1)
-        self.tail = start_child("tail", "-f", "-n", "+1", f"--pid={self.recorder.pid}", history_path)
+        self.tail = start_child(
+            "tail", "-f", "-n", "+1", f"--pid={self.recorder.pid}", history_path)
         self.checker = start_child(
             sys.executable, SCRIPT_DIRECTORY / "check_history.py", "-", stdin=self.tail.stdout)
 

@@ -1,0 +1,213 @@
+"""Corrupt, slow and full stores cost time or give an error, and never wrong data."""
+
+import time
+
+import nbd
+import pytest
+
+from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
+from harness import MIB, wait_until
+
+# The smallest store that a node accepts.
+SMALL_STORE_LINE = 'size = "64MiB"'
+
+
+def index_blocks(path):
+    """Maps the content of each block that looks encrypted to its offset."""
+    with path.open("rb") as file:
+        return {block: index * BLOCK_BYTES
+                for index, block in enumerate(iter(lambda: file.read(BLOCK_BYTES), b""))
+                if block.count(0) < 100}
+
+
+def flip_bits(path, offsets):
+    with path.open("r+b") as file:
+        for offset in offsets:
+            file.seek(offset)
+            byte, = file.read(1)
+            file.seek(offset)
+            file.write(bytes([byte ^ 1]))
+
+
+def corrupt_data_blocks(cluster, replicas, victims, block_count):
+    """Flips one bit in the same `block_count` data blocks on each of `victims`."""
+    offsets = {node: index_blocks(cluster.get_store_path(node)) for node in replicas}
+    # Only data is the same on both replicas.
+    blocks = sorted(set.intersection(*map(set, offsets.values())))[:block_count]
+    assert len(blocks) == block_count
+    for node in victims:
+        flip_bits(cluster.get_store_path(node), [offsets[node][block] + 1000 for block in blocks])
+
+
+def wait_for_repairs(cluster, node_name, block_count, run_step=lambda: None):
+    def is_repaired():
+        run_step()
+        return cluster.get_node_counter(node_name, "repaired_block_count") >= block_count
+    wait_until(is_repaired, f"{node_name} has repaired {block_count} blocks")
+
+
+def test_read_of_a_corrupt_block_is_served_by_the_other_replica_and_repairs_it(
+        start_cluster, media):
+    cluster = start_cluster(media=media)
+    disk = create_filled_volume(cluster, size="2MiB")
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+
+    corrupt_data_blocks(cluster, [victim, other_replica], [victim], 20)
+
+    def read_from_both_replicas():
+        disk.verify_volume()
+        # Reads alternate between the replicas, so one more read changes which has which block.
+        disk.read_range(0, BLOCK_BYTES)
+    wait_for_repairs(cluster, victim, 20, read_from_both_replicas)
+
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
+    disk.verify_volume()
+
+
+@pytest.mark.parametrize("is_attached", [True, False], ids=["attached", "detached"])
+def test_scrub_repairs_blocks_that_nobody_reads(start_cluster, is_attached):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster, size="2MiB")
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+    cluster.reconfigure_process(victim, 'scrub_interval = "1s"')
+    cluster.wait_until_healthy()
+    if not is_attached:
+        cluster.run_keel("volume", "detach", "data")
+
+    corrupt_data_blocks(cluster, [victim, other_replica], [victim], 20)
+    wait_for_repairs(cluster, victim, 20)
+
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
+
+
+def test_block_that_is_corrupt_on_both_replicas_fails_until_it_is_overwritten(start_cluster):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster, size="1MiB")
+    cluster.wait_until_healthy()
+    replicas = cluster.get_stripe_nodes("data")[:2]
+
+    corrupt_data_blocks(cluster, replicas, replicas, 3)
+    failed_offsets = []
+    for offset in range(0, MIB, BLOCK_BYTES):
+        try:
+            assert disk.read_range(offset, BLOCK_BYTES) == \
+                disk.expected_data[offset:offset + BLOCK_BYTES]
+        except nbd.Error as error:
+            assert error.errno == "EIO"
+            failed_offsets.append(offset)
+    assert len(failed_offsets) == 3
+
+    for offset in failed_offsets:
+        disk.write_range(offset, BLOCK_BYTES)
+    disk.verify_volume()
+    cluster.wait_until_healthy()
+
+
+def test_store_with_damaged_metadata_is_rebuilt(start_cluster):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster)
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+
+    cluster.run_dev("kill", victim)
+    flip_bits(cluster.get_store_path(victim), [40, BLOCK_BYTES + 40])  # Both superblocks.
+    cluster.run_dev("start", victim)
+    cluster.wait_until_healthy()
+
+    assert "is damaged" in (cluster.directory / victim / "log").read_text()
+    cluster.run_dev("kill", other_replica)
+    disk.verify_volume()
+
+
+def test_slow_device_leaves_the_pair_without_flapping(start_cluster):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster, size="2MiB")
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+    path = cluster.get_config_path(victim)
+    config = path.read_text()
+    path.write_text(config.replace("'none'", "'nvme'"))
+    cluster.reconfigure_process(
+        victim, last_lines='[profile]\nread_latency = "200ms"\nwrite_latency = "200ms"')
+    disk.write_random_blocks(10)
+    failover_count = cluster.get_failover_count()
+
+    # With a rejoin delay that doubles from 50 ms, a flapping member would fail 6 times in 5 s.
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        disk.write_random_blocks(10)
+    disk.verify_volume()
+    assert cluster.query_json("volume", "show", "data")["health"] == "degraded"
+    assert cluster.get_failover_count() - failover_count <= 2
+
+    cluster.run_dev("kill", victim)
+    path.write_text(config)
+    cluster.run_dev("start", victim)
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
+    disk.verify_volume()
+
+
+def write_until_full(disk):
+    """Returns the offset of the first write that failed."""
+    with pytest.raises(nbd.Error, match="No space left"):
+        for offset in range(0, len(disk.expected_data), 16 * BLOCK_BYTES):
+            disk.write_range(offset, 16 * BLOCK_BYTES)
+    return offset
+
+
+@pytest.mark.parametrize("release", ["trim", "delete"])
+def test_full_store_fails_writes_until_space_is_freed(start_cluster, media, release):
+    cluster = start_cluster(media=media, nodes=3)
+    for index in range(3):
+        cluster.reconfigure_process(f"node-{index}", last_lines=SMALL_STORE_LINE)
+    neighbor = create_filled_volume(cluster, size="24MiB", stripes=3)
+    cluster.create_volume("large", "128MiB", stripes=3)
+    disk = CheckedDisk(cluster.attach_volume("large"))
+
+    full_offset = write_until_full(disk)
+    disk.verify_volume()
+    neighbor.verify_volume()
+
+    if release == "trim":
+        neighbor.wait_for_request(neighbor.handle.aio_trim(24 * MIB, 0))
+    else:
+        cluster.run_keel("volume", "detach", "data")
+        cluster.run_keel("volume", "delete", "data")
+
+    def try_write():
+        try:
+            disk.write_range(full_offset, 8 * MIB)
+        except nbd.Error as error:
+            assert error.errno == "ENOSPC"
+            return False
+        return True
+    wait_until(try_write, "the freed space is usable")
+    disk.verify_volume()
+    cluster.wait_until_healthy()
+
+
+def test_full_witness_makes_writes_wait_until_the_replica_returns(start_cluster):
+    cluster = start_cluster(media="ram", nodes=3)
+    cluster.create_volume("data", "96MiB", stripes=1)
+    replica, _, witness = cluster.get_stripe_nodes("data")
+    cluster.reconfigure_process(witness, last_lines=SMALL_STORE_LINE)
+    writer = CheckedDisk(cluster.attach_volume("data"))
+    reader = CheckedDisk(cluster.attach_volume("data"))
+    cluster.run_dev("kill", replica)
+    writer.write_range(0, MIB)
+
+    data = writer.generator.randbytes(MIB)
+    cookies = [writer.handle.aio_pwrite(data, index * MIB) for index in range(1, 96)]
+    writer.check_request_waits(cookies[-1])
+    assert reader.read_range(0, MIB) == writer.expected_data[:MIB]
+    reader.wait_for_request(reader.handle.aio_trim(MIB, 0))
+    cluster.run_dev("start", replica)
+
+    for cookie in cookies:
+        writer.wait_for_request(cookie)
+    writer.expected_data[:] = bytes(MIB) + data * 95
+    writer.verify_volume()
+    cluster.wait_until_healthy()
