@@ -72,7 +72,8 @@ def find_failure(directory: Path, options: argparse.Namespace) -> str | None:
     if not failures:
         return None
     seed, kind = min(failures, key=lambda failure: int(failure[0]))
-    if subprocess.run([directory / BASELINE_NAME, f"--seed={seed}"], capture_output=True).returncode:
+    baseline = subprocess.run([directory / BASELINE_NAME, f"--seed={seed}"], capture_output=True)
+    if baseline.returncode != 0:
         sys.exit(f"seed {seed} fails without any mutation; fix that first")
     return f"seed {seed}: {kind}"
 

@@ -136,7 +136,8 @@ Scenario draw_scenario(Random& random) {
 
   for (int count = random.draw_from({1, 1, 1, 2}); count > 0; --count) {
     const std::uint32_t window_count = random.draw_from({1, 1, 2, 4});
-    scenario.volumes.push_back(draw_volume(random, window_count, random.draw_from({2, 4, 4, 20, 40})));
+    scenario.volumes.push_back(
+        draw_volume(random, window_count, random.draw_from({2, 4, 4, 20, 40})));
   }
   scenario.workload = draw_workload(random);
   scenario.fault_period = random.draw_from<Duration>({100ms, 500ms, 2s, 5s});
