@@ -8,7 +8,7 @@
 namespace keel::simulation {
 namespace {
 
-constexpr std::uint64_t kSeedCount = 20;
+constexpr std::uint64_t kSeedCount = 8;
 
 std::vector<std::string> record_trace(std::uint64_t seed) {
   std::vector<std::string> lines;

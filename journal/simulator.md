@@ -1,0 +1,71 @@
+# The deterministic simulator
+
+The protocol had an executable model, but the model has no torn writes, corruption, full stores,
+idle connections or controller, and it is not the code. The simulator runs the code itself.
+
+## Decisions
+
+Except where numbers are given, these were made by reasoning, and only the chosen option was built.
+
+**No search in the linearizability checker.** The API fixes the order of writes: by lease epoch, then
+by submission. So each register keeps its writes in that order, and a read only marks some as "took
+effect" and others as "never may". That is linear, runs online, and is stricter than a general checker,
+which would accept a dropped write that returns later. Zeros are the one ambiguity, since any trim
+explains them; the checker records only what follows from every explanation.
+
+**Three registers of unequal size in a block**, instead of eight sectors. It is less work, and requests
+get byte alignments too. A few windows of a volume of up to 16 TiB are used, so the map has all its
+levels while a run touches at most a few hundred blocks.
+
+**Two copies are checked on recovered disks**, not by watching commits. Watching would trust the
+store's `get_durable_index`. Recovering torn copies of the images found `commit_before_device_write`,
+`superblock_before_pages` and `reuse_before_checkpoint` within the first ten seeds, without waiting
+for a crash at the right moment. It costs a store recovery for each node, so runs sample it.
+
+**A process is polled only at its deadline or on readiness**, even if its last poll did work. A
+spinning reactor hides missed wake-ups that a blocking one would show.
+
+**Processes, not threads, run the seeds**, so that a failed assertion names its seed.
+
+## What the first version missed
+
+The first version passed 19,998 of 20,000 seeds, which said little. The deliberate bugs showed that:
+with 3,000 seeds each, it did not detect `no_takeover_wait`, `lease_from_receive_time` or
+`release_before_wait`. A former holder that is busy loses its view at once, and one that is idle has
+no read lease, so it almost never read. Now it renews its lease just before a partitioned takeover,
+stays idle, and reads whatever its successor has just written. Reads by a former holder rose from 0.8%
+to 2.5% of the seeds. The first mutation run was also worthless in another way: one seed failed without
+any mutation and "detected" at least seven of them. The script now checks each failing seed against the
+unmutated program.
+
+Two deliberate bugs are not in the list, because random seeds did not detect them. A sync that claims
+the source's `settled_through` from the end of its listing passed 3,000 seeds, probably because the
+forwarded write covers the gap. Giving up on a silent, drained member passed 12,000; a scripted
+schedule detects it.
+
+Bit rot was repaired in 0.8% of the seeds until runs began with data that is older than a heartbeat;
+then in 2.9%. Two scripted schedules passed without testing anything, because a partition only delays
+TCP segments: the "stale" replica received its writes afterwards. Isolation now resets connections.
+
+One failure was the simulator's own. It delivered the controller's refusal of a long-delayed heartbeat
+to a healthy node, which formatted its store. The daemon reads only the reply to its latest call. The
+rebuild had been hiding this in other seeds, so a store that is discarded without a disk fault is now a
+violation.
+
+## Bugs found
+
+| Bug | Frequency | Fix |
+|---|---|---|
+| A witness kept a tail that a takeover had not adopted, up to 4 MiB, until it next joined a pair. | 1 in 200 seeds | It discards the tail when told that both replicas have accepted a later view. |
+| On a full store no view could be accepted, because staging needed room for a second copy of the tail. Reads and trims stopped for ever. | 2 in 20,000 | Staging reuses the writes that the tail holds. After a refusal, the next view withdraws the holder's own unsettled writes. |
+| A member that was being drained counted as gone after one missed ping. A block that was corrupt on the other replica was then declared lost, although a good copy existed. | Suspected from reading, then scripted | It counts as gone after 10 minutes of silence. |
+| A volume was reported as attached after the promises. The old holder could still append to the third member, and a later takeover adopted that write. | About 1 in 5,000 | Attached means that a view has been accepted. |
+| A read failed as corrupt if it met a second, unrelated read error after a successful repair. | 3 in 76,000 | Each failure of a block has an identifier, and only one that outlasts a repair is final. |
+| A read waited for ever for a repair that never began, because the corrupt block had gone away. | 2 in 76,000 | Reads are retried whenever no member reports corrupt blocks. |
+| After an idle period, a recovery proposed a view to a channel that was not open yet, and failed an assertion. | 2 in 46,000 | It waits for the channel. |
+
+A withdrawal looked unsafe at first: the design says that a sequenced write is never withdrawn. But a
+view that leaves a write out drops it exactly as a takeover does, provided that the write fails or is
+sequenced again only after both members have accepted. Adopted writes may have been acknowledged and
+cannot be withdrawn. So a stripe still stops if its adopted tail, or the sync that a view needs, fits on
+no two members; adding space ends that.
