@@ -10,12 +10,8 @@
 namespace keel::bench {
 
 Backend::Backend(const Scenario& scenario, const RunOptions& options) : options_(options) {
-  if (!options.cluster_directory.empty()) {
-    dev_cluster_.emplace(options.cluster_directory);
-  } else if (scenario.has_faults()) {
-    throw Error(StatusCode::kInvalidArgument,
-                "the scenario has faults, which need the --directory of `keel dev up`");
-  }
+  if (!options.cluster_directory.empty()) dev_cluster_.emplace(options.cluster_directory);
+  if (!scenario.list_faults().empty()) fault_injector_.emplace(scenario, options);
   if (options.nbd_uris.empty()) {
     connect_to_cluster();
     return;
@@ -95,20 +91,17 @@ std::optional<std::string> Backend::find_health_problem() const {
   return status.problems.empty() ? "no reason given" : status.problems.front();
 }
 
-void Backend::inject_fault(const Fault& fault) const {
-  const std::string node = std::to_string(fault.node_number);
-  switch (fault.action) {
-    case FaultAction::kKill:
-      return dev_cluster_->kill_process(node);
-    case FaultAction::kPause:
-      return dev_cluster_->pause_process(node);
-    case FaultAction::kResume:
-      return dev_cluster_->resume_process(node);
-    case FaultAction::kStart:
-      return dev_cluster_->start_process(node);
-    case FaultAction::kWipe:
-      return dev_cluster_->wipe_node(node);
+std::uint64_t Backend::take_resync_bytes() {
+  if (!control_) return 0;
+  std::uint64_t new_bytes = 0;
+  for (const control::NodeInfo& node : control_->list_nodes()) {
+    std::uint64_t bytes = 0;
+    for (const control::StoreInfo& store : node.stores) {
+      bytes += store.heartbeat.statistics.sync_sent_bytes;
+    }
+    new_bytes += bytes - std::exchange(resync_bytes_by_instance_[node.instance_id], bytes);
   }
+  return new_bytes;
 }
 
 }  // namespace keel::bench

@@ -1,17 +1,18 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "bench/cluster_volumes.h"
+#include "bench/fault_injector.h"
 #include "bench/load/transport.h"
 #include "bench/runner.h"
 #include "bench/scenario/volume_plan.h"
 #include "config/client_config.h"
 #include "control/control_client.h"
-#include "dev/cluster.h"
 #include "keel/client.h"
 
 namespace keel::bench {
@@ -35,7 +36,11 @@ class Backend {
   std::uint64_t count_storage_cores() const;
   // Returns a reason why the cluster is not healthy, if there is one.
   std::optional<std::string> find_health_problem() const;
-  void inject_fault(const Fault& fault) const;
+  // Returns the bytes that nodes have sent to each other since the previous call, as of their
+  // latest heartbeats.
+  std::uint64_t take_resync_bytes();
+  // Only for a scenario with faults.
+  FaultInjector& get_fault_injector() { return *fault_injector_; }
 
  private:
   void connect_to_cluster();
@@ -47,6 +52,8 @@ class Backend {
   std::unique_ptr<control::ControlClient> control_;
   std::optional<ClusterVolumes> volumes_;
   std::unique_ptr<Client> client_;
+  std::optional<FaultInjector> fault_injector_;
+  std::map<std::uint64_t, std::uint64_t> resync_bytes_by_instance_;
 };
 
 }  // namespace keel::bench

@@ -77,6 +77,10 @@ void add_bench_command(CLI::App& app) {
           ->capture_default_str();
   command.add_option("--directory", run.cluster_directory,
                      "Use this development cluster instead of KEEL_CONFIG; faults need it");
+  command
+      .add_option("--partition-command", run.partition_command,
+                  "The program that performs the faults isolate and reconnect")
+      ->check(CLI::ExistingFile);
   command.add_option("--cpus", arguments->cpu_list,
                      "CPUs for the workers, which are pinned and spin if there is one for each");
   command.add_flag("--mix", run.mixes_groups, "Spread every group over all workers");

@@ -20,6 +20,8 @@ namespace {
 constexpr Duration kWaitStep = 50ms;
 // Lets every worker receive a phase before its first request is due.
 constexpr Duration kStartDelay = 20ms;
+// Every live node sends a heartbeat, with its counters, within this time.
+constexpr Duration kHeartbeatDelayMax = 1300ms;
 
 // Returns a CPU for each worker, or none if `cpus` are too few. Sets the affinity that the threads
 // started later inherit, so that none of them preempts a pinned worker.
@@ -53,7 +55,11 @@ class Runner {
   void run_phase(const Phase& phase);
   const ZipfDistribution* get_offsets(const Group& group);
   Duration wait_until_healthy(Duration timeout) const;
-  std::vector<FaultReport> inject_faults(const Phase& phase, TimePoint start) const;
+  void scale_rates(const Phase& phase);
+  std::vector<FaultReport> inject_faults(const Phase& phase, TimePoint start);
+  std::optional<RecoveryReport> measure_recovery(const std::vector<FaultReport>& faults,
+                                                 const Schedule& schedule);
+  void sleep_until(TimePoint time) const;
   std::vector<VolumeResult> collect_results();
   void wait_for_workers();
   void check_interruption() const;
@@ -68,6 +74,7 @@ class Runner {
   Backend backend_;
   std::vector<VolumePlan> volumes_;
   std::map<const Group*, ZipfDistribution> offsets_;
+  std::atomic<TimePoint> fault_time_{kNever};
   std::optional<WorkerPool> workers_;
 };
 
@@ -80,6 +87,7 @@ Report Runner::run() {
   start_workers();
   print_progress(fmt::format("prefilling {}", config::format_size(report_.working_set_bytes)));
   sweep_working_set(Operation::kWrite);
+  backend_.take_resync_bytes();  // Earlier resyncs do not count.
   for (const Phase& phase : scenario_.phases) {
     if (report_.error_count == 0) run_phase(phase);
   }
@@ -138,6 +146,7 @@ void Runner::sweep_working_set(Operation operation) {
 void Runner::run_phase(const Phase& phase) {
   const Duration health_wait = wait_until_healthy(phase.health_timeout);
   print_progress("phase " + phase.name);
+  scale_rates(phase);
   workers_->prepare_loads(
       [&](const VolumePlan& volume) -> std::optional<Workload> {
         if (!absl::c_linear_search(phase.group_names, volume.group->name)) return std::nullopt;
@@ -146,17 +155,37 @@ void Runner::run_phase(const Phase& phase) {
       random_);
   const TimePoint start = BootClock::now() + kStartDelay;
   const TimePoint measurement_start = start + phase.warm_up;
-  workers_->start_loads({start, measurement_start, measurement_start + phase.duration});
+  const Schedule schedule{start, measurement_start, measurement_start + phase.duration,
+                          phase.faults.empty() ? nullptr : &fault_time_};
+  fault_time_ = kNever;
+  workers_->start_loads(schedule);
   std::vector<FaultReport> faults = inject_faults(phase, measurement_start);
+  const std::optional<RecoveryReport> recovery = measure_recovery(faults, schedule);
 
-  const auto baseline = absl::c_find_if(report_.phases, [&](const PhaseReport& previous) {
-    return previous.phase.name == phase.baseline;
-  });
-  PhaseReport report = summarize_phase(phase, collect_results(),
-                                       baseline == report_.phases.end() ? nullptr : &*baseline);
+  PhaseReport report =
+      summarize_phase(phase, collect_results(), report_.find_phase(phase.baseline));
+  report.recovery = recovery;
   report.health_wait = health_wait;
   report.faults = std::move(faults);
   report_.phases.push_back(std::move(report));
+}
+
+void Runner::scale_rates(const Phase& phase) {
+  const PhaseReport* reference = report_.find_phase(phase.load_phase);
+  for (VolumePlan& volume : volumes_) {
+    volume.scaled_rate_iops = 0;
+    if (reference == nullptr || volume.group->is_open_loop() ||
+        !absl::c_linear_search(phase.group_names, volume.group->name)) {
+      continue;
+    }
+    const LoadReport* load = reference->find_volume(volume);
+    if (load == nullptr || load->iops == 0) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("phase {}: volume {} completed no request in load_phase={}",
+                              phase.name, volume.get_name(), phase.load_phase));
+    }
+    volume.scaled_rate_iops = phase.load_share * load->iops;
+  }
 }
 
 const ZipfDistribution* Runner::get_offsets(const Group& group) {
@@ -180,18 +209,42 @@ Duration Runner::wait_until_healthy(Duration timeout) const {
   return BootClock::now() - start;
 }
 
-std::vector<FaultReport> Runner::inject_faults(const Phase& phase, TimePoint start) const {
+std::vector<FaultReport> Runner::inject_faults(const Phase& phase, TimePoint start) {
   std::vector<FaultReport> reports;
   for (Fault fault : phase.faults) {
-    for (Duration wait; (wait = start + fault.time - BootClock::now()) > 0ns;) {
-      check_interruption();
-      std::this_thread::sleep_for(std::min(wait, kWaitStep));
-    }
-    fault.time = BootClock::now() - start;
-    backend_.inject_fault(fault);
+    sleep_until(start + fault.time);
+    backend_.get_fault_injector().inject_fault(fault, [&] {
+      const TimePoint now = BootClock::now();
+      if (reports.empty()) fault_time_ = now;
+      fault.time = now - start;
+    });
     reports.push_back({.fault = fault, .duration = BootClock::now() - start - fault.time});
   }
   return reports;
+}
+
+std::optional<RecoveryReport> Runner::measure_recovery(const std::vector<FaultReport>& faults,
+                                                       const Schedule& schedule) {
+  const auto restores_node = [](const FaultReport& report) { return report.fault.restores_node(); };
+  if (absl::c_none_of(faults, restores_node)) return std::nullopt;
+  RecoveryReport recovery;
+  while (restores_node(faults.back()) && BootClock::now() < schedule.end) {
+    if (!backend_.find_health_problem()) {
+      recovery.duration = BootClock::now() - schedule.measurement_start - faults.back().fault.time;
+      break;
+    }
+    sleep_until(BootClock::now() + kWaitStep);
+  }
+  sleep_until(BootClock::now() + kHeartbeatDelayMax);
+  recovery.resync_bytes = backend_.take_resync_bytes();
+  return recovery;
+}
+
+void Runner::sleep_until(TimePoint time) const {
+  for (Duration wait; (wait = time - BootClock::now()) > 0ns;) {
+    check_interruption();
+    std::this_thread::sleep_for(std::min(wait, kWaitStep));
+  }
 }
 
 std::vector<VolumeResult> Runner::collect_results() {

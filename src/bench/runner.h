@@ -22,6 +22,9 @@ struct RunOptions {
 
   // The development cluster to inject faults into. Empty selects the cluster of KEEL_CONFIG.
   std::filesystem::path cluster_directory;
+  // The program that performs kIsolate and kReconnect. Its arguments are the action's name and the
+  // node's ports.
+  std::filesystem::path partition_command;
 
   // Workers are pinned to these and spin, if there is one for each. Otherwise they block when idle.
   std::vector<unsigned> cpus;

@@ -12,8 +12,8 @@ KEEL_JSON_ENUMERATORS(NodeState, "active", "draining", "removed");
 
 KEEL_JSON_FIELDS(qos::Settings, reservation_iops, limit_iops, limit_bytes_per_second, weight);
 KEEL_JSON_FIELDS(node::ShardStatistics, connection_count, read_count, write_count, busy_count,
-                 synced_bytes, forwarded_bytes, scrubbed_bytes, repaired_block_count,
-                 corrupt_member_ids);
+                 synced_bytes, sync_sent_bytes, forwarded_bytes, scrubbed_bytes,
+                 repaired_block_count, corrupt_member_ids);
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops, capacity_bytes,
                  used_bytes, reconciled_revision, statistics);
 

@@ -110,6 +110,7 @@ std::vector<ProcessStatus> Cluster::list_processes() const {
     ProcessStatus status{.name = service.name,
                          .cpus = service.cpus,
                          .polling_cpus = service.polling_cpus,
+                         .ports = service.ports,
                          .log_file = service.get_log_file()};
     if (const auto process = Process::find(service.get_pid_file())) {
       status.state = process->is_paused() ? ProcessState::kPaused : ProcessState::kRunning;
@@ -118,6 +119,10 @@ std::vector<ProcessStatus> Cluster::list_processes() const {
     statuses.push_back(std::move(status));
   }
   return statuses;
+}
+
+std::optional<Process> Cluster::find_process(std::string_view name) const {
+  return Process::find(load_layout(directory_).find_service(name).get_pid_file());
 }
 
 void Cluster::stop_cluster() const {

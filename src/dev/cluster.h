@@ -1,11 +1,13 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "dev/process.h"
 #include "dev/settings.h"
 
 namespace keel::dev {
@@ -20,6 +22,7 @@ struct ProcessStatus {
   std::optional<int> pid;
   std::vector<unsigned> cpus;          // The CPUs that the process may run on.
   std::vector<unsigned> polling_cpus;  // Those of them that it busy-polls.
+  std::vector<std::uint16_t> ports;
   std::filesystem::path log_file;
 };
 
@@ -40,6 +43,8 @@ class Cluster {
 
   std::filesystem::path get_client_config_path() const;
   std::vector<ProcessStatus> list_processes() const;
+  // Returns nothing if the process is stopped.
+  std::optional<Process> find_process(std::string_view name) const;
 
   // Stops every process and keeps the data. Stores on ram media move to the cluster's directory.
   void stop_cluster() const;

@@ -91,6 +91,7 @@ void ReadRequest::send_blocks() {
     }
     if (state == store::BlockState::kData) data[data_block_count++] = read_.data.get_block(index);
   }
+  if (is_pull) get_context().statistics.sync_sent_bytes += data_block_count * kBlockBytes;
   finish(Result::kOk, {std::as_bytes(std::span{read_.blocks.data(), read_.block_count})},
          {data.data(), data_block_count});
 }

@@ -38,6 +38,7 @@ struct ShardStatistics {
   std::uint64_t write_count = 0;
   std::uint64_t busy_count = 0;
   std::uint64_t synced_bytes = 0;     // Data that this shard pulled from other members.
+  std::uint64_t sync_sent_bytes = 0;  // Data that other members pulled from this shard.
   std::uint64_t forwarded_bytes = 0;  // Data that holders forwarded to stale members here.
   std::uint64_t scrubbed_bytes = 0;
   std::uint64_t repaired_block_count = 0;

@@ -75,6 +75,23 @@ warm_up = "0"
 duration = "500ms"
 """
 
+RESYNC_PHASES = """
+[[phase]]
+name = "outage"
+warm_up = "0"
+duration = "1s"
+read_share = 0
+fault = [{ at = "100ms", action = "kill", node = 0 }]
+
+[[phase]]
+name = "resync"
+load_phase = "short"
+load_share = 0.1
+duration = "8s"
+read_share = 1
+fault = [{ at = "0", action = "start", node = 0 }]
+"""
+
 
 @pytest.fixture
 def write_scenario(tmp_path):
@@ -125,6 +142,28 @@ def test_scenario_with_faults_reads_correct_data(start_cluster, write_scenario, 
     assert recovered["worst_read_pool"]["p99_budget_us"] == 2000
     assert recovered["worst_read_pool"]["baseline_ratio"] > 0
     assert cluster.query_json("volume", "list") == []
+
+
+def test_resync_is_measured_under_scaled_load(start_cluster, write_scenario):
+    cluster = start_cluster(media="ram", nodes=3)
+    scenario = write_scenario(ONE_VOLUME, "count = 3\nstripes = 1\n", SHORT_PHASE, RESYNC_PHASES)
+    result = run_keel("bench", scenario, "--json", "--directory", cluster.directory)
+
+    peak, outage, resync = json.loads(result.stdout)["phases"]
+    changed_bytes = sum(volume["changed_bytes"] for volume in outage["groups"][0]["volumes"]
+                        if "node-0" in volume["replica_nodes"])
+    assert outage["recovery"] is None
+    assert outage["in_flight_latency"]["sample_count"] > 0
+    assert resync["total"]["offered_iops"] == pytest.approx(0.1 * peak["total"]["iops"])
+    assert resync["recovery"]["duration_seconds"] > 0
+    assert 0 < resync["recovery"]["resync_bytes"] <= 1.2 * changed_bytes
+
+
+def test_partition_needs_a_command(shared_cluster, write_scenario):
+    fault = 'fault = [{ at = "0", action = "isolate", node = 0 }]'
+    result = run_keel("bench", write_scenario(TENANTS, SHORT_PHASE, fault),
+                      "--directory", shared_cluster.directory, expected_exit_code=1)
+    assert "--partition-command" in result.stderr
 
 
 def test_refused_volumes_are_reported(shared_cluster, write_scenario):

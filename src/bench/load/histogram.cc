@@ -1,6 +1,7 @@
 #include "bench/load/histogram.h"
 
 #include <cmath>
+#include <numeric>
 
 namespace keel::bench {
 
@@ -20,6 +21,10 @@ Duration Histogram::get_quantile(double fraction) const {
     if (cumulative_count >= rank) return std::min(get_bucket_midpoint(index), maximum_);
   }
   return maximum_;
+}
+
+std::uint64_t Histogram::count_samples_below(Duration bound) const {
+  return std::reduce(bucket_counts_.begin(), bucket_counts_.begin() + get_bucket_index(bound));
 }
 
 Duration Histogram::get_bucket_midpoint(std::size_t bucket_index) {

@@ -25,6 +25,8 @@ class Histogram {
   Duration get_maximum() const { return maximum_; }
   // Returns the smallest value that is at least `fraction` of the samples, or zero without samples.
   Duration get_quantile(double fraction) const;
+  // Counts the samples in the buckets below that of `bound`, so it never counts a higher sample.
+  std::uint64_t count_samples_below(Duration bound) const;
 
  private:
   static constexpr Duration kUnit = 64ns;

@@ -24,7 +24,8 @@ VolumeLoad::VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport&
       transport_(transport),
       volume_index_(volume_index),
       blocks_(std::size_t{workload.depth} * workload.request_block_count),
-      slots_(workload.depth) {
+      slots_(workload.depth),
+      is_block_changed_(ledger.get_block_count()) {
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     slot.load = this;
@@ -159,15 +160,7 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
     return;
   }
 
-  const bool is_read = slot.operation == Operation::kRead;
-  if (slot.intended_time >= schedule_.measurement_start) {
-    const Duration latency = now - slot.intended_time;
-    (is_read ? measurement_.read_latency : measurement_.write_latency).record(latency);
-    if (latency > measurement_.longest_stall) {
-      measurement_.longest_stall = latency;
-      measurement_.longest_stall_start = slot.intended_time - schedule_.measurement_start;
-    }
-  }
+  record_latency(slot, now);
   if (now < schedule_.end) {
     measurement_.window.record_completion(now);
     if (now >= schedule_.measurement_start) ++measurement_.completion_count;
@@ -175,15 +168,33 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
     measurement_.window.advance(schedule_.end);
   }
 
-  if (is_read) {
+  if (slot.operation == Operation::kRead) {
     slot.processed_block_count = 0;
     unchecked_slots_.push_back(slot);
     return;
   }
   for (std::uint32_t index = 0; index < workload_.request_block_count; ++index) {
-    ledger_.acknowledge_write(slot.offset_bytes / kBlockBytes + index, slot.write_version);
+    const std::uint64_t block_index = slot.offset_bytes / kBlockBytes + index;
+    ledger_.acknowledge_write(block_index, slot.write_version);
+    measurement_.changed_block_count += !is_block_changed_[block_index];
+    is_block_changed_[block_index] = true;
   }
   release_slot(slot, now);
+}
+
+void VolumeLoad::record_latency(const Slot& slot, TimePoint now) {
+  const TimePoint fault_time = schedule_.fault_time ? schedule_.fault_time->load() : kNever;
+  if (slot.intended_time <= fault_time && fault_time < now) {
+    measurement_.in_flight_latency.record(now - fault_time);
+  }
+  if (slot.intended_time < schedule_.measurement_start) return;
+  const Duration latency = now - slot.intended_time;
+  const bool is_read = slot.operation == Operation::kRead;
+  (is_read ? measurement_.read_latency : measurement_.write_latency).record(latency);
+  if (latency > measurement_.longest_stall) {
+    measurement_.longest_stall = latency;
+    measurement_.longest_stall_start = slot.intended_time - schedule_.measurement_start;
+  }
 }
 
 std::uint32_t VolumeLoad::check_blocks(Slot& slot, std::uint32_t block_count_max, TimePoint now) {

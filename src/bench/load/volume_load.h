@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -37,6 +38,9 @@ struct Schedule {
   TimePoint start;
   TimePoint measurement_start;
   TimePoint end = kNever;
+  // Holds kNever until another thread stores the time of the phase's first fault, which it does
+  // before the fault takes effect. Null if the phase has no fault.
+  const std::atomic<TimePoint>* fault_time = nullptr;
 };
 
 struct Measurement {
@@ -45,11 +49,14 @@ struct Measurement {
   Histogram write_latency;
   Duration longest_stall{};
   Duration longest_stall_start{};  // The intended send time, after measurement_start.
+  // For the requests that were due and incomplete at Schedule::fault_time: from then to completion.
+  Histogram in_flight_latency;
   // Open loop only: how long the generator took to submit a request that it was free to submit.
   Histogram lateness;
   // The maximum includes the warm-up, and the backlogged minimum does not.
   SlidingWindow window;
-  std::uint64_t completion_count = 0;  // In [measurement_start, end).
+  std::uint64_t completion_count = 0;     // In [measurement_start, end).
+  std::uint64_t changed_block_count = 0;  // Distinct blocks written, warm-up included.
   std::uint64_t busy_count = 0;
   std::uint64_t checked_block_count = 0;
   // Failed requests and wrong blocks.
@@ -109,6 +116,7 @@ class VolumeLoad : public ListNode<> {
   std::uint32_t prepare_blocks(Slot& slot, std::uint32_t block_count_max);
   void submit_pending(TimePoint now);
   void record_completion(Slot& slot, TimePoint now);
+  void record_latency(const Slot& slot, TimePoint now);
   std::uint32_t check_blocks(Slot& slot, std::uint32_t block_count_max, TimePoint now);
   void release_slot(Slot& slot, TimePoint now);
   void record_error(const Slot& slot, std::string_view description);
@@ -136,6 +144,7 @@ class VolumeLoad : public ListNode<> {
   IntrusiveList<Slot> completed_slots_;
   IntrusiveList<Slot> unchecked_slots_;
 
+  std::vector<bool> is_block_changed_;
   Measurement measurement_;
 };
 

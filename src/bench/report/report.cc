@@ -47,7 +47,7 @@ void add_window_ratios(const VolumeResult& result, LoadReport& report) {
 
   // A volume that offers less than its reservation cannot complete it, even if it is never idle.
   const double reserved_rate = plan.get_reserved_request_rate();
-  if (plan.group->is_open_loop() && plan.get_rate_iops() <= reserved_rate) return;
+  if (plan.get_rate_iops() > 0 && plan.get_rate_iops() <= reserved_rate) return;
   const auto minimum = window.get_backlogged_minimum();
   if (const auto ratio = minimum ? get_ratio(*minimum, reserved_rate) : std::nullopt) {
     report.reservation_ratio = std::min(report.reservation_ratio.value_or(*ratio), *ratio);
@@ -66,6 +66,7 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
     report.bytes_per_second += iops * result.plan->group->request_bytes;
     report.failover_count += result.failover_count;
     report.busy_count += measurement.busy_count;
+    report.changed_bytes += measurement.changed_block_count * kBlockBytes;
     if (measurement.longest_stall > report.longest_stall) {
       report.longest_stall = measurement.longest_stall;
       report.longest_stall_start = measurement.longest_stall_start;
@@ -158,6 +159,7 @@ GroupReport summarize_group(Results results, Duration duration, const PhaseRepor
   GroupReport report{.role = group.role, .total = summarize_load(group.name, results, duration)};
   for (const VolumeResult& result : results) {
     report.volumes.push_back(summarize_load(result.plan->get_name(), {&result, 1}, duration));
+    report.volumes.back().replica_node_names = result.plan->replica_node_names;
   }
   if (group.role == Role::kVictim) {
     const GroupReport* baseline_group = find_group(baseline, group.name);
@@ -198,11 +200,32 @@ const PoolReport* PhaseReport::find_worst_pool(Operation operation) const {
   return worst;
 }
 
+const LoadReport* PhaseReport::find_volume(const VolumePlan& volume) const {
+  const GroupReport* group = find_group(this, volume.group->name);
+  if (group == nullptr) return nullptr;
+  const std::string name = volume.get_name();
+  const auto load = absl::c_find_if(
+      group->volumes, [&](const LoadReport& candidate) { return candidate.name == name; });
+  return load == group->volumes.end() ? nullptr : &*load;
+}
+
+const PhaseReport* Report::find_phase(std::string_view name) const {
+  const auto report = absl::c_find_if(
+      phases, [&](const PhaseReport& candidate) { return candidate.phase.name == name; });
+  return report == phases.end() ? nullptr : &*report;
+}
+
 PhaseReport summarize_phase(const Phase& phase, Results results, const PhaseReport* baseline) {
   PhaseReport report{.phase = phase, .total = summarize_load("total", results, phase.duration)};
   Histogram lateness;
-  for (const VolumeResult& result : results) lateness.merge(result.measurement->lateness);
+  Histogram in_flight_latency;
+  for (const VolumeResult& result : results) {
+    lateness.merge(result.measurement->lateness);
+    in_flight_latency.merge(result.measurement->in_flight_latency);
+  }
   report.generator_lateness = summarize_latency(lateness);
+  report.in_flight_latency = summarize_latency(in_flight_latency);
+  report.timely_in_flight_count = in_flight_latency.count_samples_below(kInFlightLatencyTarget);
 
   for (auto begin = results.begin(); begin != results.end();) {
     const auto end = std::find_if(begin, results.end(), [&](const VolumeResult& result) {

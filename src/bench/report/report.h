@@ -20,6 +20,9 @@ inline constexpr std::uint64_t kPoolSampleCountMin = 10'000;
 // The most that a volume may complete in one second, as a multiple of its caps.
 inline constexpr double kCapRatioMax = 1.05;
 
+// The target for the requests that are in flight when a node is killed.
+inline constexpr Duration kInFlightLatencyTarget = 10ms;
+
 struct LatencySummary {
   std::uint64_t sample_count = 0;
   Duration p50{};
@@ -49,6 +52,8 @@ struct LoadReport {
 
   std::uint64_t failover_count = 0;
   std::uint64_t busy_count = 0;
+  std::uint64_t changed_bytes = 0;              // Of the distinct blocks that were written.
+  std::vector<std::string> replica_node_names;  // Empty in a total.
 
   // Returns those of "p99", "cap" and "reservation" that were not met.
   std::vector<std::string_view> list_missed_promises() const;
@@ -84,16 +89,30 @@ struct FaultReport {
   Duration duration{};  // How long the action took.
 };
 
+// What happened after a fault that restores a node.
+struct RecoveryReport {
+  // From the start of the last fault until the cluster was healthy, if that was within the phase.
+  std::optional<Duration> duration;
+  // What nodes sent to each other since the previous RecoveryReport.
+  std::uint64_t resync_bytes = 0;
+};
+
 struct PhaseReport {
   Phase phase;
   Duration health_wait{};
   std::vector<FaultReport> faults;
+  std::optional<RecoveryReport> recovery;
+  // From the first fault to the completion of each request that was in flight then.
+  LatencySummary in_flight_latency;
+  std::uint64_t timely_in_flight_count = 0;  // Of those, the ones within kInFlightLatencyTarget.
   std::vector<GroupReport> groups;
   LoadReport total;
   LatencySummary generator_lateness;
 
   // Returns the pool that is highest against its budget or, without budgets, in absolute terms.
   const PoolReport* find_worst_pool(Operation operation) const;
+  // Returns null if the volume had no load in this phase.
+  const LoadReport* find_volume(const VolumePlan& volume) const;
 };
 
 struct Report {
@@ -111,6 +130,8 @@ struct Report {
   std::uint64_t checked_block_count = 0;
   std::uint64_t error_count = 0;  // Failed requests and wrong blocks.
   std::string first_error;
+
+  const PhaseReport* find_phase(std::string_view name) const;
 };
 
 struct VolumeResult {

@@ -34,7 +34,9 @@ Json encode(const LoadReport& load) {
           {"reservation_ratio", encode(load.reservation_ratio)},
           {"missed_promises", load.list_missed_promises()},
           {"failover_count", load.failover_count},
-          {"busy_count", load.busy_count}};
+          {"busy_count", load.busy_count},
+          {"changed_bytes", load.changed_bytes},
+          {"replica_nodes", load.replica_node_names}};
 }
 
 Json encode(const PoolReport& pool) {
@@ -53,6 +55,13 @@ Json encode(const FaultReport& report) {
           {"node", report.fault.node_number},
           {"at_seconds", get_seconds(report.fault.time)},
           {"duration_seconds", get_seconds(report.duration)}};
+}
+
+Json encode(const std::optional<RecoveryReport>& recovery) {
+  if (!recovery) return {};
+  return {
+      {"duration_seconds", recovery->duration ? Json(get_seconds(*recovery->duration)) : Json()},
+      {"resync_bytes", recovery->resync_bytes}};
 }
 
 Json encode(const GroupReport& group);
@@ -80,6 +89,9 @@ Json encode(const PhaseReport& report) {
           {"read_share", report.phase.read_share},
           {"health_wait_seconds", get_seconds(report.health_wait)},
           {"faults", encode(report.faults)},
+          {"recovery", encode(report.recovery)},
+          {"in_flight_latency", encode(report.in_flight_latency)},
+          {"timely_in_flight_count", report.timely_in_flight_count},
           {"total", encode(report.total)},
           {"worst_read_pool", encode(report.find_worst_pool(Operation::kRead))},
           {"worst_write_pool", encode(report.find_worst_pool(Operation::kWrite))},

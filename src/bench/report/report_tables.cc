@@ -124,6 +124,20 @@ std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_c
     text +=
         fmt::format("  IOPS per storage core: {:.0f}\n", report.total.iops / storage_core_count);
   }
+  if (report.in_flight_latency.sample_count > 0) {
+    text += fmt::format(
+        "  In flight at the first fault: {} requests, {} done within {:g} ms, all within {:.1f} "
+        "ms\n",
+        report.in_flight_latency.sample_count, report.timely_in_flight_count,
+        get_milliseconds(kInFlightLatencyTarget),
+        get_milliseconds(report.in_flight_latency.maximum));
+  }
+  if (const auto& recovery = report.recovery) {
+    text += fmt::format(
+        "  Resync: {} MiB, {}\n", recovery->resync_bytes >> 20,
+        recovery->duration ? fmt::format("healthy after {:.1f} s", get_seconds(*recovery->duration))
+                           : "not healthy yet");
+  }
   if (report.generator_lateness.sample_count > 0) {
     text += fmt::format("  Generator lateness, included above, p50/p99/p99.9: {} us\n",
                         format_quantiles(report.generator_lateness));

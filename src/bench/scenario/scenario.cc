@@ -22,6 +22,7 @@ constexpr std::uint32_t kGroupVolumeCountMax = 100'000;
 constexpr std::uint32_t kDepthMax = 65'536;
 constexpr unsigned kNodeNumberMax = 999;
 constexpr double kSkewMax = 4;
+constexpr double kLoadShareMin = 0.01;
 constexpr double kReservationShareMax = 1000;
 constexpr Duration kPhaseDurationMax = 168h;
 // BlockLedger takes 32 bytes for each block, or 8 GiB for this many bytes.
@@ -142,13 +143,24 @@ Group read_group(const Table& table, const Scenario& scenario) {
 
 Fault read_fault(const Table& table, const Phase& phase) {
   const Duration earliest_time = phase.faults.empty() ? 0s : phase.faults.back().time;
-  return {.time = read_duration(table, "at", earliest_time, phase.duration),
-          .action = table.get_choice<FaultAction>("action", {{"kill", FaultAction::kKill},
-                                                             {"pause", FaultAction::kPause},
-                                                             {"resume", FaultAction::kResume},
-                                                             {"start", FaultAction::kStart},
-                                                             {"wipe", FaultAction::kWipe}}),
-          .node_number = static_cast<unsigned>(table.get_integer("node", 0, kNodeNumberMax))};
+  return {
+      .time = read_duration(table, "at", earliest_time, phase.duration),
+      .action = table.get_choice<FaultAction>("action", {{"kill", FaultAction::kKill},
+                                                         {"pause", FaultAction::kPause},
+                                                         {"resume", FaultAction::kResume},
+                                                         {"start", FaultAction::kStart},
+                                                         {"wipe", FaultAction::kWipe},
+                                                         {"isolate", FaultAction::kIsolate},
+                                                         {"reconnect", FaultAction::kReconnect}}),
+      .node_number = static_cast<unsigned>(table.get_integer("node", 0, kNodeNumberMax))};
+}
+
+std::string read_earlier_phase(const Table& table, std::string_view key, const Scenario& scenario) {
+  std::string name = table.get_string(key, "");
+  if (!name.empty() && !contains_name(scenario.phases, name)) {
+    table.reject_value(key, "must name an earlier phase");
+  }
+  return name;
 }
 
 Phase read_phase(const Table& table, const Scenario& scenario) {
@@ -167,9 +179,12 @@ Phase read_phase(const Table& table, const Scenario& scenario) {
       table.reject_value("groups", fmt::format("no group has the name {:?}", name));
     }
   }
-  phase.baseline = table.get_string("baseline", "");
-  if (!phase.baseline.empty() && !contains_name(scenario.phases, phase.baseline)) {
-    table.reject_value("baseline", "must name an earlier phase");
+  phase.baseline = read_earlier_phase(table, "baseline", scenario);
+  phase.load_phase = read_earlier_phase(table, "load_phase", scenario);
+  if (!phase.load_phase.empty()) {
+    phase.load_share = table.get_number("load_share", kLoadShareMin, 1);
+  } else if (table.has_key("load_share")) {
+    table.reject_value("load_share", "needs load_phase");
   }
   for (const Table& fault : table.get_tables("fault")) {
     phase.faults.push_back(read_fault(fault, phase));
@@ -182,8 +197,17 @@ Phase read_phase(const Table& table, const Scenario& scenario) {
 std::string_view to_string(Role role) { return role == Role::kVictim ? "victim" : "aggressor"; }
 
 std::string_view to_string(FaultAction action) {
-  constexpr std::array kNames{"kill", "pause", "resume", "start", "wipe"};
+  constexpr std::array kNames{"kill", "pause", "resume", "start", "wipe", "isolate", "reconnect"};
   return kNames[static_cast<std::size_t>(action)];
+}
+
+bool Fault::restores_node() const {
+  return action == FaultAction::kResume || action == FaultAction::kStart ||
+         action == FaultAction::kReconnect;
+}
+
+bool Fault::needs_partition_command() const {
+  return action == FaultAction::kIsolate || action == FaultAction::kReconnect;
 }
 
 unsigned Scenario::get_worker_count() const {
@@ -194,8 +218,10 @@ unsigned Scenario::get_worker_count() const {
   return worker_count;
 }
 
-bool Scenario::has_faults() const {
-  return absl::c_any_of(phases, [](const Phase& phase) { return !phase.faults.empty(); });
+std::vector<Fault> Scenario::list_faults() const {
+  std::vector<Fault> faults;
+  for (const Phase& phase : phases) absl::c_copy(phase.faults, std::back_inserter(faults));
+  return faults;
 }
 
 Scenario read_scenario(const Table& root) {

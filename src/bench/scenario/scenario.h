@@ -50,7 +50,15 @@ struct Group {
   bool is_open_loop() const { return rate_iops > 0 || reservation_share > 0; }
 };
 
-enum class FaultAction : std::uint8_t { kKill, kPause, kResume, kStart, kWipe };
+enum class FaultAction : std::uint8_t {
+  kKill,
+  kPause,
+  kResume,
+  kStart,
+  kWipe,
+  kIsolate,
+  kReconnect
+};
 
 std::string_view to_string(FaultAction action);
 
@@ -58,6 +66,9 @@ struct Fault {
   Duration time{};  // After the warm-up.
   FaultAction action = FaultAction::kKill;
   unsigned node_number = 0;
+
+  bool restores_node() const;
+  bool needs_partition_command() const;
 };
 
 struct Phase {
@@ -68,6 +79,9 @@ struct Phase {
   Duration duration{};
   std::vector<std::string> group_names;
   double read_share = 0;
+  // Closed-loop volumes run an open loop at load_share of their rate in this earlier phase, if any.
+  std::string load_phase;
+  double load_share = 0;
   std::string baseline;       // An earlier phase to compare p99 with, or empty.
   std::vector<Fault> faults;  // In the order of time.
 };
@@ -78,7 +92,7 @@ struct Scenario {
 
   // Returns one more than the highest worker index.
   unsigned get_worker_count() const;
-  bool has_faults() const;
+  std::vector<Fault> list_faults() const;
 };
 
 // Throws Error with kInvalidArgument.

@@ -27,6 +27,7 @@ std::string VolumePlan::get_name() const {
 }
 
 double VolumePlan::get_rate_iops() const {
+  if (!group->is_open_loop()) return scaled_rate_iops;
   const double busiest_rate_iops =
       group->rate_iops + group->reservation_share * get_reserved_request_rate();
   return busiest_rate_iops * get_zipf_weight(index, group->volume_skew);
@@ -76,13 +77,15 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
                                const ZipfDistribution* offsets, RandomEngine& random) {
   const Group& group = *volume.group;
   const double rate_iops = volume.get_rate_iops();
+  const bool is_scaled = volume.scaled_rate_iops > 0;
   return {.rate_iops = rate_iops,
-          .depth = group.depth.value_or(get_default_depth(rate_iops, group.request_bytes)),
+          .depth = group.depth && !is_scaled ? *group.depth
+                                             : get_default_depth(rate_iops, group.request_bytes),
           .request_block_count = static_cast<std::uint32_t>(group.request_bytes / kBlockBytes),
           .read_share = group.read_share.value_or(phase.read_share),
           .offsets = offsets,
           .offset_rotation = static_cast<std::uint32_t>(random()),
-          .drops_backlog = group.role == Role::kAggressor};
+          .drops_backlog = group.role == Role::kAggressor && !is_scaled};
 }
 
 Workload create_sweep_workload(const Group& group, Operation operation) {

@@ -20,6 +20,8 @@ struct VolumePlan {
   qos::Settings qos;                            // A zero rate is not promised.
   Duration p99_budget{};                        // Zero if there is none.
   std::vector<std::string> replica_node_names;  // Sorted and distinct.
+  // The rate that Phase::load_share gives a closed-loop volume in the current phase, or zero.
+  double scaled_rate_iops = 0;
 
   // Returns the name in reports: "<group>-<index>", or the group's name if it has one volume.
   std::string get_name() const;

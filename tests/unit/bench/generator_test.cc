@@ -72,7 +72,7 @@ class GeneratorTest : public testing::Test {
 
   void run_loads(Duration duration, Duration warm_up = 0s) {
     const TimePoint start = transport.now;
-    generator->start({start, start + warm_up, start + warm_up + duration});
+    generator->start({start, start + warm_up, start + warm_up + duration, &fault_time});
     while (!generator->is_finished()) {
       transport.now += kTimeStep;
       transport.poll(0ns);
@@ -84,6 +84,7 @@ class GeneratorTest : public testing::Test {
   RandomEngine random{1};
   const ZipfDistribution offsets{kBlockCount, 0.99, random};
   FakeTransport transport;
+  std::atomic<TimePoint> fault_time{kNever};
   std::deque<BlockLedger> ledgers;
   std::optional<Generator> generator{1};
 };
@@ -98,6 +99,26 @@ TEST_F(GeneratorTest, OpenLoopHasItsRateAndReadShareAndOmitsWarmUp) {
   EXPECT_LE(measurement.read_latency.get_maximum(), kLatency + kTimeStep);
   EXPECT_LE(measurement.lateness.get_maximum(), kTimeStep);
   EXPECT_EQ(measurement.window.get_backlogged_minimum(), std::nullopt);
+}
+
+TEST_F(GeneratorTest, RequestsInFlightAtFaultAreTimedFromFault) {
+  const Measurement& measurement = add_load({.depth = 8, .read_share = 0.7, .offsets = &offsets});
+  transport.stall_start = transport.now + 10ms;
+  fault_time = transport.now + 15ms;
+  transport.stall_end = transport.now + 30ms;
+  run_loads(50ms);
+  EXPECT_EQ(measurement.in_flight_latency.get_sample_count(), 8);
+  EXPECT_EQ(measurement.in_flight_latency.get_maximum(), 15ms);
+  EXPECT_GE(measurement.longest_stall, 20ms);
+}
+
+TEST_F(GeneratorTest, RewrittenBlocksCountAsChangedOnce) {
+  const Measurement& partial = add_load({.request_block_count = 4, .request_count_max = 10}, 0);
+  const Measurement& repeated =
+      add_load({.depth = 8, .request_count_max = 3 * std::uint64_t{kBlockCount}}, 1);
+  run_loads(1s);
+  EXPECT_EQ(partial.changed_block_count, 40);
+  EXPECT_EQ(repeated.changed_block_count, kBlockCount);
 }
 
 TEST_F(GeneratorTest, StallCountsAgainstEveryArrivalEvenAtEndOfPhase) {

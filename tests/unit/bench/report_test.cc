@@ -52,6 +52,17 @@ class ReportTest : public testing::Test {
   std::vector<VolumeResult> results;
 };
 
+TEST_F(ReportTest, RequestsInFlightAreTimelyOnlyBelowTarget) {
+  add_volume(victims).in_flight_latency.record(9800us);
+  Measurement& measurement = add_volume(victims);
+  for (const Duration latency : {100us, 10'001us, 45'000us})
+    measurement.in_flight_latency.record(latency);
+  const PhaseReport report = summarize_phase(phase, results, nullptr);
+  EXPECT_EQ(report.in_flight_latency.sample_count, 4);
+  EXPECT_EQ(report.in_flight_latency.maximum, 45ms);
+  EXPECT_EQ(report.timely_in_flight_count, 2);
+}
+
 TEST_F(ReportTest, CapsAllowFivePercent) {
   EXPECT_THAT(summarize_steady_volume(small_requests, 3140).list_missed_promises(), IsEmpty());
   const LoadReport over_iops = summarize_steady_volume(small_requests, 3180);

@@ -50,6 +50,21 @@ TEST(ScenarioTest, RatesFollowReservationAndVolumeSkew) {
   EXPECT_THAT(scenario.phases[0].group_names, ElementsAre("g"));
 }
 
+TEST(ScenarioTest, ScaledRateTurnsClosedLoopIntoOpenLoopThatDropsNothing) {
+  const Scenario scenario =
+      parse_scenario("role = 'aggressor'\ndepth = 4",
+                     "[[phase]]\nname = 'q'\nduration = '1s'\nload_phase = 'p'\nload_share = 0.7");
+  EXPECT_EQ(scenario.phases[1].load_share, 0.7);
+  VolumePlan volume = plan_volumes(scenario)[0];
+  RandomEngine random{1};
+  EXPECT_EQ(create_phase_workload(volume, scenario.phases[0], nullptr, random).depth, 4);
+  volume.scaled_rate_iops = 5000;
+  const Workload workload = create_phase_workload(volume, scenario.phases[1], nullptr, random);
+  EXPECT_EQ(workload.rate_iops, 5000);
+  EXPECT_EQ(workload.depth, 500);
+  EXPECT_FALSE(workload.drops_backlog);
+}
+
 TEST(ScenarioTest, GroupErrorsNameTheCause) {
   EXPECT_EQ(get_error("rate_iops = 1000"), "no error");
   EXPECT_THAT(get_error("rate_iops = 1001"), HasSubstr("exceed the reservation"));
@@ -67,6 +82,8 @@ TEST(ScenarioTest, GroupErrorsNameTheCause) {
 TEST(ScenarioTest, PhaseErrorsNameTheCause) {
   EXPECT_THAT(get_error("rate_iops = 1", "groups = ['h']"), HasSubstr("no group has the name"));
   EXPECT_THAT(get_error("rate_iops = 1", "baseline = 'p'"), HasSubstr("earlier phase"));
+  EXPECT_THAT(get_error("rate_iops = 1", "load_phase = 'p'"), HasSubstr("earlier phase"));
+  EXPECT_THAT(get_error("rate_iops = 1", "load_share = 0.7"), HasSubstr("needs load_phase"));
   EXPECT_THAT(get_error("rate_iops = 1", "fault = [{at = '3s', action = 'kill', node = 0}]"),
               HasSubstr("to 2s"));
 }

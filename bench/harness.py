@@ -1,0 +1,164 @@
+"""Runs a scenario on a development cluster of its own. The benchmark scripts share this module."""
+
+import argparse
+import contextlib
+import dataclasses
+import fcntl
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+BENCH_DIRECTORY = Path(__file__).resolve().parent
+SCENARIO_DIRECTORY = BENCH_DIRECTORY / "scenarios"
+
+
+@dataclasses.dataclass(frozen=True)
+class CpuPlan:
+    """The CPUs of each part. Without enough CPUs, all parts share `cluster` and block when idle."""
+
+    node_count: int
+    agent_core_count: int
+    cluster: list[int]  # `keel dev up` pins the nodes and its agent to the last of these.
+    aggressor_agent: list[int]
+    workers: list[int]
+
+    @property
+    def control(self) -> list[int]:
+        """The CPUs of etcd, the controller and every thread that does not poll."""
+        polling_count = self.node_count + self.agent_core_count
+        return self.cluster[:-polling_count] if self.workers else self.cluster
+
+
+def parse_cpu_list(text: str) -> list[int]:
+    cpus: set[int] = set()
+    for item in text.split(","):
+        first, _, last = item.partition("-")
+        cpus.update(range(int(first), int(last or first) + 1))
+    if not cpus:
+        raise ValueError(text)
+    return sorted(cpus)
+
+
+def format_cpu_list(cpus: Sequence[int]) -> str:
+    return ",".join(map(str, cpus))
+
+
+def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    """Adds the options that every benchmark has to `parser`, and parses the command line."""
+    parser.add_argument("--cpus", type=parse_cpu_list, default=sorted(os.sched_getaffinity(0)),
+                        metavar="LIST", help="the CPUs of all processes, such as 16-31")
+    parser.add_argument("--seed", type=int, help="the random seed; a new one by default")
+    parser.add_argument("--json", action="store_true", help="print the figures and the full report")
+    parser.add_argument("--keel", type=Path, default=BENCH_DIRECTORY.parent / "build/bin/keel",
+                        help="the binary to measure")
+    arguments = parser.parse_args()
+    if not arguments.keel.is_file():
+        parser.error(f"{arguments.keel} does not exist; run scripts/build")
+    return arguments
+
+
+def plan_cpus(cpus: list[int], node_count: int, worker_count: int, agent_core_count: int = 1,
+              aggressor_agent_core_count: int = 0) -> CpuPlan:
+    """A cluster always has an agent, which the native API leaves idle."""
+    client_count = worker_count + aggressor_agent_core_count
+    required_count = 1 + node_count + agent_core_count + client_count
+    if len(cpus) < required_count:
+        print(f"warning: {len(cpus)} CPUs are fewer than the {required_count} that pinning needs, "
+              "so latencies include waiting for a CPU", file=sys.stderr)
+        return CpuPlan(node_count, agent_core_count, cpus, aggressor_agent=[], workers=[])
+    return CpuPlan(node_count, agent_core_count, cpus[:-client_count],
+                   aggressor_agent=cpus[-client_count:-worker_count], workers=cpus[-worker_count:])
+
+
+@contextlib.contextmanager
+def exclude_other_runs() -> Iterator[None]:
+    """Concurrent runs would pin their threads to the same CPUs, and both would measure that."""
+    lock_path = Path(tempfile.gettempdir()) / f"keel-main-job-{os.getuid()}.lock"
+    with lock_path.open("a") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            print(f"waiting for the run that has locked {lock_path}", file=sys.stderr)
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+@contextlib.contextmanager
+def run_cluster(keel: Path, cpu_plan: CpuPlan) -> Iterator[Path]:
+    """Yields the directory of single-core nodes on ram media with the nvme profile."""
+    with exclude_other_runs(), tempfile.TemporaryDirectory(prefix="keel-bench-") as directory:
+        try:
+            subprocess.run(
+                [keel, "dev", "up", "--directory", directory, f"--nodes={cpu_plan.node_count}",
+                 "--cores-per-node=1", "--media=ram", "--device-profile=nvme",
+                 f"--cpus={format_cpu_list(cpu_plan.cluster)}",
+                 f"--agent-cores={cpu_plan.agent_core_count}",
+                 f"--polling={'auto' if cpu_plan.workers else 'block'}"],
+                stdout=subprocess.DEVNULL, check=True)
+            yield Path(directory)
+        finally:
+            subprocess.run([keel, "dev", "down", "--delete", "--directory", directory],
+                           stdout=subprocess.DEVNULL, check=False)
+
+
+@contextlib.contextmanager
+def run_process(command: Sequence[str | Path], cpus: Sequence[int],
+                **options: Any) -> Iterator["subprocess.Popen[bytes]"]:
+    with subprocess.Popen(["taskset", "-c", format_cpu_list(cpus), *command], **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def run_bench(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan, scenario: Path,
+              options: Sequence[str | Path] = ()) -> Json:
+    """Returns the report of `keel bench`, and exits if that fails."""
+    report_path = directory / "report.json"
+    command = [arguments.keel, "bench", scenario, "--directory", directory,
+               "--output", report_path, *options]
+    if cpu_plan.workers:
+        command += ["--cpus", format_cpu_list(cpu_plan.workers)]
+    if arguments.seed is not None:
+        command.append(f"--seed={arguments.seed}")
+    with run_process(command, cpu_plan.control + cpu_plan.workers,
+                     stdout=subprocess.DEVNULL if arguments.json else None) as bench:
+        if bench.wait() != 0:
+            print_log_tails(directory)
+            sys.exit(f"keel bench failed with exit code {bench.returncode}")
+    report: Json = json.loads(report_path.read_text())
+    return report
+
+
+def print_log_tails(directory: Path) -> None:
+    for path in sorted([*directory.glob("*/log"), *directory.glob("*.log")]):
+        for line in path.read_text(errors="replace").splitlines()[-5:]:
+            print(f"{path.relative_to(directory)}: {line}", file=sys.stderr)
+
+
+def print_figures(figures: dict[str, Json], report: Json, is_json: bool) -> None:
+    if is_json:
+        print(json.dumps(figures | {"report": report}, indent=2))
+        return
+    print()
+    for name, fields in figures.items():
+        print(name, *(f"{key}={str(value).lower()}" for key, value in fields.items()))
+
+
+def run_main(main: Callable[[], None]) -> None:
+    # SystemExit unwinds the context managers, which remove the cluster.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))
+    try:
+        main()
+    except subprocess.CalledProcessError as error:
+        sys.exit(error.returncode)  # The command has printed the cause.
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
