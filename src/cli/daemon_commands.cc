@@ -3,10 +3,12 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstring>
+#include <type_traits>
 
 #include "agent/agent_daemon.h"
 #include "cli/commands.h"
 #include "controller/controller_daemon.h"
+#include "node_daemon/deferred_teardown.h"
 #include "node_daemon/node_daemon.h"
 
 namespace keel::cli {
@@ -51,6 +53,9 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
     if (arguments->is_check_only) return;
     const sigset_t signals = block_stop_signals();
     spdlog::info("starting keel {} {} with pid {}", role, KEEL_VERSION, getpid());
+    if constexpr (std::is_same_v<Daemon, node_daemon::NodeDaemon>) {
+      node_daemon::defer_address_space_teardown();
+    }
     const Daemon daemon{config};
     wait_for_stop_signal(signals);
   });

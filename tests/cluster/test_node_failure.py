@@ -1,5 +1,8 @@
 """I/O continues through a node's failure, with two copies of every acknowledged write."""
 
+import contextlib
+from pathlib import Path
+
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
@@ -25,6 +28,27 @@ def test_fio_verifies_while_a_node_is_killed_and_stays_down(
 
     run_command(*fio_command, "--verify_only", cwd=tmp_path)
     assert cluster.query_json("volume", "show", "data")["health"] == "degraded"
+
+
+def list_child_directories(pid):
+    """Returns the directories in /proc of the children of `pid`."""
+    directories = []
+    for status in Path("/proc").glob("[0-9]*/status"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if f"\nPPid:\t{pid}\n" in status.read_text(errors="replace"):
+                directories.append(status.parent)
+    return directories
+
+
+def test_teardown_process_holds_no_socket_and_exits_with_its_node(cluster):
+    [child] = list_child_directories(cluster.get_processes()["node-0"]["pid"])
+    assert (child / "comm").read_text() == "keel-teardown\n"
+    [descriptor] = (child / "fd").iterdir()
+    assert "pidfd" in str(descriptor.readlink())
+
+    cluster.run_dev("kill", 0)
+    # A zombie has no executable either.
+    wait_until(lambda: not (child / "exe").exists(), "keel-teardown exits")
 
 
 @pytest.mark.parametrize("lost_slot", [1, 2], ids=["other_replica", "witness"])
