@@ -67,6 +67,22 @@ def test_io_waits_while_both_replicas_are_down(start_cluster, fault):
     assert buffer.to_bytearray() == disk.expected_data[:2 * MIB]
 
 
+def test_volume_that_has_lost_both_replicas_never_reads_as_zeros(start_cluster):
+    cluster = start_cluster(media="ram", repair_delay=2)
+    disk = create_filled_volume(cluster)
+    replicas = cluster.get_stripe_nodes("data")[:2]
+    for command in "kill", "wipe", "start":
+        for process in replicas:
+            cluster.run_dev(command, process)
+    disk.check_request_waits(disk.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0))
+
+    for command in "kill", "start":
+        cluster.run_dev(command, "agent")
+    disk.connect(disk.handle.get_uri())
+    disk.check_request_waits(disk.handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0))
+    assert cluster.query_json("volume", "show", "data")["health"] == "unavailable"
+
+
 def test_one_node_alone_acknowledges_no_write(start_cluster):
     cluster = start_cluster(media="ram")
     disk = create_filled_volume(cluster)
