@@ -18,6 +18,8 @@ constexpr qos::FlowPolicy kHandshakePolicy{
 // Slow media is reported for this long after the last slow request, so that holders do not return
 // to a device that is slow for most requests.
 constexpr Duration kSlowMediaHoldTime = 1s;
+// Holders send no reads to slow media, so only the shard's own show whether it has recovered.
+constexpr Duration kSlowMediaProbeInterval = 50ms;
 
 class PollingShard final : public Shard, private io::SocketObserver {
  public:
@@ -85,6 +87,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
       slow_media_end_ = now + kSlowMediaHoldTime;
     }
     context_.is_media_slow = now < slow_media_end_;
+    if (context_.is_media_slow)
+      context_.timers.schedule(probe_timer_, now + kSlowMediaProbeInterval);
   }
 
   bool accept_connections() {
@@ -115,6 +119,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;
   TimePoint slow_media_end_;
+  Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };
 
 }  // namespace

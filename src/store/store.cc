@@ -14,7 +14,9 @@ constexpr unsigned kRecoveryPace = 3;
 class DeviceStore final : public Store {
  public:
   DeviceStore(io::Device& device, BufferPool& buffer_pool, const StoreOptions& options)
-      : store_(device, buffer_pool, options.map_cache_bytes), checkpointer_(store_) {
+      : store_(device, buffer_pool, options.map_cache_bytes),
+        checkpointer_(store_),
+        probe_buffer_(buffer_pool.allocate(1)) {
     store_.runner.start(recover_or_format(store_, options));
   }
 
@@ -31,6 +33,11 @@ class DeviceStore final : public Store {
   StoreUsage get_usage() const override { return store_.allocator.get_usage(); }
   TimePoint get_oldest_request_time() const override {
     return store_.io_queue.get_oldest_request_time();
+  }
+  void probe_device() override {
+    if (!probe_.is_done()) return;
+    store_.io_queue.add(probe_, IoKind::kDataRead, Address{0}, probe_buffer_.get_bytes());
+    store_.io_queue.flush();
   }
 
   std::uint64_t get_generation() const override { return store_.state.generation; }
@@ -143,6 +150,8 @@ class DeviceStore final : public Store {
 
   Components store_;
   Checkpointer checkpointer_;
+  Buffer probe_buffer_;
+  Transfer probe_;
   DeviceSize polled_device_size_;
   bool is_open_ = false;
 };

@@ -54,6 +54,8 @@ class Store : public io::Poller {
   virtual StoreUsage get_usage() const = 0;
   // The submission time of the oldest outstanding device request, or kNever.
   virtual TimePoint get_oldest_request_time() const = 0;
+  // Reads one block and discards it, unless the previous probe is still outstanding.
+  virtual void probe_device() = 0;
 
   // The control plane records the generation, to detect a disk that was rolled back.
   virtual std::uint64_t get_generation() const = 0;

@@ -122,7 +122,8 @@ def test_store_with_damaged_metadata_is_rebuilt(start_cluster):
     disk.verify_volume()
 
 
-def test_slow_device_leaves_the_pair_without_flapping(start_cluster):
+@pytest.mark.parametrize("write_latency", ["200ms", "0ms"], ids=["all_requests", "reads_only"])
+def test_slow_device_leaves_the_pair_without_flapping(start_cluster, write_latency):
     cluster = start_cluster(media="ram")
     disk = create_filled_volume(cluster, size="2MiB")
     victim, other_replica, _ = cluster.get_stripe_nodes("data")
@@ -130,17 +131,16 @@ def test_slow_device_leaves_the_pair_without_flapping(start_cluster):
     config = path.read_text()
     path.write_text(config.replace("'none'", "'nvme'"))
     cluster.reconfigure_process(
-        victim, last_lines='[profile]\nread_latency = "200ms"\nwrite_latency = "200ms"')
-    disk.write_random_blocks(10)
+        victim, last_lines=f'[profile]\nread_latency = "200ms"\nwrite_latency = "{write_latency}"')
     failover_count = cluster.get_failover_count()
 
-    # With a rejoin delay that doubles from 50 ms, a flapping member would fail 6 times in 5 s.
-    deadline = time.monotonic() + 5
+    # A member that returns whenever its report of slow media expires fails 5 times.
+    deadline = time.monotonic() + 6
     while time.monotonic() < deadline:
         disk.write_random_blocks(10)
-    disk.verify_volume()
+        disk.verify_volume()
     assert cluster.query_json("volume", "show", "data")["health"] == "degraded"
-    assert cluster.get_failover_count() - failover_count <= 2
+    assert cluster.get_failover_count() - failover_count <= 3
 
     cluster.run_dev("kill", victim)
     path.write_text(config)

@@ -21,6 +21,7 @@ class ObservedStore final : public store::Store {
   StoreId get_store_id() const override { return store_->get_store_id(); }
   store::StoreUsage get_usage() const override { return store_->get_usage(); }
   TimePoint get_oldest_request_time() const override { return store_->get_oldest_request_time(); }
+  void probe_device() override { store_->probe_device(); }
   std::uint64_t get_generation() const override { return store_->get_generation(); }
   void raise_generation() override { store_->raise_generation(); }
   Revision get_reconciled_revision() const override { return store_->get_reconciled_revision(); }
