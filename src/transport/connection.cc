@@ -77,7 +77,7 @@ void Connection::on_readable() { set_.readable_.add(*this, !is_backlogged_); }
 
 void Connection::on_writable() {
   is_socket_full_ = false;
-  set_.unflushed_.add(*this, !is_backlogged_);
+  set_.unflushed_.add(*this, true);
 }
 
 void Connection::receive(MutableBytes scratch) {
@@ -91,7 +91,10 @@ void Connection::receive(MutableBytes scratch) {
     if (!handle_frames(input)) return disconnect();
     partial_frame_.assign(input.begin(), input.end());
   }
-  if (result.is_closed) disconnect();
+  if (result.is_closed) return disconnect();
+  // A queue must wait in the scheduler, which orders it. In the socket it would delay the other
+  // volumes of this connection.
+  if (result.byte_count == kReceiveBytesMax && is_receiving_) set_.readable_.add(*this, true);
 }
 
 bool Connection::handle_frames(Bytes& input) {
@@ -126,7 +129,7 @@ void Connection::flush() {
   if (2 * sent_bytes_ >= output_.size()) {
     output_.erase(output_.begin(), output_.begin() + std::exchange(sent_bytes_, 0));
   }
-  if (!output_.empty() && !is_socket_full_) set_.unflushed_.add(*this, !is_backlogged_);
+  if (!output_.empty() && !is_socket_full_) set_.unflushed_.add(*this, true);
   update_read_interest();
 }
 
