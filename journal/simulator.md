@@ -63,6 +63,7 @@ violation.
 | A read failed as corrupt if it met a second, unrelated read error after a successful repair. | 3 in 76,000 | Each failure of a block has an identifier, and only one that outlasts a repair is final. |
 | A read waited for ever for a repair that never began, because the corrupt block had gone away. | 2 in 76,000 | Reads are retried whenever no member reports corrupt blocks. |
 | After an idle period, a recovery proposed a view to a channel that was not open yet, and failed an assertion. | 2 in 46,000 | It waits for the channel. |
+| An idle holder never repaired a block that a scrub found directly after another was repaired: the node's list of corrupt members, and so the grant, did not change. | 1 in 300,000 | It asks the members every second while the grant says so. |
 
 A withdrawal looked unsafe at first: the design says that a sequenced write is never withdrawn. But a
 view that leaves a write out drops it exactly as a takeover does, provided that the write fails or is

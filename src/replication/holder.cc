@@ -12,6 +12,8 @@ using wire::MessageType;
 // A clean stripe without I/O closes its channels after this time.
 constexpr Duration kIdleTimeout = 30s;
 
+constexpr Duration kInspectionInterval = 1s;
+
 // How long I/O waits for a member's sync while a pair exists that needs none. It doubles with each
 // abandoned view, so that a rejoin also succeeds on slow media or a slow network.
 constexpr Duration kRejoinTimeoutMin = 30ms;
@@ -76,10 +78,6 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
     if (!view_change_) recovery_.restart();
   }
   group_.set_grant(grant);
-  if (grant.needs_inspection) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
-      group_.renew(group_.get_link(slot));
-  }
   needs_connection_ =
       !group_.is_connected() && (needs_connection_ || grant.needs_inspection || has_new_membership);
   request_step();
@@ -114,6 +112,7 @@ void Holder::step() {
     activity_time_ = group_.get_time();
     group_.connect();
   }
+  inspect_members();
   if (takeover_) step_takeover();
   if (!takeover_) {
     check_view();
@@ -139,6 +138,20 @@ void Holder::step() {
   }
   update_report();
   check_idle();
+}
+
+// Any reply says whether the member has corrupt blocks. The grant does not change if a scrub finds
+// another block directly after a repair, so the holder asks for as long as the grant says so.
+void Holder::inspect_members() {
+  if (!group_.get_grant().needs_inspection) return;
+  if (group_.get_time() >= inspection_time_) {
+    activity_time_ = group_.get_time();
+    inspection_time_ = activity_time_ + kInspectionInterval;
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      group_.renew(group_.get_link(slot));
+    }
+  }
+  group_.step_at(inspection_time_);
 }
 
 void Holder::step_takeover() {

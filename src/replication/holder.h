@@ -76,6 +76,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // Everything but reads and writes. It runs after each event that is not a successful reply to
   // one.
   void step();
+  void inspect_members();
   void step_takeover();
   void check_view();
   void propose_view(Pair pair);
@@ -111,6 +112,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_witness_full_ = false;
   TimePoint exclusive_time_;
   TimePoint activity_time_;
+  TimePoint inspection_time_;
   Duration rejoin_timeout_;
   std::uint64_t failover_count_ = 0;
   wire::StripeReport report_;
