@@ -1,7 +1,7 @@
 """Partitions the processes of one cluster, inside a network namespace of their own."""
 
 import ctypes
-import os
+import subprocess
 
 from harness import run_command
 
@@ -46,5 +46,5 @@ def format_table(table_name, hook, rules):
 
 def can_partition():
     """Returns whether this process may create a network namespace and filter its connections."""
-    return os.system("unshare --net nft 'table ip t { chain c { ct mark 1 drop; }; }' "
-                     ">/dev/null 2>&1") == 0
+    command = ["unshare", "--net", "nft", format_table("probe", "input", "ct mark 1 drop\n")]
+    return subprocess.run(command, capture_output=True).returncode == 0

@@ -44,16 +44,18 @@ def parse_options():
 
 
 def start_volumes(cluster, options):
-    wait_until(lambda: cluster.try_keel("cluster", "status", "--wait-healthy=10").returncode == 0,
-               "the cluster has started")
+    cluster.wait_until_healthy()
     volumes = []
     for index in range(options.volumes):
         name = f"volume-{index}"
         # Without a reservation, admission does not depend on the calibration of a busy disk.
         cluster.create_volume(name, options.volume_size, reservation_iops=0,
                               stripes=STRIPE_COUNTS[index % len(STRIPE_COUNTS)])
+        # The agent may still be starting.
+        uri = wait_until(lambda: cluster.try_keel("volume", "attach", name).stdout.strip(),
+                         f"{name} is attached")
         volumes.append(RecordedVolume(
-            name, cluster.list_uris(cluster.attach_volume(name)),
+            name, cluster.list_uris(uri),
             options.directory / f"{name}.history",
             [f"--rate={options.rate}", f"--seed={options.seed}/{index}"]))
     run_recorder_command(volumes, "fill")
