@@ -1,5 +1,8 @@
 """The controller restores redundancy without an operator."""
 
+import shutil
+import tomllib
+
 import pytest
 
 from checked_disk import create_filled_volume
@@ -54,4 +57,39 @@ def test_next_leader_finishes_a_repair(start_cluster):
     cluster.wait_until_healthy()
 
     disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
+
+
+def restart_with_images(cluster, node_names, saved_suffix, restored_suffix):
+    """Stops the nodes together, copies each store to an image, and restores another image."""
+    for node_name in node_names:
+        cluster.run_dev("kill", node_name)
+    for node_name in node_names:
+        config_path, = (cluster.directory / node_name).glob("*.toml")
+        path = config_path.parent / tomllib.loads(config_path.read_text())["shard"][0]["path"]
+        shutil.copyfile(path, f"{path}.{saved_suffix}")
+        shutil.copyfile(f"{path}.{restored_suffix}", path)
+    for node_name in node_names:
+        cluster.run_dev("start", node_name)
+
+
+def test_rolled_back_store_is_formatted_only_if_two_other_members_are_intact(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    disk = create_filled_volume(cluster)
+    node_names = cluster.get_stripe_nodes("data")
+
+    def list_store_ids():
+        return {store["heartbeat"]["store_id"]
+                for node in cluster.query_json("node", "list") for store in node["stores"]}
+
+    original_ids = list_store_ids()
+    restart_with_images(cluster, node_names, "old", "old")
+    cluster.wait_until_healthy()
+    disk.write_random_blocks(100)
+
+    restart_with_images(cluster, node_names, "current", "old")
+    wait_until(lambda: not list_store_ids(), "all stores are quarantined")
+    restart_with_images(cluster, node_names[1:], "refused", "current")
+    cluster.wait_until_healthy()
+    assert len(list_store_ids() & original_ids) == 2
     disk.verify_volume()
