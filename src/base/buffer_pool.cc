@@ -22,6 +22,7 @@ Buffer BufferPool::allocate(std::uint32_t block_count) {
   buffer.data_ = free_list.back();
   buffer.block_count_ = block_count;
   free_list.pop_back();
+  ASAN_UNPOISON_MEMORY_REGION(buffer.data_, buffer.get_bytes().size());
   return buffer;
 }
 
@@ -36,6 +37,7 @@ Buffer BufferPool::copy(Bytes blocks) {
 void BufferPool::refill(std::size_t size_class) {
   if (used_slab_count_ == slabs_.size()) slabs_.push_back(std::make_unique_for_overwrite<Slab>());
   Slab& slab = *slabs_[used_slab_count_++];
+  ASAN_POISON_MEMORY_REGION(&slab, sizeof(slab));
   for (std::size_t offset = 0; offset < kChunkBytes; offset += kBlockBytes << size_class) {
     free_lists_[size_class].push_back(&slab.bytes[offset]);
   }

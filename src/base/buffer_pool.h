@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sanitizer/asan_interface.h>
+
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -45,7 +47,8 @@ class Buffer {
 };
 
 // Recycles the I/O buffers of one core, and must outlive them. It grows to the peak demand, which
-// credit windows bound, and from then on never calls the system allocator.
+// credit windows bound, and from then on never calls the system allocator. Free buffers are
+// poisoned for AddressSanitizer.
 class BufferPool {
  public:
   // Faults in `preallocated_bytes`, so that the first burst does not wait for page faults.
@@ -74,8 +77,9 @@ class BufferPool {
 };
 
 inline Buffer::~Buffer() {
-  if (pool_ != nullptr)
-    pool_->free_lists_[BufferPool::get_size_class(block_count_)].push_back(data_);
+  if (pool_ == nullptr) return;
+  ASAN_POISON_MEMORY_REGION(data_, get_bytes().size());
+  pool_->free_lists_[BufferPool::get_size_class(block_count_)].push_back(data_);
 }
 
 }  // namespace keel
