@@ -32,4 +32,6 @@ if(KEEL_SANITIZERS)
 endif()
 if(KEEL_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
+  # AddressSanitizer misses an index that stays inside its object or a larger buffer.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
 endif()

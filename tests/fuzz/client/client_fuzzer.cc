@@ -17,6 +17,7 @@ constexpr Duration kProgramDurationMax = 3s;
 enum class Step : std::uint8_t {
   kSubmit,
   kAddMutation,
+  kFalsifyRead,
   kWait,
   kPauseNode,
   kCloseConnections,
@@ -47,7 +48,11 @@ class Program {
       case Step::kSubmit:
         return submit_request();
       case Step::kAddMutation:
-        return proxy_.add_mutation(input_);
+        return proxy_.add_mutation(
+            input_, static_cast<wire::MessageType>(
+                        1 + input_.take_below(to_integer(wire::MessageType::kPullBlocks))));
+      case Step::kFalsifyRead:
+        return falsify_read();
       case Step::kWait:
         cluster_.loop.run_for(input_.PickValueInArray<Duration>({200us, 1ms, 5ms, 70ms, 300ms}));
         user_->get_volume().get_report();
@@ -88,6 +93,16 @@ class Program {
     grant.signature = wire::sign_capability(data_plane_test::kSecret, capability);
     ++grant.membership_version;
     user_->get_volume().update_grants({&grant, 1});
+  }
+
+  // Reads have the most complex replies, and separate steps seldom line up to reach them.
+  void falsify_read() {
+    const bool is_list = input_.take_below(4) == 3;
+    const std::uint32_t length_bytes = (1 + input_.take_below(4)) * kBlockBytes;
+    user_->submit(Operation::kWrite, 0, kBlockBytes, std::byte{1});
+    proxy_.add_mutation(input_, is_list ? wire::MessageType::kList : wire::MessageType::kRead);
+    user_->submit(is_list ? Operation::kBlockStatus : Operation::kRead, 0, length_bytes, {});
+    cluster_.loop.run_for(2ms);
   }
 
   void submit_request() {

@@ -1,5 +1,7 @@
 #include "fuzz/shard/hostile_client.h"
 
+#include <utility>
+
 #include "base/assert.h"
 #include "base/checksum.h"
 #include "fuzz/support/mutating_proxy.h"
@@ -36,7 +38,27 @@ HostileClient::HostileClient(TestCluster& cluster, FrameHost& host, std::uint32_
   wait_for_reply(2);
   stream_.send({.type = MessageType::kAccept, .view_id = view_id_},
                {get_object_bytes(wire::AcceptRequest{})});
-  wait_for_reply(3);
+  // Each node has more writes than the previous one, so that there is something to pull.
+  const std::uint32_t write_count = 2 + 2 * node_index;
+  for (std::uint32_t index = 0; index < write_count; ++index) {
+    Message message{{.type = MessageType::kAppend, .view_id = view_id_}};
+    const auto kind = index == 3 ? store::ExtentKind::kTrim : store::ExtentKind::kData;
+    append_write({get_successor(last_sequence_), 3 * index, 2, kind}, message);
+    send_message(message);
+  }
+  wait_for_reply(3 + write_count);
+  stream_.send(
+      {.type = MessageType::kRenew, .view_id = view_id_, .settled_through = last_sequence_});
+}
+
+void HostileClient::read_first_chunk() {
+  stream_.send({.type = MessageType::kRead, .view_id = view_id_},
+               {get_object_bytes(wire::ReadRequest{0, kChunkBlockCount})});
+}
+
+void HostileClient::send_message(const Message& message) {
+  const Bytes data{message.data};
+  stream_.send(message.header, {message.body}, {&data, 1});
 }
 
 void HostileClient::record_reply(const wire::Frame& frame) {
@@ -56,8 +78,8 @@ wire::OpenRequest HostileClient::make_open_request(std::uint32_t stripe_index,
           grant.capability, wire::compute_proof(grant.signature, challenge_.value())};
 }
 
-void HostileClient::send_request(Input& input) {
-  Message message{.header = take_header(input)};
+void HostileClient::send_request(Input& input, MessageType type) {
+  Message message{.header = take_header(input, type)};
   take_body(input, message);
   switch (input.take_below(16)) {
     case 12:
@@ -76,25 +98,23 @@ void HostileClient::send_request(Input& input) {
       break;
   }
   // Copies exceed the credit window.
-  const unsigned copy_count = input.take_below(32) == 31 ? 80 : 1;
-  const Bytes data{message.data};
-  for (unsigned count = 0; count < copy_count; ++count) {
-    stream_.send(message.header, {message.body}, {&data, 1});
-  }
+  const unsigned copy_count = input.take_below(64) == 63 ? 80 : 1;
+  for (unsigned count = 0; count < copy_count; ++count) send_message(message);
 }
 
-wire::FrameHeader HostileClient::take_header(Input& input) {
+wire::FrameHeader HostileClient::take_header(Input& input, MessageType type) {
   wire::FrameHeader header{
-      .type = static_cast<MessageType>(input.take_below(to_integer(MessageType::kPullBlocks) + 2)),
-      .channel_id = input.take_below(8) / 7,
+      .type = type,
+      .channel_id =
+          input.take_below(type == MessageType::kOpen || type == MessageType::kClose ? 2 : 16) == 1,
       .flags = input.ConsumeIntegral<std::uint8_t>()};
-  if (input.take_below(8) == 7) {
+  if (input.take_below(16) == 15) {
     view_id_ = get_successor(view_id_);
     staged_write_count_ = 0;
   }
   header.view_id = view_id_;
   const auto take_sequence = [&] {
-    return input.ConsumeBool() ? input.take_near(last_sequence_) : Sequence{};
+    return input.take_below(4) == 3 ? input.take_near(last_sequence_) : Sequence{};
   };
   header.settled_through = take_sequence();
   header.delta_base = take_sequence();
@@ -104,9 +124,9 @@ wire::FrameHeader HostileClient::take_header(Input& input) {
 void HostileClient::take_body(Input& input, Message& message) {
   switch (message.header.type) {
     case MessageType::kOpen: {
-      const LeaseEpoch lease_epoch{1 + input.take_below(2)};
+      const LeaseEpoch lease_epoch{1 + input.take_below(4) / 3};
       view_id_ = std::max(view_id_, get_first_of_epoch<ViewId>(lease_epoch));
-      return message.append(make_open_request(input.take_below(2), lease_epoch));
+      return message.append(make_open_request(input.take_below(4) / 3, lease_epoch));
     }
     case MessageType::kReadTail:
       message.header.request_id = to_integer(input.take_near(last_sequence_));
@@ -130,8 +150,9 @@ void HostileClient::take_body(Input& input, Message& message) {
       const std::uint32_t source_index = input.take_below(3);
       return message.append(
           wire::PullRequest{.source_id = MemberId{source_index + 1},
-                            .lost_block = take_block(input),
-                            .source_endpoint = MutatingProxy::get_endpoint(source_index)});
+                            .lost_block = input.take_below(kChunkBlockCount),
+                            .source_endpoint = MutatingProxy::get_endpoint(source_index),
+                            .lost_corruption_id = input.take_near(wire::CorruptionId{})});
     }
     case MessageType::kPullBlocks: {
       message.append(wire::PullBlocksRequest{input.take_near(Sequence{})});
@@ -149,15 +170,16 @@ void HostileClient::take_body(Input& input, Message& message) {
 }
 
 void HostileClient::take_write(Input& input, Message& message) {
-  wire::WriteRequest request{.extent = {input.take_near(get_successor(last_sequence_)),
-                                        take_block(input), take_block_count(input)},
-                             .previous_sequence = last_sequence_};
-  if (input.take_below(4) == 3) request.extent.kind = store::ExtentKind::kTrim;
-  last_sequence_ = request.extent.sequence;
-  message.append(request);
+  store::Extent extent{input.take_near(get_successor(last_sequence_)), take_block(input),
+                       take_block_count(input)};
+  if (input.take_below(4) == 3) extent.kind = store::ExtentKind::kTrim;
+  append_write(extent, message);
+}
+
+void HostileClient::append_write(const store::Extent& extent, Message& message) {
+  message.append(wire::WriteRequest{extent, std::exchange(last_sequence_, extent.sequence)});
   const std::array<std::byte, kBlockBytes> block{};
-  const std::uint32_t block_count =
-      std::min(request.extent.get_data_block_count(), kChunkBlockCount);
+  const std::uint32_t block_count = std::min(extent.get_data_block_count(), kChunkBlockCount);
   message.data.resize(block_count * kBlockBytes);
   for (std::uint32_t index = 0; index < block_count; ++index) {
     message.append(compute_checksum(block));

@@ -14,13 +14,14 @@ namespace keel::fuzz {
 // requests defaults to a value that the member accepts, and the input may change any of them.
 class HostileClient {
  public:
-  // Returns with an open channel and an accepted view.
+  // Returns with an open channel, an accepted view, and settled writes in an empty member.
   HostileClient(data_plane_test::TestCluster& cluster, FrameHost& host, std::uint32_t node_index);
 
   FrameStream& get_stream() { return stream_; }
 
-  // The reply is not awaited, so that requests overlap.
-  void send_request(Input& input);
+  // Neither awaits the reply, so that requests overlap.
+  void send_request(Input& input, wire::MessageType type);
+  void read_first_chunk();
 
  private:
   struct Message {
@@ -37,7 +38,9 @@ class HostileClient {
 
   void record_reply(const wire::Frame& frame);
   wire::OpenRequest make_open_request(std::uint32_t stripe_index, LeaseEpoch lease_epoch) const;
-  wire::FrameHeader take_header(Input& input);
+  void send_message(const Message& message);
+  void append_write(const store::Extent& extent, Message& message);
+  wire::FrameHeader take_header(Input& input, wire::MessageType type);
   void take_body(Input& input, Message& message);
   void take_write(Input& input, Message& message);
 

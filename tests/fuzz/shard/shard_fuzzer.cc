@@ -11,19 +11,17 @@ namespace keel::fuzz {
 namespace {
 
 using data_plane_test::TestCluster;
+using wire::MessageType;
 
 constexpr std::uint32_t kNodeCount = 3;
 constexpr std::uint64_t kFirstNeighborMemberId = 100;
 constexpr std::uint32_t kNeighborBlockCount = 2;
 constexpr Duration kProgramDurationMax = 12s;
 
-enum class Step : std::uint8_t {
-  kSendRequest,
+enum class Fault : std::uint8_t {
   kSendRawBytes,
-  kAddMutation,
   kWait,
   kReconnect,
-  kCorruptData,
   kDeleteMembers,
   kMaxValue = kDeleteMembers,  // For ConsumeEnum.
 };
@@ -59,26 +57,48 @@ class Program {
   }
 
  private:
+  // Faults are rare, because most of them end a connection before its requests get far.
   void run_step(std::uint32_t node_index) {
-    // Most steps are requests.
-    switch (input_.ConsumeBool() ? input_.ConsumeEnum<Step>() : Step::kSendRequest) {
-      case Step::kSendRequest:
-        return get_client(node_index).send_request(input_);
-      case Step::kSendRawBytes: {
+    const std::uint32_t choice = input_.take_below(32);
+    if (choice == 31) return inject_fault(node_index);
+    if (choice >= 27) return falsify_pull(node_index);
+    get_client(node_index).send_request(input_, take_type(MessageType::kPing));
+    if (choice % 2 == 0) cluster_.loop.run_for(300us);
+  }
+
+  MessageType take_type(MessageType first) {
+    return MessageType{input_.ConsumeIntegralInRange<std::uint8_t>(
+        to_integer(first), to_integer(MessageType::kPullBlocks))};
+  }
+
+  void inject_fault(std::uint32_t node_index) {
+    switch (input_.ConsumeEnum<Fault>()) {
+      case Fault::kSendRawBytes: {
         const std::string bytes = input_.ConsumeRandomLengthString();
         return get_client(node_index).get_stream().send_raw(std::as_bytes(std::span{bytes}));
       }
-      case Step::kAddMutation:
-        return proxy_.add_mutation(input_);
-      case Step::kWait:
-        return cluster_.loop.run_for(input_.PickValueInArray<Duration>({100us, 1ms, 5ms, 2500ms}));
-      case Step::kReconnect:
+      case Fault::kWait:
+        return cluster_.loop.run_for(input_.PickValueInArray<Duration>({5ms, 100ms, 2500ms}));
+      case Fault::kReconnect:
         return clients_[node_index].reset();
-      case Step::kCorruptData:
-        return corrupt_hostile_data(cluster_.images[node_index]);
-      case Step::kDeleteMembers:
+      case Fault::kDeleteMembers:
         return delete_hostile_members(node_index);
     }
+  }
+
+  void falsify_pull(std::uint32_t node_index) {
+    for (std::uint32_t index = 0; index < kNodeCount; ++index) get_client(index);
+    HostileClient& client = get_client(node_index);
+    const bool is_repair = input_.take_below(4) == 3;
+    if (is_repair) {
+      corrupt_hostile_data(cluster_.images[node_index]);
+      client.read_first_chunk();
+      cluster_.loop.run_for(1ms);
+    }
+    proxy_.add_mutation(input_, take_type(input_.take_below(4) == 3 ? MessageType::kHello
+                                                                    : MessageType::kPullList));
+    client.send_request(input_, is_repair ? MessageType::kRepair : MessageType::kSync);
+    cluster_.loop.run_for(2ms);
   }
 
   HostileClient& get_client(std::uint32_t node_index) {

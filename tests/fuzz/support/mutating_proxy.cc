@@ -20,11 +20,12 @@ Endpoint MutatingProxy::get_endpoint(std::uint32_t node_index) {
   return simulation::SimulatedNetwork::get_endpoint(kProxyHost, kFirstPort + node_index);
 }
 
-void MutatingProxy::add_mutation(Input& input) {
-  Mutation mutation{.type = static_cast<wire::MessageType>(input.take_below(kTypeCount)),
-                    .skip_count = input.PickValueInArray({0U, 0U, 1U, 2U, 3U}),
+void MutatingProxy::add_mutation(Input& input, wire::MessageType type) {
+  const Action field_action = input.PickValueInArray({Action::kChangeHeader, Action::kChangeBody});
+  Mutation mutation{.type = type,
+                    .skip_count = input.PickValueInArray({0U, 0U, 0U, 1U, 2U}),
                     .repeat_count = input.PickValueInArray({1U, 1U, 2U, 3U, 20U}),
-                    .action = input.ConsumeEnum<Action>(),
+                    .action = input.ConsumeBool() ? field_action : input.ConsumeEnum<Action>(),
                     .operand = input.ConsumeIntegral<std::uint8_t>(),
                     .field = FieldMutation{input}};
   if (mutation.action == Action::kSendRawBytes) {
@@ -65,8 +66,7 @@ void MutatingProxy::forward_reply(const wire::Frame& frame, FrameStream& client)
   Reply reply{
       frame.header, {frame.body.begin(), frame.body.end()}, {frame.data.begin(), frame.data.end()}};
   for (Mutation& mutation : mutations_) {
-    // Type zero, which no frame has, matches all.
-    if (mutation.type != frame.header.type && mutation.type != wire::MessageType{}) continue;
+    if (mutation.type != frame.header.type) continue;
     if (mutation.skip_count > 0) {
       --mutation.skip_count;
     } else if (mutation.repeat_count > 0) {

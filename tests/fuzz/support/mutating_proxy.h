@@ -19,8 +19,8 @@ class MutatingProxy {
 
   static Endpoint get_endpoint(std::uint32_t node_index);
 
-  // Takes a mutation from `input`, which will apply to later replies of one type.
-  void add_mutation(Input& input);
+  // Takes a mutation from `input`, which will apply to later replies of `type`.
+  void add_mutation(Input& input, wire::MessageType type);
   void close_connections();
 
  private:
