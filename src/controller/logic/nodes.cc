@@ -64,7 +64,13 @@ bool is_rolled_back(const ClusterState& state, const StoreHeartbeat& store) {
   return entry != nullptr && store.generation < entry->record.heartbeat.generation;
 }
 
-// Accepting a foreign store would send it a list without its members, and so delete its data.
+Revision get_node_revision(const ClusterState& state, const std::string& node_name) {
+  return state.get_key_revision(std::string{kNodeKeyPrefix} + node_name);
+}
+
+// Accepting a foreign store would send it a list without its members, and so delete its data. The
+// bound is the revision of the node's record, which a refused node does not raise. The revision of
+// a database that was restored from a backup would catch up by itself.
 void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat) {
   for (const StoreHeartbeat& store : heartbeat.stores) {
     const StoreEntry* entry = state.find_store(store.store_id);
@@ -74,7 +80,8 @@ void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat
                   fmt::format("{}, which belongs to node \"{}\"; use that name or empty the device",
                               subject, entry->node_name));
     }
-    if (store.reconciled_revision > (entry == nullptr ? Revision{} : state.get_revision())) {
+    if (store.reconciled_revision >
+        (entry == nullptr ? Revision{} : get_node_revision(state, entry->node_name))) {
       refuse_node(heartbeat.node_name,
                   fmt::format("{} with reconciled_revision={}, which this cluster's database did "
                               "not issue; check the controller and etcd URLs, or empty the device",
@@ -162,15 +169,18 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
       .recovery_budget = get_recovery_budget(context.policy, store.capacity_iops)};
   const StoreEntry* entry = state.find_store(store.store_id);
   if (entry == nullptr) return directive;
+  // Members that changed after the node's record was written are sent with the next heartbeat.
+  const Revision revision = get_node_revision(state, entry->node_name);
   if (!is_recorded && is_rolled_back(state, store)) {
     directive.is_refused = true;
     directive.refusal_reason =
         fmt::format("its generation={} is below the recorded generation={}, so it was rolled back",
                     store.generation, entry->record.heartbeat.generation);
-  } else if (store.reconciled_revision < entry->members_revision) {
-    directive.members = {.revision = state.get_revision()};
+  } else if (store.reconciled_revision < entry->members_revision &&
+             entry->members_revision <= revision) {
+    directive.members = {.revision = revision};
     for (const auto& [member_id, record] : entry->members)
-      directive.members->records.emplace_back(record).known_revision = state.get_revision();
+      directive.members->records.emplace_back(record).known_revision = revision;
   }
   return directive;
 }
@@ -181,8 +191,7 @@ bool is_redundant(const ClusterState& state, const StoreEntry& former) {
   const auto is_intact = [&](const Member& member) {
     const StoreEntry& store = state.get_store(member.store_id);
     return !member.is_lost && store.is_current &&
-           state.get_key_revision(std::string{kNodeKeyPrefix} + store.node_name) >
-               former.record.grant_revision;
+           get_node_revision(state, store.node_name) > former.record.grant_revision;
   };
   return absl::c_all_of(former.members, [&](const auto& entry) {
     const store::MemberRecord& member = entry.second;

@@ -119,6 +119,20 @@ TEST_F(NodesTest, ForeignStoresAndDuplicateNamesAreConflicts) {
   EXPECT_ERROR(send_heartbeat(1), kInvalidArgument, "capacity_iops");
 }
 
+TEST_F(NodesTest, RestoredDatabaseNeverAcceptsAStoreWithNewerMembers) {
+  const ClusterState backup = state;
+  create_small_volume("b");
+  const auto members = send_heartbeat(0).stores[0].members;
+  ASSERT_TRUE(members);
+  get_store().reconciled_revision = members->revision;
+
+  state = backup;
+  silent_nodes = {0};
+  advance_time(10s);
+  ASSERT_GT(state.get_revision(), members->revision);
+  EXPECT_ERROR(send_heartbeat(0), kConflict, "did not issue");
+}
+
 TEST_F(NodesTest, DrainAndRemovalRefuseToLoseRedundancy) {
   EXPECT_ERROR(set_node_state(0, NodeState::kDraining), kConflict, "add a node first");
   EXPECT_ERROR(set_node_state(0, NodeState::kRemoved), kConflict, "keel node drain");
