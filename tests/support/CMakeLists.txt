@@ -1,0 +1,1 @@
+keel_add_library(test_main GTest::gmock spdlog::spdlog)
