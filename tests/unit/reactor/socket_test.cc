@@ -110,6 +110,8 @@ TEST_F(SocketTest, ReservedPortRefusesConnectionsUntilItHasAListener) {
 }
 
 TEST_F(SocketTest, ConnectWithoutDescriptorsGivesAClosedSocket) {
+  // UBSan needs a pipe for its first check of each dynamic type.
+  reactor.connect(tcp.endpoint);
   {
     const test::ScopedResourceLimit limit(RLIMIT_NOFILE, 0);
     client = reactor.connect(tcp.endpoint);
