@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <mutex>
 #include <system_error>
 
 #include "base/assert.h"
@@ -40,6 +41,7 @@ class Ring : public io_uring {
  public:
   // The reactor enters the kernel in each iteration, so completions need no interrupt of its CPU.
   explicit Ring(std::span<const unsigned> worker_cpus) {
+    const std::scoped_lock lock(get_mapping_mutex());
     const int result = io_uring_queue_init(kRingEntryCount, this, IORING_SETUP_COOP_TASKRUN);
     if (result < 0) {
       reactor::throw_system_error("create", "an io_uring (it needs Linux 5.19 or later)", -result);
@@ -51,7 +53,18 @@ class Ring : public io_uring {
   }
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
-  ~Ring() { io_uring_queue_exit(this); }
+  ~Ring() {
+    const std::scoped_lock lock(get_mapping_mutex());
+    io_uring_queue_exit(this);
+  }
+
+ private:
+  // liburing maps its queues with raw system calls, which ThreadSanitizer does not see. Without
+  // this mutex, a ring at the address of another thread's destroyed ring is reported as a race.
+  static std::mutex& get_mapping_mutex() {
+    static std::mutex mutex;
+    return mutex;
+  }
 };
 
 class FileDevice final : public GrowingDevice {
