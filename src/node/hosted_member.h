@@ -21,7 +21,8 @@ struct HostedVolume {
   std::uint32_t stripe_count = 1;
   // The replicas, and the witnesses that are in a pair. Each has a base share.
   std::uint32_t serving_member_count = 0;
-  qos::ServiceCounters counters;  // The holder's latest.
+  TimePoint weight_dispatch_time;  // The last time that it was served beyond its reservation.
+  qos::ServiceCounters counters;   // The holder's latest.
 };
 
 // The volatile state of a member. Sessions and tasks keep it alive after the member is deleted.

@@ -49,9 +49,21 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   get_context().dispatcher.enqueue(flow, *this);
 }
 
-void Request::run() {
-  leave_queue();
+void Request::record_phase() {
   header_.phase = phase;
+  const TimePoint now = get_context().timers.get_time();
+  TimePoint& weight_dispatch_time = get_member().volume->weight_dispatch_time;
+  if (phase == qos::Phase::kWeight) {
+    weight_dispatch_time = now;
+  } else if (is_first_part && session_->connection != nullptr &&
+             now >= weight_dispatch_time + SessionConnection::kObservationTime) {
+    session_->connection->record_well_behaved_request(now);
+  }
+}
+
+void Request::run() {
+  record_phase();
+  leave_queue();
   const wire::Result result = check_member();
   if (result != wire::Result::kOk) return finish_with_status(result);
   execute();

@@ -41,6 +41,7 @@ class Request : public Task, public QueuedRequest {
 
  private:
   void run() final;
+  void record_phase();
   void leave_queue();
   void release();
   virtual void destroy() = 0;

@@ -4,25 +4,10 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <memory>
 
+#include "node/session_connection.h"
 #include "node/shard_context.h"
 
 namespace keel::node {
-
-// A connection that carries sessions. It is backlogged while they have blocks waiting for dispatch.
-class SessionConnection : public transport::Connection {
- public:
-  using Connection::Connection;
-
-  void add_queued_blocks(std::int64_t block_count) {
-    queued_block_count_ += block_count;
-    set_backlogged(queued_block_count_ >= kBacklogBlockCount);
-  }
-
- private:
-  static constexpr std::int64_t kBacklogBlockCount = 8;
-
-  std::int64_t queued_block_count_ = 0;
-};
 
 // The shard's end of a channel. Requests keep it alive after the channel closes.
 struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
@@ -34,9 +19,13 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   // Counts the blocks of requests that enter the scheduler, or with a negative count, leave it.
   void add_queued_blocks(std::int64_t block_count) {
     queued_block_count += block_count;
-    if (connection != nullptr) connection->add_queued_blocks(block_count);
+    if (connection != nullptr)
+      connection->add_queued_blocks(block_count, context.timers.get_time());
   }
-  void close() { std::exchange(connection, nullptr)->add_queued_blocks(-queued_block_count); }
+  void close() {
+    std::exchange(connection, nullptr)
+        ->add_queued_blocks(-queued_block_count, context.timers.get_time());
+  }
 
   // Stores the member's settled_through and delta_base in `header`.
   void copy_member_state(wire::FrameHeader& header) const;
