@@ -37,9 +37,9 @@ class CheckedDisk:
             assert not self.handle.aio_command_completed(cookie), "an NBD request did not wait"
 
     def read_range(self, offset, byte_count):
-        buffer = nbd.Buffer(byte_count)
+        buffer = bytearray(byte_count)
         self.wait_for_request(self.handle.aio_pread(buffer, offset))
-        return buffer.to_bytearray()
+        return buffer
 
     def write_range(self, offset, byte_count):
         """Writes new random data."""

@@ -149,7 +149,8 @@ class Recorder:
         request_id = next(self.request_ids)
         offset = request.first_sector * SECTOR_BYTES
         byte_count = request.sector_count * SECTOR_BYTES
-        buffer = nbd.Buffer(byte_count) if request.operation == "read" else None
+        # libnbd 1.14 never frees the memory of an nbd.Buffer.
+        buffer = bytearray(byte_count if request.operation == "read" else 0)
 
         def finish_request(error_number):
             connection.pending_ids.remove(request_id)
@@ -160,8 +161,7 @@ class Recorder:
                 if is_required:
                     self.required_requests.append(request)
             else:
-                values = decode_sectors(buffer.to_bytearray(), request.first_sector) \
-                    if buffer else []
+                values = decode_sectors(buffer, request.first_sector)
                 self.record_event("ok", request_id, *(
                     f"{value}*{len(list(run))}" for value, run in itertools.groupby(values)))
             return 1  # Tells libnbd to retire the command.
