@@ -43,6 +43,30 @@ Two guesses were wrong. A smaller credit window was expected to keep the queued 
 speed up the checksums and copies; it changed nothing measurable. And a profile taken while compilers ran on
 the other CPUs blamed cache misses in CRC32C for 19% of the time; on the idle machine it is 11%.
 
+## The regression that the main job did not show
+
+The main job puts victims and aggressors on different client cores. With `--mix` they share cores, and so
+connections, and the first version of the batching was far outside the 1,000 µs budget. Worst p99 of either
+read share, three runs each:
+
+| Version, with `--mix` | p99, µs |
+|---|---|
+| As first written | 179,306, 5,603, 9,241 |
+| A read that fills the buffer makes the connection urgent again | 2,073, 1,630, 1,679 |
+| No batching at all, for comparison | 1,073, 946, 1,106 |
+| A connection for each volume, with batching, for comparison | 1,548, 1,597, 1,810 |
+| No batching of a connection that carries a volume within its reservation | 1,020, 930, 1,090 |
+| **The same, and the client issues 20 µs of work per iteration instead of 50 (chosen)** | 938, 938, 831 |
+| The same, and a credit window of 64 instead of 128 | 840, 725, 733 |
+
+The first row was head-of-line blocking: reading 128 KiB per batch was slower than the aggressors sent, so
+their queue moved from the scheduler into the socket, in front of the victims. The claim that a shared
+connection is harmless holds only while the shard drains it.
+
+The fourth row shows that the rest of the delay is not in the shard's socket. It is probably the client core,
+which receives the aggressors' replies in larger bursts; that was not traced. The smaller credit window was
+not adopted, because its cost on slower media and networks is unmeasured.
+
 ## Where a shard's time goes now
 
 | Share | |

@@ -38,7 +38,8 @@ The shared connection was expected to win on throughput and lose on the tail. It
 - When a node dies, 300 connections are reset, and each reconnects and repeats the handshake by itself.
 
 In this scenario victims and aggressors run on different client cores, as different compute hosts would, so
-a victim shares its connection only with other victims.
+a victim shares its connection only with other victims. With `--mix` it shares it with aggressors too; a
+connection for each volume was no better there either (`batching.md`).
 
 ## What it costs
 

@@ -8,7 +8,7 @@ namespace keel::client {
 namespace {
 
 // The work of one iteration, which is what another tenant's request may have to wait for.
-constexpr Duration kIssueCostPerPollMax = 50us;
+constexpr Duration kIssueCostPerPollMax = 20us;
 constexpr unsigned kHoldersPerPollMax = 128;
 constexpr unsigned kTimersPerPollMax = 32;
 
