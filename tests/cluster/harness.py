@@ -75,12 +75,18 @@ class DevCluster:
         status = json.loads(self.run_dev("status", "--json").stdout)
         return {process["name"]: process for process in status["processes"]}
 
+    def read_settings(self):
+        return tomllib.loads((self.directory / "dev-cluster.toml").read_text())
+
     def get_cluster_id(self):
-        return tomllib.loads((self.directory / "dev-cluster.toml").read_text())["cluster_id"]
+        return self.read_settings()["cluster_id"]
 
     def create_volume(self, name, size, **options):
         """Returns the volume. `options` are flags, and by default the caps are out of the way."""
         options = {"limit_iops": 10_000_000, "limit_bandwidth": "64GiB", **options}
+        if self.read_settings()["media"] == "file":
+            # Otherwise admission depends on how busy the disk was during calibration.
+            options.setdefault("reservation_iops", 0)
         return self.query_json("volume", "create", name, f"--size={size}", *format_flags(options))
 
     def attach_volume(self, name, *flags):
@@ -129,6 +135,17 @@ class DevCluster:
 
     def wait_until_healthy(self):
         self.run_keel("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
+
+    def detach_and_wait_until_clean(self, volume_name, run_keel=None):
+        """Completes the resync after any false failover, which a busy disk causes. Unlike periodic
+        reports, a detach is synchronous, so the health cannot be out of date.
+        """
+        (run_keel or self.run_keel)("volume", "detach", volume_name)
+
+        def is_clean_and_released():
+            volume = self.query_json("volume", "show", volume_name)
+            return volume["health"] == "clean" and not volume["is_held_for_repair"]
+        wait_until(is_clean_and_released, f"{volume_name} is clean and has no repair lease")
 
     def destroy(self):
         """Deletes the cluster, and fails if a log shows a crash or a sanitizer's report."""

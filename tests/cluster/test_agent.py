@@ -120,7 +120,7 @@ def test_restart_does_not_take_back_a_volume_that_has_moved(
     disk = CheckedDisk(run_on_second_host("volume", "attach", "data", "--force").stdout.strip())
     disk.fill_volume()
     if has_detached:
-        run_on_second_host("volume", "detach", "data")
+        cluster.detach_and_wait_until_clean("data", run_on_second_host)
     moved_volume = get_volume(cluster)
 
     cluster.run_dev("start", "agent")

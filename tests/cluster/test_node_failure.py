@@ -75,6 +75,10 @@ def test_returning_node_copies_only_the_changed_blocks(start_cluster, media):
     stale_replica, other_replica, _ = cluster.get_stripe_nodes("data")
     disk = CheckedDisk(cluster.attach_volume("data"))
     disk.fill_volume()
+    # The replica must miss only the writes that follow its kill.
+    cluster.detach_and_wait_until_clean("data")
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
     changed_bytes = 8 * MIB
 
     cluster.run_dev("kill", stale_replica)
