@@ -1,8 +1,8 @@
 // Measures a controller with synthetic nodes, which exist only as heartbeats. Link it with
 // keel_controller, and use an etcd of its own.
 //
-//   controller_scale fill ETCD_URL NODE_COUNT SHARDS_PER_NODE VOLUME_COUNT  # before the controller
-//   controller_scale run CONTROLLER_URL NODE_COUNT SHARDS_PER_NODE TOKEN
+//   controller_scale fill ETCD_URL NODES SHARDS_PER_NODE VOLUMES  # before the controller
+//   controller_scale run CONTROLLER_URL NODES SHARDS_PER_NODE TOKEN
 
 #include <fmt/format.h>
 
