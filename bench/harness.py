@@ -10,6 +10,8 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
+import tomllib
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -18,6 +20,7 @@ Json = dict[str, Any]
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SCENARIO_DIRECTORY = BENCH_DIRECTORY / "scenarios"
+AGENT_START_TIMEOUT_SECONDS = 30
 
 
 @dataclasses.dataclass(frozen=True)
@@ -35,6 +38,46 @@ class CpuPlan:
         """The CPUs of etcd, the controller and every thread that does not poll."""
         polling_count = self.node_count + self.agent_core_count
         return self.cluster[:-polling_count] if self.workers else self.cluster
+
+
+@dataclasses.dataclass(frozen=True)
+class Figure:
+    """A measured value and the bounds of its target. Without a bound, it has no verdict."""
+
+    case: str
+    name: str
+    value: float
+    minimum: float | None = None
+    maximum: float | None = None
+
+    def format_target(self) -> str:
+        bounds = ((">=", self.minimum), ("<=", self.maximum))
+        return ", ".join(f"{operator} {format_number(bound)}"
+                         for operator, bound in bounds if bound is not None)
+
+    def get_verdict(self) -> str:
+        if self.minimum is None and self.maximum is None:
+            return ""
+        is_met = ((self.minimum is None or self.value >= self.minimum)
+                  and (self.maximum is None or self.value <= self.maximum))
+        return "met" if is_met else "MISSED"
+
+
+def format_number(value: float) -> str:
+    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.4g}"
+
+
+def format_toml_value(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{ " + ", ".join(format_toml(value).splitlines()) + " }"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_toml_value, value)) + "]"
+    return json.dumps(value)
+
+
+def format_toml(table: Json) -> str:
+    """Returns one line for each key, with inline tables: a configuration or a whole scenario."""
+    return "".join(f"{key} = {format_toml_value(value)}\n" for key, value in table.items())
 
 
 def parse_cpu_list(text: str) -> list[int]:
@@ -91,18 +134,34 @@ def exclude_other_runs() -> Iterator[None]:
         yield
 
 
+def apply_node_settings(keel: Path, directory: Path, settings: Json) -> None:
+    """Restarts each node with `settings` merged into the top level of its configuration."""
+    for path in sorted(directory.glob("node-*/config.toml")):
+        path.write_text(format_toml(tomllib.loads(path.read_text()) | settings))
+        for action in ("kill", "start"):
+            subprocess.run([keel, "dev", action, path.parent.name, "--directory", directory],
+                           check=True)
+
+
 @contextlib.contextmanager
-def run_cluster(keel: Path, cpu_plan: CpuPlan) -> Iterator[Path]:
-    """Yields the directory of single-core nodes on ram media with the nvme profile."""
+def run_cluster(keel: Path, cpu_plan: CpuPlan, *, media: str = "ram", profile: str = "nvme",
+                up_options: Sequence[str] = (),
+                node_settings: Json | None = None) -> Iterator[Path]:
+    """Yields the directory of a cluster of single-core nodes.
+
+    `up_options` are further options of `keel dev up`, and `node_settings` keys of docs/node.md.
+    """
     with exclude_other_runs(), tempfile.TemporaryDirectory(prefix="keel-bench-") as directory:
         try:
             subprocess.run(
                 [keel, "dev", "up", "--directory", directory, f"--nodes={cpu_plan.node_count}",
-                 "--cores-per-node=1", "--media=ram", "--device-profile=nvme",
+                 "--cores-per-node=1", f"--media={media}", f"--device-profile={profile}",
                  f"--cpus={format_cpu_list(cpu_plan.cluster)}",
                  f"--agent-cores={cpu_plan.agent_core_count}",
-                 f"--polling={'auto' if cpu_plan.workers else 'block'}"],
+                 f"--polling={'auto' if cpu_plan.workers else 'block'}", *up_options],
                 stdout=subprocess.DEVNULL, check=True)
+            if node_settings:
+                apply_node_settings(keel, Path(directory), node_settings)
             yield Path(directory)
         finally:
             subprocess.run([keel, "dev", "down", "--delete", "--directory", directory],
@@ -117,6 +176,30 @@ def run_process(command: Sequence[str | Path], cpus: Sequence[int],
             yield process
         finally:
             process.terminate()
+
+
+@contextlib.contextmanager
+def run_aggressor_agent(keel: Path, directory: Path, cpu_plan: CpuPlan) -> Iterator[Path]:
+    """Yields the agent's control socket."""
+    client_config = tomllib.loads((directory / "client.toml").read_text())
+    config = {key: client_config[key] for key in ("controllers", "token")}
+    config |= {"name": "aggressor-host", "state_directory": "aggressor-agent"}
+    if cpu_plan.aggressor_agent:
+        config["cpus"] = format_cpu_list(cpu_plan.aggressor_agent)
+    config_path = directory / "aggressor-agent.toml"
+    config_path.write_text(format_toml(config))
+
+    control_socket = directory / "aggressor-agent/agent.sock"
+    log_path = directory / "aggressor-agent.log"
+    with log_path.open("w") as log, run_process(
+            [keel, "agent", "run", "--config", config_path],
+            cpu_plan.control + cpu_plan.aggressor_agent, stderr=log) as agent:
+        deadline = time.monotonic() + AGENT_START_TIMEOUT_SECONDS
+        while not control_socket.exists():
+            if agent.poll() is not None or time.monotonic() > deadline:
+                sys.exit(f"the aggressors' agent did not start:\n{log_path.read_text()}")
+            time.sleep(0.05)
+        yield control_socket
 
 
 def run_bench(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan, scenario: Path,
@@ -151,6 +234,23 @@ def print_figures(figures: dict[str, Json], report: Json, is_json: bool) -> None
     print()
     for name, fields in figures.items():
         print(name, *(f"{key}={str(value).lower()}" for key, value in fields.items()))
+
+
+def print_verdicts(figures: Sequence[Figure], reports: Json, is_json: bool) -> None:
+    """Prints each figure beside its target. Only the JSON form includes `reports`."""
+    if is_json:
+        objects = [dataclasses.asdict(figure) | {"verdict": figure.get_verdict()}
+                   for figure in figures]
+        print(json.dumps({"figures": objects, "reports": reports}, indent=2))
+        return
+    rows = [("CASE", "FIGURE", "VALUE", "TARGET", "VERDICT")]
+    rows += [(figure.case, figure.name, format_number(figure.value), figure.format_target(),
+              figure.get_verdict()) for figure in figures]
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    print()
+    for row in rows:
+        cells = (f"{cell:{align}{width}}" for cell, align, width in zip(row, "<<><<", widths))
+        print("  ".join(cells).rstrip())
 
 
 def run_main(main: Callable[[], None]) -> None:
