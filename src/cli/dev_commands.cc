@@ -83,6 +83,10 @@ void add_up_command(CLI::App& group) {
                      dev::kControllerCountMax, "Controllers, and etcd members (default: 1)");
   add_seconds_option(command, "--repair-delay", options->repair_delay,
                      "Rebuild a silent node's data after this long (default: 600)");
+  command
+      .add_option("--qos-algorithm", options->qos_algorithm,
+                  "A weaker scheduler, for benchmarks only (default: keel)")
+      ->check(CLI::IsMember({"keel", "dmclock", "mclock", "fifo"}));
 }
 
 void add_down_command(CLI::App& group) {

@@ -18,6 +18,7 @@ class PollingEngine final : public Engine {
 
   std::unique_ptr<AttachedVolume> attach(const wire::Lease& lease, const VolumeOptions& options,
                                          VolumeObserver& observer) override {
+    context_.scheduler.set_algorithm(lease.stripes.front().capability.qos.algorithm);
     return std::make_unique<LeasedVolume>(context_, lease, options, observer);
   }
 

@@ -47,6 +47,11 @@ void read_tiers(const config::Table& root, Policy& policy) {
       policy.tiers.push_back(tier);
     }
   }
+  using enum qos::Algorithm;
+  const auto algorithm = root.get_choice<qos::Algorithm>(
+      "qos_algorithm",
+      {{"keel", kKeel}, {"dmclock", kDmclock}, {"mclock", kMclock}, {"fifo", kFifo}}, kKeel);
+  for (control::Tier& tier : policy.tiers) tier.qos.algorithm = algorithm;
   policy.default_tier = root.get_string("default_tier", policy.default_tier);
   if (find_tier(policy.default_tier) == policy.tiers.end())
     root.reject_value("default_tier", "no tier has this name");

@@ -71,6 +71,7 @@ std::string format_controller_config(const Layout& layout, const Service& contro
                   {"cluster_secret_file", format_shared_path(kSecretFileName)},
                   {"space_overcommit", std::numeric_limits<double>::infinity()},
                   {"recovery_limit_min", "200MiB/s"},
+                  {"qos_algorithm", layout.settings.qos_algorithm},
                   {"node_timeout",
                    config::format_duration(std::min(kNodeTimeout, layout.settings.repair_delay))},
                   {"replacement_timeout", config::format_duration(layout.settings.repair_delay)}});

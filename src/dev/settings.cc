@@ -53,13 +53,15 @@ void apply_options(const Options& options, ClusterState state, Settings& setting
           ? ""
           : fmt::format(
                 "the existing cluster (--nodes {} --cores-per-node {} --controllers {} --media "
-                "{}); omit it, use another directory, or run `keel dev down --delete` first",
+                "{} --qos-algorithm {}); omit it, use another directory, or run `keel dev down "
+                "--delete` first",
                 settings.node_count, settings.cores_per_node, settings.controller_count,
-                settings.media);
+                settings.media, settings.qos_algorithm);
   apply_option("--nodes", options.node_count, settings.node_count, fixed);
   apply_option("--cores-per-node", options.cores_per_node, settings.cores_per_node, fixed);
   apply_option("--controllers", options.controller_count, settings.controller_count, fixed);
   apply_option("--media", options.media, settings.media, fixed);
+  apply_option("--qos-algorithm", options.qos_algorithm, settings.qos_algorithm, fixed);
   if (settings.node_count * settings.cores_per_node > kShardCountMax) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("--nodes {} times --cores-per-node {} exceeds the limit of {} shards",
@@ -102,6 +104,7 @@ Settings load_settings(const std::filesystem::path& path) {
   settings.cores_per_node = table.get_integer("cores_per_node", 1, kCoreCountMax);
   settings.controller_count = table.get_integer("controllers", 1, kControllerCountMax);
   settings.media = table.get_string("media");
+  settings.qos_algorithm = table.get_string("qos_algorithm");
   settings.device_profile = table.get_string("device_profile");
   settings.cpus = table.get_cpu_list("cpus");
   settings.has_explicit_cpus = table.get_boolean("has_explicit_cpus");
@@ -121,6 +124,7 @@ void save_settings(const Settings& settings, const std::filesystem::path& path) 
                       {"cores_per_node", settings.cores_per_node},
                       {"controllers", settings.controller_count},
                       {"media", settings.media},
+                      {"qos_algorithm", settings.qos_algorithm},
                       {"device_profile", settings.device_profile},
                       {"cpus", config::format_cpu_list(settings.cpus)},
                       {"has_explicit_cpus", settings.has_explicit_cpus},

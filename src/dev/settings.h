@@ -23,6 +23,7 @@ struct Options {
   std::optional<unsigned> cores_per_node;
   std::optional<unsigned> controller_count;
   std::optional<std::string> media;
+  std::optional<std::string> qos_algorithm;
 
   std::optional<std::string> device_profile;
   std::optional<std::vector<unsigned>> cpus;
@@ -40,6 +41,7 @@ struct Settings {
   unsigned cores_per_node = 1;
   unsigned controller_count = 1;  // And as many etcd members.
   std::string media = "file";     // Or "ram".
+  std::string qos_algorithm = "keel";
 
   // These may change while every process is stopped.
   std::string device_profile = "none";  // Or "nvme".

@@ -51,6 +51,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
     volume.issued_revision = capability.issued_revision;
     volume.settings = capability.qos;
     volume.stripe_count = capability.stripe_count;
+    scheduler_.set_algorithm(capability.qos.algorithm);
     update_policy(volume);
   }
   if (!member->get_protocol().is_witness()) set_serving(*member, true);

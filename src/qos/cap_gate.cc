@@ -12,8 +12,9 @@ CapGate::CapGate(const Settings& settings, double burst)
 void CapGate::set_settings(const Settings& settings) {
   if (settings == settings_) return;
   settings_ = settings;
-  request_tag_.set_rate(settings.limit_iops);
-  byte_tag_.set_rate(settings.limit_bytes_per_second);
+  const bool is_pacing = settings.algorithm == Algorithm::kKeel;
+  request_tag_.set_rate(is_pacing ? settings.limit_iops : 0);
+  byte_tag_.set_rate(is_pacing ? settings.limit_bytes_per_second : 0);
   // One charge at a very low cap can last minutes, which must not delay a raised cap.
   request_tag_.cancel_debt_after(last_charge_time_ + burst_);
   byte_tag_.cancel_debt_after(last_charge_time_ + burst_);

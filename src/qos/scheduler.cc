@@ -39,6 +39,7 @@ FlowPolicy make_shard_policy(const Settings& settings, double share) {
   // to two partial blocks, each of which may be read and then written.
   constexpr std::uint64_t kPaddingBytesMax = 4 * kBlockBytes;
   FlowPolicy policy{share * static_cast<double>(settings.reservation_iops), settings};
+  if (settings.algorithm != Algorithm::kKeel) policy.base_iops = 0;
   if (settings.limit_bytes_per_second != 0) {
     policy.settings.limit_bytes_per_second += settings.limit_iops * kPaddingBytesMax;
   }
@@ -74,9 +75,15 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   KEEL_ASSERT(flow.weight_scale_ != 0);
   const bool was_empty = flow.is_empty();
   flow.requests_.push_back(request);
+  request.arrival_index = arrival_count_++;
   // The last request carries the freshest counters, so they are charged now and not at its
   // dispatch. A flow that is already in the heaps moves at its next dispatch.
-  charge_remote_service(flow, request, now);
+  if (algorithm_ != Algorithm::kMclock) charge_remote_service(flow, request, now);
+  if (was_empty && algorithm_ != Algorithm::kKeel) {
+    for (RateTag* tag : {&flow.shifted_tag_, &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
+      tag->charge(0, now);  // Forfeits the credit.
+    }
+  }
   if (was_empty) schedule_flow(flow, now - kCredit, now);
 }
 
@@ -162,11 +169,12 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
 // that was just served, so flows with credit take turns and yield to one that was idle. In plain
 // tag order, a burst with more credit would run to its end first. See journal/scheduler.md.
 void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now) {
-  if (flow.is_empty()) {
+  if (flow.is_empty() || algorithm_ == Algorithm::kFifo) {
     base_heap_.remove(flow);
     shifted_heap_.remove(flow);
     weight_heap_.remove(flow);
     limited_heap_.remove(flow);
+    if (!flow.is_empty()) weight_heap_.set_tag(flow, flow.requests_.front().arrival_index);
     return;
   }
 

@@ -34,7 +34,8 @@ struct ScheduledRequest : ListNode<Flow> {
   bool is_first_part = true;
   // The volume's counters at submission. A flow that this scheduler alone serves leaves them zero.
   ServiceCounters counters;
-  Phase phase = Phase::kWeight;  // Set by dispatch.
+  Phase phase = Phase::kWeight;     // Set by dispatch.
+  std::uint64_t arrival_index = 0;  // Set by enqueue.
 };
 
 // The FIFO queue and the tags of one volume or background class. It must be empty when destroyed,
@@ -72,6 +73,8 @@ class Flow {
 // operations take amortized O(log flow_count).
 class Scheduler {
  public:
+  // Applies to all flows, background classes too.
+  void set_algorithm(Algorithm algorithm) { algorithm_ = algorithm; }
   // Must precede the flow's first request. It may be repeated while requests are queued.
   void set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now);
   // Forgets the last ServiceCounters of `flow`, because a new lease holder counts from zero.
@@ -101,6 +104,8 @@ class Scheduler {
   TagHeap<Flow, &Flow::limited_position_> limited_heap_;
 
   std::uint64_t virtual_time_ = 0;  // The weight tag of the last dispatch in Phase::kWeight.
+  std::uint64_t arrival_count_ = 0;
+  Algorithm algorithm_ = Algorithm::kKeel;
 };
 
 }  // namespace keel::qos

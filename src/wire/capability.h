@@ -42,7 +42,7 @@ struct Capability {
   bool has_candidate() const { return members[kCandidateSlot].member_id != MemberId{}; }
   bool operator==(const Capability&) const = default;
 };
-static_assert(Packed<Capability> && sizeof(Capability) == 136);
+static_assert(Packed<Capability> && sizeof(Capability) == 144);
 
 using Digest = std::array<std::uint8_t, 32>;
 using ClusterSecret = Digest;  // Known to controllers and nodes only.

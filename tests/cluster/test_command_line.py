@@ -30,7 +30,7 @@ def test_volume_life_cycle(shared_cluster):
         "volume", "create", "orders", "--size", "50 gb", "--tier", "performance",
         "--limit-bandwidth", "200MiB", "--weight", "010", "--stripes", "2")
     assert created["size_bytes"] == 50 * GIB
-    assert created["qos"] == {"reservation_iops": 2000, "limit_iops": 16_000,
+    assert created["qos"] == {"algorithm": "keel", "reservation_iops": 2000, "limit_iops": 16_000,
                               "limit_bytes_per_second": 200 * MIB, "weight": 10}
     assert re.search(r"^orders +50 GiB +performance +2,000 +16,000 +200 MiB/s +2 +clean +-$",
                      shared_cluster.run_keel("volume", "list").stdout, re.M)

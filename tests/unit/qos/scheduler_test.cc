@@ -67,6 +67,29 @@ class SchedulerTest : public testing::Test {
   TimePoint now_;
 };
 
+TEST_F(SchedulerTest, FifoIgnoresReservationsAndLimits) {
+  scheduler_.set_algorithm(Algorithm::kFifo);
+  Flow& limited = add_flow({.settings = {.limit_iops = 1}});
+  Flow& reserved = add_flow({100, {.reservation_iops = 100}});
+  for (Flow* flow : {&limited, &limited, &reserved, &limited}) enqueue_request(*flow);
+
+  for (const TestRequest& request : requests_) EXPECT_EQ(dispatch_request(), &request);
+}
+
+TEST_F(SchedulerTest, DmclockKeepsNoCreditAndMclockAlsoIgnoresCounters) {
+  for (const auto& [algorithm, expected_delay] :
+       {std::pair{Algorithm::kDmclock, 60ms}, {Algorithm::kMclock, 10ms}}) {
+    scheduler_.set_algorithm(algorithm);
+    Flow& flow = add_flow({.settings = {.limit_iops = 100}});
+    enqueue_request(flow);
+    ASSERT_NE(dispatch_request(), nullptr);
+    TestRequest& request = enqueue_request(flow, 1, {.request_count = 6});
+
+    EXPECT_EQ(scheduler_.get_next_dispatch_time() - now_, expected_delay);
+    scheduler_.cancel(flow, request, now_);
+  }
+}
+
 TEST_F(SchedulerTest, DispatchesPhasesInOrderUpToLastPhase) {
   const TestRequest& weighted = enqueue_request(add_flow({}));
   const TestRequest& shifted = enqueue_request(add_flow({.settings = {.reservation_iops = 100}}));
