@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <system_error>
 #include <tuple>
 
@@ -58,9 +59,15 @@ void GrowingDevice::stop_growth() {
 }
 
 void GrowingDevice::grow_on_request(reactor::Reactor& reactor, const Preparer& prepare) {
+  // Growth beyond RLIMIT_FSIZE then fails with EFBIG, instead of killing the process.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGXFSZ);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
   for (std::uint64_t requested_bytes = 0; (requested_bytes = requested_bytes_) != kStopRequest;) {
-    // The store accepts writes up to the limit, and fails if they find no space. After a failure,
-    // the limit therefore follows the size until the file has reached the requested size.
+    // Writes wait for growth while the size is below the limit. After a failure, the limit
+    // therefore follows the size until the file has reached the requested size.
     const std::uint64_t limit_bytes =
         is_file_system_full_ ? get_size_bytes_max() : get_size_limit_bytes();
     const std::uint64_t new_size_bytes =

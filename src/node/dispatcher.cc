@@ -33,6 +33,11 @@ bool Dispatcher::has_durable_waiter() const {
          commit_waiters_.front().commit_index_ <= store_.get_durable_index();
 }
 
+// A refused write costs its volume a view change, so tasks wait until growth succeeds or fails.
+std::optional<qos::Phase> Dispatcher::get_last_phase() const {
+  return store_.is_waiting_for_growth() ? std::nullopt : device_queue_.get_last_phase();
+}
+
 bool Dispatcher::complete_commits() {
   const bool has_work = has_durable_waiter();
   while (has_durable_waiter()) take_front(commit_waiters_).on_commit();
@@ -42,7 +47,7 @@ bool Dispatcher::complete_commits() {
 bool Dispatcher::run_tasks() {
   unsigned task_count = 0;
   for (; task_count < kTasksPerPollMax; ++task_count) {
-    const auto last_phase = device_queue_.get_last_phase();
+    const auto last_phase = get_last_phase();
     if (!last_phase) break;
     auto* const task = static_cast<Task*>(scheduler_.dispatch(timers_.get_time(), *last_phase));
     if (task == nullptr) break;
@@ -56,7 +61,7 @@ bool Dispatcher::run_tasks() {
 
 TimePoint Dispatcher::get_next_deadline() const {
   if (has_durable_waiter()) return kImmediately;
-  const auto last_phase = device_queue_.get_last_phase();
+  const auto last_phase = get_last_phase();
   return last_phase ? scheduler_.get_next_dispatch_time(*last_phase) : kNever;
 }
 

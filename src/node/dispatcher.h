@@ -59,6 +59,7 @@ class Dispatcher {
 
  private:
   bool has_durable_waiter() const;
+  std::optional<qos::Phase> get_last_phase() const;
 
   store::Store& store_;
   const TimerQueue& timers_;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/assert.h"
+#include "store/write_delay.h"
 
 namespace keel::store {
 namespace {
@@ -12,6 +13,8 @@ constexpr unsigned kWordBits = 64;
 constexpr unsigned kRunProbeCountMax = 64;
 constexpr std::uint64_t kMebibyteBlockCount = (1 << 20) / kBlockBytes;
 constexpr std::uint64_t kGrowthStepBlockCount = 4 * kMebibyteBlockCount;
+// What a chunk's worth of separate writes can withhold: each its block, and two paths with copies.
+constexpr std::uint64_t kTaskBlockCountMax = std::uint64_t{kChunkBlockCount} * (1 + 4 * kLevelMax);
 
 std::uint64_t get_bit(std::uint64_t address) { return std::uint64_t{1} << address % kWordBits; }
 
@@ -24,14 +27,12 @@ std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahen
 }
 
 // For the metadata that a full store must still accept.
-std::uint64_t get_fixed_reserve(std::uint64_t block_count_limit) {
-  return block_count_limit / 64 + 32;
+std::uint64_t get_fixed_reserve(std::uint64_t device_block_count) {
+  return device_block_count / 64 + 32;
 }
 
-// The free space to keep on the device: 8 MiB in an empty store, 256 MiB to 1 GiB in a large one.
-std::uint64_t get_headroom(std::uint64_t data_block_count) {
-  return std::max(std::clamp(data_block_count, 8 * kMebibyteBlockCount, 256 * kMebibyteBlockCount),
-                  std::min(data_block_count / 16, 1024 * kMebibyteBlockCount));
+std::uint64_t count_usable_blocks(std::uint64_t device_block_count) {
+  return subtract_saturating(device_block_count, get_fixed_reserve(device_block_count));
 }
 
 }  // namespace
@@ -163,28 +164,57 @@ void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitma
   region.pointer = pointer;
 }
 
+std::uint64_t Allocator::count_free_blocks(std::uint64_t device_block_count) const {
+  // The checkpoint of an empty store has one page.
+  return subtract_saturating(count_usable_blocks(device_block_count),
+                             std::max(get_committed_count() + page_demand_, first_address_ + 1));
+}
+
 StoreUsage Allocator::get_usage() const {
   const std::uint64_t limit = io_queue_.get_block_count_limit();
-  const std::uint64_t usable_count = subtract_saturating(limit, get_fixed_reserve(limit));
-  // The checkpoint of an empty store has one page.
-  const std::uint64_t capacity = subtract_saturating(usable_count, first_address_ + 1);
-  const std::uint64_t free_count =
-      subtract_saturating(usable_count, get_committed_count() + page_demand_);
-  return {.capacity_block_count = capacity, .free_block_count = std::min(free_count, capacity)};
+  return {
+      .capacity_block_count = subtract_saturating(count_usable_blocks(limit), first_address_ + 1),
+      .free_block_count = count_free_blocks(limit),
+      .writable_block_count = count_free_blocks(io_queue_.get_block_count())};
 }
 
 bool Allocator::has_space_for_trim() const {
-  const std::uint64_t limit = io_queue_.get_block_count_limit();
-  return get_committed_count() + get_fixed_reserve(limit) / 2 <= limit;
+  const std::uint64_t block_count = io_queue_.get_block_count();
+  return get_committed_count() + get_fixed_reserve(block_count) / 2 <= block_count;
+}
+
+// The space to keep writable: 8 MiB in an empty store, 256 MiB to 1 GiB in a large one.
+std::uint64_t Allocator::get_headroom() const {
+  const std::uint64_t data_block_count = get_used_count() - first_address_;
+  return std::max(std::clamp(data_block_count, 8 * kMebibyteBlockCount, 256 * kMebibyteBlockCount),
+                  std::min(data_block_count / 16, 1024 * kMebibyteBlockCount));
 }
 
 std::uint64_t Allocator::get_target_block_count() const {
-  const std::uint64_t target = get_used_count() + get_headroom(get_used_count() - first_address_);
+  std::uint64_t target = get_committed_count() + page_demand_ + get_headroom();
+  target += target / 63;  // The fixed reserve.
   return std::min(divide_rounding_up(target, kGrowthStepBlockCount) * kGrowthStepBlockCount,
                   io_queue_.get_block_count_limit());
 }
 
 bool Allocator::needs_growth() const { return get_target_block_count() > requested_block_count_; }
+
+bool Allocator::is_waiting_for_growth() const {
+  const std::uint64_t block_count = io_queue_.get_block_count();
+  return count_free_blocks(block_count) < kTaskBlockCountMax &&
+         block_count < io_queue_.get_block_count_limit();
+}
+
+// The last quarter of the headroom is for reserved writes.
+Duration Allocator::get_write_delay() const {
+  const std::uint64_t block_count = io_queue_.get_block_count();
+  if (block_count >= requested_block_count_ || block_count == io_queue_.get_block_count_limit()) {
+    return {};
+  }
+  const std::uint64_t headroom = get_headroom();
+  return compute_write_delay(subtract_saturating(headroom, count_free_blocks(block_count)),
+                             headroom / 4, headroom * 3 / 4);
+}
 
 void Allocator::grow_device() {
   if (needs_growth()) {

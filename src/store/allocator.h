@@ -34,7 +34,8 @@ class Allocator {
 
   void set_first_address(Address address) { first_address_ = end_address_ = address; }
 
-  // Allocation never fails. An address may lie beyond the device's present size; its writer waits.
+  // Allocation never fails. Only metadata beyond the fixed reserve can get an address above the
+  // device's present size; its writer waits.
   Address allocate();
   // Prefers consecutive addresses.
   void allocate(std::span<BlockPointer> pointers);
@@ -73,6 +74,8 @@ class Allocator {
   // beyond the device's size limit.
   void grow_device();
   bool needs_growth() const;
+  bool is_waiting_for_growth() const;
+  Duration get_write_delay() const;
 
  private:
   std::uint64_t get_used_count() const { return end_address_ - free_count_; }
@@ -82,6 +85,8 @@ class Allocator {
   std::uint64_t get_committed_count() const {
     return get_used_count() + reserved_count_ + map_page_count_ + page_demand_;
   }
+  std::uint64_t count_free_blocks(std::uint64_t device_block_count) const;
+  std::uint64_t get_headroom() const;
   std::uint64_t get_target_block_count() const;
   void extend(std::uint64_t end_address);
   void mark_used(std::uint64_t word_index, std::uint64_t mask);

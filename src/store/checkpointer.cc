@@ -5,6 +5,7 @@
 
 #include "store/codec.h"
 #include "store/superblock.h"
+#include "store/write_delay.h"
 
 namespace keel::store {
 namespace {
@@ -52,6 +53,13 @@ unsigned Checkpointer::get_pace() const {
   const LogWriter& log = store_.log_writer;
   const std::uint64_t sixteenth_count = 16 * log.get_used_block_count() / log.get_block_count();
   return std::clamp<std::uint64_t>(sixteenth_count, 9, 14) - 8;
+}
+
+// The last eighth of the log is for reserved writes.
+Duration Checkpointer::get_write_delay() const {
+  const LogWriter& log = store_.log_writer;
+  return compute_write_delay(16 * log.get_used_block_count(), 11 * log.get_block_count(),
+                             14 * log.get_block_count());
 }
 
 // ---- How ----

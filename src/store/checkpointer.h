@@ -24,6 +24,7 @@ class Checkpointer {
 
   // Returns 1, or up to 6 as the log fills: a checkpoint that falls behind would stop all commits.
   unsigned get_pace() const;
+  Duration get_write_delay() const;
 
  private:
   bool needs_timer() const;

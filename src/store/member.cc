@@ -62,7 +62,7 @@ bool Member::has_space_for(const Write& write) const {
   KEEL_ASSERT(is_valid(write.extent));
   KEEL_ASSERT(write.data.get_block_count() == write.extent.get_data_block_count());
   if (write.extent.kind == ExtentKind::kTrim) return context_.allocator.has_space_for_trim();
-  return write.data.get_block_count() <= context_.allocator.get_usage().free_block_count;
+  return write.data.get_block_count() <= context_.allocator.get_usage().writable_block_count;
 }
 
 void Member::read_tail(std::size_t tail_index, ReadOperation& operation) {

@@ -31,6 +31,10 @@ class DeviceStore final : public Store {
 
   StoreId get_store_id() const override { return store_.superblock.store_id; }
   StoreUsage get_usage() const override { return store_.allocator.get_usage(); }
+  bool is_waiting_for_growth() const override { return store_.allocator.is_waiting_for_growth(); }
+  Duration get_write_delay() const override {
+    return std::max(store_.allocator.get_write_delay(), checkpointer_.get_write_delay());
+  }
   TimePoint get_oldest_request_time() const override {
     return store_.io_queue.get_oldest_request_time();
   }

@@ -37,10 +37,12 @@ enum class StoreStatus : std::uint8_t {
 
 struct StoreUsage {
   std::uint64_t capacity_block_count = 0;  // For data, at the device's size limit.
-  // What may be written now: a write is refused exactly if it has more blocks. Replaced and trimmed
-  // blocks return with the next checkpoint, which starts early enough that overwrites are refused
-  // only in a nearly full store. Retry a refused write.
+  // Replaced and trimmed blocks return with the next checkpoint, which starts early enough that
+  // overwrites are refused only in a nearly full store. Retry a refused write.
   std::uint64_t free_block_count = 0;
+  // The free blocks at the device's present size: a write is refused exactly if it has more. Growth
+  // can fail, so no accepted write depends on it.
+  std::uint64_t writable_block_count = 0;
 };
 
 // The redirect-on-write store of one shard. Performs I/O only through its Device, which the driver
@@ -52,6 +54,11 @@ class Store : public io::Poller {
 
   virtual StoreId get_store_id() const = 0;
   virtual StoreUsage get_usage() const = 0;
+  // Whether the next writes might be refused only because the device has yet to grow.
+  virtual bool is_waiting_for_growth() const = 0;
+  // How long a writer beyond its reservation should pause for each block. It is zero unless growth
+  // or checkpoints fall behind, and rises until they keep up, so that other writers never wait.
+  virtual Duration get_write_delay() const = 0;
   // The submission time of the oldest outstanding device request, or kNever.
   virtual TimePoint get_oldest_request_time() const = 0;
   // Reads one block and discards it, unless the previous probe is still outstanding.

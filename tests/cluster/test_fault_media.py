@@ -1,5 +1,6 @@
 """Corrupt, slow and full stores cost time or give an error, and never wrong data."""
 
+import resource
 import time
 
 import nbd
@@ -158,6 +159,15 @@ def write_until_full(disk):
     return offset
 
 
+def try_write(disk, offset, length):
+    try:
+        disk.write_range(offset, length)
+    except nbd.Error as error:
+        assert error.errno == "ENOSPC"
+        return False
+    return True
+
+
 @pytest.mark.parametrize("release", ["trim", "delete"])
 def test_full_store_fails_writes_until_space_is_freed(start_cluster, media, release):
     cluster = start_cluster(media=media, nodes=3)
@@ -177,14 +187,30 @@ def test_full_store_fails_writes_until_space_is_freed(start_cluster, media, rele
         cluster.run_keel("volume", "detach", "data")
         cluster.run_keel("volume", "delete", "data")
 
-    def try_write():
-        try:
-            disk.write_range(full_offset, 8 * MIB)
-        except nbd.Error as error:
-            assert error.errno == "ENOSPC"
-            return False
-        return True
-    wait_until(try_write, "the freed space is usable")
+    wait_until(lambda: try_write(disk, full_offset, 8 * MIB), "the freed space is usable")
+    disk.verify_volume()
+    cluster.wait_until_healthy()
+
+
+def test_failed_growth_fails_writes_but_not_the_node(start_cluster, media):
+    cluster = start_cluster(media=media, nodes=3)
+
+    def limit_file_size(size_bytes):
+        for name, process in cluster.get_processes().items():
+            if name.startswith("node-"):
+                resource.prlimit(process["pid"], resource.RLIMIT_FSIZE,
+                                 (size_bytes, resource.RLIM_INFINITY))
+
+    cluster.create_volume("data", "128MiB", stripes=1, limit_bandwidth="8GiB")
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    limit_file_size(64 * MIB)
+    with pytest.raises(nbd.Error, match="No space left"):
+        for offset in range(0, 128 * MIB, 16 * MIB):
+            disk.write_range(offset, 16 * MIB)
+    assert disk.read_range(0, MIB) == disk.expected_data[:MIB]
+
+    limit_file_size(resource.RLIM_INFINITY)
+    wait_until(lambda: try_write(disk, offset, 16 * MIB), "the stores grow again")
     disk.verify_volume()
     cluster.wait_until_healthy()
 

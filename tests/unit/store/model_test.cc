@@ -141,6 +141,9 @@ class ModelRun {
       record([](ReferenceStore& store) { ++store.generation; });
       get_store().set_reconciled_revision(revision);
       record([=](ReferenceStore& store) { store.reconciled_revision = revision; });
+    } else if (choice < 17) {
+      // The file system fills up, or has space again.
+      driver_.get_image().set_size_limit(random_.draw_chance(0.5) ? 0 : size_limit_bytes_);
     } else {
       const auto entry =
           std::next(reference_.members.begin(), random_.draw_below(reference_.members.size()));
@@ -196,7 +199,7 @@ class ModelRun {
   // Returns whether the store accepted the write, which must follow from its usage.
   bool submit(MemberStore& member, bool (MemberStore::*method)(Write),
               const ReferenceWrite& write) {
-    const std::uint64_t free_count = get_store().get_usage().free_block_count;
+    const std::uint64_t free_count = get_store().get_usage().writable_block_count;
     const bool is_accepted = (member.*method)(driver_.make_write(write.extent, write.content_seed));
     if (write.extent.kind == ExtentKind::kData || free_count > 0) {
       EXPECT_EQ(is_accepted, write.extent.get_data_block_count() <= free_count);
@@ -319,6 +322,7 @@ class ModelRun {
 
   Random random_;
   StoreDriver driver_;
+  const std::uint64_t size_limit_bytes_ = driver_.get_image().get_size_limit_bytes();
   const double poll_probability_ = random_.draw_from({0.02, 0.3, 1.0});
   const double crash_probability_ = random_.draw_from({0.0, 0.003, 0.02});
   const double upper_layer_probability_ = random_.draw_from({0.0, 0.0, 0.2});

@@ -18,12 +18,14 @@ class StoreTest : public testing::Test {
     ASSERT_EQ(driver_->wait_until_open(), StoreStatus::kReady);
     driver_->create_member(1);
     driver_->commit();
+    driver_->run_until_idle();
   }
   Store& get_store() { return driver_->get_store(); }
   MemberStore& get_member() { return driver_->get_member(1); }
   simulation::DeviceStatistics get_statistics() { return driver_->get_device().get_statistics(); }
 
   bool append_and_settle(Extent extent) {
+    driver_->run_until([&] { return !get_store().is_waiting_for_growth(); });
     extent.sequence = Sequence{++sequence_};
     if (!get_member().append(driver_->make_write(extent))) return false;
     get_member().settle(extent.sequence);
@@ -168,14 +170,40 @@ TEST_F(StoreTest, CheckpointWritesOnlyTheChangedMembers) {
   EXPECT_LT(get_statistics().written_block_count, 12);
 }
 
-TEST_F(StoreTest, IdleDeviceStaysSmallAndCommitsWaitForGrowth) {
+TEST_F(StoreTest, IdleDeviceStaysSmallAndWritersAreDelayedBeforeTheyWaitForGrowth) {
   open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}});
-  driver_->run_until_idle();
   EXPECT_LE(driver_->get_image().get_size_bytes(), 28 * kMebibyte);
-  for (std::uint64_t block = 0; block < 8192; block += 16) ASSERT_TRUE(write(block, 16));
-  driver_->commit();
-  ASSERT_EQ(driver_->reopen(), StoreStatus::kReady);
+  EXPECT_EQ(get_store().get_write_delay(), 0ns);
+  unsigned wait_count = 0;
+  for (std::uint64_t block = 0; block < 8192; block += 16) {
+    if (get_store().is_waiting_for_growth()) {
+      ++wait_count;
+      get_store().poll(driver_->get_time());
+      EXPECT_GT(get_store().get_write_delay(), 1ms);
+    }
+    ASSERT_TRUE(write(block, 16));
+  }
+  EXPECT_GT(wait_count, 0);
+  checkpoint_and_reopen();
+  EXPECT_EQ(get_store().get_write_delay(), 0ns);
   EXPECT_EQ(driver_->read_block(get_member(), 8191).state, BlockState::kData);
+}
+
+TEST_F(StoreTest, FailedGrowthLeavesAFullStoreThatCommitsAllAcceptedWrites) {
+  open({0, 1024 * kMebibyte});
+  // Each write needs a map page of its own.
+  std::uint64_t write_count = 0;
+  while (write_count < 10'000 && get_member().merge(driver_->make_write(
+                                     make_data_extent(++sequence_, write_count * 256)))) {
+    ++write_count;
+  }
+  driver_->get_image().set_size_limit(0);
+  EXPECT_FALSE(get_store().is_waiting_for_growth());
+  checkpoint_and_reopen();
+  EXPECT_EQ(driver_->list_extents(get_member()).size(), write_count);
+  ASSERT_TRUE(trim(0, kStripeBlockCountMax));
+  checkpoint_and_reopen();
+  EXPECT_TRUE(write(0, 16));
 }
 
 TEST_F(StoreTest, ReportsTheOldestOutstandingRequest) {
