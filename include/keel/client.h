@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "keel/request.h"
+#include "keel/statistics.h"
 #include "keel/status.h"
 
 // The asynchronous C++ API. A process has one Client, each of its I/O threads has one IoContext,
@@ -85,8 +86,7 @@ class Volume {
   const std::string& get_name() const;
   std::uint64_t get_size_bytes() const;
   VolumeQos get_qos() const;
-  // Returns how often a stripe has moved its I/O away from a failed storage node.
-  std::uint64_t get_failover_count() const;
+  VolumeStatistics get_statistics() const;
 
  private:
   friend class IoContext;

@@ -65,8 +65,25 @@ typedef struct keel_volume_info {
   uint64_t limit_iops;
   uint64_t limit_bytes_per_second;
   uint64_t weight;
-  uint64_t failover_count;
 } keel_volume_info;
+
+/* keel/statistics.h documents each field. */
+typedef struct keel_volume_statistics {
+  uint64_t request_count;
+  uint64_t read_count;
+  uint64_t write_count;
+  uint64_t read_bytes;
+  uint64_t write_bytes;
+  uint64_t busy_count;
+  uint64_t failover_count;
+  uint64_t pending_request_count;
+  uint64_t own_cap_ns;
+  uint64_t client_queue_ns;
+  uint64_t network_ns;
+  uint64_t shard_queue_ns;
+  uint64_t media_ns;
+  uint64_t failover_ns;
+} keel_volume_statistics;
 
 typedef enum keel_operation {
   KEEL_READ = 0,
@@ -106,6 +123,7 @@ keel_volume* keel_attach(keel_context* context, const char* name,
 keel_code keel_detach(keel_volume* volume, keel_error* error);
 
 keel_volume_info keel_get_volume_info(const keel_volume* volume);
+keel_volume_statistics keel_get_volume_statistics(const keel_volume* volume);
 
 /* Never blocks. The callback is called, later and once, if and only if this returns KEEL_OK. */
 keel_status keel_submit(keel_volume* volume, const keel_request* request);

@@ -22,7 +22,7 @@ class NativeTransport final : public Transport {
   }
   void poll(Duration timeout) override { context_.wait(timeout); }
   std::uint64_t get_failover_count(std::size_t volume_index) const override {
-    return volumes_[volume_index].get_failover_count();
+    return volumes_[volume_index].get_statistics().failover_count;
   }
 
  private:

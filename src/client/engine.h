@@ -7,6 +7,7 @@
 #include "io/network.h"
 #include "io/poller.h"
 #include "keel/request.h"
+#include "keel/statistics.h"
 #include "wire/lease.h"
 
 namespace keel::client {
@@ -45,8 +46,10 @@ class VolumeObserver {
   virtual void on_volume_change() = 0;
 };
 
-struct VolumeStatistics {
-  std::uint64_t failover_count = 0;  // View changes caused by a member's failure.
+// Each is zero without a request of its operation.
+struct TailLatency {
+  Duration read_p99{};
+  Duration write_p99{};
 };
 
 // The lease holder of one volume. Destroy it before its Engine, and not from inside Engine::poll.
@@ -65,6 +68,8 @@ class AttachedVolume {
 
   virtual VolumeState get_state() const = 0;
   virtual VolumeStatistics get_statistics() const = 0;
+  // Describes the requests that have completed since the previous call.
+  virtual TailLatency take_tail_latency() = 0;
 
   // What to tell the controller, and its two possible answers. Grants may be any subset of the
   // stripes; outdated ones are ignored.

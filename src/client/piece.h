@@ -5,6 +5,7 @@
 
 #include "client/allocation_map.h"
 #include "client/block_cipher.h"
+#include "client/volume_accounting.h"
 #include "keel/request.h"
 #include "replication/holder.h"
 
@@ -19,6 +20,7 @@ struct PendingRequest : ListNode<PendingRequest> {
   std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
   StatusCode code = StatusCode::kOk;
   std::unique_ptr<AllocationMap> allocation_map;  // kBlockStatus only
+  RequestTimeline timeline;
 };
 
 class Piece;
@@ -58,6 +60,7 @@ class Piece : public replication::StripeOperation,
   void start();
 
   PendingRequest& get_pending_request() const { return pending_; }
+  const replication::Holder& get_holder() const { return holder_; }
   // The 4 KiB equivalents that the piece counts as.
   std::uint32_t get_transfer_block_count() const;
 

@@ -51,10 +51,12 @@ Slice get_next_slice(const PendingRequest& pending) {
 
 RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& lease,
                                  const VolumeOptions& options,
-                                 std::deque<replication::Holder>& holders)
+                                 std::deque<replication::Holder>& holders,
+                                 VolumeAccounting& accounting)
     : PieceOwner(lease, context.buffer_pool),
       context_(context),
       holders_(holders),
+      accounting_(accounting),
       options_(options),
       size_bytes_(lease.size_bytes),
       active_block_count_max_(2 * wire::kCreditWindowMax * layout.stripe_count),
@@ -89,7 +91,10 @@ void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
 
 Status RequestPipeline::submit(Request& request) {
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
-  if (const Status status = check_backlog(); !status.is_ok()) return status;
+  if (const Status status = check_backlog(); !status.is_ok()) {
+    accounting_.record_busy();
+    return status;
+  }
   PendingRequest& pending = context_.requests.create(request);
   if (request.operation == Operation::kBlockStatus) {
     pending.allocation_map = std::make_unique<AllocationMap>();
@@ -137,13 +142,23 @@ bool RequestPipeline::overtake_blocked_writes() {
   return true;
 }
 
+// A submission does not know the time, so a request arrives with the poll that follows it.
+void RequestPipeline::record_arrivals() {
+  for (auto next = queued_.rbegin(); next != queued_.rend() && !next->timeline.has_arrived();
+       ++next) {
+    accounting_.record_arrival(next->timeline, context_.timers.get_time());
+  }
+}
+
 void RequestPipeline::schedule_next_slice() {
+  record_arrivals();
   if (is_scheduled_ || queued_.empty()) return;
   if (active_block_count_ >= active_block_count_max_ && !overtake_blocked_writes()) return;
   const TimePoint now = context_.timers.get_time();
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
       submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
+  accounting_.set_gate_closed(release_time > now, now);
   if (release_time > now) return context_.timers.schedule(submission_timer_, release_time);
   submission_gate_.charge(slice.request_count, slice.transfer_bytes, now);
 
@@ -176,6 +191,7 @@ void RequestPipeline::issue_slice() {
   pending.issued_bytes += slice.length_bytes;
   queued_bytes_ -= slice.transfer_bytes;
   if (pending.issued_bytes == pending.request.length_bytes) {
+    accounting_.record_issue(pending.timeline, context_.timers.get_time());
     issued_.push_back(take_front(queued_));
     --queued_request_count_;
   }
@@ -186,9 +202,15 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
   active_block_count_ -= piece.get_transfer_block_count();
+  const bool is_last_piece =
+      --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
+  if (is_last_piece) {
+    accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time(),
+                               context_.timers.get_time());
+  }
   context_.pieces.destroy(piece);
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
-  if (--pending.piece_count > 0 || pending.issued_bytes < pending.request.length_bytes) return;
+  if (!is_last_piece) return;
   pending.unlink();
   gated_.push_back(pending);
   release_completions();
@@ -204,6 +226,7 @@ void RequestPipeline::release_completions() {
     const TimePoint release_time = completion_gate_.get_release_time(1, byte_count);
     if (release_time > now) return context_.timers.schedule(completion_timer_, release_time);
     completion_gate_.charge(1, byte_count, now);
+    accounting_.record_completion(gated_.front().request, gated_.front().timeline, now);
     complete_request(gated_.front());
   }
 }

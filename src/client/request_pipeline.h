@@ -20,7 +20,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
                               public PieceOwner {
  public:
   RequestPipeline(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
-                  std::deque<replication::Holder>& holders);
+                  std::deque<replication::Holder>& holders, VolumeAccounting& accounting);
   ~RequestPipeline() override;
 
   void set_settings(const qos::Settings& settings);
@@ -28,6 +28,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void set_writes_blocked(bool are_writes_blocked);
 
   Status submit(Request& request);
+  std::uint32_t get_request_count() const { return request_count_; }
   bool is_idle() const { return request_count_ == 0; }
   // Schedules `timer` when the pipeline becomes idle.
   void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
@@ -44,6 +45,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   bool is_valid(const Request& request) const;
   Status check_backlog() const;
+  void record_arrivals();
   bool overtake_blocked_writes();
   void release_completions();
   void complete_request(PendingRequest& pending);
@@ -51,6 +53,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   EngineContext& context_;
   std::deque<replication::Holder>& holders_;
+  VolumeAccounting& accounting_;
   const VolumeOptions options_;
   const std::uint64_t size_bytes_;
   // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.

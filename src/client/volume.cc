@@ -17,7 +17,7 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
     : context_(context),
       observer_(observer),
       timer_([this] { step(); }),
-      pipeline_(context, lease, options, holders_),
+      pipeline_(context, lease, options, holders_, accounting_),
       report_{.volume_id = lease.volume_id, .lease_epoch = lease.lease_epoch} {
   HolderObserver& holder_observer = *this;
   for (const wire::StripeGrant& grant : lease.stripes) {
@@ -43,7 +43,8 @@ void LeasedVolume::start_detach(Duration timeout) {
 }
 
 VolumeStatistics LeasedVolume::get_statistics() const {
-  VolumeStatistics statistics;
+  VolumeStatistics statistics = accounting_.get_totals();
+  statistics.pending_request_count = pipeline_.get_request_count();
   for (const Holder& holder : holders_) statistics.failover_count += holder.get_failover_count();
   return statistics;
 }

@@ -17,6 +17,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void start_detach(Duration timeout) override;
   VolumeState get_state() const override { return state_; }
   VolumeStatistics get_statistics() const override;
+  TailLatency take_tail_latency() override { return accounting_.take_tail_latency(); }
   wire::LeaseReport get_report() const override { return report_; }
   void update_grants(std::span<const wire::StripeGrant> grants) override;
   void fence() override;
@@ -37,6 +38,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeObserver& observer_;
   Timer timer_;
   std::deque<replication::Holder> holders_;
+  VolumeAccounting accounting_;
   RequestPipeline pipeline_;
 
   VolumeState state_ = VolumeState::kAttaching;

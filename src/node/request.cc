@@ -11,6 +11,10 @@ bool is_from_peer(MessageType type) {
   return type == MessageType::kPullList || type == MessageType::kPullBlocks;
 }
 
+std::uint32_t to_microseconds(Duration duration) {
+  return std::min<Duration::rep>((duration + 500ns) / 1us, UINT32_MAX);
+}
+
 }  // namespace
 
 qos::Flow& Request::get_flow() const {
@@ -44,6 +48,7 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   cost = request_cost;
   block_count = std::max(request_block_count, 1U);
   is_first_part = (header_.flags & wire::kFlagFirstPart) != 0;
+  enqueue_time_ = get_context().timers.get_time();
   get_member().queued_requests.push_back(*this);
   session_->add_queued_blocks(block_count);
   get_context().dispatcher.enqueue(flow, *this);
@@ -62,6 +67,7 @@ void Request::record_phase() {
 }
 
 void Request::run() {
+  dispatch_time_ = get_context().timers.get_time();
   record_phase();
   leave_queue();
   const wire::Result result = check_member();
@@ -76,8 +82,14 @@ void Request::finish_with_status(wire::Result result) {
 
 void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
                      transport::Segments data) {
-  session_->send_reply(header_, result, body, data);
+  session_->send_reply(header_, result, body, data, get_shard_times());
   release();
+}
+
+wire::ShardTimes Request::get_shard_times() const {
+  if (dispatch_time_ == kNever) return {};
+  return {.queue_us = to_microseconds(dispatch_time_ - enqueue_time_),
+          .media_us = to_microseconds(get_context().timers.get_time() - dispatch_time_)};
 }
 
 void Request::leave_queue() {

@@ -42,11 +42,14 @@ class Request : public Task, public QueuedRequest {
  private:
   void run() final;
   void record_phase();
+  wire::ShardTimes get_shard_times() const;
   void leave_queue();
   void release();
   virtual void destroy() = 0;
 
   std::uint32_t credit_ = 0;
+  TimePoint enqueue_time_;
+  TimePoint dispatch_time_ = kNever;
 };
 
 // Recycles the requests of one kind.

@@ -10,10 +10,11 @@ void Session::copy_member_state(wire::FrameHeader& header) const {
 }
 
 void Session::send_reply(wire::FrameHeader header, wire::Result result,
-                         std::initializer_list<Bytes> body, transport::Segments data) const {
+                         std::initializer_list<Bytes> body, transport::Segments data,
+                         const wire::ShardTimes& times) const {
   if (connection == nullptr) return;
   header.result = result;
-  header.counters = {};
+  header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
   header.flags &= wire::kRequestFlags;
   if (context.is_media_slow) header.flags |= wire::kFlagSlowMedia;

@@ -31,7 +31,8 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   void copy_member_state(wire::FrameHeader& header) const;
   // Answers the request of `header`, with the member state that `header` holds.
   void send_reply(wire::FrameHeader header, wire::Result result,
-                  std::initializer_list<Bytes> body = {}, transport::Segments data = {}) const;
+                  std::initializer_list<Bytes> body = {}, transport::Segments data = {},
+                  const wire::ShardTimes& times = {}) const;
   // Answers the request of `header` with the member's present state and status.
   void send_status(wire::FrameHeader header, wire::Result result) const;
 

@@ -201,11 +201,12 @@ void Holder::enter_accepted_view(TimePoint proposal_time) {
     reads_.extend_lease(group_.get_link(slot), proposal_time);
   }
   view_change_.reset();
+  view_start_time_ = group_.get_time();
   if (!std::exchange(has_served_, true)) observer_.on_stripe_change();
   // In a clean view, delta_base follows settled_through, so the witness misses nothing.
   group_.get_link(group_.pair.excluded_slot).is_current = group_.pair.is_clean();
   if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
-  writes_.acknowledge(qos::Phase::kWeight);
+  writes_.acknowledge(qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
 }
 
@@ -318,7 +319,7 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
     return false;
   }
   writes_.record_stored(link.slot, status->last_sequence);
-  writes_.acknowledge(header.phase);
+  writes_.acknowledge(header.phase, header.shard_times);
   return true;
 }
 

@@ -47,6 +47,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void update_grant(const wire::StripeGrant& grant);
   const wire::StripeReport& get_report() const { return report_; }
   std::uint64_t get_failover_count() const { return failover_count_; }
+  // When I/O resumed after the last takeover, failover or rejoin.
+  TimePoint get_view_start_time() const { return view_start_time_; }
 
   // No further write of a previous holder can take effect. That takes an accepted view: after the
   // promises alone, a later holder could still adopt a write that reached the third member.
@@ -111,6 +113,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_flushed_ = false;
   bool is_witness_full_ = false;
   TimePoint exclusive_time_;
+  TimePoint view_start_time_;
   TimePoint activity_time_;
   TimePoint inspection_time_;
   Duration rejoin_timeout_;

@@ -45,6 +45,7 @@ bool ReadPath::start_next() {
   wire::FrameHeader header{.flags = operation.get_request_flags(), .request_id = free_ids_.back()};
   free_ids_.pop_back();
   in_flight_[header.request_id] = &operation;
+  operation.send_time = group_.get_time();
 
   if (operation.kind == StripeOperation::Kind::kList) {
     header.type = wire::MessageType::kList;
@@ -114,6 +115,7 @@ bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
     handle_corruption(operation, link);
   } else {
     operation.corrupt_slot_mask_ = 0;
+    operation.shard_times = header.shard_times;
     operation.on_completion(StatusCode::kOk, header.phase);
   }
   return true;

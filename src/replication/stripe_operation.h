@@ -30,6 +30,9 @@ class StripeOperation : public ListNode<StripeOperation> {
   bool is_first_part = false;  // Of an application request.
   // The range of any kind of operation, and the data of a write. The holder sets the sequence.
   store::Write write;
+  // For on_completion: when the holder last sent the operation, and the times in its last reply.
+  TimePoint send_time = kNever;
+  wire::ShardTimes shard_times{};
 
   std::uint8_t get_request_flags() const { return is_first_part ? wire::kFlagFirstPart : 0; }
 

@@ -50,6 +50,7 @@ bool WritePath::start_next() {
   const Sequence previous_sequence =
       unsettled_.empty() ? group_.settled_through : unsettled_.back().write.extent.sequence;
   extent.sequence = last_assigned_ = get_successor(last_assigned_);
+  operation.send_time = group_.get_time();
   unsettled_.push_back(take_front(queued_));
   ++unsettled_write_count_;
   unsettled_block_count_ += extent.get_data_block_count();
@@ -123,7 +124,7 @@ void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
   stored_through_[slot] = std::max(stored_through_[slot], last_sequence);
 }
 
-void WritePath::acknowledge(qos::Phase phase) {
+void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_times) {
   const auto [first_slot, second_slot] = group_.pair.get_slots();
   const Sequence stored_by_both =
       std::min(stored_through_[first_slot], stored_through_[second_slot]);
@@ -137,6 +138,7 @@ void WritePath::acknowledge(qos::Phase phase) {
     if (MemberLink* const target = recovery_.get_forward_target()) {
       group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write);
     }
+    operation.shard_times = shard_times;
     operation.on_completion(StatusCode::kOk, phase);
   }
   if (group_.pair.is_clean()) group_.delta_base = group_.settled_through;

@@ -226,9 +226,7 @@ VolumeQos Volume::get_qos() const {
           .weight = settings.weight};
 }
 
-std::uint64_t Volume::get_failover_count() const {
-  return state_->held_volume.get_statistics().failover_count;
-}
+VolumeStatistics Volume::get_statistics() const { return state_->held_volume.get_statistics(); }
 
 IoContext::IoContext(Client& client, const IoContextOptions& options)
     : state_(std::make_unique<State>(*client.state_, options)) {}

@@ -67,7 +67,7 @@ class HeldVolume {
   // See client::AttachedVolume.
   Status submit(Request& request);
   client::VolumeState get_state() const;
-  client::VolumeStatistics get_statistics() const;
+  VolumeStatistics get_statistics() const;
   wire::LeaseReport get_report() const;
 
   std::uint64_t get_size_bytes() const;

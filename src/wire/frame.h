@@ -73,6 +73,13 @@ inline constexpr std::uint32_t kCreditWindowMax = 128;
 
 inline constexpr std::size_t kBodyBytesMax = 20 << 10;
 
+// Where a shard spent the time between reading a request and writing its reply.
+struct ShardTimes {
+  std::uint32_t queue_us;  // Until the scheduler dispatched the request.
+  std::uint32_t media_us;  // From then on: the device queue, the media and the group commit.
+  std::uint32_t reserved;
+};
+
 struct FrameHeader {
   std::uint32_t checksum = 0;  // CRC32C of the rest of the header and the body
   std::uint16_t body_bytes = 0;
@@ -87,8 +94,11 @@ struct FrameHeader {
   ViewId view_id{};                        // A reply repeats it.
   Sequence settled_through{};              // The sender's.
   Sequence delta_base{};                   // The sender's.
-  qos::ServiceCounters counters;           // Requests only.
-  std::uint32_t credit_window = 0;         // Replies only.
+  union {
+    qos::ServiceCounters counters{};  // Requests.
+    ShardTimes shard_times;           // Replies. Zero unless the scheduler dispatched the request.
+  };
+  std::uint32_t credit_window = 0;  // Replies only.
 };
 static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 64);
 

@@ -164,8 +164,26 @@ keel_volume_info keel_get_volume_info(const keel_volume* volume) {
           .reservation_iops = qos.reservation_iops,
           .limit_iops = qos.limit_iops,
           .limit_bytes_per_second = qos.limit_bytes_per_second,
-          .weight = qos.weight,
-          .failover_count = volume->volume.get_failover_count()};
+          .weight = qos.weight};
+}
+
+keel_volume_statistics keel_get_volume_statistics(const keel_volume* volume) {
+  const keel::VolumeStatistics statistics = volume->volume.get_statistics();
+  const auto get_ns = [](std::chrono::nanoseconds time) -> std::uint64_t { return time.count(); };
+  return {.request_count = statistics.request_count,
+          .read_count = statistics.read_count,
+          .write_count = statistics.write_count,
+          .read_bytes = statistics.read_bytes,
+          .write_bytes = statistics.write_bytes,
+          .busy_count = statistics.busy_count,
+          .failover_count = statistics.failover_count,
+          .pending_request_count = statistics.pending_request_count,
+          .own_cap_ns = get_ns(statistics.times.own_cap),
+          .client_queue_ns = get_ns(statistics.times.client_queue),
+          .network_ns = get_ns(statistics.times.network),
+          .shard_queue_ns = get_ns(statistics.times.shard_queue),
+          .media_ns = get_ns(statistics.times.media),
+          .failover_ns = get_ns(statistics.times.failover)};
 }
 
 keel_status keel_submit(keel_volume* volume, const keel_request* request) {

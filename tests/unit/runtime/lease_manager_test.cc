@@ -26,7 +26,8 @@ struct FakeVolume final : client::AttachedVolume {
   Status submit(Request& /*request*/) override { return {StatusCode::kBusy}; }
   void start_detach(Duration /*timeout*/) override { change_state(VolumeState::kDetaching); }
   VolumeState get_state() const override { return state; }
-  client::VolumeStatistics get_statistics() const override { return {}; }
+  VolumeStatistics get_statistics() const override { return {}; }
+  client::TailLatency take_tail_latency() override { return {}; }
   wire::LeaseReport get_report() const override { return report; }
   void update_grants(std::span<const wire::StripeGrant> grants) override {
     grant_count += grants.size();

@@ -1,0 +1,99 @@
+// Each test slows one part of the path, and expects the accounting to name that part.
+
+#include <gtest/gtest.h>
+
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+constexpr simulation::LatencyModel kSlow{.minimum = 5ms, .maximum = 5ms};
+
+Duration get_sum(const RequestTimes& times) {
+  return times.own_cap + times.client_queue + times.network + times.shard_queue + times.media +
+         times.failover;
+}
+
+class AccountingTest : public testing::TestWithParam<Operation> {
+ protected:
+  // Submits the requests at once, and returns the share of their latency that is in `part`.
+  double measure_share(TestClient& client, std::uint64_t request_count,
+                       Duration RequestTimes::*part) {
+    const TimePoint start_time = cluster.loop.get_time();
+    for (std::uint64_t index = 0; index < request_count; ++index) {
+      EXPECT_TRUE(client.submit(GetParam(), index * kBlockBytes, kBlockBytes).is_ok());
+    }
+    EXPECT_EQ(client.get_volume().get_statistics().pending_request_count, request_count);
+    client.wait_for_requests();
+    Duration latency_sum{};
+    for (const TestRequest& request : client.requests) {
+      latency_sum += request.completion_time - start_time;
+    }
+    const VolumeStatistics statistics = client.get_volume().get_statistics();
+    EXPECT_EQ(statistics.request_count, request_count);
+    EXPECT_EQ(statistics.read_bytes + statistics.write_bytes, request_count * kBlockBytes);
+    EXPECT_NEAR(1.0 * get_sum(statistics.times) / latency_sum, 1, 0.01);
+    return 1.0 * (statistics.times.*part) / latency_sum;
+  }
+
+  TestCluster cluster;
+};
+
+TEST_P(AccountingTest, NamesTheOwnCap) {
+  TestClient client{cluster, TestCluster::make_lease(3, {.limit_iops = 1000})};
+  EXPECT_NEAR(measure_share(client, 500, &RequestTimes::own_cap), 1, 0.02);
+}
+
+TEST_P(AccountingTest, NamesTheClientQueueForRequestsBeyondTheCreditWindow) {
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  EXPECT_NEAR(measure_share(client, 4000, &RequestTimes::client_queue), 0.9, 0.1);
+}
+
+TEST_P(AccountingTest, NamesASlowNetwork) {
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.network.set_options({.latency = kSlow});
+  EXPECT_NEAR(measure_share(client, 4, &RequestTimes::network), 0.9, 0.1);
+}
+
+TEST_P(AccountingTest, NamesTheShardQueue) {
+  // The client takes its caps from the first stripe, and a shard from the newest capability.
+  wire::Lease lease = TestCluster::make_lease(2);
+  wire::StripeGrant& grant = lease.stripes.back();
+  grant.capability.qos.limit_iops = 50;
+  grant.capability.issued_revision = Revision{11};
+  grant.signature = wire::sign_capability(kSecret, grant.capability);
+  TestClient client{cluster, lease};
+  EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1, 0.05);
+}
+
+TEST_P(AccountingTest, NamesSlowMediaAndReportsItsP99Once) {
+  TestClient writer{cluster, TestCluster::make_lease(1)};
+  writer.run(Operation::kWrite, 0, kBlockBytes, 1);
+  TestClient client{cluster, TestCluster::make_lease(1, {}, LeaseEpoch{2})};
+  cluster.loop.run_for(3s);  // The previous holder's read lease ends.
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    cluster.get_node(index).device.set_options({.latency = kSlow});
+  }
+  EXPECT_NEAR(measure_share(client, 1, &RequestTimes::media), 0.9, 0.1);
+
+  const client::TailLatency latency = client.get_volume().take_tail_latency();
+  const bool is_read = GetParam() == Operation::kRead;
+  EXPECT_GT(is_read ? latency.read_p99 : latency.write_p99, kSlow.minimum);
+  EXPECT_EQ(is_read ? latency.write_p99 : latency.read_p99, 0ns);
+  const client::TailLatency next_latency = client.get_volume().take_tail_latency();
+  EXPECT_EQ(next_latency.read_p99 + next_latency.write_p99, 0ns);
+}
+
+TEST_P(AccountingTest, NamesAFailoverIncludingItsDetection) {
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.get_node(0).process.set_paused(true);
+  EXPECT_NEAR(measure_share(client, 16, &RequestTimes::failover), 0.95, 0.05);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AccountingTest, testing::Values(Operation::kRead, Operation::kWrite),
+                         [](const testing::TestParamInfo<Operation>& info) {
+                           return info.param == Operation::kRead ? "Read" : "Write";
+                         });
+
+}  // namespace
+}  // namespace keel::data_plane_test
