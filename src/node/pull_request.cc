@@ -169,6 +169,9 @@ void PullRequest::Transfer::run() {
     if (!request->store_write(std::move(write))) request->set_result(Result::kNoSpace);
   }
   writes.clear();
+  if (!request->get_member().is_deleted()) {
+    request->get_context().charge_write(request->get_flow(), request->get_member(), *this);
+  }
   request->get_context().dispatcher.wait_for_commit(*this);
 }
 

@@ -40,6 +40,21 @@ struct ShardContext {
   // A listing may read a few map pages.
   Duration get_list_cost() const { return 4 * options.cost_model.get_read_cost(1); }
 
+  void charge_page_misses(qos::Flow& flow, const store::Operation& operation) {
+    if (operation.page_miss_count == 0) return;
+    dispatcher.get_scheduler().add_cost(
+        flow, operation.page_miss_count * options.cost_model.get_read_cost(1));
+  }
+
+  // Charges the background work that `task`, which has just written to `member`, adds to the store.
+  void charge_write(qos::Flow& flow, HostedMember& member, const Task& task) {
+    if (const std::uint64_t page_count = member.get_store().take_dirtied_page_count()) {
+      dispatcher.get_scheduler().add_cost(flow, page_count * options.cost_model.get_write_cost(1));
+    }
+    if (task.phase != qos::Phase::kWeight) return;
+    qos::Scheduler::pause(flow, task.block_count * store.get_write_delay(), timers.get_time());
+  }
+
   // Queues work on `member` that is not part of an application request.
   void enqueue_background(const HostedMember& member, qos::Flow& flow, Task& task) {
     task.is_first_part = false;

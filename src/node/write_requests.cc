@@ -32,6 +32,7 @@ void WriteRequest::execute() {
   const Result result = apply_write();
   if (result != Result::kOk) return finish_with_status(result);
   ++get_context().statistics.write_count;
+  get_context().charge_write(get_flow(), get_member(), *this);
   finish_after_commit();
 }
 

@@ -14,6 +14,8 @@ constexpr double kReservationMargin = 1.05;
 // How much unused reservation or limit a flow keeps. It absorbs the bursts of Poisson arrivals
 // below the reservation, and it exceeds the bursts of both cap gates.
 constexpr Duration kCredit = 100ms;
+// Pauses that are shorter than an iteration of the polling loop add up, instead of each taking one.
+constexpr Duration kPauseCredit = 200us;
 
 // How far service outside a phase can postpone that phase. The bounds keep a false counter from
 // overflowing a tag, and past excess from starving a volume whose load moves. The first is below
@@ -91,6 +93,10 @@ void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
   const bool was_first = &flow.requests_.front() == &request;
   flow.requests_.erase(flow.requests_.iterator_to(request));
   if (was_first) schedule_flow(flow, now, now);
+}
+
+void Scheduler::pause(Flow& flow, Duration duration, TimePoint now) {
+  flow.pause_end_ = std::max(flow.pause_end_, now - kPauseCredit) + duration;
 }
 
 ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
@@ -182,12 +188,13 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
   if (flow.requests_.front().is_first_part) {
     limit_time = std::max(limit_time, flow.request_limit_tag_.get_time());
   }
-  if (limit_time <= now) {
+  if (limit_time > now) earliest_time = limit_time;
+  const TimePoint weight_time = std::max(limit_time, flow.pause_end_);
+  if (weight_time <= now) {
     schedule_by_weight(flow);
   } else {
-    earliest_time = limit_time;
     weight_heap_.remove(flow);
-    limited_heap_.set_tag(flow, to_tag(limit_time));
+    limited_heap_.set_tag(flow, to_tag(weight_time));
   }
 
   const auto schedule_reserved = [&](auto& heap, const RateTag& tag) {

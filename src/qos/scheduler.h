@@ -61,6 +61,7 @@ class Flow {
   RateTag byte_limit_tag_;
   std::uint64_t weight_tag_ = 0;    // In the scheduler's virtual time.
   std::uint64_t weight_scale_ = 0;  // Virtual time per nanosecond of cost.
+  TimePoint pause_end_;             // It is not served in Phase::kWeight before this time.
 
   RemoteCounter delta_;
   RemoteCounter rho_;
@@ -83,6 +84,12 @@ class Scheduler {
   void enqueue(Flow& flow, ScheduledRequest& request, TimePoint now);
   // Removes a queued request without charging it.
   void cancel(Flow& flow, ScheduledRequest& request, TimePoint now);
+
+  // Both take effect after the flow's next dispatch, and leave its reservation alone.
+  // Charges work that was unknown at dispatch against the flow's weight.
+  void add_cost(Flow& flow, Duration cost) const { add_weight_debt(flow, cost, cost); }
+  // Keeps the flow out of Phase::kWeight for a further `duration`, even if nobody competes.
+  static void pause(Flow& flow, Duration duration, TimePoint now);
 
   // Removes and returns the next request that is eligible in a phase up to `last_phase`, or null.
   ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);

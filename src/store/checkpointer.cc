@@ -94,14 +94,12 @@ Task Checkpointer::write_checkpoint() {
 
 Task Checkpointer::write_bucket(std::size_t bucket_index) {
   Bucket& bucket = store_.directory.get_bucket(bucket_index);
-  co_await tree_merger_.prefetch_leaves(bucket);
-
   chain_bytes_.clear();
   for (std::size_t member_index = 0; member_index < bucket.members.size();) {
     Member& member = *bucket.members[member_index];
     const Member::Snapshot* snapshot = member.get_snapshot();
     if (snapshot == nullptr) break;  // The remaining members are younger than the checkpoint.
-    co_await tree_merger_.merge_member(member, *snapshot);
+    co_await tree_merger_.merge_member(bucket, member_index);
     const Duration cost = 2 * kLookupCost + kPageCost * snapshot->encoding.size() / kBlockBytes;
     if (snapshot->is_deleted) {
       store_.directory.destroy_deleted_member(bucket_index, member_index);

@@ -20,11 +20,18 @@ std::size_t remove_prefix(Map& map, std::size_t count_max) {
 
 }  // namespace
 
-Address Delta::add_block(Key key, const Version& version) {
+Delta::Insertion Delta::add_block(Key key, const Version& version) {
   const auto [position, is_new] = blocks_.try_emplace(key, version);
-  if (is_new) return 0;
-  if (!version.supersedes(position->second.entry)) return version.entry.pointer.address;
-  return std::exchange(position->second, version).entry.pointer.address;
+  if (is_new) {
+    const auto is_in_leaf = [key](auto neighbor) {
+      return (neighbor->first ^ key) < kLeafEntryCount;
+    };
+    const auto next = std::next(position);
+    return {.is_first_in_leaf = (next == blocks_.end() || !is_in_leaf(next)) &&
+                                (position == blocks_.begin() || !is_in_leaf(std::prev(position)))};
+  }
+  if (!version.supersedes(position->second.entry)) return {version.entry.pointer.address};
+  return {std::exchange(position->second, version).entry.pointer.address};
 }
 
 void Delta::add_trim(Key first_key, Key end_key, Sequence sequence) {

@@ -35,14 +35,17 @@ class Delta {
     Key first_key = 0;
     Sequence sequence{};
   };
+  struct Insertion {
+    Address superseded_address = 0;  // Of the version that lost, or zero if the key had none.
+    bool is_first_in_leaf = false;
+  };
   template <typename Value>
   using Map = absl::btree_map<Key, Value, std::less<Key>,
                               std::pmr::polymorphic_allocator<std::pair<const Key, Value>>>;
 
   explicit Delta(std::pmr::memory_resource* memory) : blocks_(memory), trims_(memory) {}
 
-  // Returns the address of the version that lost, or zero if `key` had none.
-  Address add_block(Key key, const Version& version);
+  Insertion add_block(Key key, const Version& version);
   void add_trim(Key first_key, Key end_key, Sequence sequence);
 
   // A key without an update has the default Version.
@@ -74,6 +77,7 @@ struct MapView {
   const Delta& frozen_delta;  // Older; the running checkpoint merges it into the tree.
   const Subtree& root;
   Sequence dropped_through;  // Versions up to it read as never written.
+  VolumeId volume_id;
 };
 
 }  // namespace keel::store

@@ -42,7 +42,8 @@ std::uint64_t Member::get_allocated_block_count() const {
 }
 
 MapView Member::get_map() const {
-  return {deltas_[active_index_], deltas_[active_index_ ^ 1], root_, get_dropped_through()};
+  return {deltas_[active_index_], deltas_[active_index_ ^ 1], root_, get_dropped_through(),
+          record_.volume_id};
 }
 
 Sequence Member::get_dropped_through() const {
@@ -236,13 +237,17 @@ void Member::add_to_delta(const StoredWrite& write, bool is_repair) {
 
   if (extent.kind == ExtentKind::kTrim) {
     delta.add_trim(key, key + extent.block_count, extent.sequence);
+    dirtied_page_count_ +=
+        count_paths(extent) + std::min(extent.block_count, root_.block_count) / kLeafEntryCount;
     ++context_.changes.update_count;
     context_.changes.has_long_trim_list |= delta.get_trims().size() >= kDeltaTrimCountTarget;
     return;
   }
   for (const BlockPointer& pointer : write.get_pointers()) {
-    const Address superseded = delta.add_block(key++, {{pointer, extent.sequence}, is_repair});
-    if (superseded != 0) context_.allocator.release(superseded);
+    const Delta::Insertion insertion =
+        delta.add_block(key++, {{pointer, extent.sequence}, is_repair});
+    if (insertion.superseded_address != 0) context_.allocator.release(insertion.superseded_address);
+    dirtied_page_count_ += insertion.is_first_in_leaf ? 1 : 0;
   }
   context_.changes.update_count += extent.block_count;
 }

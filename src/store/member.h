@@ -50,6 +50,7 @@ class Member final : public MemberStore {
   const MemberRecord& get_record() const override { return record_; }
   const MemberState& get_state() const override { return state_; }
   std::uint64_t get_allocated_block_count() const override;
+  std::uint64_t take_dirtied_page_count() override { return std::exchange(dirtied_page_count_, 0); }
   std::size_t get_tail_size() const override { return tail_.size(); }
   const Extent& get_tail_extent(std::size_t index) const override { return tail_[index].extent; }
   std::uint32_t get_tail_block_count() const override { return tail_block_count_; }
@@ -124,6 +125,7 @@ class Member final : public MemberStore {
   Subtree root_;
   std::array<Delta, 2> deltas_;
   unsigned active_index_ = 0;
+  std::uint64_t dirtied_page_count_ = 0;
 
   // The paths from the root to a leaf that checkpoints may have to create.
   std::uint64_t open_path_count_ = 0;  // For the tail and the staged writes.

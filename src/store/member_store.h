@@ -76,6 +76,8 @@ class Operation {
  public:
   virtual ~Operation() = default;
   virtual void on_completion() = 0;
+
+  std::uint32_t page_miss_count = 0;  // A result: the map pages that the operation waited for.
 };
 
 // Each result block is one version of that block, at least as new as at submission.
@@ -128,6 +130,9 @@ class MemberStore {
   virtual const MemberState& get_state() const = 0;
   // The data blocks that the member occupies, including its tail. It may lag behind mutations.
   virtual std::uint64_t get_allocated_block_count() const = 0;
+  // Estimates how many map pages checkpoints must rewrite or free because of the updates that were
+  // settled or merged since the last call.
+  virtual std::uint64_t take_dirtied_page_count() = 0;
 
   // The tail: unsettled writes in ascending sequence order, all above settled_through. They do not
   // affect what read() and list() return.

@@ -9,8 +9,10 @@ namespace keel::store {
 namespace {
 
 constexpr std::size_t kHashBucketCountMax = 1 << 22;
-constexpr unsigned kEvictionProbeCountMax = 64;
-constexpr unsigned kSecondChanceCountMax = 32;
+// A scan keeps about one page in this many, or its quota if that is more.
+constexpr unsigned kEvictionProbeCount = 8;
+// In insertions: a few seconds of the fastest scan.
+constexpr std::uint64_t kProtectedAgeMax = 1 << 18;
 
 }  // namespace
 
@@ -19,16 +21,16 @@ PageCache::PageCache(IoQueue& io_queue, BufferPool& buffer_pool, FailureLatch& f
     : io_queue_(io_queue),
       buffer_pool_(buffer_pool),
       failure_latch_(failure_latch),
-      capacity_(std::max<std::size_t>(capacity_bytes / kBlockBytes, 1)),
+      capacity_(std::max<std::size_t>(capacity_bytes / (kBlockBytes + sizeof(Page)), 1)),
       hash_buckets_(std::bit_ceil(std::min(capacity_, kHashBucketCountMax))),
       page_table_(PageTable::bucket_traits(hash_buckets_.data(), hash_buckets_.size())) {}
 
-PageCache::Pin PageCache::load(BlockPointer pointer) {
+PageCache::Pin PageCache::load(BlockPointer pointer, VolumeId volume_id) {
   if (const auto found = page_table_.find(pointer.address); found != page_table_.end()) {
-    found->is_referenced = true;
+    found->use_time = insertion_count_;
     return Pin{*found};
   }
-  Page& page = insert(pointer, buffer_pool_.allocate(1));
+  Page& page = insert(pointer, buffer_pool_.allocate(1), volume_id);
   if (pointer.address < io_queue_.get_block_count()) {
     io_queue_.add(page, IoKind::kMetadataRead, pointer.address, page.data.get_bytes());
     io_queue_.flush();
@@ -48,10 +50,10 @@ void PageCache::verify(Page& page) {
   }
 }
 
-BlockPointer PageCache::write(Address address, Buffer data) {
+BlockPointer PageCache::write(Address address, Buffer data, VolumeId volume_id) {
   evict(address);
   const BlockPointer pointer{address, compute_checksum(data.get_bytes())};
-  Page& page = insert(pointer, std::move(data));
+  Page& page = insert(pointer, std::move(data), volume_id);
   page.is_loaded = true;
   write_queue_.push_back(Pin{page});
   ++unwritten_count_;
@@ -88,31 +90,42 @@ void PageCache::evict(Address address) {
   if (const auto found = page_table_.find(address); found != page_table_.end()) remove(*found);
 }
 
-PageCache::Page& PageCache::insert(BlockPointer pointer, Buffer data) {
-  make_room();
-  Page& page = page_pool_.create(*this, pointer, std::move(data));
+PageCache::Page& PageCache::insert(BlockPointer pointer, Buffer data, VolumeId volume_id) {
+  // Pinned pages may exceed the capacity. The second eviction removes that excess over time.
+  for (unsigned count = 0; count < 2 && page_count_ >= capacity_; ++count) evict_one_page();
+  Page& page =
+      page_pool_.create(*this, pointer, std::move(data),
+                        volume_page_counts_[to_integer(volume_id) % volume_page_counts_.size()]);
   page_table_.insert(page);
   eviction_queue_.push_back(page);
+  if (page.volume_page_count++ == 0) ++volume_count_;
   ++page_count_;
+  ++insertion_count_;
   return page;
 }
 
-// Pinned pages may exceed the capacity; later calls evict the excess.
-void PageCache::make_room() {
-  for (unsigned probe_count = 0; page_count_ >= capacity_ && probe_count < kEvictionProbeCountMax;
-       ++probe_count) {
+void PageCache::evict_one_page() {
+  Page* victim = nullptr;
+  std::pair<bool, std::uint64_t> score_max;
+  for (unsigned count = 0; count < kEvictionProbeCount; ++count) {
     Page& page = take_front(eviction_queue_);
     eviction_queue_.push_back(page);
-    const bool has_second_chance =
-        std::exchange(page.is_referenced, false) && probe_count < kSecondChanceCountMax;
-    if (!has_second_chance && page.pin_count == 0 && page.is_done()) remove(page);
+    const std::uint64_t age = insertion_count_ - page.use_time;
+    const bool is_over_quota = page.volume_page_count * volume_count_ > capacity_;
+    const std::pair score{is_over_quota || age > kProtectedAgeMax, age * page.volume_page_count};
+    if (page.pin_count == 0 && page.is_done() && score >= score_max) {
+      victim = &page;
+      score_max = score;
+    }
   }
+  if (victim != nullptr) remove(*victim);
 }
 
-// A page that is in use only leaves the table; make_room destroys it later.
+// A page that is in use only leaves the table; evict_one_page destroys it later.
 void PageCache::remove(Page& page) {
   if (page.HashNode::is_linked()) page_table_.erase(page_table_.iterator_to(page));
   if (page.pin_count > 0 || !page.is_done()) return;
+  if (--page.volume_page_count == 0) --volume_count_;
   page_pool_.destroy(page);
   --page_count_;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <boost/intrusive/unordered_set.hpp>
 #include <deque>
@@ -12,6 +13,9 @@ namespace keel::store {
 
 // Caches metadata pages by address. A page never changes once it has an address, so the cache has
 // no dirty state: it can evict any page that is not pinned or being transferred.
+//
+// Each volume that has cached pages has an equal quota. Pages within a quota are evicted last,
+// unless they have long been unused, so a scan replaces its own pages and not its neighbors'.
 class PageCache {
   struct Page;
 
@@ -53,9 +57,9 @@ class PageCache {
   std::size_t get_capacity() const { return capacity_; }
 
   // Returns the page, and starts to read it unless it is cached.
-  Pin load(BlockPointer pointer);
+  Pin load(BlockPointer pointer, VolumeId volume_id = {});
   // Caches `data`, one block, and queues it for writing to `address`.
-  BlockPointer write(Address address, Buffer data);
+  BlockPointer write(Address address, Buffer data, VolumeId volume_id = {});
   void evict(Address address);
 
   // Submits queued pages in small requests, of which `pace` times a few may be outstanding.
@@ -71,16 +75,21 @@ class PageCache {
   using HashNode = boost::intrusive::unordered_set_base_hook<>;
 
   struct Page : Transfer, ListNode<>, HashNode {
-    Page(PageCache& owner, BlockPointer page_pointer, Buffer page_data)
-        : cache(owner), pointer(page_pointer), data(std::move(page_data)) {}
+    Page(PageCache& owner, BlockPointer page_pointer, Buffer page_data, std::uint32_t& account)
+        : cache(owner),
+          pointer(page_pointer),
+          data(std::move(page_data)),
+          volume_page_count(account),
+          use_time(owner.insertion_count_) {}
     void on_done() override { cache.verify(*this); }
 
     PageCache& cache;
     BlockPointer pointer;
     Buffer data;
+    std::uint32_t& volume_page_count;
+    std::uint64_t use_time;  // The cache's insertion count.
     std::uint32_t pin_count = 0;
     bool is_loaded = false;
-    bool is_referenced = false;
   };
 
   struct PageWrite : Transfer {
@@ -100,8 +109,8 @@ class PageCache {
       boost::intrusive::unordered_set<Page, boost::intrusive::key_of_value<AddressOfPage>,
                                       boost::intrusive::power_2_buckets<true>>;
 
-  Page& insert(BlockPointer pointer, Buffer data);
-  void make_room();
+  Page& insert(BlockPointer pointer, Buffer data, VolumeId volume_id);
+  void evict_one_page();
   void remove(Page& page);
   void verify(Page& page);
   void finish_write(PageWrite& write);
@@ -113,8 +122,12 @@ class PageCache {
   ObjectPool<Page> page_pool_;
   std::vector<PageTable::bucket_type> hash_buckets_;
   PageTable page_table_;
-  IntrusiveList<Page> eviction_queue_;  // All pages, for second-chance replacement.
+  IntrusiveList<Page> eviction_queue_;  // All pages, in the order of their next probe.
   std::size_t page_count_ = 0;
+  std::uint64_t insertion_count_ = 0;
+  // By volume_id modulo the size. Volumes that collide count as one.
+  std::array<std::uint32_t, 4093> volume_page_counts_{};
+  std::size_t volume_count_ = 0;  // Of those that have pages.
   ObjectPool<PageWrite> write_pool_;
   std::deque<Pin> write_queue_;
   std::size_t write_request_count_ = 0;

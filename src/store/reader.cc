@@ -34,14 +34,14 @@ bool add_extent(ListOperation& operation, const MapEntry& entry, Key first_key, 
 
 }  // namespace
 
-Reader::Job::Job(Reader& owner, const Subtree& root)
-    : reader(owner), cursor(owner.cache_, root), epoch(owner.epoch_) {
+Reader::Job::Job(Reader& owner, TreeCursor tree_cursor)
+    : reader(owner), cursor(std::move(tree_cursor)), epoch(owner.epoch_) {
   ++reader.job_counts_[epoch];
 }
 
 void Reader::read(const MapView& map, ReadOperation& operation) {
   KEEL_ASSERT(operation.block_count <= kChunkBlockCount && operation.layer < kLayerCountMax);
-  ReadJob& job = read_pool_.create(*this, map.root, operation);
+  ReadJob& job = read_pool_.create(*this, TreeCursor{cache_, map.root, map.volume_id}, operation);
   job.dropped_through = map.dropped_through;
   for (std::uint32_t index = 0; index < operation.block_count; ++index) {
     KEEL_ASSERT(operation.block_indexes[index] < kStripeBlockCountMax);
@@ -52,7 +52,7 @@ void Reader::read(const MapView& map, ReadOperation& operation) {
 }
 
 void Reader::read_write(const StoredWrite& write, ReadOperation& operation) {
-  ReadJob& job = read_pool_.create(*this, Subtree{}, operation);
+  ReadJob& job = read_pool_.create(*this, TreeCursor{cache_, {}, {}}, operation);
   operation.layer = write.extent.layer;
   operation.block_count = job.resolved_count = write.extent.get_data_block_count();
   for (std::uint32_t index = 0; index < operation.block_count; ++index) {
@@ -62,13 +62,18 @@ void Reader::read_write(const StoredWrite& write, ReadOperation& operation) {
   submit_reads(job);
 }
 
+void Reader::wait_for_page(Job& job) {
+  ++job.page_miss_count;
+  waiting_jobs_.push_back(job);
+}
+
 void Reader::resolve_blocks(ReadJob& job) {
   for (; job.resolved_count < job.versions.size(); ++job.resolved_count) {
     Version& version = job.versions[job.resolved_count];
     const Key key = make_key(job.operation.layer, job.operation.block_indexes[job.resolved_count]);
     const std::optional<Run> run = job.cursor.find_run(key, version.entry.sequence);
     if (!run) {
-      waiting_jobs_.push_back(job);
+      wait_for_page(job);
       return;
     }
     if (!version.supersedes(run->version.entry)) version = run->version;
@@ -119,7 +124,7 @@ Duration Reader::resume_read(ReadJob& job) {
 
 void Reader::list(const MapView& map, ListOperation& operation) {
   KEEL_ASSERT(operation.layer < kLayerCountMax);
-  ListJob& job = list_pool_.create(*this, map.root, operation);
+  ListJob& job = list_pool_.create(*this, TreeCursor{cache_, map.root, map.volume_id}, operation);
   operation.extents.clear();
   job.after_sequence = std::max(operation.after_sequence, map.dropped_through);
   job.key = make_key(operation.layer, std::min(operation.first_block, kStripeBlockCountMax));
@@ -142,7 +147,7 @@ Duration Reader::resume_list(ListJob& job) {
   while (job.delta_run_index < job.delta_runs.size() && job.cost < kListCostMax) {
     std::optional<Run> tree_run = job.cursor.find_run(job.key, sequence_min);
     if (!tree_run) {
-      waiting_jobs_.push_back(job);
+      wait_for_page(job);
       return job.cost - initial_cost + kLookupCost;
     }
     if (tree_run->version.entry.sequence == Sequence{}) {

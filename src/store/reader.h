@@ -34,7 +34,7 @@ class Reader {
   static constexpr std::size_t kDeltaRunCountMax = 128;
 
   struct Job : Transfer, ListNode<> {
-    Job(Reader& owner, const Subtree& root);
+    Job(Reader& owner, TreeCursor tree_cursor);
     // Continues the operation, and may destroy the job. Returns the estimated CPU time.
     virtual Duration resume() = 0;
     void on_done() override { reader.runnable_jobs_.push_back(*this); }
@@ -42,11 +42,12 @@ class Reader {
     Reader& reader;
     TreeCursor cursor;
     unsigned epoch;
+    std::uint32_t page_miss_count = 0;
   };
 
   struct ReadJob : Job {
-    ReadJob(Reader& owner, const Subtree& root, ReadOperation& read_operation)
-        : Job(owner, root), operation(read_operation) {}
+    ReadJob(Reader& owner, TreeCursor tree_cursor, ReadOperation& read_operation)
+        : Job(owner, std::move(tree_cursor)), operation(read_operation) {}
     Duration resume() override { return reader.resume_read(*this); }
 
     ReadOperation& operation;
@@ -57,8 +58,8 @@ class Reader {
   };
 
   struct ListJob : Job {
-    ListJob(Reader& owner, const Subtree& root, ListOperation& list_operation)
-        : Job(owner, root), operation(list_operation) {}
+    ListJob(Reader& owner, TreeCursor tree_cursor, ListOperation& list_operation)
+        : Job(owner, std::move(tree_cursor)), operation(list_operation) {}
     Duration resume() override { return reader.resume_list(*this); }
 
     ListOperation& operation;
@@ -69,6 +70,7 @@ class Reader {
     Duration cost{};
   };
 
+  void wait_for_page(Job& job);
   void resolve_blocks(ReadJob& job);
   void submit_reads(ReadJob& job);
   Duration resume_read(ReadJob& job);
@@ -77,6 +79,7 @@ class Reader {
   template <typename JobType>
   void complete(ObjectPool<JobType>& pool, JobType& job) {
     Operation& operation = job.operation;
+    operation.page_miss_count = job.page_miss_count;
     --job_counts_[job.epoch];
     pool.destroy(job);
     operation.on_completion();

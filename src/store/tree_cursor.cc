@@ -17,7 +17,7 @@ std::optional<Run> TreeCursor::find_run(Key key, Sequence sequence_min) {
     level = page_level_ - 1;
   }
   for (; level > 0 && entry.has_address() && entry.sequence >= sequence_min; --level) {
-    page_ = cache_->load(entry.pointer);
+    page_ = cache_->load(entry.pointer, volume_id_);
     page_level_ = level;
     page_first_key_ = key & ~(get_span(level) - 1);
     if (!page_.is_loaded()) return std::nullopt;

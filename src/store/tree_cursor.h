@@ -11,7 +11,8 @@ namespace keel::store {
 // pins the page that it last reached, so it makes progress however small the cache is.
 class TreeCursor {
  public:
-  TreeCursor(PageCache& cache, const Subtree& root) : cache_(&cache), root_(root) {}
+  TreeCursor(PageCache& cache, const Subtree& root, VolumeId volume_id)
+      : cache_(&cache), root_(root), volume_id_(volume_id) {}
 
   // Returns the run at `key`, or nothing if a page must load first: then call it again, with the
   // same arguments, once !is_waiting(). Versions below `sequence_min` read as never written, which
@@ -35,6 +36,7 @@ class TreeCursor {
 
   PageCache* cache_;
   Subtree root_;
+  VolumeId volume_id_;
   PageCache::Pin page_;
   unsigned page_level_ = 0;
   Key page_first_key_ = 0;

@@ -7,7 +7,6 @@
 namespace keel::store {
 namespace {
 
-constexpr std::size_t kLoadCountMax = 6;
 constexpr std::size_t kRemovalBatchSize = 64;
 
 template <typename Page>
@@ -28,50 +27,16 @@ void expand_subtree(const Subtree& subtree, const Buffer& page) {
 
 }  // namespace
 
-// ---- Prefetching ----
-
-Task TreeMerger::prefetch_leaves(Bucket& bucket) {
-  // More leaves would evict each other before they are merged.
-  std::size_t leaf_budget = store_.cache.get_capacity() / 2;
-  for (std::size_t index = 0; index < bucket.members.size(); ++index) {
-    Member& member = *bucket.members[index];
-    const Member::Snapshot* snapshot = member.get_snapshot();
-    co_await store_.runner.charge(3 * kLookupCost + member.get_tail_size() * kItemCost);
-    if (snapshot == nullptr || snapshot->is_deleted) continue;
-
-    const Delta& delta = member.get_frozen_delta();
-    Key key = delta.find_next_key(0);
-    for (; key < kKeyEnd && leaf_budget > 0; --leaf_budget) {
-      TreeCursor cursor(store_.cache, member.get_root());
-      if (!cursor.find_run(key, Sequence{})) prefetches_.push_back({std::move(cursor), key});
-      if (prefetches_.size() == kLoadCountMax) co_await advance_prefetches(kLoadCountMax - 1);
-      co_await store_.runner.charge(3 * kLookupCost);
-      // A trim needs only the leaves at its ends.
-      const Key leaf_end_key = (key | (kLeafEntryCount - 1)) + 1;
-      const Run run = delta.find_run(key);
-      const bool is_trim = !run.version.entry.has_address();
-      key = delta.find_next_key(is_trim ? std::max(run.end_key - 1, leaf_end_key) : leaf_end_key);
-    }
-  }
-  co_await advance_prefetches(0);
-}
-
-Task TreeMerger::advance_prefetches(std::size_t waiting_count_max) {
-  while (true) {
-    std::erase_if(prefetches_, [](Prefetch& prefetch) {
-      return !prefetch.cursor.is_waiting() && prefetch.cursor.find_run(prefetch.key, Sequence{});
-    });
-    if (prefetches_.size() <= waiting_count_max) co_return;
-    co_await store_.runner.wait();
-  }
-}
-
 // ---- Merging ----
 
-Task TreeMerger::merge_member(Member& member, const Member::Snapshot& snapshot) {
+Task TreeMerger::merge_member(Bucket& bucket, std::size_t member_index) {
+  Member& member = *bucket.members[member_index];
   Delta& delta = member.get_frozen_delta();
+  bucket_ = &bucket;
+  member_index_ = member_index;
+  volume_id_ = member.get_record().volume_id;
   delta_ = &delta;
-  snapshot_ = &snapshot;
+  snapshot_ = member.get_snapshot();
 
   Subtree root = member.get_root();
   const unsigned level = get_root_level(delta.get_last_key());
@@ -128,7 +93,8 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   PageCache::Pin old_page;
   Buffer page;
   if (subtree.entry.has_address()) {
-    old_page = store_.cache.load(subtree.entry.pointer);
+    old_page = store_.cache.load(subtree.entry.pointer, volume_id_);
+    if (!old_page.is_loaded()) co_await prefetcher_.load_leaves(*bucket_, member_index_, first_key);
     while (!old_page.is_loaded()) co_await store_.runner.wait();
     page = store_.buffer_pool.copy(old_page.get_bytes());
   } else {
@@ -239,7 +205,7 @@ BlockPointer TreeMerger::write_page(Buffer page) {
   const Address address = store_.allocator.allocate();
   store_.allocator.set_mapped(address);
   store_.allocator.adjust_map_page_count(1);
-  return store_.cache.write(address, std::move(page));
+  return store_.cache.write(address, std::move(page), volume_id_);
 }
 
 void TreeMerger::free_page(Address address) {
@@ -258,9 +224,9 @@ Task TreeMerger::evict_replaced_pages() {
 // ---- Garbage ----
 
 Task TreeMerger::collect_garbage() {
-  std::array<Subtree, kLoadCountMax> subtrees;
-  std::array<PageCache::Pin, kLoadCountMax> pages;
-  const std::size_t count = std::min(kLoadCountMax, store_.garbage.size());
+  std::array<Subtree, kPageLoadCountMax> subtrees;
+  std::array<PageCache::Pin, kPageLoadCountMax> pages;
+  const std::size_t count = std::min(kPageLoadCountMax, store_.garbage.size());
   for (std::size_t index = 0; index < count; ++index) {
     // Depth first, which keeps the list short.
     subtrees[index] = store_.garbage.back();

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <vector>
 
-#include "store/components.h"
+#include "store/leaf_prefetcher.h"
 
 namespace keel::store {
 
@@ -12,17 +11,15 @@ class TreeMerger {
  public:
   explicit TreeMerger(Components& store) : store_(store) {}
 
-  // Loads the leaves that the members of `bucket` will merge into, several at a time.
-  Task prefetch_leaves(Bucket& bucket);
-  // Gives `member` a tree that includes its frozen delta, and empties that delta.
-  Task merge_member(Member& member, const Member::Snapshot& snapshot);
+  // Gives the member a tree that includes its frozen delta, and empties that delta. The member must
+  // have a snapshot.
+  Task merge_member(Bucket& bucket, std::size_t member_index);
   // Frees the blocks that a few pages of store.garbage point to.
   Task collect_garbage();
   // Evicts the replaced pages from the cache. Call it once no operation uses an old tree.
   Task evict_replaced_pages();
 
  private:
-  Task advance_prefetches(std::size_t waiting_count_max);
   Task raise_root(Subtree& root, unsigned level);
 
   bool prune(Subtree& subtree, Key first_key);
@@ -36,15 +33,13 @@ class TreeMerger {
   void free_page(Address address);
   Duration free_garbage_page(const Subtree& subtree, const PageCache::Pin& page);
 
-  struct Prefetch {
-    TreeCursor cursor;
-    Key key;
-  };
-
   Components& store_;
-  std::vector<Prefetch> prefetches_;
+  LeafPrefetcher prefetcher_{store_};
   std::deque<Address> replaced_pages_;
   // Of the member that is being merged.
+  Bucket* bucket_ = nullptr;
+  std::size_t member_index_ = 0;
+  VolumeId volume_id_{};
   const Delta* delta_ = nullptr;
   const Member::Snapshot* snapshot_ = nullptr;
 };

@@ -67,6 +67,23 @@ class SchedulerTest : public testing::Test {
   TimePoint now_;
 };
 
+TEST_F(SchedulerTest, AddedCostCountsAgainstTheWeight) {
+  Flow& charged = add_backlogged_flow({});
+  const Flow& other = add_backlogged_flow({});
+  scheduler_.add_cost(charged, 2ms);
+
+  auto block_counts = serve_backlog(10ms);
+  EXPECT_NEAR(block_counts[&other] - block_counts[&charged], 2ms / 5us, 2);
+}
+
+TEST_F(SchedulerTest, PausedFlowGetsOnlyItsReservation) {
+  Flow& flow = add_backlogged_flow({1000, {.reservation_iops = 1000}});
+  Scheduler::pause(flow, 1s, now_);
+
+  EXPECT_NEAR(serve_backlog(990ms)[&flow], 1100, 100);
+  EXPECT_GT(serve_backlog(100ms)[&flow], 10'000);
+}
+
 TEST_F(SchedulerTest, FifoIgnoresReservationsAndLimits) {
   scheduler_.set_algorithm(Algorithm::kFifo);
   Flow& limited = add_flow({.settings = {.limit_iops = 1}});

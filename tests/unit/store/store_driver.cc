@@ -90,7 +90,8 @@ void StoreDriver::commit() {
 }
 
 MemberStore& StoreDriver::create_member(std::uint64_t member_id, MemberRole role) {
-  return store_->create_member({.member_id = MemberId{member_id}, .role = role});
+  return store_->create_member(
+      {.member_id = MemberId{member_id}, .volume_id = VolumeId{member_id}, .role = role});
 }
 
 MemberStore& StoreDriver::get_member(std::uint64_t member_id) {

@@ -46,6 +46,19 @@ class StoreTest : public testing::Test {
     }
     return block_count;
   }
+  // Reads one block of each of the first `leaf_count` leaves.
+  unsigned count_page_misses(std::uint64_t member_id, std::uint64_t leaf_count) {
+    unsigned miss_count = 0;
+    for (std::uint64_t leaf = 0; leaf < leaf_count; ++leaf) {
+      Tracked<ReadOperation> read;
+      read.block_count = 1;
+      read.block_indexes[0] = leaf * 256;
+      driver_->get_member(member_id).read(read);
+      driver_->run_until([&] { return read.is_complete; });
+      miss_count += read.page_miss_count;
+    }
+    return miss_count;
+  }
   void checkpoint_and_reopen() {
     driver_->commit();
     driver_->run_until_idle();
@@ -204,6 +217,54 @@ TEST_F(StoreTest, FailedGrowthLeavesAFullStoreThatCommitsAllAcceptedWrites) {
   ASSERT_TRUE(trim(0, kStripeBlockCountMax));
   checkpoint_and_reopen();
   EXPECT_TRUE(write(0, 16));
+}
+
+TEST_F(StoreTest, ScanDoesNotEvictTheMapOfASlowerVolume) {
+  open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}, .map_cache_bytes = 256 << 10});
+  for (std::uint64_t leaf = 0; leaf < 1000; ++leaf) ASSERT_TRUE(write(leaf * 256));
+  MemberStore& neighbor = driver_->create_member(2);
+  for (std::uint64_t leaf = 0; leaf < 10; ++leaf) {
+    ASSERT_TRUE(neighbor.merge(driver_->make_write(make_data_extent(1, leaf * 256))));
+  }
+  checkpoint_and_reopen();
+  EXPECT_EQ(count_page_misses(2, 10), 11);
+  EXPECT_GE(count_page_misses(1, 1000), 1000);
+  EXPECT_LE(count_page_misses(2, 10), 2);
+}
+
+TEST_F(StoreTest, CheckpointReadsLeavesInParallelAlsoBeyondTheCacheSize) {
+  open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}, .map_cache_bytes = kMebibyte});
+  for (std::uint64_t leaf = 0; leaf < 2000; ++leaf) ASSERT_TRUE(write(leaf * 256));
+  checkpoint_and_reopen();
+  for (std::uint64_t leaf = 0; leaf < 2000; ++leaf) ASSERT_TRUE(write(leaf * 256));
+  driver_->commit();
+  driver_->get_device().set_options({.latency = {.minimum = 10ms, .maximum = 10ms}});
+  const TimePoint start_time = driver_->get_time();
+  driver_->run_until_idle();
+  EXPECT_LT(driver_->get_time() - start_time, 2000 * 10ms / 3);
+}
+
+TEST_F(StoreTest, ReportsTheMapPagesThatUpdatesDirty) {
+  open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}});
+  for (std::uint64_t block = 0; block < 2560; block += 16) ASSERT_TRUE(write(block, 16));
+  ASSERT_TRUE(write(7));
+  EXPECT_EQ(get_member().take_dirtied_page_count(), 10);
+  checkpoint_and_reopen();
+  ASSERT_TRUE(trim(0, kStripeBlockCountMax));
+  EXPECT_EQ(get_member().take_dirtied_page_count(), 12);
+  EXPECT_EQ(get_member().take_dirtied_page_count(), 0);
+}
+
+TEST_F(StoreTest, WritersAreDelayedBeforeTheLogIsFull) {
+  open({64 * kMebibyte, 64 * kMebibyte});
+  // Each two chunks take one of the log's 16 blocks.
+  for (std::uint64_t chunk = 0; chunk < 28; ++chunk) {
+    EXPECT_EQ(get_store().get_write_delay() > 0ns, chunk >= 24) << "chunk=" << chunk;
+    ASSERT_TRUE(write(chunk * 16, 16));
+  }
+  EXPECT_GT(get_store().get_write_delay(), 1ms);
+  driver_->run_until_idle();
+  EXPECT_EQ(get_store().get_write_delay(), 0ns);
 }
 
 TEST_F(StoreTest, ReportsTheOldestOutstandingRequest) {
