@@ -145,17 +145,19 @@ def apply_node_settings(keel: Path, directory: Path, settings: Json) -> None:
 
 @contextlib.contextmanager
 def run_cluster(keel: Path, cpu_plan: CpuPlan, *, media: str = "ram", profile: str = "nvme",
-                up_options: Sequence[str] = (),
+                cores_per_node: int = 1, up_options: Sequence[str] = (),
                 node_settings: Json | None = None) -> Iterator[Path]:
-    """Yields the directory of a cluster of single-core nodes.
+    """Yields the directory of a cluster with cpu_plan.node_count storage cores in all.
 
     `up_options` are further options of `keel dev up`, and `node_settings` keys of docs/node.md.
     """
     with exclude_other_runs(), tempfile.TemporaryDirectory(prefix="keel-bench-") as directory:
         try:
             subprocess.run(
-                [keel, "dev", "up", "--directory", directory, f"--nodes={cpu_plan.node_count}",
-                 "--cores-per-node=1", f"--media={media}", f"--device-profile={profile}",
+                [keel, "dev", "up", "--directory", directory,
+                 f"--nodes={cpu_plan.node_count // cores_per_node}",
+                 f"--cores-per-node={cores_per_node}",
+                 f"--media={media}", f"--device-profile={profile}",
                  f"--cpus={format_cpu_list(cpu_plan.cluster)}",
                  f"--agent-cores={cpu_plan.agent_core_count}",
                  f"--polling={'auto' if cpu_plan.workers else 'block'}", *up_options],
