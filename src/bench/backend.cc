@@ -57,15 +57,9 @@ void Backend::create_volume(VolumePlan& volume) {
 
 std::unique_ptr<Transport> Backend::create_transport(const std::vector<const VolumePlan*>& volumes,
                                                      bool is_spinning) const {
-  std::vector<std::string> names;
-  std::vector<NbdExport> exports;
-  for (const VolumePlan* volume : volumes) {
-    names.push_back(volume->cluster_name);
-    exports.push_back({.uri = volume->nbd_uri, .size_bytes_min = volume->group->working_set_bytes});
-  }
-  if (!client_) return std::make_unique<NbdTransport>(exports, is_spinning);
+  if (!client_) return std::make_unique<NbdTransport>(volumes, is_spinning);
   return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},
-                                           names);
+                                           volumes);
 }
 
 void Backend::add_agent_failovers(std::span<VolumeResult> results) {

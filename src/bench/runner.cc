@@ -136,7 +136,10 @@ void Runner::start_workers() {
 
 void Runner::sweep_working_set(Operation operation) {
   workers_->prepare_loads(
-      [&](const VolumePlan& volume) { return create_sweep_workload(*volume.group, operation); },
+      [&](const VolumePlan& volume) -> std::optional<Workload> {
+        if (operation == Operation::kWrite && !volume.group->is_prefilled) return std::nullopt;
+        return create_sweep_workload(*volume.group, operation);
+      },
       random_);
   const TimePoint now = BootClock::now();
   workers_->start_loads({.start = now, .measurement_start = now});

@@ -15,11 +15,12 @@ WorkerPool::WorkerPool(std::span<const VolumePlan> volumes, const Options& optio
     const std::size_t worker_index = options.mixes_groups
                                          ? assignments_.size() % options.worker_count
                                          : choices[volume.index % choices.size()];
+    const std::uint32_t block_bytes = volume.group->get_block_bytes();
     assignments_.push_back({.volume = &volume,
                             .worker_index = worker_index,
                             .volume_index = worker_volumes_[worker_index].size(),
-                            .ledger = {tag_random(), volume.group->working_set_bytes / kBlockBytes,
-                                       options.write_order}});
+                            .ledger = {tag_random(), volume.group->working_set_bytes / block_bytes,
+                                       options.write_order, block_bytes}});
     worker_volumes_[worker_index].push_back(&volume);
   }
   for (std::size_t index = 0; index < options.worker_count; ++index) {

@@ -144,6 +144,28 @@ def test_scenario_with_faults_reads_correct_data(start_cluster, write_scenario, 
     assert cluster.query_json("volume", "list") == []
 
 
+@pytest.mark.parametrize("interface", ["native", "nbd"])
+def test_each_kind_of_aggressor_reads_correct_data(start_cluster, write_scenario, interface):
+    behaviors = {
+        "first-writes": "prefill = false",
+        "sub-block": "request_size = 512",
+        "bursts": 'rate_iops = 1000\nburst_interval = "50ms"',
+        "connections": "own_context = true\nconnections = 4\nflush = true",
+    } | {action: f'action = "{action}"\naction_interval = "50ms"'
+         for action in ("trim", "reconnect", "stall")}
+    template = ONE_VOLUME.replace('request_size = "8KiB"', "")
+    groups = [template.replace("disk", name) + keys for name, keys in behaviors.items()]
+    cluster = start_cluster(media="ram", nodes=3)
+    result = run_keel("bench", write_scenario(*groups, SHORT_PHASE.replace("300ms", "2s")),
+                      "--json", "--interface", interface, "--directory", cluster.directory)
+
+    report = json.loads(result.stdout)
+    assert report["error_count"] == 0
+    for group in report["phases"][0]["groups"]:
+        assert group["total"]["latency"]["sample_count"] > 0
+        assert (group["total"]["action_count"] > 0) == ("action" in behaviors[group["name"]])
+
+
 def test_resync_is_measured_under_scaled_load(start_cluster, write_scenario):
     cluster = start_cluster(media="ram", nodes=3)
     scenario = write_scenario(ONE_VOLUME, "count = 3\nstripes = 1\n", SHORT_PHASE, RESYNC_PHASES)

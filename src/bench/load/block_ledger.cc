@@ -10,8 +10,15 @@
 namespace keel::bench {
 namespace {
 
-// A multiple of the vector width, so that the pattern loops are vectorized at -O2.
-constexpr std::size_t kPatternWordCount = kBlockBytes / sizeof(std::uint64_t) - 4;
+// The header has this many words, and the pattern a multiple of it. The pattern loops take that
+// many at a time, so that they are vectorized at -O2.
+constexpr std::size_t kVectorWordCount = 4;
+
+constexpr std::size_t count_pattern_words(std::size_t block_bytes) {
+  return block_bytes / sizeof(std::uint64_t) - kVectorWordCount;
+}
+
+constexpr std::size_t kPatternWordCount = count_pattern_words(kBlockBytes);
 
 // A table, unlike a recurrence, leaves no dependency between the iterations of those loops.
 constexpr auto kPattern = [] {
@@ -21,6 +28,7 @@ constexpr auto kPattern = [] {
   return pattern;
 }();
 
+// A smaller block is a prefix of it.
 struct [[gnu::may_alias]] Block {
   std::uint64_t volume_tag;
   std::uint64_t block_index;
@@ -36,36 +44,50 @@ std::uint64_t compute_pattern_mask(const Block& block) {
          block.version * 0x94d049bb133111eb;
 }
 
-void fill_pattern(Block& block) {
+void fill_pattern(Block& block, std::size_t word_count) {
   const std::uint64_t mask = block.pattern_mask = compute_pattern_mask(block);
+#pragma GCC unroll 2
+  for (std::size_t first = 0; first < word_count; first += kVectorWordCount) {
 #pragma GCC unroll 4
-  for (std::size_t index = 0; index < kPatternWordCount; ++index) {
-    block.pattern[index] = kPattern[index] ^ mask;
+    for (std::size_t index = 0; index < kVectorWordCount; ++index) {
+      block.pattern[first + index] = kPattern[first + index] ^ mask;
+    }
   }
 }
 
-bool is_pattern_intact(const Block& block) {
+bool is_pattern_intact(const Block& block, std::size_t word_count) {
   const std::uint64_t mask = compute_pattern_mask(block);
-  std::uint64_t difference = block.pattern_mask ^ mask;
+  std::array<std::uint64_t, kVectorWordCount> differences{block.pattern_mask ^ mask};
+#pragma GCC unroll 2
+  for (std::size_t first = 0; first < word_count; first += kVectorWordCount) {
 #pragma GCC unroll 4
-  for (std::size_t index = 0; index < kPatternWordCount; ++index) {
-    difference |= block.pattern[index] ^ kPattern[index] ^ mask;
+    for (std::size_t index = 0; index < kVectorWordCount; ++index) {
+      differences[index] |= block.pattern[first + index] ^ kPattern[first + index] ^ mask;
+    }
   }
-  return difference == 0;
+  return differences == decltype(differences){};
 }
 
 }  // namespace
 
 BlockLedger::BlockLedger(std::uint64_t volume_tag, std::uint64_t block_count,
-                         WriteOrder write_order)
-    : volume_tag_(volume_tag), write_order_(write_order), blocks_(block_count) {}
+                         WriteOrder write_order, std::uint32_t block_bytes)
+    : volume_tag_(volume_tag),
+      write_order_(write_order),
+      block_bytes_(block_bytes),
+      blocks_(block_count) {}
+
+bool BlockLedger::has_written(std::uint64_t first_block, std::uint32_t block_count) const {
+  return std::ranges::any_of(std::span{blocks_}.subspan(first_block, block_count),
+                             [](const BlockState& state) { return state.newest_version > 0; });
+}
 
 void BlockLedger::start_write(std::uint64_t block_index, Version version, MutableBytes block) {
   auto& contents = *reinterpret_cast<Block*>(block.data());
   contents.volume_tag = volume_tag_;
   contents.block_index = block_index;
   contents.version = version;
-  fill_pattern(contents);
+  fill_pattern(contents, count_pattern_words(block_bytes_));
 
   BlockState& state = blocks_[block_index];
   state.newest_version = version;
@@ -84,8 +106,8 @@ BlockLedger::Version BlockLedger::start_read(std::uint64_t block_index, MutableB
   // Buffers are reused, so a read that transfers nothing or only a prefix could otherwise pass.
   auto& contents = *reinterpret_cast<Block*>(block.data());
   contents.volume_tag = ~volume_tag_;
-  contents.pattern[kPatternWordCount - 1] = 0;
-  return blocks_[block_index].oldest_version;
+  contents.pattern[count_pattern_words(block_bytes_) - 1] = 0;
+  return std::max(blocks_[block_index].oldest_version, trim_version_);
 }
 
 std::optional<std::string> BlockLedger::check_read(std::uint64_t block_index,
@@ -94,9 +116,12 @@ std::optional<std::string> BlockLedger::check_read(std::uint64_t block_index,
   if (contents.volume_tag == ~volume_tag_) return "the read did not fill its buffer";
   if (contents.volume_tag == 0 &&
       std::all_of(block.begin(), block.end(), [](std::byte byte) { return byte == std::byte{}; })) {
+    if (oldest_version == trim_version_) return std::nullopt;
     return "zero block, although the block has been written";
   }
-  if (!is_pattern_intact(contents)) return "torn or corrupt block: it matches no single write";
+  if (!is_pattern_intact(contents, count_pattern_words(block_bytes_))) {
+    return "torn or corrupt block: it matches no single write";
+  }
   if (contents.volume_tag != volume_tag_ || contents.block_index != block_index) {
     return fmt::format("misplaced block: it has block_index={} and volume_tag={:x}, expected {:x}",
                        contents.block_index, contents.volume_tag, volume_tag_);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/geometry.h"
 
 namespace keel::bench {
 
@@ -13,7 +14,8 @@ namespace keel::bench {
 // holds the volume's tag, its own index, a version, and a pattern derived from all three.
 //
 // A read may return a version unless the write of another version both follows it and was
-// acknowledged before the read started. A block must be written before it is read.
+// acknowledged before the read started. A block reads as zeros before its first write, and
+// after a trim.
 class BlockLedger {
  public:
   using Version = std::uint64_t;
@@ -23,16 +25,24 @@ class BlockLedger {
     kUnspecified,  // Concurrent writes take effect in any order, as in NBD.
   };
 
-  // `volume_tag` must differ between volumes and between runs.
-  BlockLedger(std::uint64_t volume_tag, std::uint64_t block_count, WriteOrder write_order);
+  // `volume_tag` must differ between volumes and between runs. `block_bytes` is the unit of
+  // requests: kBlockBytes, or a multiple of 512 below it.
+  BlockLedger(std::uint64_t volume_tag, std::uint64_t block_count, WriteOrder write_order,
+              std::uint32_t block_bytes = kBlockBytes);
 
   std::uint64_t get_block_count() const { return blocks_.size(); }
+  std::uint32_t get_block_bytes() const { return block_bytes_; }
+
+  // Whether a write of any of the blocks has ever started.
+  bool has_written(std::uint64_t first_block, std::uint32_t block_count) const;
 
   // Writes must be submitted in the order of their versions.
   Version create_version() { return ++last_version_; }
   // Fills `block`, which is aligned to 8 bytes like the other `block` parameters.
   void start_write(std::uint64_t block_index, Version version, MutableBytes block);
   void acknowledge_write(std::uint64_t block_index, Version version);
+  // Records a trim of all blocks, which no other request was concurrent with.
+  void acknowledge_trim() { trim_version_ = create_version(); }
 
   // Invalidates the previous contents of `block`. Returns the oldest version the read may return.
   Version start_read(std::uint64_t block_index, MutableBytes block) const;
@@ -52,7 +62,9 @@ class BlockLedger {
 
   std::uint64_t volume_tag_;
   WriteOrder write_order_;
+  std::uint32_t block_bytes_;
   Version last_version_ = 0;
+  Version trim_version_ = 0;  // The version of a zero block.
   std::vector<BlockState> blocks_;
 };
 

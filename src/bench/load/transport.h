@@ -19,6 +19,13 @@ class Transport {
   // Sends requests and runs completions. Waits up to `timeout` if there is no work.
   virtual void poll(Duration timeout) = 0;
 
+  // Replaces the volume's connections, and blocks until the new ones are usable. The volume must
+  // have no incomplete request. Throws Error.
+  virtual void reconnect(std::size_t volume_index) = 0;
+
+  // While it is false, the volume's replies stay in its sockets.
+  virtual void set_receiving(std::size_t volume_index, bool is_receiving) = 0;
+
   // Returns zero if the interface does not expose failovers.
   virtual std::uint64_t get_failover_count(std::size_t volume_index) const = 0;
 };

@@ -11,8 +11,9 @@ namespace {
 constexpr Duration kRetryDelayMin = 20us;
 constexpr double kIntervalSecondsMax = 1e9;
 
-MutableBytes get_block(const Request& request, std::uint32_t index) {
-  return {request.data + std::size_t{index} * kBlockBytes, kBlockBytes};
+std::string_view to_string(Operation operation) {
+  if (operation == Operation::kTrim) return "trim";
+  return operation == Operation::kRead ? "read" : "write";
 }
 
 }  // namespace
@@ -30,7 +31,6 @@ VolumeLoad::VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport&
     Slot& slot = slots_[index];
     slot.load = this;
     slot.data = blocks_[index * workload.request_block_count].bytes.data();
-    slot.length_bytes = std::uint64_t{workload.request_block_count} * kBlockBytes;
     slot.oldest_versions.resize(workload.request_block_count);
     free_slots_.push_back(slot);
   }
@@ -42,6 +42,9 @@ void VolumeLoad::start(const Schedule& schedule, RandomEngine& random,
   random_ = &random;
   completed_loads_ = &completed_loads;
   schedule_arrival(schedule.start);
+  if (workload_.action != PeriodicAction::kNone) {
+    action_time_ = schedule.start + workload_.action_interval;
+  }
   measurement_.window = SlidingWindow{schedule.start};
   measurement_.window.record_idle_until(std::max(schedule.measurement_start, next_arrival_));
 }
@@ -60,8 +63,9 @@ void VolumeLoad::record_completions(TimePoint now) {
 
 std::uint32_t VolumeLoad::run_slice(TimePoint now) {
   if (now >= schedule_.end && (workload_.drops_backlog || !is_open_loop())) next_arrival_ = kNever;
+  if (get_action_deadline() <= now) run_action(now);
   std::uint32_t block_count = 0;
-  while (block_count < kSliceBlockCount && get_next_deadline() <= now) {
+  while (block_count < kSliceBlockCount && get_request_deadline() <= now) {
     const std::uint32_t block_count_max = kSliceBlockCount - block_count;
     if (!unchecked_slots_.empty()) {
       block_count += check_blocks(unchecked_slots_.front(), block_count_max, now);
@@ -75,9 +79,41 @@ std::uint32_t VolumeLoad::run_slice(TimePoint now) {
 }
 
 TimePoint VolumeLoad::get_next_deadline() const {
+  return std::min(get_request_deadline(), get_action_deadline());
+}
+
+TimePoint VolumeLoad::get_request_deadline() const {
   if (!unchecked_slots_.empty()) return kImmediately;
   if (pending_slot_ != nullptr) return retry_time_;
-  return free_slots_.empty() ? kNever : next_arrival_;
+  return free_slots_.empty() || is_draining_ ? kNever : next_arrival_;
+}
+
+TimePoint VolumeLoad::get_action_deadline() const {
+  return is_draining_ && used_slot_count_ > 0 ? kNever : action_time_;
+}
+
+void VolumeLoad::run_action(TimePoint now) {
+  is_draining_ = workload_.action != PeriodicAction::kStall;
+  if (is_draining_ && used_slot_count_ > 0) return;
+  ++measurement_.action_count;
+  action_time_ = now + workload_.action_interval;
+  if (workload_.action == PeriodicAction::kStall) {
+    is_receiving_ = !is_receiving_ || now >= schedule_.end;
+    transport_.set_receiving(volume_index_, is_receiving_);
+  } else if (workload_.action == PeriodicAction::kReconnect) {
+    transport_.reconnect(volume_index_);
+    is_draining_ = false;
+  } else {
+    Slot& slot = take_pending_slot(now);
+    slot.operation = Operation::kTrim;
+    slot.offset_bytes = 0;
+    slot.length_bytes = workload_.volume_bytes;
+    slot.processed_block_count = workload_.request_block_count;
+  }
+}
+
+MutableBytes VolumeLoad::get_block(const Slot& slot, std::uint32_t index) const {
+  return {slot.data + std::size_t{index} * block_bytes_, block_bytes_};
 }
 
 Duration VolumeLoad::get_stall_duration(TimePoint now) const {
@@ -92,16 +128,29 @@ void VolumeLoad::schedule_arrival(TimePoint previous_arrival) {
     const std::chrono::duration<double> interval{std::min(seconds, kIntervalSecondsMax)};
     next_arrival_ += std::chrono::round<Duration>(interval);
   }
+  drawn_arrival_ = next_arrival_;
+  if (const Duration interval = workload_.burst_interval; interval > 0ns) {
+    next_arrival_ += interval - (next_arrival_ - schedule_.start) % interval;
+  }
   if (next_arrival_ >= schedule_.end || arrival_count_ == workload_.request_count_max) {
     next_arrival_ = kNever;
   }
 }
 
-void VolumeLoad::accept_arrival(TimePoint now) {
+VolumeLoad::Slot& VolumeLoad::take_pending_slot(TimePoint now) {
   Slot& slot = take_front(free_slots_);
   pending_slot_ = &slot;
   if (used_slot_count_++ == 0) progress_time_ = now;
+  return slot;
+}
 
+void VolumeLoad::accept_arrival(TimePoint now) {
+  Slot& slot = take_pending_slot(now);
+  while (workload_.skips_unwritten && arrival_count_ + 1 < workload_.request_count_max &&
+         !ledger_.has_written(arrival_count_ * workload_.request_block_count,
+                              workload_.request_block_count)) {
+    ++arrival_count_;
+  }
   const std::uint64_t offset =
       workload_.offsets == nullptr
           ? arrival_count_
@@ -109,6 +158,7 @@ void VolumeLoad::accept_arrival(TimePoint now) {
   const std::uint64_t offset_count = ledger_.get_block_count() / workload_.request_block_count;
   const bool is_read = std::bernoulli_distribution{workload_.read_share}(*random_);
   slot.operation = is_read ? Operation::kRead : Operation::kWrite;
+  slot.length_bytes = std::uint64_t{workload_.request_block_count} * block_bytes_;
   slot.offset_bytes = offset % offset_count * slot.length_bytes;
   slot.write_version = is_read ? 0 : ledger_.create_version();
   slot.intended_time = is_open_loop() ? next_arrival_ : now;
@@ -118,14 +168,14 @@ void VolumeLoad::accept_arrival(TimePoint now) {
     measurement_.lateness.record(now - std::max(slot.intended_time, unblocked_time_));
   }
   ++arrival_count_;
-  schedule_arrival(slot.intended_time);
+  schedule_arrival(is_open_loop() ? drawn_arrival_ : now);
 }
 
 std::uint32_t VolumeLoad::prepare_blocks(Slot& slot, std::uint32_t block_count_max) {
   const std::uint32_t begin = slot.processed_block_count;
   const std::uint32_t end = std::min(begin + block_count_max, workload_.request_block_count);
   for (std::uint32_t index = begin; index < end; ++index) {
-    const std::uint64_t block_index = slot.offset_bytes / kBlockBytes + index;
+    const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     if (slot.operation == Operation::kRead) {
       slot.oldest_versions[index] = ledger_.start_read(block_index, get_block(slot, index));
     } else {
@@ -160,6 +210,13 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
     return;
   }
 
+  if (slot.operation == Operation::kTrim) {
+    ledger_.acknowledge_trim();
+    is_draining_ = false;
+    action_time_ = now + workload_.action_interval;
+    return release_slot(slot, now);
+  }
+
   record_latency(slot, now);
   if (now < schedule_.end) {
     measurement_.window.record_completion(now);
@@ -174,7 +231,7 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
     return;
   }
   for (std::uint32_t index = 0; index < workload_.request_block_count; ++index) {
-    const std::uint64_t block_index = slot.offset_bytes / kBlockBytes + index;
+    const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     ledger_.acknowledge_write(block_index, slot.write_version);
     measurement_.changed_block_count += !is_block_changed_[block_index];
     is_block_changed_[block_index] = true;
@@ -201,7 +258,7 @@ std::uint32_t VolumeLoad::check_blocks(Slot& slot, std::uint32_t block_count_max
   const std::uint32_t begin = slot.processed_block_count;
   const std::uint32_t end = std::min(begin + block_count_max, workload_.request_block_count);
   for (std::uint32_t index = begin; index < end; ++index) {
-    const std::uint64_t block_index = slot.offset_bytes / kBlockBytes + index;
+    const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     const auto defect =
         ledger_.check_read(block_index, slot.oldest_versions[index], get_block(slot, index));
     if (defect) record_error(slot, fmt::format("block_index={}: {}", block_index, *defect));
@@ -225,9 +282,9 @@ void VolumeLoad::release_slot(Slot& slot, TimePoint now) {
 
 void VolumeLoad::record_error(const Slot& slot, std::string_view description) {
   if (measurement_.error_count++ > 0) return;
-  measurement_.first_error = fmt::format("{} of offset_bytes={} length_bytes={}: {}",
-                                         slot.operation == Operation::kRead ? "read" : "write",
-                                         slot.offset_bytes, slot.length_bytes, description);
+  measurement_.first_error =
+      fmt::format("{} of offset_bytes={} length_bytes={}: {}", to_string(slot.operation),
+                  slot.offset_bytes, slot.length_bytes, description);
 }
 
 }  // namespace keel::bench

@@ -16,9 +16,19 @@
 
 namespace keel::bench {
 
+// What a volume does at a fixed interval, beside its reads and writes.
+enum class PeriodicAction : std::uint8_t {
+  kNone,
+  kTrim,       // Waits for its requests, and trims the whole volume.
+  kReconnect,  // Waits for its requests, and replaces its connections.
+  kStall,      // Stops receiving its replies, or resumes.
+};
+
 struct Workload {
   // The mean rate of Poisson arrivals. Zero selects a closed loop.
   double rate_iops = 0;
+  // Postpones each arrival to the next multiple of it after Schedule::start, unless it is zero.
+  Duration burst_interval{};
   // The most requests in flight. Further arrivals wait, and the wait counts as latency.
   std::uint32_t depth = 1;
   std::uint32_t request_block_count = 1;
@@ -28,9 +38,14 @@ struct Workload {
   // Added to each drawn offset, so that volumes which share `offsets` have different hot blocks.
   std::uint32_t offset_rotation = 0;
   std::uint64_t request_count_max = UINT64_MAX;
+  // Whether sequential offsets omit what was never written. Omitted requests count as sent.
+  bool skips_unwritten = false;
   // Whether arrivals that are still waiting at Schedule::end are dropped. Dropping them omits the
   // slowest samples, but a volume that offers more than its cap would otherwise run on and on.
   bool drops_backlog = false;
+  PeriodicAction action = PeriodicAction::kNone;
+  Duration action_interval{};
+  std::uint64_t volume_bytes = 0;  // The length of a trim.
 };
 
 // Requests arrive in [start, end). Those that arrive before measurement_start are the warm-up.
@@ -57,6 +72,7 @@ struct Measurement {
   SlidingWindow window;
   std::uint64_t completion_count = 0;     // In [measurement_start, end).
   std::uint64_t changed_block_count = 0;  // Distinct blocks written, warm-up included.
+  std::uint64_t action_count = 0;         // Periodic actions, warm-up included.
   std::uint64_t busy_count = 0;
   std::uint64_t checked_block_count = 0;
   // Failed requests and wrong blocks.
@@ -87,7 +103,9 @@ class VolumeLoad : public ListNode<> {
 
   // Returns when run_slice() has work if no request completes.
   TimePoint get_next_deadline() const;
-  bool is_finished() const { return used_slot_count_ == 0 && next_arrival_ == kNever; }
+  bool is_finished() const {
+    return used_slot_count_ == 0 && next_arrival_ == kNever && is_receiving_;
+  }
   // Returns how long the load has had incomplete requests without a completion.
   Duration get_stall_duration(TimePoint now) const;
   std::size_t get_volume_index() const { return volume_index_; }
@@ -112,6 +130,11 @@ class VolumeLoad : public ListNode<> {
 
   bool is_open_loop() const { return workload_.rate_iops > 0; }
   void schedule_arrival(TimePoint previous_arrival);
+  MutableBytes get_block(const Slot& slot, std::uint32_t index) const;
+  TimePoint get_request_deadline() const;
+  TimePoint get_action_deadline() const;
+  void run_action(TimePoint now);
+  Slot& take_pending_slot(TimePoint now);
   void accept_arrival(TimePoint now);
   std::uint32_t prepare_blocks(Slot& slot, std::uint32_t block_count_max);
   void submit_pending(TimePoint now);
@@ -123,6 +146,7 @@ class VolumeLoad : public ListNode<> {
 
   Workload workload_;
   BlockLedger& ledger_;
+  const std::uint32_t block_bytes_ = ledger_.get_block_bytes();
   Transport& transport_;
   std::size_t volume_index_;
   Schedule schedule_;
@@ -131,10 +155,15 @@ class VolumeLoad : public ListNode<> {
 
   // Arrivals are drawn one at a time, so a backlog of any length takes no memory.
   TimePoint next_arrival_ = kNever;
+  TimePoint drawn_arrival_;  // next_arrival_, before it was postponed to a burst.
   std::uint64_t arrival_count_ = 0;
   TimePoint retry_time_ = kImmediately;
   TimePoint unblocked_time_;  // When a full queue or a busy status last stopped delaying arrivals.
   TimePoint progress_time_;
+
+  TimePoint action_time_ = kNever;
+  bool is_draining_ = false;  // Arrivals wait, because an action must run alone.
+  bool is_receiving_ = true;
 
   std::vector<Block> blocks_;
   std::vector<Slot> slots_;

@@ -65,8 +65,9 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
     report.iops += iops;
     report.bytes_per_second += iops * result.plan->group->request_bytes;
     report.failover_count += result.failover_count;
+    report.action_count += measurement.action_count;
     report.busy_count += measurement.busy_count;
-    report.changed_bytes += measurement.changed_block_count * kBlockBytes;
+    report.changed_bytes += measurement.changed_block_count * result.plan->group->get_block_bytes();
     if (measurement.longest_stall > report.longest_stall) {
       report.longest_stall = measurement.longest_stall;
       report.longest_stall_start = measurement.longest_stall_start;

@@ -51,6 +51,7 @@ struct LoadReport {
   std::optional<double> p99_budget_ratio;
 
   std::uint64_t failover_count = 0;
+  std::uint64_t action_count = 0;
   std::uint64_t busy_count = 0;
   std::uint64_t changed_bytes = 0;              // Of the distinct blocks that were written.
   std::vector<std::string> replica_node_names;  // Empty in a total.

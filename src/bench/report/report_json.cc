@@ -34,6 +34,7 @@ Json encode(const LoadReport& load) {
           {"reservation_ratio", encode(load.reservation_ratio)},
           {"missed_promises", load.list_missed_promises()},
           {"failover_count", load.failover_count},
+          {"action_count", load.action_count},
           {"busy_count", load.busy_count},
           {"changed_bytes", load.changed_bytes},
           {"replica_nodes", load.replica_node_names}};

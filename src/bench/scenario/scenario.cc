@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "base/geometry.h"
 #include "config/units.h"
@@ -20,13 +21,17 @@ using config::Table;
 constexpr std::size_t kNameBytesMax = 32;
 constexpr std::uint32_t kGroupVolumeCountMax = 100'000;
 constexpr std::uint32_t kDepthMax = 65'536;
+constexpr std::uint32_t kConnectionCountMax = 128;
+constexpr std::uint64_t kSectorBytes = 512;
+// Below Worker::kStallTimeout.
+constexpr Duration kIntervalMax = 30s;
 constexpr unsigned kNodeNumberMax = 999;
 constexpr double kSkewMax = 4;
 constexpr double kLoadShareMin = 0.01;
 constexpr double kReservationShareMax = 1000;
 constexpr Duration kPhaseDurationMax = 168h;
-// BlockLedger takes 32 bytes for each block, or 8 GiB for this many bytes.
-constexpr std::uint64_t kGroupWorkingSetBytesMax = std::uint64_t{1} << 40;
+// BlockLedger takes 32 bytes for each block, or 8 GiB for this many.
+constexpr std::uint64_t kGroupBlockCountMax = std::uint64_t{1} << 28;
 constexpr std::uint64_t kGroupBufferBytesMax = std::uint64_t{16} << 30;
 
 template <typename T>
@@ -86,9 +91,14 @@ void read_volume_settings(const Table& table, Group& group) {
 }
 
 void read_sizes(const Table& table, Group& group) {
-  group.request_bytes = read_size(table, "request_size", kBlockBytes, kTransferBytesMax, 4096);
-  group.working_set_bytes = read_size(table, "working_set", kChunkBytes,
-                                      kGroupWorkingSetBytesMax / group.volume_count, {});
+  group.request_bytes = read_size(table, "request_size", kSectorBytes, kTransferBytesMax, 4096);
+  if (group.request_bytes % kBlockBytes != 0 && !std::has_single_bit(group.request_bytes)) {
+    table.reject_value("request_size", "must be 512, 1 KiB, 2 KiB or a multiple of 4 KiB");
+  }
+  group.is_prefilled = table.get_boolean("prefill", true);
+  group.working_set_bytes =
+      read_size(table, "working_set", kChunkBytes,
+                kGroupBlockCountMax * group.get_block_bytes() / group.volume_count, {});
   group.size_bytes =
       read_size(table, "size", kBlockBytes, kVolumeBytesMax, group.working_set_bytes);
   if (group.working_set_bytes < group.request_bytes || group.working_set_bytes > group.size_bytes) {
@@ -127,6 +137,29 @@ void read_load(const Table& table, Group& group) {
   }
 }
 
+void read_client_behavior(const Table& table, Group& group) {
+  group.burst_interval = read_duration(table, "burst_interval", 0s, kIntervalMax, 0s);
+  if (group.burst_interval > 0s && !group.is_open_loop()) {
+    table.reject_value("burst_interval", "needs rate_iops or reservation_share");
+  }
+  group.action = table.get_choice<PeriodicAction>("action",
+                                                  {{"trim", PeriodicAction::kTrim},
+                                                   {"reconnect", PeriodicAction::kReconnect},
+                                                   {"stall", PeriodicAction::kStall}},
+                                                  PeriodicAction::kNone);
+  if (group.action != PeriodicAction::kNone) {
+    group.action_interval = read_duration(table, "action_interval", 1us, kIntervalMax);
+    if (group.role == Role::kVictim) table.reject_value("action", "needs role = \"aggressor\"");
+  } else if (table.has_key("action_interval")) {
+    table.reject_value("action_interval", "needs action");
+  }
+  group.has_own_context = table.get_boolean("own_context", false) ||
+                          group.action == PeriodicAction::kReconnect ||
+                          group.action == PeriodicAction::kStall;
+  group.connection_count = table.get_integer("connections", 1, kConnectionCountMax, 1);
+  group.sends_flushes = table.get_boolean("flush", false);
+}
+
 Group read_group(const Table& table, const Scenario& scenario) {
   Group group;
   group.name = read_unique_name(table, scenario.groups);
@@ -138,6 +171,7 @@ Group read_group(const Table& table, const Scenario& scenario) {
   read_volume_settings(table, group);
   read_sizes(table, group);
   read_load(table, group);
+  read_client_behavior(table, group);
   return group;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -7,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "bench/load/volume_load.h"
 #include "config/table.h"
 
 // A scenario file. docs/bench.md describes the keys, their defaults and their limits.
@@ -35,9 +37,10 @@ struct Group {
   std::optional<std::uint64_t> weight;
   std::optional<std::uint32_t> stripe_count;
 
-  // The prefilled prefix of each volume, to which all requests go.
+  // The prefix of each volume, to which all requests go.
   std::uint64_t working_set_bytes = 0;
-  std::uint64_t request_bytes = 0;
+  bool is_prefilled = true;
+  std::uint64_t request_bytes = kBlockBytes;
   // The Poisson rate of the busiest volume. At most one is positive; neither in a closed loop.
   double rate_iops = 0;
   double reservation_share = 0;
@@ -46,7 +49,18 @@ struct Group {
   double volume_skew = 0;              // Zipf exponents.
   double block_skew = 0;
   bool is_sequential = false;
+  Duration burst_interval{};
+  PeriodicAction action = PeriodicAction::kNone;
+  Duration action_interval{};
 
+  bool has_own_context = false;        // Native API: an IoContext for each volume.
+  std::uint32_t connection_count = 1;  // NBD: for each volume.
+  bool sends_flushes = false;          // NBD: one after each write.
+
+  // Returns the unit in which the volume's contents are generated and checked.
+  std::uint32_t get_block_bytes() const {
+    return std::min<std::uint64_t>(request_bytes, kBlockBytes);
+  }
   bool is_open_loop() const { return rate_iops > 0 || reservation_share > 0; }
 };
 

@@ -34,7 +34,8 @@ double VolumePlan::get_rate_iops() const {
 }
 
 double VolumePlan::get_reserved_request_rate() const {
-  return static_cast<double>(qos.reservation_iops) * kBlockBytes / group->request_bytes;
+  return static_cast<double>(qos.reservation_iops) * group->get_block_bytes() /
+         group->request_bytes;
 }
 
 std::vector<VolumePlan> plan_volumes(const Scenario& scenario) {
@@ -79,20 +80,26 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
   const double rate_iops = volume.get_rate_iops();
   const bool is_scaled = volume.scaled_rate_iops > 0;
   return {.rate_iops = rate_iops,
+          .burst_interval = group.burst_interval,
           .depth = group.depth && !is_scaled ? *group.depth
                                              : get_default_depth(rate_iops, group.request_bytes),
-          .request_block_count = static_cast<std::uint32_t>(group.request_bytes / kBlockBytes),
+          .request_block_count =
+              static_cast<std::uint32_t>(group.request_bytes / group.get_block_bytes()),
           .read_share = group.read_share.value_or(phase.read_share),
           .offsets = offsets,
           .offset_rotation = static_cast<std::uint32_t>(random()),
-          .drops_backlog = group.role == Role::kAggressor && !is_scaled};
+          .drops_backlog = group.role == Role::kAggressor && !is_scaled,
+          .action = group.action,
+          .action_interval = group.action_interval,
+          .volume_bytes = group.size_bytes};
 }
 
 Workload create_sweep_workload(const Group& group, Operation operation) {
   return {.depth = kSweepDepth,
-          .request_block_count = kChunkBlockCount,
+          .request_block_count = kChunkBytes / group.get_block_bytes(),
           .read_share = operation == Operation::kRead ? 1.0 : 0.0,
-          .request_count_max = group.working_set_bytes / kChunkBytes};
+          .request_count_max = group.working_set_bytes / kChunkBytes,
+          .skips_unwritten = operation == Operation::kRead};
 }
 
 }  // namespace keel::bench

@@ -25,6 +25,8 @@ struct FakeTransport final : Transport {
     std::byte* stored = &volumes[volume_index].at(request.offset_bytes);
     if (request.operation == Operation::kRead) {
       std::copy_n(stored, request.length_bytes, request.data);
+    } else if (request.operation == Operation::kTrim) {
+      if (!drops_trims) std::fill_n(stored, request.length_bytes, std::byte{});
     } else if (!drops_writes) {
       std::copy_n(request.data, request.length_bytes, stored);
     }
@@ -34,16 +36,23 @@ struct FakeTransport final : Transport {
 
   void poll(Duration /*timeout*/) override {
     if (now >= stall_start && now < stall_end) return;
+    if (!is_receiving) return;
     for (; !pending.empty() && pending.front().first <= now; pending.pop_front()) {
       pending.front().second->on_completion({.code = completion_code});
     }
   }
 
+  void reconnect(std::size_t /*volume_index*/) override { EXPECT_TRUE(pending.empty()); }
+  void set_receiving(std::size_t /*volume_index*/, bool is_enabled) override {
+    is_receiving = is_enabled;
+  }
   std::uint64_t get_failover_count(std::size_t /*volume_index*/) const override { return 0; }
 
   TimePoint now{1s};
   TimePoint busy_start, busy_end, stall_start, stall_end;
   bool drops_writes = false;
+  bool drops_trims = false;
+  bool is_receiving = true;
   StatusCode completion_code = StatusCode::kOk;
   std::vector<std::vector<std::byte>> volumes{kVolumeCount,
                                               std::vector<std::byte>(kBlockCount* kBlockBytes)};
@@ -68,6 +77,15 @@ class GeneratorTest : public testing::Test {
 
   const Measurement& add_open_loop(double rate_iops) {
     return add_load({.rate_iops = rate_iops, .depth = 16, .read_share = 0.7, .offsets = &offsets});
+  }
+
+  const Measurement& add_action(PeriodicAction action) {
+    return add_load({.depth = 8,
+                     .read_share = 0.5,
+                     .offsets = &offsets,
+                     .action = action,
+                     .action_interval = 10ms,
+                     .volume_bytes = group.working_set_bytes});
   }
 
   void run_loads(Duration duration, Duration warm_up = 0s) {
@@ -178,6 +196,60 @@ TEST_F(GeneratorTest, SweepChecksEveryBlockOnce) {
   EXPECT_EQ(measurement.checked_block_count, kBlockCount);
   EXPECT_EQ(measurement.error_count, 1);
   EXPECT_THAT(measurement.first_error, HasSubstr("block_index=1023"));
+}
+
+TEST_F(GeneratorTest, TrimmedBlocksMustReadAsZeros) {
+  const Measurement& measurement = add_action(PeriodicAction::kTrim);
+  run_loads(100ms);
+  EXPECT_EQ(measurement.first_error, "");
+  EXPECT_EQ(measurement.action_count, 9);
+
+  generator.emplace(3);
+  const Measurement& broken = add_action(PeriodicAction::kTrim);
+  transport.drops_trims = true;
+  run_loads(100ms);
+  EXPECT_THAT(broken.first_error, HasSubstr("stale block"));
+}
+
+TEST_F(GeneratorTest, ReconnectWaitsForRequests) {
+  const Measurement& measurement = add_action(PeriodicAction::kReconnect);
+  run_loads(100ms);
+  EXPECT_EQ(measurement.action_count, 9);
+  EXPECT_GT(measurement.completion_count, 7000);
+}
+
+TEST_F(GeneratorTest, StalledReaderResumesAfterPhase) {
+  const Measurement& measurement = add_action(PeriodicAction::kStall);
+  run_loads(35ms);
+  EXPECT_EQ(measurement.action_count, 4);
+  EXPECT_GE(measurement.longest_stall, 10ms);
+  EXPECT_TRUE(transport.is_receiving);
+}
+
+TEST_F(GeneratorTest, BurstsKeepRateAndArriveTogether) {
+  const Measurement& measurement = add_load({.rate_iops = 2000, .burst_interval = 50ms});
+  run_loads(1001ms);
+  EXPECT_NEAR(measurement.write_latency.get_sample_count(), 2000, 150);
+  EXPECT_GE(measurement.longest_stall, 100 * kLatency);  // At depth 1, a burst runs serially.
+}
+
+TEST_F(GeneratorTest, SweepOfSparseSectorsReadsOnlyWrittenChunksAndFindsLostSector) {
+  constexpr std::uint32_t kSectorBytes = 512;
+  const Group sectors{.working_set_bytes = group.working_set_bytes, .request_bytes = kSectorBytes};
+  std::ranges::fill(transport.volumes[0], std::byte{});
+  ledgers[0] = {7, sectors.working_set_bytes / kSectorBytes, BlockLedger::WriteOrder::kSubmission,
+                kSectorBytes};
+  add_load({.request_count_max = 3});
+  run_loads(1s);
+
+  generator.emplace(3);
+  std::fill_n(&transport.volumes[0][kSectorBytes], kSectorBytes, std::byte{});
+  const Measurement& measurement = add_load(create_sweep_workload(sectors, Operation::kRead));
+  run_loads(1s);
+  EXPECT_EQ(measurement.checked_block_count,
+            2 * kChunkBytes / kSectorBytes);  // With the last chunk.
+  EXPECT_EQ(measurement.error_count, 1);
+  EXPECT_THAT(measurement.first_error, HasSubstr("block_index=1: zero block"));
 }
 
 TEST_F(GeneratorTest, FailedRequestStopsLoad) {

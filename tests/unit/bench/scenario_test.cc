@@ -72,7 +72,12 @@ TEST(ScenarioTest, GroupErrorsNameTheCause) {
   EXPECT_THAT(get_error(""), HasSubstr("needs rate_iops, reservation_share or depth"));
   EXPECT_THAT(get_error("depth = 8"), HasSubstr("aggressor"));
   EXPECT_THAT(get_error("rate_iops = 1\nreservation_share = 1"), HasSubstr("cannot be combined"));
-  EXPECT_THAT(get_error("rate_iops = 1\nrequest_size = 512"), HasSubstr("multiple of 4 KiB"));
+  EXPECT_THAT(get_error("rate_iops = 1\nrequest_size = 1536"), HasSubstr("multiple of 4 KiB"));
+  EXPECT_THAT(get_error("rate_iops = 1\naction = 'trim'\naction_interval = '1s'"),
+              HasSubstr("aggressor"));
+  EXPECT_THAT(get_error("rate_iops = 1\naction_interval = '1s'"), HasSubstr("needs action"));
+  EXPECT_THAT(get_error("role = 'aggressor'\ndepth = 1\nburst_interval = '1s'"),
+              HasSubstr("needs rate_iops"));
   EXPECT_THAT(get_error("rate_iops = 1\nsize = '64KiB'"), HasSubstr("working_set"));
   EXPECT_THAT(get_error("rate_iops = 1\nzipf = 1"), HasSubstr("zipf"));
   EXPECT_THAT(get_error("role = 'aggressor'\ndepth = 65536\nrequest_size = '1MiB'"),
