@@ -6,36 +6,53 @@ namespace keel::client {
 
 void OverlapTracker::add(Piece& piece) {
   piece.number = ++piece_count_;
-  (piece.spans_chunks() ? spanning_ : buckets_[piece.get_chunk_index() % buckets_.size()])
-      .push_back(piece);
-  if (is_blocked(piece)) {
-    blocked_.push_back(piece);
-  } else {
+  get_list(piece).push_back(piece);
+  Piece* const conflict = find_last_conflict(piece);
+  if (conflict == nullptr) {
     piece.start();
+  } else if (piece.can_follow(*conflict)) {
+    piece.ListNode<OverlapTag>::unlink();
+    piece.follow(*conflict);
+  } else {
+    blocked_.push_back(piece);
   }
 }
 
 void OverlapTracker::remove(Piece& piece) {
+  if (!piece.ListNode<OverlapTag>::is_linked()) return;
   piece.ListNode<OverlapTag>::unlink();
   for (auto next = blocked_.begin(); next != blocked_.end();) {
     auto& blocked = static_cast<Piece&>(*next++);
-    if (!blocked.overlaps(piece) || is_blocked(blocked)) continue;
+    if (!blocked.overlaps(piece) || find_last_conflict(blocked) != nullptr) continue;
     blocked.ListNode<replication::StripeOperation>::unlink();
     blocked.start();
   }
 }
 
-bool OverlapTracker::is_blocked(const Piece& piece) const {
-  const auto has_conflict = [&](const PieceList& list) {
-    for (const Piece& other : list) {
-      if (other.number >= piece.number) break;
-      if (piece.conflicts_with(other)) return true;
+OverlapTracker::PieceList& OverlapTracker::get_list(const Piece& piece) {
+  return piece.spans_chunks() ? spanning_ : buckets_[piece.get_chunk_index() % buckets_.size()];
+}
+
+Piece* OverlapTracker::find_last_conflict(Piece& piece) {
+  PieceList& own_list = get_list(piece);
+  Piece* last = nullptr;
+  const auto search_list = [&](PieceList& list) {
+    const auto end = &list == &own_list ? list.iterator_to(piece) : list.end();
+    const auto conflict =
+        std::find_if(PieceList::reverse_iterator{end}, list.rend(), [&](const Piece& other) {
+          return other.number < piece.number && piece.conflicts_with(other);
+        });
+    if (conflict != list.rend() && (last == nullptr || conflict->number > last->number)) {
+      last = &*conflict;
     }
-    return false;
   };
-  if (has_conflict(spanning_)) return true;
-  return piece.spans_chunks() ? std::ranges::any_of(buckets_, has_conflict)
-                              : has_conflict(buckets_[piece.get_chunk_index() % buckets_.size()]);
+  search_list(own_list);
+  if (piece.spans_chunks()) {
+    std::ranges::for_each(buckets_, search_list);
+  } else {
+    search_list(spanning_);
+  }
+  return last;
 }
 
 }  // namespace keel::client

@@ -16,7 +16,9 @@ class OverlapTracker {
  private:
   using PieceList = IntrusiveList<Piece, OverlapTag>;
 
-  bool is_blocked(const Piece& piece) const;
+  PieceList& get_list(const Piece& piece);
+  // Returns the latest of the earlier pieces that `piece` conflicts with, or null.
+  Piece* find_last_conflict(Piece& piece);
 
   // Each in the order of submission. The few pieces that span chunks are compared with all others.
   std::array<PieceList, 128> buckets_;  // By chunk index.

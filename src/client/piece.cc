@@ -54,6 +54,26 @@ bool Piece::conflicts_with(const Piece& earlier) const {
   return !(kind == Kind::kWrite && earlier.kind == Kind::kWrite && earlier.is_started_);
 }
 
+bool Piece::can_follow(const Piece& earlier) const {
+  return operation_ == Operation::kRead && earlier.operation_ == Operation::kWrite &&
+         !earlier.is_read_modify_write_ &&         earlier.offset_bytes_ <= offset_bytes_ && end_bytes_ <= earlier.end_bytes_;
+}
+
+// If this write has failed, its followers read the old data, ahead of the writes behind them.
+void Piece::start_followers(bool is_acknowledged) {
+  while (!followers_.empty()) {
+    auto& read = static_cast<Piece&>(take_front(followers_));
+    if (is_acknowledged) {
+      std::memcpy(read.get_request_data(read.offset_bytes_), get_request_data(read.offset_bytes_),
+                  read.end_bytes_ - read.offset_bytes_);
+      read.kind = Kind::kLeaseCheck;
+    } else {
+      read.is_barrier = true;
+    }
+    read.start();
+  }
+}
+
 void Piece::on_blocks(std::span<const wire::ReceivedBlock> blocks) {
   is_read_modify_write_ ? modify_block(blocks.front()) : copy_to_request(blocks);
 }
@@ -72,6 +92,7 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
   }
   if (code != StatusCode::kOk) pending_.code = code;
   write.data = {};
+  start_followers(code == StatusCode::kOk);
   owner_.on_piece_completion(*this);
 }
 

@@ -67,6 +67,11 @@ class Piece : public replication::StripeOperation,
   bool overlaps(const Piece& other) const;
   // Whether this piece must wait for `earlier` to complete.
   bool conflicts_with(const Piece& earlier) const;
+  // Whether this is a read, and `earlier` a write of all its blocks.
+  bool can_follow(const Piece& earlier) const;
+  // Replaces start(): the read takes the data of `write_piece` when that is acknowledged. Later
+  // writes need not wait for it, so a hot block costs no round trip for each change of operation.
+  void follow(Piece& write_piece) { write_piece.followers_.push_back(*this); }
   bool spans_chunks() const {
     return offset_bytes_ / kChunkBytes != (end_bytes_ - 1) / kChunkBytes;
   }
@@ -79,6 +84,7 @@ class Piece : public replication::StripeOperation,
   void on_list(const wire::ReceivedList& list) override;
   void on_completion(StatusCode code, qos::Phase phase) override;
 
+  void start_followers(bool is_acknowledged);
   // Returns the address in the request's data of the volume's byte `offset_bytes`.
   std::byte* get_request_data(std::uint64_t offset_bytes) const;
   void decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
@@ -97,6 +103,7 @@ class Piece : public replication::StripeOperation,
   const bool is_mutation_;
   const bool is_read_modify_write_;
   bool is_started_ = false;
+  replication::OperationList followers_;
 };
 
 }  // namespace keel::client

@@ -59,7 +59,7 @@ void Holder::run() {
   // Reads and writes take turns at the credit that they share.
   for (bool has_started = true; has_started;) {
     has_started = reads_.start_next();
-    has_started |= writes_.start_next();
+    has_started |= !reads_.has_barrier() && writes_.start_next();
   }
 }
 

@@ -34,6 +34,10 @@ bool deliver_result(StripeOperation& operation, const wire::Frame& frame) {
 
 bool ReadPath::start_next() {
   if (queued_.empty() || !has_read_lease()) return false;
+  if (queued_.front().kind == StripeOperation::Kind::kLeaseCheck) {
+    complete_read(take_front(queued_), StatusCode::kOk, qos::Phase::kWeight);
+    return true;
+  }
   MemberLink* const replica = choose_replica(queued_.front());
   if (replica == nullptr) return false;
 
@@ -116,9 +120,14 @@ bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
   } else {
     operation.corrupt_slot_mask_ = 0;
     operation.shard_times = header.shard_times;
-    operation.on_completion(StatusCode::kOk, header.phase);
+    complete_read(operation, StatusCode::kOk, header.phase);
   }
   return true;
+}
+
+void ReadPath::complete_read(StripeOperation& operation, StatusCode code, qos::Phase phase) {
+  barrier_count_ -= operation.is_barrier ? 1 : 0;
+  operation.on_completion(code, phase);
 }
 
 void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& link) {
@@ -130,7 +139,7 @@ void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& l
   operation.corrupt_slot_mask_ = 0;
   const BlockRepair::Ticket ticket = operation.repair_ticket_.value_or(repair_.get_ticket());
   if (repair_.is_exhausted(ticket)) {
-    return operation.on_completion(StatusCode::kCorrupt, qos::Phase::kWeight);
+    return complete_read(operation, StatusCode::kCorrupt, qos::Phase::kWeight);
   }
   operation.repair_ticket_ = ticket;
   awaiting_repair_.push_back(operation);

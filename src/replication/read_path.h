@@ -13,7 +13,11 @@ class ReadPath {
   ReadPath(StripeGroup& group, BlockRepair& repair, Duration read_lease)
       : group_(group), repair_(repair), read_lease_(read_lease) {}
 
-  void enqueue(StripeOperation& operation) { queued_.push_back(operation); }
+  void enqueue(StripeOperation& operation) {
+    queued_.push_back(operation);
+    barrier_count_ += operation.is_barrier ? 1 : 0;
+  }
+  bool has_barrier() const { return barrier_count_ > 0; }
   bool has_queued() const { return !queued_.empty(); }
   bool is_idle() const {
     return queued_.empty() && awaiting_repair_.empty() && free_ids_.size() == in_flight_.size();
@@ -33,6 +37,7 @@ class ReadPath {
  private:
   bool has_read_lease();
   MemberLink* choose_replica(const StripeOperation& operation);
+  void complete_read(StripeOperation& operation, StatusCode code, qos::Phase phase);
   void handle_corruption(StripeOperation& operation, const MemberLink& link);
 
   StripeGroup& group_;
@@ -43,6 +48,7 @@ class ReadPath {
   std::vector<StripeOperation*> in_flight_;  // By request_id, which is unique within a view.
   std::vector<std::uint32_t> free_ids_;
   std::uint32_t preferred_slot_ = 0;
+  std::uint32_t barrier_count_ = 0;
 };
 
 }  // namespace keel::replication

@@ -16,7 +16,12 @@ namespace keel::replication {
 // reads or both are writes. Callbacks may submit operations.
 class StripeOperation : public ListNode<StripeOperation> {
  public:
-  enum class Kind : std::uint8_t { kRead, kList, kWrite };
+  enum class Kind : std::uint8_t {
+    kRead,
+    kList,
+    kWrite,
+    kLeaseCheck,  // A read that has its data already, and completes once a read could start.
+  };
 
   virtual ~StripeOperation() = default;
 
@@ -28,6 +33,8 @@ class StripeOperation : public ListNode<StripeOperation> {
 
   Kind kind = Kind::kRead;
   bool is_first_part = false;  // Of an application request.
+  // A read that may overlap queued writes, and precedes them: none starts until it completes.
+  bool is_barrier = false;
   // The range of any kind of operation, and the data of a write. The holder sets the sequence.
   store::Write write;
   // For on_completion: when the holder last sent the operation, and the times in its last reply.

@@ -87,6 +87,8 @@ bool WritePath::handle_full(MemberLink& link) {
     group_.step_at(expiry_time);
     return promote_trim();
   }
+  // Writes complete in order, so that a read behind this one has no earlier write to wait for.
+  if (!unsettled_.empty()) return promote_trim();
   take_front(queued_).on_completion(StatusCode::kNoSpace, qos::Phase::kWeight);
   return true;
 }

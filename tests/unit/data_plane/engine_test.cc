@@ -187,6 +187,44 @@ TEST(EngineTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
 
+TEST(EngineTest, ReadsBehindWritesOfOneBlockTakeTheirDataWithoutARoundTrip) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  for (int fill = 1; fill <= 50; ++fill) {
+    ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, fill).is_ok());
+    ASSERT_TRUE(client.submit(Operation::kRead, 512, 1024).is_ok());
+  }
+  client.wait_for_requests();
+  for (int fill = 1; fill <= 50; ++fill) {
+    EXPECT_TRUE(is_filled(client.requests[2 * fill - 1].bytes, fill)) << "fill=" << fill;
+  }
+  EXPECT_EQ(cluster.get_node(0).shard->get_statistics().read_count, 0);
+  EXPECT_EQ(cluster.get_node(1).shard->get_statistics().read_count, 0);
+}
+
+TEST(EngineTest, AReadBehindAFailedWriteReturnsTheOldDataDespiteALaterTrim) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  std::uint64_t offset = 0;
+  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
+    offset += kChunkBytes;
+  }
+  client.requests.clear();
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 2).is_ok());
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+  ASSERT_TRUE(client.submit(Operation::kTrim, 0, kBlockBytes).is_ok());
+  const auto get_write_count = [&] {
+    return cluster.get_node(0).shard->get_statistics().write_count;
+  };
+  const std::uint64_t write_count = get_write_count();
+  ASSERT_TRUE(cluster.loop.run_until([&] { return client.requests[1].code.has_value(); }, 10s));
+  EXPECT_EQ(get_write_count(), write_count) << "the trim did not wait for the read";
+  client.wait_for_requests();
+  EXPECT_EQ(client.requests[0].code, StatusCode::kNoSpace);
+  EXPECT_TRUE(is_filled(client.requests[1].bytes, 1));
+  EXPECT_EQ(client.requests[2].code, StatusCode::kOk);
+}
+
 TEST(EngineTest, ReadsAndTrimsOvertakeWritesThatWaitForAFullWitnessUnlessTheyOverlap) {
   constexpr std::uint64_t kMiB = 1 << 20;
   TestCluster cluster;
