@@ -56,7 +56,8 @@ bool Piece::conflicts_with(const Piece& earlier) const {
 
 bool Piece::can_follow(const Piece& earlier) const {
   return operation_ == Operation::kRead && earlier.operation_ == Operation::kWrite &&
-         !earlier.is_read_modify_write_ &&         earlier.offset_bytes_ <= offset_bytes_ && end_bytes_ <= earlier.end_bytes_;
+         !earlier.is_read_modify_write_ && earlier.offset_bytes_ <= offset_bytes_ &&
+         end_bytes_ <= earlier.end_bytes_;
 }
 
 // If this write has failed, its followers read the old data, ahead of the writes behind them.

@@ -1,5 +1,7 @@
 #include "node/session.h"
 
+#include <algorithm>
+
 namespace keel::node {
 
 void Session::copy_member_state(wire::FrameHeader& header) const {
@@ -16,6 +18,8 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   header.result = result;
   header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
+  header.backlog_block_count = std::min<std::uint64_t>(
+      context.dispatcher.get_scheduler().get_backlog_block_count(), UINT16_MAX);
   header.flags &= wire::kRequestFlags;
   if (context.is_media_slow) header.flags |= wire::kFlagSlowMedia;
   if (has_member()) {

@@ -27,6 +27,11 @@ constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 // Virtual time per nanosecond of cost at weight 1. It resolves kWeightMax to 0.1%.
 constexpr std::uint64_t kWeightScale = std::uint64_t{1} << 20;
 
+// The cost that a flow below its weighted share may use ahead of backlogged flows. Without it, each
+// of its Poisson bursts would be spread over several rounds of all of them.
+constexpr Duration kCreditPerWeight = 640us;
+constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
+
 std::uint64_t to_tag(TimePoint time) { return time.time_since_epoch().count(); }
 
 template <typename Heap>
@@ -77,6 +82,7 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   KEEL_ASSERT(flow.weight_scale_ != 0);
   const bool was_empty = flow.is_empty();
   flow.requests_.push_back(request);
+  add_queued_blocks(flow, request.block_count);
   request.arrival_index = arrival_count_++;
   // The last request carries the freshest counters, so they are charged now and not at its
   // dispatch. A flow that is already in the heaps moves at its next dispatch.
@@ -92,6 +98,7 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
 void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
   const bool was_first = &flow.requests_.front() == &request;
   flow.requests_.erase(flow.requests_.iterator_to(request));
+  add_queued_blocks(flow, -std::int64_t{request.block_count});
   if (was_first) schedule_flow(flow, now, now);
 }
 
@@ -111,7 +118,9 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
 
   while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
   if (weight_heap_.is_empty()) return nullptr;
-  virtual_time_ = weight_heap_.get_first_tag();
+  if (is_before(virtual_time_, weight_heap_.get_first_tag())) {
+    virtual_time_ = weight_heap_.get_first_tag();
+  }
   return dispatch_first_request(weight_heap_.get_first(), Phase::kWeight, now);
 }
 
@@ -122,6 +131,23 @@ TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
     time = weight_heap_.is_empty() ? std::min(time, get_first_time(limited_heap_)) : kImmediately;
   }
   return std::max(time, kImmediately);
+}
+
+void Scheduler::add_queued_blocks(Flow& flow, std::int64_t block_count) {
+  flow.queued_block_count_ += block_count;
+  if (flow.is_competing_) backlog_block_count_ += block_count;
+}
+
+void Scheduler::set_competing(Flow& flow, bool is_competing) {
+  if (flow.is_competing_) backlog_block_count_ -= flow.queued_block_count_;
+  flow.is_competing_ = is_competing;
+  if (is_competing) backlog_block_count_ += flow.queued_block_count_;
+}
+
+std::uint64_t Scheduler::get_weight_credit(const Flow& flow) const {
+  if (algorithm_ != Algorithm::kKeel) return 0;
+  return std::min(kCreditPerWeight.count() * kWeightScale,
+                  kWeightCreditMax.count() * flow.weight_scale_);
 }
 
 // Counters only ever postpone the tags of their own flow, and never its base tag.
@@ -143,6 +169,7 @@ void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& reques
 
 ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, TimePoint now) {
   ScheduledRequest& request = take_front(flow.requests_);
+  add_queued_blocks(flow, -std::int64_t{request.block_count});
   request.phase = phase;
   const std::uint32_t block_count = request.block_count;
   const TimePoint earliest_start = now - kCredit;
@@ -165,7 +192,7 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
 
   schedule_flow(flow, now, now);
   // Service that nobody competed for leaves no debt.
-  if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_;
+  if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_ + get_weight_credit(flow);
   return &request;
 }
 
@@ -175,6 +202,7 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
 // that was just served, so flows with credit take turns and yield to one that was idle. In plain
 // tag order, a burst with more credit would run to its end first. See journal/scheduler.md.
 void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now) {
+  set_competing(flow, false);
   if (flow.is_empty() || algorithm_ == Algorithm::kFifo) {
     base_heap_.remove(flow);
     shifted_heap_.remove(flow);
@@ -209,19 +237,20 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
 }
 
 void Scheduler::schedule_by_weight(Flow& flow) {
+  set_competing(flow, true);
   limited_heap_.remove(flow);
   add_weight_debt(flow, Duration::zero(), flow.requests_.front().cost);
   weight_heap_.set_tag(flow, flow.weight_tag_);
 }
 
-// Advances the weight tag by `cost`, and then keeps it between the virtual time, so that an idle
-// flow earns no credit, and a bounded number of requests of `request_cost` after it.
+// Advances the weight tag by `cost`, and then keeps it between the flow's credit before the virtual
+// time and a bounded number of requests of `request_cost` after it.
 void Scheduler::add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const {
   const Duration cost_max = kWeightDebtRequestCountMax * request_cost;
   const std::uint64_t tag =
       flow.weight_tag_ + std::min(cost, cost_max).count() * flow.weight_scale_;
-  const std::uint64_t debt = is_before(tag, virtual_time_) ? 0 : tag - virtual_time_;
-  flow.weight_tag_ = virtual_time_ + std::min(debt, cost_max.count() * flow.weight_scale_);
+  flow.weight_tag_ = std::clamp(tag, virtual_time_ - get_weight_credit(flow),
+                                virtual_time_ + cost_max.count() * flow.weight_scale_, is_before);
 }
 
 }  // namespace keel::qos

@@ -48,6 +48,8 @@ class Flow {
   friend class Scheduler;
 
   IntrusiveList<ScheduledRequest, Flow> requests_;
+  std::uint64_t queued_block_count_ = 0;
+  bool is_competing_ = false;  // Whether it is in the weight heap.
   HeapPosition base_position_;
   HeapPosition shifted_position_;
   HeapPosition weight_position_;
@@ -95,8 +97,13 @@ class Scheduler {
   ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
   TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;
+  // Returns the queued blocks that wait for other flows, and not for a limit of their own.
+  std::uint64_t get_backlog_block_count() const { return backlog_block_count_; }
 
  private:
+  void add_queued_blocks(Flow& flow, std::int64_t block_count);
+  void set_competing(Flow& flow, bool is_competing);
+  std::uint64_t get_weight_credit(const Flow& flow) const;
   void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
   void schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now);
@@ -110,7 +117,8 @@ class Scheduler {
   TagHeap<Flow, &Flow::weight_position_> weight_heap_;
   TagHeap<Flow, &Flow::limited_position_> limited_heap_;
 
-  std::uint64_t virtual_time_ = 0;  // The weight tag of the last dispatch in Phase::kWeight.
+  std::uint64_t virtual_time_ = 0;  // The highest weight tag dispatched in Phase::kWeight.
+  std::uint64_t backlog_block_count_ = 0;
   std::uint64_t arrival_count_ = 0;
   Algorithm algorithm_ = Algorithm::kKeel;
 };

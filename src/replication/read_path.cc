@@ -30,6 +30,13 @@ bool deliver_result(StripeOperation& operation, const wire::Frame& frame) {
   return true;
 }
 
+// A volume below its share is served promptly even by a saturated shard, so its own unanswered work
+// does not show the saturation. The shard's backlog does, and a read that can go elsewhere leaves
+// the shard to those that cannot, such as a degraded stripe's.
+std::uint32_t get_load(const MemberLink& link) {
+  return link.channel.get_shard_backlog() + link.channel.get_used_credit();
+}
+
 }  // namespace
 
 bool ReadPath::start_next() {
@@ -81,15 +88,14 @@ void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
   link.read_lease_end = std::max(link.read_lease_end, send_time + read_lease_);
 }
 
-// Returns the replica with the least unanswered work, and alternates between equal ones.
+// Returns the less loaded replica, and alternates between equal ones.
 MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
   preferred_slot_ ^= 1;
   MemberLink* best = nullptr;
   for (const std::uint32_t slot : {preferred_slot_, preferred_slot_ ^ 1}) {
     MemberLink& link = group_.get_link(slot);
     if (group_.pair.contains(slot) && (operation.corrupt_slot_mask_ >> slot & 1) == 0 &&
-        link.channel.has_credit() &&
-        (best == nullptr || link.channel.get_used_credit() < best->channel.get_used_credit())) {
+        link.channel.has_credit() && (best == nullptr || get_load(link) < get_load(*best))) {
       best = &link;
     }
   }

@@ -40,6 +40,10 @@ Health Channel::get_health() const {
   return is_refused_ ? Health::kGone : connection_->get_health();
 }
 
+std::uint32_t Channel::get_shard_backlog() const {
+  return connection_ == nullptr ? 0 : connection_->get_backlog();
+}
+
 void Channel::send(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data) {
   KEEL_ASSERT(is_open_);
   transmit(header, body, data);
@@ -68,7 +72,8 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   if (header.credit > used_credit_) return false;
   used_credit_ -= header.credit;
   connection_->record_reply(header.credit);
-  credit_window_ = std::clamp(header.credit_window, wire::kCreditWindowMin, wire::kCreditWindowMax);
+  credit_window_ = std::clamp<std::uint32_t>(header.credit_window, wire::kCreditWindowMin,
+                                             wire::kCreditWindowMax);
 
   const bool is_open_reply = header.type == wire::MessageType::kOpen;
   if (header.result == wire::Result::kUnknownMember ||

@@ -12,6 +12,9 @@ constexpr Duration kDisconnectSilence = 3s;
 // A connection outlives its last channel, so that consecutive syncs share it.
 constexpr Duration kLinger = 2s;
 
+// A shard that is avoided for its backlog may send no more replies, so the report expires.
+constexpr Duration kBacklogLifetime = 10ms;
+
 }  // namespace
 
 ShardConnection::ShardConnection(ConnectionPool& pool, const Endpoint& endpoint)
@@ -50,6 +53,11 @@ void ShardConnection::unregister_channel(std::uint32_t channel_id) {
   send({.type = wire::MessageType::kClose, .channel_id = channel_id});
 }
 
+std::uint32_t ShardConnection::get_backlog() const {
+  return pool_.get_timers().get_time() < backlog_time_ + kBacklogLifetime ? backlog_block_count_
+                                                                          : 0;
+}
+
 void ShardConnection::record_request(std::uint32_t credit) {
   unanswered_credit_ += credit;
   start_checks();
@@ -66,6 +74,8 @@ bool ShardConnection::on_frame(const wire::Frame& frame) {
     connect_backoff_.reset();
     return true;
   }
+  backlog_block_count_ = header.backlog_block_count;
+  backlog_time_ = pool_.get_timers().get_time();
   // The replies to a channel that has been closed or reset are dropped.
   const auto entry = channels_by_id_.find(header.channel_id);
   return entry == channels_by_id_.end() || entry->second->handle_reply(frame);

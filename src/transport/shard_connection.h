@@ -19,6 +19,7 @@ class ShardConnection final : public Connection {
   void remove_channel(Channel& channel);
 
   Health get_health() const { return health_; }
+  std::uint32_t get_backlog() const;
   bool is_established() const { return is_established_; }
   const wire::Challenge& get_challenge() const { return challenge_; }
 
@@ -51,6 +52,8 @@ class ShardConnection final : public Connection {
   bool is_established_ = false;
   wire::Challenge challenge_{};
   Health health_ = Health::kGood;
+  std::uint32_t backlog_block_count_ = 0;
+  TimePoint backlog_time_;
   FailureDetector detector_;
   std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
   Backoff connect_backoff_{20ms, 1s};

@@ -98,7 +98,9 @@ struct FrameHeader {
     qos::ServiceCounters counters{};  // Requests.
     ShardTimes shard_times;           // Replies. Zero unless the scheduler dispatched the request.
   };
-  std::uint32_t credit_window = 0;  // Replies only.
+  std::uint16_t credit_window = 0;  // Replies only.
+  // Replies only: the blocks of all volumes that compete in the shard's scheduler. It saturates.
+  std::uint16_t backlog_block_count = 0;
 };
 static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 64);
 

@@ -146,6 +146,29 @@ TEST(EngineTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvictsNo
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
 }
 
+TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
+  TestCluster cluster;
+  TestClient reader{cluster, TestCluster::make_lease(1)};  // Replicas on nodes 0 and 1.
+  reader.run(Operation::kWrite, 0, kBlockBytes, 1);
+
+  wire::Lease lease = TestCluster::make_lease(3);
+  lease.stripes = {lease.stripes.back()};  // Replicas on nodes 2 and 0.
+  wire::Capability& capability = lease.stripes[0].capability;
+  lease.volume_id = capability.volume_id = VolumeId{2};
+  capability.stripe_index = 0;
+  capability.stripe_count = 1;
+  lease.stripes[0].signature = wire::sign_capability(kSecret, capability);
+  TestClient writer{cluster, lease};
+  for (std::uint64_t block = 0; block < 4000; ++block) {
+    ASSERT_TRUE(writer.submit(Operation::kWrite, block * kBlockBytes, kBlockBytes).is_ok());
+  }
+  cluster.loop.run_for(2ms);
+
+  for (int index = 0; index < 20; ++index) reader.run(Operation::kRead, 0, kBlockBytes);
+  ASSERT_FALSE(writer.requests.back().code.has_value());
+  EXPECT_GE(cluster.get_node(1).shard->get_statistics().read_count, 17);
+}
+
 TEST(EngineTest, ARejoinCopiesOnlyTheBlocksThatChanged) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};

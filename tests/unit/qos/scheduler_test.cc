@@ -138,14 +138,28 @@ TEST_F(SchedulerTest, WeightsShareCostWhateverTheRequestSize) {
   EXPECT_NEAR(block_counts[&large], 5000, 50);
 }
 
-TEST_F(SchedulerTest, IdleFlowEarnsNoWeightCredit) {
+TEST_F(SchedulerTest, BacklogLeavesOutFlowsThatWaitForTheirLimit) {
+  Flow& limited = add_backlogged_flow({.settings = {.limit_iops = 100}}, 16);
+  serve_backlog(1005ms);
+  EXPECT_EQ(scheduler_.get_backlog_block_count(), 0);
+
+  Flow& unlimited = add_backlogged_flow({}, 3);
+  enqueue_request(limited, 16);
+  TestRequest& request = enqueue_request(unlimited, 4);
+  EXPECT_EQ(scheduler_.get_backlog_block_count(), 10);
+  scheduler_.cancel(unlimited, request, now_);
+  dispatch_request();
+  EXPECT_EQ(scheduler_.get_backlog_block_count(), 3);
+}
+
+TEST_F(SchedulerTest, IdleFlowEarnsBoundedWeightCredit) {
   Flow& late = add_flow({});
   const Flow& early = add_backlogged_flow({});
   serve_backlog(100ms);
   enqueue_request(late);
   enqueue_request(late);
   auto block_counts = serve_backlog(1ms);
-  EXPECT_NEAR(block_counts[&late], block_counts[&early], 2);
+  EXPECT_NEAR(block_counts[&late], block_counts[&early] + 640us / 5us, 2);
 }
 
 TEST_F(SchedulerTest, WeightsSurviveWrappingOfVirtualTime) {
