@@ -84,6 +84,7 @@ class Volume {
   void detach(std::chrono::milliseconds timeout = kDetachTimeout);
 
   const std::string& get_name() const;
+  // It rises during polling, within a second of a resize.
   std::uint64_t get_size_bytes() const;
   VolumeQos get_qos() const;
   VolumeStatistics get_statistics() const;

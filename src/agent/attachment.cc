@@ -6,13 +6,20 @@ Attachment::Attachment(Core& core, const AttachmentRecord& record,
                        const std::filesystem::path& socket_path)
     : core_(core), record_(record) {
   core_.run([&] {
-    volume_ = std::make_unique<ExportedVolume>(core, record, socket_path);
+    volume_ = std::make_unique<ExportedVolume>(core, record, socket_path, size_bytes_);
     attach_completion_ = volume_->get_attach_completion();
   });
 }
 
+void Attachment::save_size(const StateStore& state_store) {
+  record_.size_bytes = size_bytes_;
+  state_store.save_record(record_);
+  recorded_size_bytes_ = record_.size_bytes;
+}
+
 void Attachment::hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease) {
   needs_lease_ = false;
+  record_.lease_epoch = lease.lease_epoch;
   core_.run([&] {
     if (volume_) volume_->hold_lease(lease_manager, lease);
   });

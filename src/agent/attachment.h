@@ -17,8 +17,11 @@ class Attachment {
   Attachment(Core& core, const AttachmentRecord& record, const std::filesystem::path& socket_path);
   ~Attachment() { close(); }
 
-  // The record that it was constructed from.
+  // Only its volume_name and volume_id may be read while another thread changes the attachment.
   const AttachmentRecord& get_record() const { return record_; }
+  // Returns whether the volume has grown beyond the size in the record.
+  bool has_grown() const { return size_bytes_ != recorded_size_bytes_; }
+  void save_size(const StateStore& state_store);
 
   // Whether neither hold_lease, fence nor close has been called.
   bool needs_lease() const { return needs_lease_; }
@@ -38,6 +41,8 @@ class Attachment {
  private:
   Core& core_;
   AttachmentRecord record_;
+  std::atomic<std::uint64_t> size_bytes_{record_.size_bytes};
+  std::atomic<std::uint64_t> recorded_size_bytes_{record_.size_bytes};
   std::atomic<bool> needs_lease_{true};
   std::shared_future<void> attach_completion_;
   std::unique_ptr<ExportedVolume> volume_;  // Belongs to the core's thread.

@@ -22,6 +22,8 @@ std::filesystem::path create_socket_directory(const std::filesystem::path& direc
   return absolute(directory);
 }
 
+constexpr Duration kSizeCheckInterval = 250ms;
+
 // Also keeps the calling thread, and the threads that it starts later, off the cores' CPUs.
 std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
   const bool is_pinned = !config.cpus.empty();
@@ -73,8 +75,8 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       lease_manager_(control_client_),
       attachment_counts_(cores_.size()) {
   for (const AttachmentRecord& record : state_store_.load_records()) add_attachment(record);
-  resume_thread_ =
-      std::jthread([this](const std::stop_token& stop_token) { resume_attachments(stop_token); });
+  background_thread_ =
+      std::jthread([this](const std::stop_token& stop_token) { resume_attachments(stop_token); save_sizes(stop_token); });
 }
 
 AttachmentInfo AttachmentManager::attach_volume(const std::string& volume_name, bool force) {
@@ -130,7 +132,7 @@ std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
 }
 
 void AttachmentManager::stop() {
-  resume_thread_.request_stop();
+  background_thread_.request_stop();
   control_client_.cancel_calls();
   for (const auto& attachment : get_attachments()) {
     const VolumeLock lock(*this, attachment->get_record().volume_name);
@@ -256,6 +258,23 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
   attachment.hold_lease(lease_manager_, *lease);
   spdlog::info("resumed volume \"{}\" with lease_epoch={}", record.volume_name,
                to_integer(lease->lease_epoch));
+}
+
+void AttachmentManager::save_sizes(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    for (const auto& attachment : get_attachments()) {
+      if (!attachment->has_grown()) continue;
+      const std::string& volume_name = attachment->get_record().volume_name;
+      try {
+        const VolumeLock lock(*this, volume_name);
+        if (find_attachment(volume_name) == attachment) attachment->save_size(state_store_);
+      } catch (const Error& error) {
+        spdlog::warn("cannot record the size of volume \"{}\": {}", volume_name, error.what());
+      }
+    }
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, kSizeCheckInterval, [] { return false; });
+  }
 }
 
 }  // namespace keel::agent

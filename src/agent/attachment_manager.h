@@ -47,6 +47,8 @@ class AttachmentManager {
 
   void resume_attachments(const std::stop_token& stop_token);
   void resume_attachment(Attachment& attachment);
+  // A restarted agent exports the recorded sizes, and a client that reconnects needs the current.
+  void save_sizes(const std::stop_token& stop_token);
 
   std::filesystem::path socket_directory_;
   StateStore state_store_;
@@ -66,7 +68,7 @@ class AttachmentManager {
   std::map<std::string, Entry> entries_;
   std::vector<std::size_t> attachment_counts_;  // By core.
 
-  std::jthread resume_thread_;
+  std::jthread background_thread_;
 };
 
 }  // namespace keel::agent

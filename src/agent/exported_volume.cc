@@ -15,8 +15,8 @@ constexpr Duration kDetachTimeout = 5s;
 }  // namespace
 
 ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
-                               const std::filesystem::path& socket_path)
-    : core_(core),
+                               const std::filesystem::path& socket_path, std::atomic<std::uint64_t>& size_bytes)
+    : core_(core), shared_size_bytes_(size_bytes),
       info_{.volume_name = record.volume_name,
             .uri = format_uri(socket_path),
             .size_bytes = record.size_bytes,
@@ -25,7 +25,6 @@ ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
               core.get_reactor().listen_unix(socket_path)) {}
 
 void ExportedVolume::hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease) {
-  info_.size_bytes = lease.size_bytes;
   held_volume_.emplace(lease_manager, core_.get_reactor(), core_.get_engine(), lease,
                        client::VolumeOptions{}, [this] { handle_lease_change(); });
   handle_lease_change();
@@ -52,6 +51,7 @@ Status ExportedVolume::submit(Request& request) {
 }
 
 void ExportedVolume::handle_lease_change() {
+  shared_size_bytes_ = info_.size_bytes = held_volume_->get_size_bytes();
   const client::VolumeState state = held_volume_->get_state();
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
   if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);

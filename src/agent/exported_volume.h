@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <future>
 #include <optional>
@@ -16,9 +17,9 @@ namespace keel::agent {
 // requests wait. Only the thread of `core` may construct, use and destroy it.
 class ExportedVolume final : private nbd::Volume {
  public:
-  // Throws Error if it cannot listen on `socket_path`.
+  // Throws Error if it cannot listen on `socket_path`. It stores each new size in `size_bytes`.
   ExportedVolume(Core& core, const AttachmentRecord& record,
-                 const std::filesystem::path& socket_path);
+                 const std::filesystem::path& socket_path, std::atomic<std::uint64_t>& size_bytes);
 
   // Call at most one of these, once.
   void hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease);
@@ -41,6 +42,7 @@ class ExportedVolume final : private nbd::Volume {
   void set_state(AttachmentState state);
 
   Core& core_;
+  std::atomic<std::uint64_t>& shared_size_bytes_;
   AttachmentInfo info_;
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};

@@ -14,12 +14,32 @@ namespace {
 
 using control::VolumeInfo;
 
+// A holder confirms an update with its next report, in less than a second.
+constexpr Duration kConfirmationTimeout = 3s;
+
 std::string format_holder(const VolumeInfo& volume) {
   return volume.holder.value_or("-") + (volume.is_held_for_repair ? " (repair)" : "");
 }
 
 std::string format_bandwidth(const VolumeInfo& volume) {
   return config::format_size(volume.qos.limit_bytes_per_second) + "/s";
+}
+
+std::string format_pending_update(const VolumeInfo& volume) {
+  if (!volume.pending_allocation) return "the holder has not confirmed the latest update";
+  return fmt::format("{} and a reservation of {} IOPS apply once stripes have moved",
+                     config::format_size(volume.pending_allocation->size_bytes),
+                     format_count(volume.pending_allocation->reservation_iops));
+}
+
+std::string format_tier(const VolumeInfo& volume) {
+  std::vector<std::string_view> names;
+  if (volume.overrides.reservation_iops) names.emplace_back("reservation");
+  if (volume.overrides.limit_iops) names.emplace_back("IOPS limit");
+  if (volume.overrides.limit_bytes_per_second) names.emplace_back("bandwidth limit");
+  if (volume.overrides.weight) names.emplace_back("weight");
+  if (names.empty()) return volume.tier;
+  return fmt::format("{} (overridden: {})", volume.tier, fmt::join(names, ", "));
 }
 
 void print_stripes(const VolumeInfo& volume) {
@@ -38,19 +58,21 @@ void print_stripes(const VolumeInfo& volume) {
 
 void print_volume(const VolumeInfo& volume, Format format) {
   if (format == Format::kJson) return print_control_json(volume);
-  print_table({{"Name:", volume.name},
+  std::vector<Row> rows{{"Name:", volume.name},
                {"ID:", fmt::format("{:016x}", to_integer(volume.volume_id))},
                {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
                                      format_count(volume.size_bytes))},
-               {"Tier:", volume.tier},
+               {"Tier:", format_tier(volume)},
                {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
                {"Limits:", fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops),
                                        format_bandwidth(volume))},
                {"Weight:", format_count(volume.qos.weight)},
                {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
                {"Health:", std::string{to_string(volume.health)}},
-               {"Attached to:", format_holder(volume)},
-               {}});
+               {"Attached to:", format_holder(volume)}};
+  if (volume.is_update_pending) rows.push_back({"Pending:", format_pending_update(volume)});
+  rows.emplace_back();
+  print_table(rows);
   print_stripes(volume);
 }
 
@@ -82,6 +104,40 @@ CLI::App& add_volume_command(CLI::App& group, const std::string& command_name,
   return command;
 }
 
+void add_size_option(CLI::App& command, auto& size_bytes) {
+  add_parsed_option(command, "--size", size_bytes, config::parse_size,
+                    "Such as 50GiB, up to 16TiB; units are powers of 1024")
+      ->type_name("SIZE")
+      ->required();
+}
+
+// Adds --tier and its overrides. `on_reset` receives each rate that is given as "tier".
+void add_rate_options(CLI::App& command, auto& request, const std::function<void(control::Rate)>& on_reset) {
+  const auto add_rate = [&](const std::string& name, control::Rate rate, std::optional<std::uint64_t>& value,
+                            auto parse_value, const std::string& description) {
+    const auto parse = [=](const std::string& text) -> std::optional<std::uint64_t> {
+      if (text != "tier") return parse_value(text);
+      on_reset(rate);
+      return std::nullopt;
+    };
+    return add_parsed_option(command, name, value, parse, description)->type_name("N");
+  };
+  const auto make_parser = [](std::uint64_t minimum, std::uint64_t maximum) {
+    return [=](const std::string& text) { return parse_decimal(text, minimum, maximum); };
+  };
+  using control::Rate;
+  command.add_option("--tier", request.tier,
+                     "standard, performance, premium or a configured tier; sets the rates");
+  add_rate("--reservation-iops", Rate::kReservationIops, request.reservation_iops,
+           make_parser(0, qos::kLimitIopsMax), "Guaranteed 4 KiB requests per second");
+  add_rate("--limit-iops", Rate::kLimitIops, request.limit_iops, make_parser(1, qos::kLimitIopsMax),
+           "Cap on requests per second");
+  add_rate("--limit-bandwidth", Rate::kLimitBytesPerSecond, request.limit_bytes_per_second,
+           config::parse_bandwidth, "Cap on bytes per second, such as 200MiB")->type_name("SIZE");
+  add_rate("--weight", Rate::kWeight, request.weight, make_parser(1, qos::kWeightMax),
+           "Share of the spare capacity, from 1 to 1000");
+}
+
 void add_create_command(CLI::App& group) {
   const auto request = std::make_shared<control::CreateVolumeRequest>();
   CLI::App& command = add_volume_command(
@@ -89,23 +145,56 @@ void add_create_command(CLI::App& group) {
         request->name = name;
         print_volume(connect_to_controllers().create_volume(*request), format);
       });
-  add_parsed_option(command, "--size", request->size_bytes, config::parse_size,
-                    "Such as 50GiB, up to 16TiB; units are powers of 1024")
-      ->type_name("SIZE")
-      ->required();
-  command.add_option("--tier", request->tier,
-                     "standard, performance, premium or a configured tier; sets the rates");
-  add_integer_option(command, "--reservation-iops", request->reservation_iops, 0,
-                     qos::kLimitIopsMax, "Guaranteed 4 KiB requests per second");
-  add_integer_option(command, "--limit-iops", request->limit_iops, 1, qos::kLimitIopsMax,
-                     "Cap on requests per second");
-  add_parsed_option(command, "--limit-bandwidth", request->limit_bytes_per_second,
-                    config::parse_bandwidth, "Cap on bytes per second, such as 200MiB")
-      ->type_name("SIZE");
-  add_integer_option(command, "--weight", request->weight, 1, qos::kWeightMax,
-                     "Share of the spare capacity, from 1 to 1000");
+  add_size_option(command, request->size_bytes);
+  add_rate_options(command, *request, [](control::Rate) {});
   add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
                      "From 1 to 32; the default follows the size and the caps");
+}
+
+struct UpdateOptions {
+  control::UpdateVolumeRequest request;
+  std::optional<Duration> timeout;
+};
+
+void update_volume(const UpdateOptions& options, Format format) {
+  VolumeInfo volume = connect_to_controllers().update_volume(options.request);
+  if (volume.is_update_pending) {
+    poll_controllers(options.timeout.value_or(kConfirmationTimeout), [&](control::ControlClient& client) {
+      volume = client.get_volume(options.request.name);
+      return !volume.is_update_pending;
+    });
+  }
+  print_volume(volume, format);
+  if (!options.timeout || !volume.is_update_pending) return;
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("the update is accepted, but still pending after {}: {}",
+                          config::format_duration(*options.timeout), format_pending_update(volume)));
+}
+
+// Returns the group for the command's settings, of which at least one is required.
+CLI::App& add_changing_command(CLI::App& group, const std::string& command_name, const std::string& description,
+                               const std::shared_ptr<UpdateOptions>& options) {
+  CLI::App& command = add_volume_command(group, command_name, description,
+                                         [options](const std::string& name, Format format) {
+                                           options->request.name = name;
+                                           update_volume(*options, format);
+                                         });
+  add_seconds_option(command, "--wait", options->timeout, "Wait until the change is in effect, or fail");
+  return *command.add_option_group("Settings")->require_option();
+}
+
+void add_update_command(CLI::App& group) {
+  const auto options = std::make_shared<UpdateOptions>();
+  control::UpdateVolumeRequest& request = options->request;
+  CLI::App& settings = add_changing_command(
+      group, "update", "Change a volume's tier or rates; the value \"tier\" removes an override", options);
+  add_rate_options(settings, request, [&request](control::Rate rate) { request.reset_rates.push_back(rate); });
+}
+
+void add_resize_command(CLI::App& group) {
+  const auto options = std::make_shared<UpdateOptions>();
+  add_size_option(add_changing_command(group, "resize", "Grow a volume, also while it is attached", options),
+                  options->request.size_bytes);
 }
 
 void add_attach_command(CLI::App& group) {
@@ -123,8 +212,10 @@ void add_attach_command(CLI::App& group) {
 }  // namespace
 
 void add_volume_commands(CLI::App& app) {
-  CLI::App& group = add_group(app, "volume", "Create, attach, inspect and delete volumes");
+  CLI::App& group = add_group(app, "volume", "Create, attach, inspect, change and delete volumes");
   add_create_command(group);
+  add_update_command(group);
+  add_resize_command(group);
   add_attach_command(group);
   add_volume_command(group, "detach", "Close a volume's NBD export and release its lease",
                      [](const std::string& name, Format format) {

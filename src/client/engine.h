@@ -41,7 +41,7 @@ class VolumeObserver {
  public:
   virtual ~VolumeObserver() = default;
 
-  // The volume's state or its report changed. Called from Engine::poll. It must not destroy the
+  // The volume's state, size or report changed. Called from Engine::poll. It must not destroy the
   // volume.
   virtual void on_volume_change() = 0;
 };
@@ -67,6 +67,8 @@ class AttachedVolume {
   virtual void start_detach(Duration timeout) = 0;
 
   virtual VolumeState get_state() const = 0;
+  // It rises once the grants of all stripes have a larger size.
+  virtual std::uint64_t get_size_bytes() const = 0;
   virtual VolumeStatistics get_statistics() const = 0;
   // Describes the requests that have completed since the previous call.
   virtual TailLatency take_tail_latency() = 0;

@@ -23,6 +23,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
                   std::deque<replication::Holder>& holders, VolumeAccounting& accounting);
   ~RequestPipeline() override;
 
+  std::uint64_t get_size_bytes() const { return size_bytes_; }
+  void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
   void set_settings(const qos::Settings& settings);
   // While writes wait for space indefinitely, other requests may overtake them.
   void set_writes_blocked(bool are_writes_blocked);
@@ -55,7 +57,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::deque<replication::Holder>& holders_;
   VolumeAccounting& accounting_;
   const VolumeOptions options_;
-  const std::uint64_t size_bytes_;
+  std::uint64_t size_bytes_;
   // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.
   const std::uint32_t active_block_count_max_;
 

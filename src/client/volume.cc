@@ -18,6 +18,7 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
       observer_(observer),
       timer_([this] { step(); }),
       pipeline_(context, lease, options, holders_, accounting_),
+      granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
       report_{.volume_id = lease.volume_id, .lease_epoch = lease.lease_epoch} {
   HolderObserver& holder_observer = *this;
   for (const wire::StripeGrant& grant : lease.stripes) {
@@ -58,6 +59,10 @@ void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
       continue;
     }
     holders_[capability.stripe_index].update_grant(grant);
+    if (grant.volume_size_bytes > granted_sizes_bytes_[capability.stripe_index]) {
+      granted_sizes_bytes_[capability.stripe_index] = grant.volume_size_bytes;
+      on_stripe_change();
+    }
     if (capability.issued_revision > settings_revision_) {
       settings_revision_ = capability.issued_revision;
       pipeline_.set_settings(capability.qos);
@@ -83,7 +88,10 @@ void LeasedVolume::step() {
   }
   pipeline_.set_writes_blocked(std::ranges::any_of(holders_, &Holder::is_witness_full));
   const bool has_report_changed = update_report();
-  if (std::exchange(notified_state_, state_) != state_ || has_report_changed) {
+  const std::uint64_t size_bytes = std::ranges::min(granted_sizes_bytes_);
+  const bool has_grown = size_bytes > pipeline_.get_size_bytes();
+  pipeline_.set_size_bytes(size_bytes);
+  if (std::exchange(notified_state_, state_) != state_ || has_report_changed || has_grown) {
     observer_.on_volume_change();
   }
 }

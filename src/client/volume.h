@@ -16,6 +16,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   Status submit(Request& request) override;
   void start_detach(Duration timeout) override;
   VolumeState get_state() const override { return state_; }
+  std::uint64_t get_size_bytes() const override { return pipeline_.get_size_bytes(); }
   VolumeStatistics get_statistics() const override;
   TailLatency take_tail_latency() override { return accounting_.take_tail_latency(); }
   wire::LeaseReport get_report() const override { return report_; }
@@ -45,6 +46,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeState notified_state_ = VolumeState::kAttaching;
   bool is_fenced_ = false;
   Revision settings_revision_{};
+  std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
   Duration detach_timeout_{};
   std::optional<TimePoint> detach_deadline_;
   bool is_flushing_ = false;

@@ -113,6 +113,12 @@ VolumeInfo ControlClient::create_volume(CreateVolumeRequest request) {
   return transport_->post_json<VolumeInfo>(kVolumesPath, request);
 }
 
+VolumeInfo ControlClient::update_volume(UpdateVolumeRequest request) {
+  validate_name("volume name", request.name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  return transport_->post_json<VolumeInfo>(kUpdatePath, request);
+}
+
 VolumeInfo ControlClient::get_volume(const std::string& name) {
   validate_name("volume name", name);
   return transport_->get_json<VolumeInfo>(kVolumePath, {{"name", name}});

@@ -37,6 +37,9 @@ class ControlClient {
 
   // Throws kConflict if the name exists, and kInsufficientCapacity if admission refuses.
   VolumeInfo create_volume(CreateVolumeRequest request);
+  // Throws kInsufficientCapacity if admission refuses, and kConflict for an increase while another
+  // is pending.
+  VolumeInfo update_volume(UpdateVolumeRequest request);
   VolumeInfo get_volume(const std::string& name);
   VolumePage list_volume_page(const std::string& start_after,
                               std::uint32_t volume_count_max = kPageVolumeCountMax);

@@ -7,23 +7,25 @@
 namespace keel::control {
 
 KEEL_JSON_ENUMERATORS(Health, "clean", "unconfirmed", "degraded", "unavailable");
+KEEL_JSON_ENUMERATORS(Rate, "reservation_iops", "limit_iops", "limit_bytes_per_second", "weight");
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 KEEL_JSON_ENUMERATORS(store::MemberRole, "replica", "witness");
 
-KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us);
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, stripe_count, request_id);
+KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
+                 limit_bytes_per_second, weight, reset_rates, request_id);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, volume_id, size_bytes, tier, qos, p99_budget_us, stripe_count,
-                 health, holder, is_held_for_repair, lease_epoch, stripes);
+                 health, holder, is_held_for_repair, lease_epoch, overrides, pending_allocation, is_update_pending, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
 KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
                  stripe_count, replaced_slot, volume_block_count, qos, members);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
-                 needs_inspection);
+                 needs_inspection, volume_size_bytes);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version);
@@ -52,12 +54,18 @@ KEEL_JSON_FIELDS(NodeSelector, name);
 KEEL_JSON_FIELDS(ErrorBody, code, message);
 
 template <>
+inline constexpr bool kRejectsUnknownKeys<UpdateVolumeRequest> = true;
+template <>
 inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
 
 std::string_view to_string(Health health) {
   return JsonEnumerators<Health>::kNames.at(to_integer(health));
+}
+
+std::string_view to_string(Rate rate) {
+  return JsonEnumerators<Rate>::kNames.at(to_integer(rate));
 }
 
 std::string_view to_string(SlotRole role) {
@@ -70,6 +78,7 @@ std::string_view to_string(NodeState state) {
 
 KEEL_JSON_INSTANTIATE(std::vector<Tier>);
 KEEL_JSON_INSTANTIATE(CreateVolumeRequest);
+KEEL_JSON_INSTANTIATE(UpdateVolumeRequest);
 KEEL_JSON_INSTANTIATE(VolumeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<VolumeInfo>);
 KEEL_JSON_INSTANTIATE(VolumePage);

@@ -13,6 +13,9 @@ KEEL_JSON_ENUMERATORS(qos::Algorithm, "keel", "dmclock", "mclock", "fifo");
 
 KEEL_JSON_FIELDS(qos::Settings, reservation_iops, limit_iops, limit_bytes_per_second, weight,
                  algorithm);
+KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us);
+KEEL_JSON_FIELDS(RateOverrides, reservation_iops, limit_iops, limit_bytes_per_second, weight);
+KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(node::ShardStatistics, connection_count, read_count, write_count, busy_count,
                  synced_bytes, sync_sent_bytes, forwarded_bytes, scrubbed_bytes,
                  repaired_block_count, corrupt_member_ids);

@@ -13,6 +13,7 @@ namespace keel::control {
 inline constexpr char kTiersPath[] = "/v1/tiers";
 inline constexpr char kVolumesPath[] = "/v1/volumes";
 inline constexpr char kVolumePath[] = "/v1/volume";
+inline constexpr char kUpdatePath[] = "/v1/volume/update";
 inline constexpr char kAttachPath[] = "/v1/leases/attach";
 inline constexpr char kReportPath[] = "/v1/leases/report";
 inline constexpr char kDetachPath[] = "/v1/leases/detach";

@@ -40,6 +40,42 @@ struct CreateVolumeRequest {
   std::optional<std::string> request_id;
 };
 
+// The rates that a volume can override.
+enum class Rate : std::uint8_t { kReservationIops, kLimitIops, kLimitBytesPerSecond, kWeight };
+
+std::string_view to_string(Rate rate);
+
+struct RateOverrides {
+  std::optional<std::uint64_t> reservation_iops;
+  std::optional<std::uint64_t> limit_iops;
+  std::optional<std::uint64_t> limit_bytes_per_second;
+  std::optional<std::uint64_t> weight;
+
+  bool operator==(const RateOverrides&) const = default;
+};
+
+// Absent fields stay as they are, so overrides outlive a change of tier.
+struct UpdateVolumeRequest {
+  std::string name;
+  std::optional<std::uint64_t> size_bytes;  // At least the current size.
+  std::optional<std::string> tier;
+  std::optional<std::uint64_t> reservation_iops;
+  std::optional<std::uint64_t> limit_iops;
+  std::optional<std::uint64_t> limit_bytes_per_second;
+  std::optional<std::uint64_t> weight;
+  std::vector<Rate> reset_rates;  // Overrides to remove, so that the tier's values apply.
+  // A repeated request with the same value changes nothing. ControlClient chooses one if absent.
+  std::optional<std::string> request_id;
+};
+
+// The settings of a volume that admission books.
+struct Allocation {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t reservation_iops = 0;
+
+  bool operator==(const Allocation&) const = default;
+};
+
 // From the best to the worst. A volume has the health of its worst stripe.
 enum class Health : std::uint8_t {
   kClean,
@@ -85,6 +121,11 @@ struct VolumeInfo {
   std::optional<std::string> holder;  // Absent while the volume is detached.
   bool is_held_for_repair = false;    // A controller has the lease, and any attach preempts it.
   LeaseEpoch lease_epoch{};
+  RateOverrides overrides;
+  // An increase that is admitted, and takes effect once members have moved to stores with room.
+  std::optional<Allocation> pending_allocation;
+  // There is a pending_allocation, or the holder has not confirmed the latest update.
+  bool is_update_pending = false;
   std::vector<StripeInfo> stripes;  // Empty in a VolumePage.
 };
 

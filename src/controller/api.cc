@@ -9,6 +9,7 @@
 #include "controller/logic/leases.h"
 #include "controller/logic/nodes.h"
 #include "controller/logic/status.h"
+#include "controller/logic/volume_update.h"
 #include "controller/logic/volumes.h"
 #include "keel/status.h"
 
@@ -51,6 +52,7 @@ std::vector<Route> Api::get_routes() {
       {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this)},
       {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this)},
       {kGet, kVolumePath, std::bind_front(&Api::show_volume, this)},
+      {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this)},
       {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this)},
       {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this)},
       {kPost, kReportPath, std::bind_front(&Api::report_leases, this)},
@@ -73,6 +75,14 @@ std::string Api::create_volume(const ApiRequest& request) {
   return execute_request([&](const Context& context) { return plan_create(context, creation); },
                          [&](const Context& context) {
                            return describe_volume(context, context.state.get_volume(creation.name));
+                         });
+}
+
+std::string Api::update_volume(const ApiRequest& request) {
+  const auto update = decode_identified_request<control::UpdateVolumeRequest>(request);
+  return execute_request([&](const Context& context) { return plan_update(context, update); },
+                         [&](const Context& context) {
+                           return describe_volume(context, context.state.get_volume(update.name));
                          });
 }
 

@@ -18,6 +18,7 @@ class Api {
 
  private:
   std::string create_volume(const ApiRequest& request);
+  std::string update_volume(const ApiRequest& request);
   std::string show_volume(const ApiRequest& request);
   std::string list_volume_page(const ApiRequest& request);
   std::string delete_volume(const ApiRequest& request);

@@ -1,8 +1,10 @@
 #include <absl/algorithm/container.h>
 
+#include <set>
+
 #include "config/table.h"
 #include "controller/controller_daemon.h"
-#include "controller/logic/volumes.h"
+#include "controller/logic/volume_settings.h"
 #include "keel/status.h"
 #include "wire/cluster_secret.h"
 

@@ -26,14 +26,14 @@ namespace keel::control {
 
 KEEL_JSON_ENUMERATORS(controller::HolderKind, "none", "client", "repair");
 
-KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost);
+KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
                  is_clean, is_available);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
-                 attach_request_ids, report_number, confirmed_revision, is_report_requested);
-KEEL_JSON_FIELDS(controller::VolumeRecord, name, volume_id, size_bytes, tier, qos, p99_budget_us,
-                 volume_key, create_request_id, lease, stripes);
+                 attach_request_ids, report_number, confirmed_revision, is_report_requested, unconfirmed_update_revision);
+KEEL_JSON_FIELDS(controller::VolumeRecord, name, volume_id, size_bytes, tier, qos,
+                 volume_key, create_request_id, overrides, update_request_ids, interim_allocation, lease, stripes);
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores);

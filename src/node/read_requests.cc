@@ -42,7 +42,7 @@ bool ReadRequest::parse_block_indexes(const wire::Frame& frame) {
   after_sequence_ = body.after_sequence;
   read_.block_count = count;
   const std::span indexes{read_.block_indexes.data(), count};
-  return reader.read_array(indexes) && indexes.back() < session_->stripe_block_count &&
+  return reader.read_array(indexes) && indexes.back() < kStripeBlockCountMax &&
          std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end();
 }
 
@@ -99,8 +99,11 @@ void ReadRequest::send_blocks() {
 
 void ListRequest::start(const wire::Frame& frame) {
   const auto body = wire::read_body<wire::ListRequest>(frame);
-  const bool is_valid = body && body->first_block < body->end_block &&
-                        body->end_block <= session_->stripe_block_count;
+  // A sync may have started before the volume grew, so the size does not bound pulls.
+  const std::uint64_t end_block_max =
+      header_.type == MessageType::kList ? session_->stripe_block_count : kStripeBlockCountMax;
+  const bool is_valid =
+      body && body->first_block < body->end_block && body->end_block <= end_block_max;
   if (!admit(is_valid, 1)) return;
   after_sequence = body->after_sequence;
   first_block = body->first_block;

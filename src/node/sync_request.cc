@@ -25,7 +25,7 @@ void SyncRequest::advance() {
   pull_missing_blocks();
   if (is_source_listing_ || has_local_listing_ || missing_blocks_.size() > kMissingBlockCountLow)
     return;
-  if (!source_extents_.empty() || listed_end_ < session_->stripe_block_count)
+  if (!source_extents_.empty() || listed_end_ < kStripeBlockCountMax)
     return start_next_listing();
   if (is_pulling()) return;
 
@@ -39,8 +39,10 @@ void SyncRequest::on_commit() {
   request_step();
 }
 
+// The sync advances to the source's settled_through, which may cover writes beyond the size in the
+// sync's capability if the volume has grown since.
 wire::ListRequest SyncRequest::make_list_request() const {
-  return {after_sequence_, listed_end_, session_->stripe_block_count};
+  return {after_sequence_, listed_end_, kStripeBlockCountMax};
 }
 
 void SyncRequest::start_next_listing() {

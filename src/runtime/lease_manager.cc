@@ -48,7 +48,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
                                  public std::enable_shared_from_this<Holder> {
  public:
   Holder(LeaseManager& manager, const wire::Lease& lease, std::function<void()> on_change)
-      : manager_(manager), size_bytes_(lease.size_bytes), on_change_(std::move(on_change)) {
+      : manager_(manager), on_change_(std::move(on_change)) {
     record_grants(lease.stripes);
   }
 
@@ -66,7 +66,6 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   }
 
   client::AttachedVolume& get_volume() const { return *volume_; }
-  std::uint64_t get_size_bytes() const { return size_bytes_; }
   const qos::Settings& get_qos() const { return qos_; }
 
   void start_detach(Duration timeout, DetachCallback on_detached) {
@@ -84,6 +83,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
     } else {
       record_grants(update.grants);
       volume_->update_grants(update.grants);
+      on_volume_change();  // The next report confirms the grants.
     }
   }
 
@@ -130,7 +130,6 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   }
 
   LeaseManager& manager_;
-  std::uint64_t size_bytes_;
   qos::Settings qos_;
   Revision grants_revision_{};
   std::function<void()> on_change_;
@@ -174,7 +173,7 @@ VolumeStatistics HeldVolume::get_statistics() const {
 
 wire::LeaseReport HeldVolume::get_report() const { return holder_->get_volume().get_report(); }
 
-std::uint64_t HeldVolume::get_size_bytes() const { return holder_->get_size_bytes(); }
+std::uint64_t HeldVolume::get_size_bytes() const { return holder_->get_volume().get_size_bytes(); }
 
 const qos::Settings& HeldVolume::get_qos() const { return holder_->get_qos(); }
 

@@ -26,9 +26,9 @@ namespace keel::runtime {
 class LeaseReleaser;
 class LeaseReporter;
 
-// Reports all leases of a process from its own thread, in batches: about every second, at once when
-// a report changes, and with exponential backoff and full jitter while no controller answers. It
-// returns grants and fencing through Reactor::post. A reactor thread shares only constant-time
+// Reports all leases of a process from its own thread, in batches: more than once a second, at once
+// when a report changes, and with exponential backoff and full jitter while no controller answers.
+// It returns grants and fencing through Reactor::post. A reactor thread shares only constant-time
 // critical sections with it, and none on the I/O path.
 class LeaseManager {
  public:
@@ -55,8 +55,8 @@ class HeldVolume {
   // the reason why no controller confirmed the release.
   using DetachCallback = std::function<void(const std::optional<Error>& error)>;
 
-  // `on_change`, if set, is called after get_state() or get_report() has changed. The manager, the
-  // reactor and the engine must outlive this object.
+  // `on_change`, if set, is called after the state, the size or the report has changed. The
+  // manager, the reactor and the engine must outlive this object.
   HeldVolume(LeaseManager& manager, reactor::Reactor& reactor, client::Engine& engine,
              const wire::Lease& lease, const client::VolumeOptions& options,
              std::function<void()> on_change = {});

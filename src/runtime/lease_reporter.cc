@@ -10,9 +10,10 @@
 namespace keel::runtime {
 namespace {
 
-// The period is jittered, so that holders that started together do not report together.
-constexpr Duration kPeriodMin = 750ms;
-constexpr Duration kPeriodMax = 1250ms;
+// The period is jittered, so that holders that started together do not report together. It
+// bounds the time until a change of a volume's settings takes effect.
+constexpr Duration kPeriodMin = 550ms;
+constexpr Duration kPeriodMax = 750ms;
 // The failure of one node changes the reports of many volumes. This pause batches them.
 constexpr Duration kCallGap = 10ms;
 constexpr Duration kBackoffMin = 200ms;
@@ -133,6 +134,7 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
     control::LeaseUpdate& update = updates[index];
     Entry& entry = entries_.at(listeners[index]);
     entry.is_changed = false;
+    entry.report.report.stripes.clear();  // They are recorded, so repetitions omit them.
     entry.report.grants_revision =
         control::get_grants_revision(update.grants, entry.report.grants_revision);
     if (update.is_fenced || !update.grants.empty()) {

@@ -22,6 +22,8 @@ struct StripeGrant {
   std::uint64_t membership_version = 0;
   // The controller has heard that a member holds corrupt blocks. An idle holder then contacts it.
   bool needs_inspection = false;
+  // It never decreases. The holder may use it once the grants of all stripes have it.
+  std::uint64_t volume_size_bytes = 0;
 
   bool operator==(const StripeGrant&) const = default;
 };

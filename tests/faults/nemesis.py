@@ -10,7 +10,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import TIMEOUT_SECONDS, run_command, wait_until
+from harness import KIB, TIMEOUT_SECONDS, run_command, wait_until
 from workload import run_recorder_command
 
 
@@ -27,6 +27,8 @@ class Nemesis:
     def __init__(self, cluster, volumes, seed, repair_delay_seconds):
         self.cluster = cluster
         self.volumes = volumes
+        self.volume_sizes = {volume["name"]: volume["size_bytes"]
+                             for volume in cluster.query_json("volume", "list")}
         self.generator = random.Random(seed)
         self.repair_delay_seconds = repair_delay_seconds
         self.fault_counts = collections.Counter()
@@ -41,7 +43,8 @@ class Nemesis:
         self.other_faults = {
             self.kill_agent: 3, self.pause_agent: 2, self.kill_control_process: 3,
             self.pause_control_process: 2, self.kill_group: 2, self.pause_group: 1,
-            self.force_takeover: 5, self.move_volume: 2, self.drain_node: 2}
+            self.force_takeover: 5, self.move_volume: 2, self.drain_node: 2,
+            self.change_rates: 2, self.grow_volume: 2}
         if cluster.network:
             self.node_faults[self.isolate_node] = 4
             self.other_faults |= {self.isolate_process: 3, self.cut_links: 4, self.split_cluster: 2}
@@ -284,6 +287,23 @@ class Nemesis:
             host = self.generator.randrange(2)
             self.count_fault("move_volume", volume.name, "to", self.cluster.agents[host])
             self.commands.append(self.executor.submit(self.attach_volume, volume, host, False))
+
+    def change_rates(self):
+        volume = self.generator.choice(self.volumes)
+        flags = [f"--limit-iops={self.generator.choice([500, 5000, 10_000_000])}",
+                 f"--weight={self.generator.choice(['tier', 1000])}",
+                 f"--reservation-iops={self.generator.choice([0, 10])}"]
+        self.count_fault("change_rates", volume.name, *flags)
+        self.commands.append(
+            self.executor.submit(self.repeat_keel, "volume", "update", volume.name, *flags))
+
+    def grow_volume(self):
+        for volume in self.choose_targets(self.volumes):
+            self.volume_sizes[volume.name] += self.generator.choice([4, 68, 1024]) * KIB
+            size_flag = f"--size={self.volume_sizes[volume.name]}"
+            self.count_fault("grow_volume", volume.name, size_flag)
+            self.commands.append(
+                self.executor.submit(self.repeat_keel, "volume", "resize", volume.name, size_flag))
 
     def drain_node(self):
         def drain_and_activate(node, wait_flags):

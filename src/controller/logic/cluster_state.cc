@@ -17,6 +17,7 @@ void resolve_revision(Revision& field, Revision commit_revision) {
 
 std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revision revision) {
   resolve_revision(volume.lease.confirmed_revision, revision);
+  if (auto& update_revision = volume.lease.unconfirmed_update_revision) resolve_revision(*update_revision, revision);
   for (StripeRecord& stripe : volume.stripes) resolve_revision(stripe.grant_revision, revision);
   return std::make_shared<const VolumeRecord>(std::move(volume));
 }
@@ -24,7 +25,7 @@ std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revis
 bool is_unsettled(const VolumeRecord& volume) {
   return volume.lease.holder_kind == HolderKind::kRepair ||
          std::any_of(volume.stripes.begin(), volume.stripes.end(), [](const StripeRecord& stripe) {
-           return !stripe.is_clean || stripe.candidate.has_value();
+           return !stripe.is_clean || stripe.candidate || stripe.has_destination();
          });
 }
 
@@ -32,9 +33,9 @@ bool is_unsettled(const VolumeRecord& volume) {
 bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
                          std::uint32_t stripe_index) {
   if (first == nullptr || second == nullptr || first->volume_id != second->volume_id) return false;
-  return first->qos == second->qos && first->size_bytes == second->size_bytes &&
-         first->stripes[stripe_index].membership_version ==
-             second->stripes[stripe_index].membership_version;
+  return first->get_booked_allocation() == second->get_booked_allocation() &&
+         first->stripes[stripe_index].members == second->stripes[stripe_index].members &&
+         first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
 }
 
 template <typename Counter>
@@ -122,9 +123,12 @@ const NodeEntry& ClusterState::get_node(std::string_view name) const {
 
 std::uint64_t ClusterState::count_members(const NodeRecord& node) const {
   std::uint64_t member_count = 0;
-  for (const auto* stores : {&node.stores, &node.former_stores})
-    for (const StoreRecord& store : *stores)
-      member_count += get_store(store.heartbeat.store_id).members.size();
+  for (const auto* stores : {&node.stores, &node.former_stores}) {
+    for (const StoreRecord& record : *stores) {
+      const StoreEntry& store = get_store(record.heartbeat.store_id);
+      member_count += store.members.size() + store.arriving_member_count;
+    }
+  }
   return member_count;
 }
 
@@ -137,8 +141,8 @@ Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeR
                                        std::uint32_t slot) const {
   Demand demand = get_demand(volume, slot);
   if (demand.is_witness) {
-    demand.replica_domains = {get_store(stripe.members[0].store_id).failure_domain,
-                              get_store(stripe.members[1].store_id).failure_domain};
+    demand.replica_domains = {get_store(stripe.members[0].get_final_store_id()).failure_domain,
+                              get_store(stripe.members[1].get_final_store_id()).failure_domain};
   }
   return demand;
 }
@@ -238,17 +242,20 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   const StripeRecord& stripe = volume.stripes[stripe_index];
   visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
     StoreEntry& store = get_or_create_store(member.store_id);
-    const Demand demand = get_member_demand(volume, stripe, slot);
     store.members_revision = revision_;
     if (is_added) {
       const auto role =
-          demand.is_witness ? store::MemberRole::kWitness : store::MemberRole::kReplica;
+          slot == wire::kWitnessSlot ? store::MemberRole::kWitness : store::MemberRole::kReplica;
       store.members[member.member_id] = {member.member_id, volume.volume_id, stripe_index, role};
-      store.booking.add_demand(demand);
     } else {
       store.members.erase(member.member_id);
-      store.booking.remove_demand(demand);
     }
+    if (member.destination && !stripe.is_replacing(slot))
+      adjust_counter(get_or_create_store(*member.destination).arriving_member_count, 1, is_added);
+  });
+  visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
+    Booking& booking = stores_[store_id].booking;
+    is_added ? booking.add_demand(demand) : booking.remove_demand(demand);
   });
   if (stripe.candidate && stripe.candidate->replaced_slot != wire::kWitnessSlot) {
     const Member& source = stripe.members[1 - stripe.candidate->replaced_slot];

@@ -31,9 +31,12 @@ struct StoreEntry {
   absl::btree_map<MemberId, store::MemberRecord> members;  // Without known_revision.
   Revision members_revision{};                             // `members` has not changed since.
   Booking booking;
+  std::uint32_t arriving_member_count = 0;  // It is their destination, and has no candidate yet.
   // Replicas that are being copied to and from the store.
   std::uint32_t incoming_rebuild_count = 0;
   std::uint32_t outgoing_rebuild_count = 0;
+
+  StoreId get_id() const { return record.heartbeat.store_id; }
 };
 
 // Returns whether the store's node has started since the holder's state was last confirmed.
@@ -87,7 +90,7 @@ class ClusterState {
   const VolumeRecord* find_volume(VolumeId volume_id) const;
   // Throws Error with kNotFound.
   const VolumeRecord& get_volume(std::string_view name) const;
-  // Volumes that are held for repair, or have a stripe with a candidate or that is not clean.
+  // Volumes that are held for repair, or have a stripe that is not clean or is being changed.
   const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
   // Volumes with a member for which is_unconfirmed holds.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
@@ -97,15 +100,24 @@ class ClusterState {
   const NodeEntry* find_node(std::string_view name) const;
   // Throws Error with kNotFound.
   const NodeEntry& get_node(std::string_view name) const;
+  // Includes the members that are to move there.
   std::uint64_t count_members(const NodeRecord& node) const;
 
   // Every store that a node or a volume has named, in a deterministic order.
   const std::vector<StoreId>& get_store_ids() const { return store_ids_; }
   const StoreEntry* find_store(StoreId store_id) const;
   const StoreEntry& get_store(StoreId store_id) const { return stores_.at(store_id); }
-  // Returns get_demand for `slot`, with the failure domains of the stripe's replicas.
+  // Returns get_demand for `slot`, with the final failure domains of the stripe's replicas.
   Demand get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
                            std::uint32_t slot) const;
+  // Calls visitor(store_id, demand) for the stripe's members, candidate and destinations.
+  void visit_demands(const VolumeRecord& volume, const StripeRecord& stripe, auto&& visitor) const {
+    visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
+      const Demand demand = get_member_demand(volume, stripe, slot);
+      visitor(member.store_id, demand);
+      if (member.destination && !stripe.is_replacing(slot)) visitor(*member.destination, demand);
+    });
+  }
 
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
 

@@ -9,9 +9,6 @@
 namespace keel::controller {
 namespace {
 
-// A request that was delayed behind its own retry must not take the lease a second time.
-constexpr std::size_t kAttachRequestIdCountMax = 8;
-
 // The latest change of anything in the stripe's grant. The membership has been the same since, so
 // all its members existed at this revision.
 Revision get_issued_revision(const ClusterState& state, const StripeRecord& stripe) {
@@ -25,15 +22,15 @@ Revision get_issued_revision(const ClusterState& state, const StripeRecord& stri
 wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume,
                               std::uint32_t stripe_index) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
-  wire::StripeGrant grant;
+  wire::StripeGrant grant{.volume_size_bytes = volume.get_granted_allocation().size_bytes};
   grant.capability = {.volume_id = volume.volume_id,
                       .issued_revision = get_issued_revision(context.state, stripe),
                       .lease_epoch = volume.lease.epoch,
                       .stripe_index = stripe_index,
                       .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
                       .replaced_slot = stripe.candidate ? stripe.candidate->replaced_slot : 0,
-                      .volume_block_count = divide_rounding_up(volume.size_bytes, kBlockBytes),
-                      .qos = volume.qos};
+                      .volume_block_count = divide_rounding_up(grant.volume_size_bytes, kBlockBytes),
+                      .qos = volume.get_granted_qos()};
   std::size_t index = 0;
   visit_members(stripe, [&](const Member& member, std::uint32_t) {
     grant.capability.members[index] = {member.member_id, member.store_id};
@@ -109,6 +106,10 @@ void apply_report(const ClusterState& state, const wire::LeaseReport& report,
   for (std::size_t index = 0; index < report.stripes.size(); ++index)
     apply_stripe_report(state, report.stripes[index], volume.stripes[index]);
   volume.lease.report_number = report.report_number;
+  if (volume.interim_allocation && !volume.has_destination()) {
+    volume.interim_allocation.reset();
+    volume.reissue_grants();
+  }
 }
 
 bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
@@ -136,15 +137,14 @@ Transaction plan_attach(const Context& context, const control::AttachRequest& re
 
   start_lease(volume, HolderKind::kClient, request.holder);
   lease.attach_epoch = lease.epoch;
-  if (request_ids.size() >= kAttachRequestIdCountMax) request_ids.erase(request_ids.begin());
-  request_ids.push_back(*request.request_id);
+  append_request_id(request_ids, *request.request_id);
   return {context.state.make_write(std::move(volume))};
 }
 
 wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
   wire::Lease lease{.volume_id = volume.volume_id,
                     .lease_epoch = volume.lease.epoch,
-                    .size_bytes = volume.size_bytes,
+                    .size_bytes = volume.get_granted_allocation().size_bytes,
                     .volume_key = volume.volume_key,
                     .is_takeover = volume.lease.is_takeover};
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
@@ -165,10 +165,13 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
     const VolumeRecord* current = find_held_volume(state, report);
     if (current == nullptr || report.report_number < current->lease.report_number) continue;
     const bool is_new = report.report_number != current->lease.report_number;
-    if (!is_new && !needs_confirmation(state, *current)) continue;
+    const std::optional<Revision> update_revision = current->lease.unconfirmed_update_revision;
+    const bool confirms_update = update_revision && grants_revision >= *update_revision;
+    if (!is_new && !confirms_update && !needs_confirmation(state, *current)) continue;
     if (!written_volume_ids.insert(report.volume_id).second) continue;
 
     VolumeRecord volume = *current;
+    if (confirms_update) volume.lease.unconfirmed_update_revision.reset();
     if (is_new) apply_report(state, report, volume);
     volume.lease.confirmed_revision = kCommitRevision;
     volume.lease.is_report_requested = false;
@@ -218,6 +221,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
   lease.holder_kind = holder_kind;
   lease.holder = holder;
   lease.report_number.reset();
+  lease.unconfirmed_update_revision.reset();
   lease.confirmed_revision = kCommitRevision;
   lease.is_report_requested = false;
   for (StripeRecord& stripe : volume.stripes) {
@@ -230,6 +234,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
 void end_lease(VolumeRecord& volume, bool is_releasable) {
   volume.lease.holder_kind = HolderKind::kNone;
   volume.lease.holder.clear();
+  volume.lease.unconfirmed_update_revision.reset();
   volume.lease.is_takeover = !is_releasable;
   volume.lease.is_report_requested = false;
   for (StripeRecord& stripe : volume.stripes) stripe.is_available = true;

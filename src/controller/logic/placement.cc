@@ -25,10 +25,36 @@ double get_marginal_cost(std::uint64_t booked, std::uint64_t amount, double capa
   return (2.0 * booked + amount) * amount / (capacity * capacity);
 }
 
+// Right after a controller or etcd has started, nodes that are running may not be up yet. The
+// client's retry then gets a definite answer.
+void require_known_liveness(const Context& context) {
+  for (const auto& [name, node] : context.state.get_nodes()) {
+    if (node.record.state == control::NodeState::kActive && !context.is_up(node) &&
+        !context.is_down(node)) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("the controller is waiting for a heartbeat of node \"{}\"", name));
+    }
+  }
+}
+
+[[noreturn]] void refuse_volume(const Context& context, const VolumeRecord& volume, std::string_view reason) {
+  require_known_liveness(context);
+  throw Error(StatusCode::kInsufficientCapacity,
+              fmt::format("insufficient capacity for volume \"{}\": {}", volume.name, reason));
+}
+
 }  // namespace
 
 std::uint64_t get_booked_iops(const Policy& policy, const StoreEntry& store) {
   return store.booking.get_iops() + get_recovery_iops(policy, store);
+}
+
+std::uint64_t get_bookable_iops(const Policy& policy, const StoreEntry& store) {
+  return store.record.heartbeat.capacity_iops - get_recovery_iops(policy, store);
+}
+
+double get_bookable_bytes(const Policy& policy, const StoreEntry& store) {
+  return store.record.heartbeat.capacity_bytes * policy.space_overcommit;
 }
 
 // The constraints and preferences for one member.
@@ -71,50 +97,89 @@ void Placer::place_volume(VolumeRecord& volume) {
       Target* target = find_target(search, [&](const Target& option) {
         return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
       });
-      if (target == nullptr) refuse_volume(volume, search);
-      book_demand(*target, search.demand);
+      if (target == nullptr) refuse_member(volume, search);
+      target->change_booking().add_demand(search.demand);
       stripe.members[slot] = {context_.generate_id<MemberId>(),
-                              target->store->record.heartbeat.store_id};
+                              target->store->get_id()};
     }
   }
+}
+
+void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
+  book_volume(previous, &Booking::remove_demand);
+  book_volume(volume, &Booking::add_demand);
+  const auto is_exceeded = [&](const Target& target) { return exceeds_iops(target) || exceeds_bytes(target); };
+  // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (StripeRecord& stripe : volume.stripes) {
+      if (!stripe.candidate && is_exceeded(get_target(stripe.members[slot].store_id)))
+        plan_move(volume, stripe, slot, [](const StoreEntry&) { return true; });
+    }
+  }
+  for (const StripeRecord& stripe : volume.stripes) {
+    visit_members(stripe, [&](const Member& member, std::uint32_t) {
+      const Target& target = get_target(member.get_final_store_id());
+      if (!is_exceeded(target)) return;
+      refuse_booking(volume, *target.store, target.store->booking, target.get_booking(),
+                     "whose members no other shard can take");
+    });
+  }
+}
+
+const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot,
+                                    absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
+                                    bool may_exceed_iops) {
+  // The moves of a stripe are made in an order that keeps its failure domains distinct.
+  StripeRecord final_stripe = stripe;
+  for (Member& member : final_stripe.members) member.store_id = member.get_final_store_id();
+  const Search search = start_search(volume, final_stripe, slot);
+  Target& source = get_target(stripe.members[slot].store_id);
+  Target* target = find_target(search, [&](const Target& option) {
+    return &option != &source && is_eligible(*option.store) && has_free_bytes(option, search.demand, 0) &&
+           (may_exceed_iops || has_free_iops(option, search.demand));
+  });
+  if (target == nullptr) return nullptr;
+
+  const auto get_witness_demand = [&] {
+    return context_.state.get_member_demand(volume, stripe, wire::kWitnessSlot);
+  };
+  Booking& witness_booking = get_target(final_stripe.members[wire::kWitnessSlot].store_id).change_booking();
+  witness_booking.remove_demand(get_witness_demand());
+  stripe.members[slot].destination = target->store->get_id();
+  witness_booking.add_demand(get_witness_demand());
+  source.change_booking().remove_demand(search.demand);
+  target->change_booking().add_demand(search.demand);
+  return target->store;
+}
+
+std::optional<StoreId> Placer::start_move(const StripeRecord& stripe, std::uint32_t slot) {
+  Target& target = get_target(stripe.members[slot].get_final_store_id());
+  if (!context_.is_up(*target.store) || !can_send_copy(stripe, slot) || !can_receive_copy(target, slot))
+    return std::nullopt;
+  return count_copy(stripe, slot, target);
 }
 
 std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
                                                  const StripeRecord& stripe, std::uint32_t slot,
                                                  bool is_urgent) {
-  const std::uint32_t rebuild_count_max = context_.policy.rebuilds_per_store;
-  const bool is_rebuild = slot != wire::kWitnessSlot;
-  const StoreId source_id = is_rebuild ? stripe.members[1 - slot].store_id : StoreId{};
-  if (is_rebuild && context_.state.get_store(source_id).outgoing_rebuild_count +
-                            added_source_counts_[source_id] >=
-                        rebuild_count_max) {
-    return std::nullopt;
-  }
-
+  if (!can_send_copy(stripe, slot)) return std::nullopt;
   const Search search = start_search(volume, stripe, slot);
   const StoreEntry* replaced_store = &context_.state.get_store(stripe.members[slot].store_id);
+  const auto is_booked = [&](const Target& option) { return option.store->get_id() == stripe.members[slot].destination; };
   const auto has_space = [&](const Target& option) {
-    return has_free_bytes(option, search.demand,
+    return is_booked(option) || has_free_bytes(option, search.demand,
                           option.store == replaced_store ? search.demand.bytes : 0);
   };
   const auto is_admitted = [&](const Target& option) {
-    return has_space(option) && has_free_iops(option, search.demand);
+    return is_booked(option) || (has_space(option) && has_free_iops(option, search.demand));
   };
   const bool may_exceed_iops = is_urgent && find_target(search, is_admitted) == nullptr;
   Target* target = find_target(search, [&](const Target& option) {
-    const std::uint32_t rebuild_count =
-        option.store->incoming_rebuild_count + option.added_rebuild_count;
-    return (!is_rebuild || rebuild_count < rebuild_count_max) &&
-           (may_exceed_iops ? has_space(option) : is_admitted(option));
+    return can_receive_copy(option, slot) && (may_exceed_iops ? has_space(option) : is_admitted(option));
   });
   if (target == nullptr) return std::nullopt;
-
-  book_demand(*target, search.demand);
-  if (is_rebuild) {
-    ++target->added_rebuild_count;
-    ++added_source_counts_[source_id];
-  }
-  return target->store->record.heartbeat.store_id;
+  if (!is_booked(*target)) target->change_booking().add_demand(search.demand);
+  return count_copy(stripe, slot, *target);
 }
 
 Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeRecord& stripe,
@@ -122,13 +187,13 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
   const ClusterState& state = context_.state;
   Search search{.demand = state.get_member_demand(volume, stripe, slot)};
   for (std::uint32_t other_slot = 0; other_slot < wire::kMemberCount; ++other_slot) {
-    const StoreEntry* store = state.find_store(stripe.members[other_slot].store_id);
-    if (store != nullptr && other_slot != slot)
-      search.excluded_domains.emplace_back(store->failure_domain);
+    const Member& other = stripe.members[other_slot];
+    if (other_slot == slot || other.store_id == StoreId{}) continue;
+    search.excluded_domains.emplace_back(state.get_store(other.store_id).failure_domain);
   }
   for (const StripeRecord& other_stripe : volume.stripes) {
     visit_members(other_stripe, [&](const Member& member, std::uint32_t other_slot) {
-      const StoreEntry* store = state.find_store(member.store_id);
+      const StoreEntry* store = state.find_store(member.get_final_store_id());
       if (store == nullptr || !store->is_current) return;
       if ((other_slot == wire::kWitnessSlot) != search.demand.is_witness) return;
       ++search.store_member_counts[store];
@@ -139,7 +204,7 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
 }
 
 Placer::Target* Placer::find_target(const Search& search,
-                                    const std::function<bool(const Target&)>& is_eligible) {
+                                    absl::FunctionRef<bool(const Target&)> is_eligible) {
   Target* best = nullptr;
   std::size_t eligible_count = 0;
   std::size_t tie_count = 0;
@@ -163,71 +228,108 @@ Placer::Target* Placer::find_target(const Search& search,
 }
 
 Placer::Target* Placer::draw_target(std::size_t index) {
-  while (index >= targets_.size() && !undrawn_store_ids_.empty()) {
+  while (index >= drawn_targets_.size() && !undrawn_store_ids_.empty()) {
     std::swap(undrawn_store_ids_[random_() % undrawn_store_ids_.size()], undrawn_store_ids_.back());
     const StoreEntry& store = context_.state.get_store(undrawn_store_ids_.back());
     undrawn_store_ids_.pop_back();
     if (context_.is_up(store) && store.node_state == control::NodeState::kActive)
-      targets_.push_back({.store = &store});
+      drawn_targets_.push_back(&get_target(store.get_id()));
   }
-  return index < targets_.size() ? &targets_[index] : nullptr;
+  return index < drawn_targets_.size() ? drawn_targets_[index] : nullptr;
+}
+
+Placer::Target& Placer::get_target(StoreId store_id) {
+  const auto [entry, is_new] = targets_.try_emplace(store_id);
+  if (is_new) {
+    const StoreEntry& store = context_.state.get_store(store_id);
+    entry->second = {&store, std::nullopt, store.incoming_rebuild_count, store.outgoing_rebuild_count};
+  }
+  return entry->second;
 }
 
 bool Placer::has_free_iops(const Target& target, const Demand& demand) const {
-  return demand.base_iops == 0 || target.get_booking().get_iops(demand) +
-                                          get_recovery_iops(context_.policy, *target.store) <=
-                                      target.store->record.heartbeat.capacity_iops;
+  return demand.base_iops == 0 || target.get_booking().get_iops(demand) <= get_bookable_iops(context_.policy, *target.store);
 }
 
 bool Placer::has_free_bytes(const Target& target, const Demand& demand,
                             std::uint64_t freed_bytes) const {
   return demand.bytes == 0 ||
          target.get_booking().get_bytes() - freed_bytes + demand.bytes <=
-             target.store->record.heartbeat.capacity_bytes * context_.policy.space_overcommit;
+             get_bookable_bytes(context_.policy, *target.store);
 }
 
-void Placer::book_demand(Target& target, const Demand& demand) {
-  if (!target.changed_booking) target.changed_booking = target.store->booking;
-  target.changed_booking->add_demand(demand);
+bool Placer::exceeds_iops(const Target& target) const {
+  return target.get_booking().get_iops() >
+         std::max(target.store->booking.get_iops(), get_bookable_iops(context_.policy, *target.store));
 }
 
-void Placer::refuse_volume(const VolumeRecord& volume, const Search& search) {
-  const Demand& demand = search.demand;
-  const Target* target =
-      find_target(search, [&](const Target& option) { return has_free_bytes(option, demand, 0); });
-  const bool has_space = target != nullptr;
-  if (!has_space) target = find_target(search, [](const Target&) { return true; });
+bool Placer::exceeds_bytes(const Target& target) const {
+  const std::uint64_t bytes = target.get_booking().get_bytes();
+  return bytes > target.store->booking.get_bytes() && bytes > get_bookable_bytes(context_.policy, *target.store);
+}
 
-  std::string reason;
-  if (target == nullptr) {
-    reason = fmt::format(
-        "a stripe needs 3 failure domains with an active node that is up, and the cluster has {}; "
-        "start or add nodes",
-        search.excluded_domains.size());
-  } else {
-    const StoreEntry& store = *target->store;
-    const control::StoreHeartbeat& capacity = store.record.heartbeat;
-    const Booking& booking = target->get_booking();
-    const std::string shard = fmt::format("shard {} of node \"{}\", the best eligible one",
-                                          store.shard_index, store.node_name);
-    const std::uint64_t recovery_iops = get_recovery_iops(context_.policy, store);
-    reason =
-        has_space
-            ? fmt::format(
-                  "reservation_iops={} over {} stripes would raise the booked IOPS of {}, from "
-                  "{} to {}, above its capacity of {}; lower the reservation or add nodes",
-                  volume.qos.reservation_iops, volume.stripes.size(), shard,
-                  booking.get_iops() + recovery_iops, booking.get_iops(demand) + recovery_iops,
-                  capacity.capacity_iops)
-            : fmt::format(
-                  "a replica needs {}, and {}, has booked {} of {} with space_overcommit={}; "
-                  "lower the size, delete volumes or add nodes",
-                  config::format_size(demand.bytes), shard,
-                  config::format_size(booking.get_bytes()),
-                  config::format_size(capacity.capacity_bytes), context_.policy.space_overcommit);
+bool Placer::can_send_copy(const StripeRecord& stripe, std::uint32_t slot) {
+  return slot == wire::kWitnessSlot ||
+         get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count < context_.policy.rebuilds_per_store;
+}
+
+bool Placer::can_receive_copy(const Target& target, std::uint32_t slot) const {
+  return slot == wire::kWitnessSlot || target.incoming_rebuild_count < context_.policy.rebuilds_per_store;
+}
+
+StoreId Placer::count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target) {
+  if (slot != wire::kWitnessSlot) {
+    ++target.incoming_rebuild_count;
+    ++get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count;
   }
-  throw Error(StatusCode::kInsufficientCapacity,
-              fmt::format("insufficient capacity for volume \"{}\": {}", volume.name, reason));
+  return target.store->get_id();
+}
+
+void Placer::book_volume(const VolumeRecord& volume, void (Booking::*change)(const Demand&)) {
+  for (const StripeRecord& stripe : volume.stripes) {
+    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
+      (get_target(store_id).change_booking().*change)(demand);
+    });
+  }
+}
+
+void Placer::refuse_member(const VolumeRecord& volume, const Search& search) {
+  const Target* target = find_target(
+      search, [&](const Target& option) { return has_free_bytes(option, search.demand, 0); });
+  if (target == nullptr) target = find_target(search, [](const Target&) { return true; });
+  if (target == nullptr) {
+    refuse_volume(context_, volume,
+                  fmt::format("a stripe needs 3 failure domains with an active node that is up, and "
+                              "the cluster has {}; start or add nodes",
+                              search.excluded_domains.size()));
+  }
+  Booking needed = target->get_booking();
+  needed.add_demand(search.demand);
+  refuse_booking(volume, *target->store, target->get_booking(), needed, "the best eligible one");
+}
+
+void Placer::refuse_booking(const VolumeRecord& volume, const StoreEntry& store, const Booking& current,
+                            const Booking& needed, std::string_view store_description) const {
+  const Policy& policy = context_.policy;
+  const std::string shard = fmt::format("shard {} of node \"{}\", {}", store.shard_index, store.node_name, store_description);
+  const double bookable_bytes = get_bookable_bytes(policy, store);
+  if (needed.get_bytes() > current.get_bytes() && needed.get_bytes() > bookable_bytes) {
+    using config::format_size;
+    refuse_volume(context_, volume,
+                  fmt::format("a size of {} over {} stripes would raise the booked space of {}, from "
+                              "{} to {}, above its limit of {} with space_overcommit={}; lower the "
+                              "size, delete volumes or add nodes",
+                              format_size(volume.size_bytes), volume.stripes.size(), shard,
+                              format_size(current.get_bytes()), format_size(needed.get_bytes()),
+                              format_size(bookable_bytes), policy.space_overcommit));
+  }
+  const std::uint64_t recovery_iops = get_recovery_iops(policy, store);
+  refuse_volume(context_, volume,
+                fmt::format("reservation_iops={} over {} stripes would raise the booked IOPS of {}, from "
+                            "{} to {}, above its capacity of {}; lower the reservation or add nodes",
+                            volume.qos.reservation_iops, volume.stripes.size(), shard,
+                            current.get_iops() + recovery_iops, needed.get_iops() + recovery_iops,
+                            store.record.heartbeat.capacity_iops));
 }
 
 }  // namespace keel::controller

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <deque>
-#include <map>
+#include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <random>
 #include <string>
@@ -14,6 +15,10 @@ namespace keel::controller {
 // Returns the IOPS that admission has booked on a store, the recovery reservation included.
 std::uint64_t get_booked_iops(const Policy& policy, const StoreEntry& store);
 
+// The limits of Booking::get_iops and Booking::get_bytes. The latter may be infinite.
+std::uint64_t get_bookable_iops(const Policy& policy, const StoreEntry& store);
+double get_bookable_bytes(const Policy& policy, const StoreEntry& store);
+
 // Chooses stores for the members of one transaction, and books each choice for the later ones.
 class Placer {
  public:
@@ -23,20 +28,39 @@ class Placer {
   // kInsufficientCapacity and the numbers of the closest store if admission refuses.
   void place_volume(VolumeRecord& volume);
 
+  // Books `volume` instead of `previous`, and gives destinations to as many members as must leave
+  // their stores for that. Throws like place_volume.
+  void refit_volume(const VolumeRecord& previous, VolumeRecord& volume);
+
   // Returns a store for a member that replaces the one in `slot`, or nothing if none has the
   // capacity now. An urgent replacement restores redundancy, and exceeds a store's IOPS if it must.
   std::optional<StoreId> place_replacement(const VolumeRecord& volume, const StripeRecord& stripe,
                                            std::uint32_t slot, bool is_urgent);
 
+  // Gives the member in `slot` the best destination that admits it and that `is_eligible` accepts,
+  // and returns it, or null. Later choices see the member only there.
+  const StoreEntry* plan_move(const VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot,
+                              absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
+                              bool may_exceed_iops = false);
+  // Returns the destination of the member in `slot`, or nothing if its copy must wait.
+  std::optional<StoreId> start_move(const StripeRecord& stripe, std::uint32_t slot);
+
+  // Returns the store's booking with the effect of the choices so far.
+  const Booking& get_booking(const StoreEntry& store) { return get_target(store.get_id()).get_booking(); }
+
  private:
-  // A store that may receive members, with the effect of this transaction's choices.
+  // A store, with the effect of this transaction's choices.
   struct Target {
     const StoreEntry* store = nullptr;
     std::optional<Booking> changed_booking;
-    std::uint32_t added_rebuild_count = 0;
+    std::uint32_t incoming_rebuild_count = 0;
+    std::uint32_t outgoing_rebuild_count = 0;
 
     const Booking& get_booking() const {
       return changed_booking ? *changed_booking : store->booking;
+    }
+    Booking& change_booking() {
+      return changed_booking ? *changed_booking : changed_booking.emplace(store->booking);
     }
   };
   struct Search;
@@ -44,19 +68,32 @@ class Placer {
   Search start_search(const VolumeRecord& volume, const StripeRecord& stripe,
                       std::uint32_t slot) const;
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
-  Target* find_target(const Search& search, const std::function<bool(const Target&)>& is_eligible);
-  // Returns the target at `index` of a random order of all of them, or null past the last.
+  Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);
+  // Returns the target at `index` of a random order of the active ones, or null past the last.
   Target* draw_target(std::size_t index);
+  Target& get_target(StoreId store_id);
   bool has_free_iops(const Target& target, const Demand& demand) const;
   bool has_free_bytes(const Target& target, const Demand& demand, std::uint64_t freed_bytes) const;
-  void book_demand(Target& target, const Demand& demand);
-  [[noreturn]] void refuse_volume(const VolumeRecord& volume, const Search& search);
+  // Returns whether this transaction raises a booking of the store above its capacity.
+  bool exceeds_iops(const Target& target) const;
+  bool exceeds_bytes(const Target& target) const;
+  // Whether the limits on concurrent rebuilds allow the member in `slot` to be copied to `target`.
+  bool can_send_copy(const StripeRecord& stripe, std::uint32_t slot);
+  bool can_receive_copy(const Target& target, std::uint32_t slot) const;
+  StoreId count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target);
+  void book_volume(const VolumeRecord& volume, void (Booking::*change)(const Demand&));
+
+  [[noreturn]] void refuse_member(const VolumeRecord& volume, const Search& search);
+  // Names the resource that `needed`, the booking that the store would have, exceeds.
+  [[noreturn]] void refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
+                                   const Booking& current, const Booking& needed,
+                                   std::string_view store_description) const;
 
   const Context& context_;
   std::mt19937_64 random_;
+  absl::node_hash_map<StoreId, Target> targets_;
   std::vector<StoreId> undrawn_store_ids_;
-  std::deque<Target> targets_;
-  std::map<StoreId, std::uint32_t> added_source_counts_;
+  std::vector<Target*> drawn_targets_;
 };
 
 }  // namespace keel::controller

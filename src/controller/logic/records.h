@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -7,6 +8,7 @@
 #include <vector>
 
 #include "control/cluster.h"
+#include "control/volume.h"
 #include "wire/lease.h"
 
 // The control plane's durable state, and the transactions that change it.
@@ -21,7 +23,10 @@ struct Member {
   MemberId member_id{};
   StoreId store_id{};
   bool is_lost = false;  // A holder reported it. A later holder could not tell, so it stays set.
+  // The store that is to receive this member's replacement, and has booked its demand.
+  std::optional<StoreId> destination;
 
+  StoreId get_final_store_id() const { return destination.value_or(store_id); }
   bool operator==(const Member&) const = default;
 };
 
@@ -40,7 +45,12 @@ struct StripeRecord {
   bool is_clean = true;
   bool is_available = true;
 
-  // Must follow every change of `members` or `candidate`.
+  bool has_destination() const {
+    return std::ranges::any_of(members, [](const Member& member) { return member.destination.has_value(); });
+  }
+  bool is_replacing(std::uint32_t slot) const { return candidate && candidate->replaced_slot == slot; }
+
+  // Must follow every swap, and every change of `candidate`.
   void raise_membership_version() {
     ++membership_version;
     grant_revision = kCommitRevision;
@@ -72,20 +82,50 @@ struct LeaseRecord {
   // An unchanged report writes nothing, and may go to any controller. The leader sets this flag to
   // find out whether the holder still reports, and the next report clears it.
   bool is_report_requested = false;
+  // The update of the volume's settings that the holder has not yet reported to have received.
+  std::optional<Revision> unconfirmed_update_revision;
 };
 
 struct VolumeRecord {
   std::string name;
   VolumeId volume_id{};
   std::uint64_t size_bytes = 0;
-  std::string tier;
-  qos::Settings qos;
-  std::uint64_t p99_budget_us = 0;
+  control::Tier tier;  // As it was configured when the volume was given it.
+  qos::Settings qos;   // The tier's, with `overrides`.
   wire::VolumeKey volume_key{};
   std::string create_request_id;
+  control::RateOverrides overrides;
+  std::vector<std::string> update_request_ids;  // Of recent updates, the latest last.
+  // What the holder gets, instead of size_bytes and qos.reservation_iops, until the members that do
+  // not fit their stores have reached their destinations.
+  std::optional<control::Allocation> interim_allocation;
   LeaseRecord lease;
   std::vector<StripeRecord> stripes;
+
+  control::Allocation get_booked_allocation() const { return {size_bytes, qos.reservation_iops}; }
+  control::Allocation get_granted_allocation() const {
+    return interim_allocation.value_or(get_booked_allocation());
+  }
+  qos::Settings get_granted_qos() const {
+    qos::Settings settings = qos;
+    settings.reservation_iops = get_granted_allocation().reservation_iops;
+    return settings;
+  }
+  bool has_destination() const { return std::ranges::any_of(stripes, &StripeRecord::has_destination); }
+
+  // Must follow every change of the granted size or rates.
+  void reissue_grants() {
+    for (StripeRecord& stripe : stripes) stripe.grant_revision = kCommitRevision;
+    if (lease.holder_kind == HolderKind::kClient) lease.unconfirmed_update_revision = kCommitRevision;
+  }
 };
+
+// Keeps enough identifiers that a request which was delayed behind its own retry is recognized.
+inline void append_request_id(std::vector<std::string>& request_ids, const std::string& request_id) {
+  constexpr std::size_t kRequestIdCountMax = 8;
+  if (request_ids.size() >= kRequestIdCountMax) request_ids.erase(request_ids.begin());
+  request_ids.push_back(request_id);
+}
 
 struct StoreRecord {
   control::StoreHeartbeat heartbeat;

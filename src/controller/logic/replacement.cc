@@ -8,8 +8,9 @@ namespace keel::controller {
 namespace {
 
 Urgency get_member_urgency(const Context& context, const Member& member) {
-  return member.is_lost ? Urgency::kLoss
-                        : get_urgency(context, context.state.get_store(member.store_id));
+  if (member.is_lost) return Urgency::kLoss;
+  return std::max(get_urgency(context, context.state.get_store(member.store_id)),
+                  member.destination ? Urgency::kMove : Urgency::kNone);
 }
 
 // A holder replaces only the member outside its acknowledgement pair, so it needs the other two.
@@ -18,12 +19,41 @@ bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32
          context.is_reachable(stripe.members[(slot + 2) % wire::kMemberCount]);
 }
 
+// Returns another member of the stripe that is in the failure domain of the slot's destination.
+const Member* find_conflicting_member(const ClusterState& state, const StripeRecord& stripe,
+                                      std::uint32_t slot) {
+  const Member& member = stripe.members[slot];
+  const std::string& domain = state.get_store(member.get_final_store_id()).failure_domain;
+  for (const Member& other : stripe.members)
+    if (&other != &member && state.get_store(other.store_id).failure_domain == domain) return &other;
+  return nullptr;
+}
+
+// Returns whether a store can no longer be expected to receive a member.
+bool is_unsuitable(const Context& context, const StoreEntry& store) {
+  return get_urgency(context, store) != Urgency::kNone ||
+         context.get_observed_time(store.heartbeat_time) >= context.policy.holder_timeout;
+}
+
+bool is_destination_obsolete(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
+  const std::optional<StoreId> destination = stripe.members[slot].destination;
+  if (!destination) return false;
+  const Member* conflicting = find_conflicting_member(context.state, stripe, slot);
+  return is_unsuitable(context, context.state.get_store(*destination)) ||
+         (conflicting != nullptr && !conflicting->destination);
+}
+
 // Returns the slot of the member that most urgently needs a replacement, and can have one.
 std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRecord& stripe) {
   std::optional<std::uint32_t> best_slot;
   Urgency best_urgency = Urgency::kNone;
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const Urgency urgency = get_member_urgency(context, stripe.members[slot]);
+    // A move waits for the member that is about to leave its destination's failure domain.
+    if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, slot) &&
+        find_conflicting_member(context.state, stripe, slot) != nullptr) {
+      continue;
+    }
     if (urgency > best_urgency && can_replace(context, stripe, slot)) {
       best_slot = slot;
       best_urgency = urgency;
@@ -35,17 +65,41 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
 // A candidate keeps its progress through a short outage of any store.
 bool is_candidate_obsolete(const Context& context, const StripeRecord& stripe) {
   const auto& [member, replaced_slot] = *stripe.candidate;
-  const StoreEntry& store = context.state.get_store(member.store_id);
-  if (get_member_urgency(context, member) != Urgency::kNone ||
-      context.get_observed_time(store.heartbeat_time) >= context.policy.holder_timeout) {
-    return true;
-  }
+  if (member.is_lost || is_unsuitable(context, context.state.get_store(member.store_id))) return true;
   const Member& replaced = stripe.members[replaced_slot];
   const Urgency urgency = get_member_urgency(context, replaced);
   // After a controller's restart, a silent node's replacement_timeout starts again.
   if (urgency == Urgency::kNone) return context.is_reachable(replaced);
   const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
   return slot && get_member_urgency(context, stripe.members[*slot]) > urgency;
+}
+
+void cancel_candidate(StripeRecord& stripe) {
+  stripe.candidate.reset();
+  stripe.raise_membership_version();
+}
+
+// Returns the changed stripe, if it can start a replacement or must give up a move.
+std::optional<StripeRecord> start_replacement(const Context& context, const VolumeRecord& volume,
+                                              StripeRecord stripe, Placer& placer) {
+  const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
+  if (!slot) return std::nullopt;
+  Member& member = stripe.members[*slot];
+  const Urgency urgency = get_member_urgency(context, member);
+  std::optional<StoreId> store_id;
+  if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, *slot)) {
+    store_id = placer.start_move(stripe, *slot);
+  } else if (urgency == Urgency::kMove && !volume.interim_allocation) {
+    member.destination.reset();
+    return stripe;
+  } else {
+    store_id = placer.place_replacement(volume, stripe, *slot, urgency == Urgency::kLoss);
+  }
+  if (!store_id) return std::nullopt;
+  if (member.destination) member.destination = store_id;
+  stripe.candidate = {{context.generate_id<MemberId>(), *store_id}, *slot};
+  stripe.raise_membership_version();
+  return stripe;
 }
 
 }  // namespace
@@ -60,24 +114,30 @@ Urgency get_urgency(const Context& context, const StoreEntry& store) {
 std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
                                               Placer& placer) {
   std::optional<VolumeRecord> changed;
-  const auto set_candidate = [&](std::size_t index, const std::optional<Candidate>& candidate) {
-    if (!changed) changed = volume;
-    changed->stripes[index].candidate = candidate;
-    changed->stripes[index].raise_membership_version();
-  };
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
     const StripeRecord& stripe = volume.stripes[index];
-    if (stripe.candidate) {
-      if (is_candidate_obsolete(context, stripe)) set_candidate(index, std::nullopt);
-    } else if (const std::optional<std::uint32_t> slot = choose_slot(context, stripe)) {
-      const bool is_urgent = get_member_urgency(context, stripe.members[*slot]) == Urgency::kLoss;
-      const std::optional<StoreId> store_id =
-          placer.place_replacement(changed ? *changed : volume, stripe, *slot, is_urgent);
-      if (store_id)
-        set_candidate(index, Candidate{{context.generate_id<MemberId>(), *store_id}, *slot});
+    std::optional<StripeRecord> changed_stripe;
+    if (!stripe.candidate) {
+      changed_stripe = start_replacement(context, changed ? *changed : volume, stripe, placer);
+    } else if (is_candidate_obsolete(context, stripe)) {
+      cancel_candidate(changed_stripe.emplace(stripe));
     }
+    if (!changed_stripe) continue;
+    if (!changed) changed = volume;
+    changed->stripes[index] = *changed_stripe;
   }
   return changed;
+}
+
+void cancel_moves(const Context& context, VolumeRecord& volume) {
+  for (StripeRecord& stripe : volume.stripes) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      Member& member = stripe.members[slot];
+      if (stripe.is_replacing(slot) && get_member_urgency(context, member) == Urgency::kMove)
+        cancel_candidate(stripe);
+      member.destination.reset();
+    }
+  }
 }
 
 bool has_repair_work(const Context& context, const VolumeRecord& volume) {

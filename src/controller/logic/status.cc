@@ -55,13 +55,16 @@ control::StripeInfo describe_stripe(const Context& context, const VolumeRecord& 
 control::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume) {
   control::VolumeInfo info{.name = volume.name,
                            .volume_id = volume.volume_id,
-                           .size_bytes = volume.size_bytes,
-                           .tier = volume.tier,
-                           .qos = volume.qos,
-                           .p99_budget_us = volume.p99_budget_us,
+                           .size_bytes = volume.get_granted_allocation().size_bytes,
+                           .tier = volume.tier.name,
+                           .qos = volume.get_granted_qos(),
+                           .p99_budget_us = volume.tier.p99_budget_us,
                            .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
                            .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
-                           .lease_epoch = volume.lease.epoch};
+                           .lease_epoch = volume.lease.epoch,
+                           .overrides = volume.overrides};
+  if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
+  info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
   if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;
   for (const StripeRecord& stripe : volume.stripes)
     info.health = std::max(info.health, get_stripe_health(context, volume, stripe));

@@ -7,9 +7,6 @@ namespace keel::controller {
 
 inline constexpr std::size_t kVolumeCountMax = 250'000;
 
-// Throws Error with kInvalidArgument unless the rates are within their limits and consistent.
-void validate_qos(const qos::Settings& qos);
-
 // `request` must have a request_id. The reply is describe_volume.
 Transaction plan_create(const Context& context, const control::CreateVolumeRequest& request);
 

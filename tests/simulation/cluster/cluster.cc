@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "controller/logic/nodes.h"
+#include "controller/logic/volume_update.h"
 #include "controller/logic/volumes.h"
 
 namespace keel::simulation {
@@ -67,7 +68,7 @@ std::vector<HostId> Cluster::list_hosts() const {
 TrackedVolume& Cluster::create_volume(control::CreateVolumeRequest request, RegisterLayout layout) {
   request.name = fmt::format("volume{}", volumes_.size());
   request.request_id = request.name;
-  request.size_bytes = layout.get_volume_bytes();
+  if (request.size_bytes == 0) request.size_bytes = layout.get_volume_bytes();
   control_plane_.execute(
       [&](const auto& logic) { return controller::plan_create(logic, request); });
   TrackedVolume& volume = volumes_.emplace_back(context_, request.name, std::move(layout));
@@ -80,6 +81,18 @@ TrackedVolume& Cluster::create_volume(control::CreateVolumeRequest request, Regi
                    describe_stripe(record.volume_id, index), get_name(0), get_name(1), get_name(2));
   }
   return volume;
+}
+
+void Cluster::update_volume(const TrackedVolume& volume, control::UpdateVolumeRequest request) {
+  request.name = volume.name;
+  request.request_id = std::to_string(context_.random.draw());
+  try {
+    control_plane_.execute([&](const auto& logic) { return controller::plan_update(logic, request); });
+    const auto [size_bytes, reservation_iops] = get_record(volume).get_booked_allocation();
+    context_.trace("{}: updated to size_bytes={} reservation_iops={}", volume.name, size_bytes, reservation_iops);
+  } catch (const Error& error) {
+    context_.trace("{}: update refused: {}", volume.name, error.what());
+  }
 }
 
 const controller::VolumeRecord& Cluster::get_record(const TrackedVolume& volume) const {

@@ -36,7 +36,10 @@ class Cluster {
   std::deque<TrackedVolume>& get_volumes() { return volumes_; }
   std::vector<HostId> list_hosts() const;
 
+  // The size defaults to that of `layout`.
   TrackedVolume& create_volume(control::CreateVolumeRequest request, RegisterLayout layout);
+  // Does nothing if the controller refuses.
+  void update_volume(const TrackedVolume& volume, control::UpdateVolumeRequest request);
   const controller::VolumeRecord& get_record(const TrackedVolume& volume) const;
   // Returns the node that has or had `store_id`.
   SimulatedNode& get_store_node(StoreId store_id);

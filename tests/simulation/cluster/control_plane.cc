@@ -136,6 +136,10 @@ void ControlPlane::observe_change(const controller::VolumeRecord& before,
     const bool is_repair = after.lease.holder_kind == HolderKind::kRepair;
     context_.record_probe(is_repair ? Probe::kRepairLease : Probe::kAttached, kControllerHost);
   }
+  if (after.get_granted_allocation().size_bytes > before.get_granted_allocation().size_bytes)
+    context_.record_probe(Probe::kVolumeGrown, kControllerHost);
+  if (before.interim_allocation && after.get_granted_allocation() == before.get_booked_allocation())
+    context_.record_probe(Probe::kIncreaseAfterMoves, kControllerHost);
   for (std::uint32_t index = 0; index < after.stripes.size(); ++index) {
     const controller::StripeRecord& stripe = after.stripes[index];
     const auto& old_candidate = before.stripes[index].candidate;
@@ -150,7 +154,10 @@ void ControlPlane::observe_change(const controller::VolumeRecord& before,
                             get_store_host(stripe.candidate->member.store_id));
     } else if (old_candidate &&
                stripe.members[old_candidate->replaced_slot] == old_candidate->member) {
-      context_.record_probe(Probe::kSwapApplied, get_store_host(old_candidate->member.store_id));
+      const HostId host = get_store_host(old_candidate->member.store_id);
+      context_.record_probe(Probe::kSwapApplied, host);
+      if (before.stripes[index].members[old_candidate->replaced_slot].destination)
+        context_.record_probe(Probe::kMemberMoved, host);
     }
   }
 }

@@ -13,7 +13,7 @@ constexpr std::array kTriggerProbes{
     Probe::kWitnessListed,   Probe::kReplicaMerge,     Probe::kSyncCompleted, Probe::kDeltaDropped,
     Probe::kBlockRepaired,   Probe::kStoreOpening,     Probe::kShardStarted,  Probe::kAttached,
     Probe::kCandidateChosen, Probe::kSwapRequested,    Probe::kSwapApplied,   Probe::kFailover,
-    Probe::kMemberCreated,   Probe::kReleased,         Probe::kRepairLease};
+    Probe::kMemberCreated,   Probe::kReleased,         Probe::kRepairLease, Probe::kVolumeGrown};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 
@@ -44,7 +44,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::roll_back_disk,     &Self::drain_node,
                               &Self::stop_controller,    &Self::pause_client,
                               &Self::crash_client,       &Self::detach_volume,
-                              &Self::force_takeover,     &Self::force_partitioned_takeover}) {
+                              &Self::force_takeover,     &Self::force_partitioned_takeover, &Self::move_member, &Self::change_rates}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }
@@ -52,6 +52,10 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
   if (random_.draw_chance(0.1)) {
     enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size(),
                            &Self::force_partitioned_takeover);
+  }
+  for (const VolumeScenario& volume : scenario.volumes) {
+    if (volume.request.size_bytes != 0)
+      enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size() / 2, &Self::grow_volume);
   }
   if (scenario.has_bit_rot) {
     enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size() / 2, &Self::corrupt_disk);
@@ -75,6 +79,10 @@ void FaultInjector::stop() {
   context_.on_probe = nullptr;
   cluster_.get_control_plane().set_faults({});
   for (const auto& [number, undo] : std::exchange(pending_undos_, {})) undo();
+  for (const TrackedVolume& volume : cluster_.get_volumes()) {
+    const std::uint64_t size_bytes = volume.layout.get_volume_bytes();
+    if (cluster_.get_record(volume).size_bytes < size_bytes) cluster_.update_volume(volume, {.size_bytes = size_bytes});
+  }
 }
 
 void FaultInjector::prepare_fault() {

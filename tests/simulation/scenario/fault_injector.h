@@ -62,6 +62,9 @@ class FaultInjector {
   void corrupt_disk();
   void fail_device_reads();
   void drain_node();
+  void move_member();
+  void change_rates();
+  void grow_volume();
   void stop_controller();
   void pause_client();
   void crash_client();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/logic/placement.h"
 #include "simulation/scenario/fault_injector.h"
 
 namespace keel::simulation {
@@ -138,6 +139,39 @@ void FaultInjector::drain_node() {
     is_draining_ = false;
     cluster_.set_node_state(node, control::NodeState::kActive);
   });
+}
+
+// As the rebalancer does, but in any state of the cluster.
+void FaultInjector::move_member() {
+  const controller::Context logic = cluster_.get_control_plane().get_logic_context();
+  controller::VolumeRecord volume = cluster_.get_record(choose_volume());
+  controller::StripeRecord& stripe = volume.stripes[random_.draw_below(volume.stripes.size())];
+  const std::uint32_t slot = random_.draw_below(wire::kMemberCount);
+  if (stripe.candidate || stripe.members[slot].destination) return;
+  controller::Placer(logic).plan_move(volume, stripe, slot, [](const auto&) { return true; });
+  cluster_.get_control_plane().submit_transaction(
+      {logic.state.make_write(std::move(volume)), logic.state.make_admission_write()}, [] {});
+}
+
+// Two volumes with the highest reservation cannot share a store.
+void FaultInjector::change_rates() {
+  for (const TrackedVolume& volume : cluster_.get_volumes()) {
+    const std::uint64_t reservation_iops = random_.draw_from({0, 300, 110'000, 110'000});
+    cluster_.update_volume(volume, {.reservation_iops = reservation_iops,
+                                    .limit_iops = reservation_iops + random_.draw_from({3000, 1'000'000}),
+                                    .limit_bytes_per_second = std::uint64_t{1} << 34,
+                                    .weight = random_.draw_from({1, 1000})});
+    // A drain waits for capacity.
+    schedule_undo([this, &volume] { cluster_.update_volume(volume, {.reservation_iops = 0}); });
+  }
+}
+
+void FaultInjector::grow_volume() {
+  const TrackedVolume& volume = choose_volume();
+  const std::uint64_t final_sector_count = volume.layout.get_volume_bytes() / control::kSectorBytes;
+  const std::uint64_t sector_count = random_.draw_between(
+      cluster_.get_record(volume).size_bytes / control::kSectorBytes, final_sector_count);
+  cluster_.update_volume(volume, {.size_bytes = random_.draw_from({sector_count, final_sector_count}) * control::kSectorBytes});
 }
 
 void FaultInjector::stop_controller() {

@@ -101,7 +101,7 @@ bool ProgressChecker::is_idle() const {
 bool ProgressChecker::is_redundant(const TrackedVolume& volume) const {
   if (!is_idle()) return false;
   for (const controller::StripeRecord& stripe : cluster_.get_record(volume).stripes) {
-    if (!stripe.is_clean || stripe.candidate) return false;
+    if (!stripe.is_clean || stripe.candidate || stripe.has_destination()) return false;
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
       if (!is_member_settled(stripe.members[slot], slot == wire::kWitnessSlot)) return false;
     }

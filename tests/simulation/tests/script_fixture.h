@@ -19,6 +19,7 @@ class ScriptFixture : public testing::Test {
   // Blocks of the volume.
   static constexpr std::uint32_t kX = 0;
   static constexpr std::uint32_t kY = 1;
+  static constexpr std::uint32_t kAdded = 16;  // It exists once the volume has grown.
 
   explicit ScriptFixture(Duration heartbeat_interval = 200ms);
   void TearDown() override;

@@ -1,42 +1,12 @@
-#include "controller/logic/repair_planner.h"
-#include "unit/controller_logic/logic_fixture.h"
+#include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
 namespace {
 
 using control::NodeState;
 
-class RepairTest : public LogicTest {
+class RepairTest : public PlannerTest {
  protected:
-  // Plans once a second for `duration`, after a first plan, and returns the leases of the last.
-  std::vector<wire::Lease> run_planner(Duration duration = 0s) {
-    for (const TimePoint end = now + duration;; advance_time(1s)) {
-      RepairPlan plan;
-      execute_plan([&](const Context& context) {
-        return (plan = planner.plan_repairs(context)).transaction;
-      });
-      if (now >= end) return plan.leases;
-    }
-  }
-
-  // Acts as the engine of `lease`: swaps every candidate in, then reports all stripes clean.
-  void finish_repair(const wire::Lease& lease) {
-    wire::LeaseReport report = make_clean_report(lease, ++report_number);
-    for (const wire::StripeGrant& grant : lease.stripes)
-      if (grant.capability.has_candidate())
-        report.stripes[grant.capability.stripe_index].swap_membership_version =
-            grant.membership_version;
-    send_report(report);
-    send_report(make_clean_report(lease, ++report_number));
-  }
-
-  void repair_until(const std::function<bool()>& is_done) {
-    for (int round = 0; round < 100 && !is_done(); ++round)
-      for (const wire::Lease& lease : run_planner(1s)) finish_repair(lease);
-    EXPECT_TRUE(is_done());
-    for (const auto& [name, volume] : state.get_volumes()) expect_three_domains(*volume);
-  }
-
   // Creates and attaches volume "a", and reports it as not clean.
   wire::LeaseReport attach_degraded_volume() {
     create_small_volume("a");
@@ -50,9 +20,6 @@ class RepairTest : public LogicTest {
     return get_node_index(get_stripe().members[slot].store_id);
   }
   HolderKind get_holder_kind() { return state.get_volume("a").lease.holder_kind; }
-
-  RepairPlanner planner{"leader"};
-  std::uint64_t report_number = 0;
 };
 
 TEST_F(RepairTest, WipedNodeOfThreeIsRebuiltOntoItsNewStore) {

@@ -122,7 +122,7 @@ TEST_F(VolumesTest, AdmissionAcceptsAboutTheReservableIops) {
 }
 
 TEST_F(VolumesTest, SpaceIsOvercommittedOnlyOnRequest) {
-  EXPECT_THAT(fill_cluster({"a", 256 * kGiB}), testing::HasSubstr("has booked 1 TiB of 1 TiB"));
+  EXPECT_THAT(fill_cluster({"a", 256 * kGiB}), testing::HasSubstr("above its limit of 1 TiB"));
   EXPECT_EQ(state.get_volumes().size(), 8);
   policy.space_overcommit = 2;
   fill_cluster({"b", 256 * kGiB});

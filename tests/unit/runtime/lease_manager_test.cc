@@ -26,6 +26,7 @@ struct FakeVolume final : client::AttachedVolume {
   Status submit(Request& /*request*/) override { return {StatusCode::kBusy}; }
   void start_detach(Duration /*timeout*/) override { change_state(VolumeState::kDetaching); }
   VolumeState get_state() const override { return state; }
+  std::uint64_t get_size_bytes() const override { return 0; }
   VolumeStatistics get_statistics() const override { return {}; }
   client::TailLatency take_tail_latency() override { return {}; }
   wire::LeaseReport get_report() const override { return report; }

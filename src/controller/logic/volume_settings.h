@@ -1,0 +1,21 @@
+#pragma once
+
+#include "control/volume.h"
+#include "controller/logic/policy.h"
+
+// The rules for a volume's size and rates. Each function throws Error with kInvalidArgument.
+
+namespace keel::controller {
+
+void validate_range(std::string_view parameter, std::uint64_t value, std::uint64_t minimum,
+                    std::uint64_t maximum);
+void validate_size(std::uint64_t size_bytes);
+void validate_qos(const qos::Settings& qos);
+
+const control::Tier& get_tier(const Policy& policy, const std::string& name);
+
+// Returns the validated rates. A limit below the tier's reservation lowers the reservation, unless
+// that is overridden too.
+qos::Settings apply_overrides(qos::Settings qos, const control::RateOverrides& overrides);
+
+}  // namespace keel::controller

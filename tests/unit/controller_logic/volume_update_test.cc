@@ -1,0 +1,146 @@
+#include "controller/logic/volume_update.h"
+
+#include "unit/controller_logic/planner_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+using control::Allocation;
+using control::Rate;
+
+class VolumeUpdateTest : public PlannerTest {
+ protected:
+  void SetUp() override { add_nodes(3); }
+
+  control::VolumeInfo update_volume(control::UpdateVolumeRequest request) {
+    request.name = get_info().name;
+    if (!request.request_id) request.request_id = std::to_string(random());
+    execute_plan([&](const Context& context) { return plan_update(context, request); });
+    return get_info();
+  }
+  control::VolumeInfo get_info() { return describe_volume(get_context(), state.get_volume("a")); }
+
+  void create_reserved_volume(const std::string& name, std::uint64_t reservation_iops) {
+    create_volume({name, kGiB, "standard", reservation_iops, 1'000'000, 8 * kGiB, 1, 1});
+  }
+  // Afterwards "a" can have 100,000 IOPS only on the three nodes that are added last.
+  void create_crowded_volume() {
+    create_reserved_volume("a", 1000);
+    create_reserved_volume("neighbor", 150'000);
+    add_nodes(3);
+  }
+};
+
+TEST_F(VolumeUpdateTest, OverridesOutliveAChangeOfTierUntilTheyAreReset) {
+  create_volume({.name = "a", .size_bytes = kGiB, .limit_iops = 100});
+  EXPECT_EQ(update_volume({.tier = "premium"}).qos, (qos::Settings{100, 100, 1000 << 20, 16}));
+  EXPECT_EQ(get_info().p99_budget_us, 1000);
+  EXPECT_EQ(update_volume({.weight = 3, .reset_rates = {Rate::kLimitIops}}).qos,
+            (qos::Settings{8000, 64'000, 1000 << 20, 3}));
+  EXPECT_EQ(get_info().overrides, control::RateOverrides{.weight = 3});
+  EXPECT_EQ(get_status().reserved_iops, 8000);
+}
+
+TEST_F(VolumeUpdateTest, InvalidUpdatesChangeNothing) {
+  create_small_volume("a");
+  const Revision revision = state.get_revision();
+  EXPECT_ERROR(update_volume({.size_bytes = kGiB - 512}), kInvalidArgument, "cannot shrink");
+  EXPECT_ERROR(update_volume({.size_bytes = kGiB + 1}), kInvalidArgument, "multiple of 512");
+  EXPECT_ERROR(update_volume({.tier = "gold"}), kInvalidArgument, "does not exist");
+  EXPECT_ERROR(update_volume({.reservation_iops = 3001}), kInvalidArgument, "limit_iops=3000");
+  EXPECT_ERROR(update_volume({.weight = 2, .reset_rates = {Rate::kWeight}}), kInvalidArgument,
+               "weight has a value");
+  EXPECT_EQ(state.get_revision(), revision);
+}
+
+TEST_F(VolumeUpdateTest, DelayedRetryDoesNotUndoALaterUpdate) {
+  create_small_volume("a");
+  update_volume({.weight = 2, .request_id = "first"});
+  update_volume({.weight = 3});
+  EXPECT_EQ(update_volume({.weight = 2, .request_id = "first"}).qos.weight, 3);
+}
+
+TEST_F(VolumeUpdateTest, UpdateIsPendingUntilTheHolderReportsItsGrants) {
+  create_small_volume("a", 2);
+  const wire::Lease lease = attach_volume();
+  const wire::LeaseReport report = make_clean_report(lease, 1);
+  update_volume({.size_bytes = 2 * kGiB + 512, .limit_iops = 500});
+
+  const auto grants = send_report(report, control::get_grants_revision(lease.stripes)).grants;
+  ASSERT_EQ(grants.size(), 2);
+  EXPECT_EQ(grants[1].volume_size_bytes, 2 * kGiB + 512);
+  EXPECT_EQ(grants[1].capability.volume_block_count, 2 * kGiB / 4096 + 1);
+  EXPECT_EQ(grants[1].capability.qos.limit_iops, 500);
+  EXPECT_TRUE(get_info().is_update_pending);
+  EXPECT_THAT(send_report(report, control::get_grants_revision(grants)).grants, testing::IsEmpty());
+  EXPECT_FALSE(get_info().is_update_pending);
+}
+
+TEST_F(VolumeUpdateTest, RefusalGivesTheNumbers) {
+  create_reserved_volume("a", 1000);
+  create_reserved_volume("neighbor", 150'000);
+  EXPECT_ERROR(update_volume({.reservation_iops = 100'000}), kInsufficientCapacity,
+               "above its capacity of 200000");
+  EXPECT_ERROR(update_volume({.size_bytes = 2048 * kGiB}), kInsufficientCapacity,
+               "a size of 2 TiB");
+  EXPECT_EQ(get_info().qos.reservation_iops, 1000);
+}
+
+TEST_F(VolumeUpdateTest, DecreaseIsAcceptedOnAnOverbookedStore) {
+  create_reserved_volume("a", 100'000);
+  for (control::Heartbeat& node : nodes) node.stores[0].capacity_iops = 10'000;
+  advance_time(1s);
+  EXPECT_EQ(
+      update_volume({.size_bytes = 2 * kGiB, .reservation_iops = 50'000}).qos.reservation_iops,
+      50'000);
+}
+
+TEST_F(VolumeUpdateTest, IncreaseThatNeedsOtherStoresIsGrantedAfterTheMoves) {
+  create_crowded_volume();
+  const wire::Lease lease = attach_volume();
+  EXPECT_EQ(update_volume({.reservation_iops = 100'000}).pending_allocation,
+            (Allocation{kGiB, 100'000}));
+  EXPECT_ERROR(create_reserved_volume("late", 100'000), kInsufficientCapacity, "booked IOPS");
+  EXPECT_ERROR(update_volume({.size_bytes = 2 * kGiB}), kConflict, "still moving");
+  for (std::uint32_t move = 0; move < wire::kMemberCount; ++move) {
+    EXPECT_EQ(send_report(make_clean_report(lease, ++report_number))
+                  .grants.at(0)
+                  .capability.qos.reservation_iops,
+              1000);
+    run_planner();
+    finish_repair(build_lease(get_context(), state.get_volume("a")));
+    expect_three_domains(state.get_volume("a"));
+  }
+  EXPECT_EQ(get_info().qos.reservation_iops, 100'000);
+  expect_bookings_within_capacity();
+}
+
+TEST_F(VolumeUpdateTest, PendingIncreaseSurvivesTheLossOfADestination) {
+  create_crowded_volume();
+  update_volume({.reservation_iops = 100'000});
+  wipe_node(get_node_index(get_stripe().members[1].get_final_store_id()));
+  repair_until([&] { return !get_info().is_update_pending; });
+  expect_bookings_within_capacity();
+}
+
+TEST_F(VolumeUpdateTest, ReturnToTheOldValuesCancelsTheMoves) {
+  create_crowded_volume();
+  const std::uint64_t reservable_iops = get_status().reservable_iops;
+  update_volume({.reservation_iops = 100'000});
+  run_planner();
+  EXPECT_FALSE(update_volume({.reservation_iops = 1000}).is_update_pending);
+  EXPECT_THAT(state.get_unsettled_volume_ids(), testing::IsEmpty());
+  EXPECT_EQ(get_status().reservable_iops, reservable_iops);
+}
+
+TEST_F(VolumeUpdateTest, GrowthMovesReplicasOffFullStores) {
+  create_volume({.name = "neighbor", .size_bytes = 700 * kGiB, .stripe_count = 3});
+  create_small_volume("a");
+  add_nodes(3);
+  EXPECT_EQ(update_volume({.size_bytes = 700 * kGiB}).size_bytes, kGiB);
+  repair_until([&] { return get_info().size_bytes == 700 * kGiB; });
+  expect_bookings_within_capacity();
+}
+
+}  // namespace
+}  // namespace keel::controller
