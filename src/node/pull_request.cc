@@ -159,6 +159,7 @@ store::Write PullRequest::make_write(std::uint64_t first_block,
         get_context().buffer_pool.copy({blocks.front().data.data(), blocks.size() * kBlockBytes});
     std::ranges::transform(blocks, write.checksums.begin(),
                            [](const wire::ReceivedBlock& block) { return block.info.checksum; });
+    write.is_verified = true;
   }
   return write;
 }

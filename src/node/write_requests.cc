@@ -23,7 +23,8 @@ void WriteRequest::start(const wire::Frame& frame) {
   if (!admit(is_valid, data_block_count)) return;
   write_ = {.extent = received->request.extent,
             .data = get_context().buffer_pool.copy(frame.data),
-            .checksums = received->checksums};
+            .checksums = received->checksums,
+            .is_verified = true};
   previous_sequence_ = received->request.previous_sequence;
   enqueue(get_context().options.cost_model.get_write_cost(data_block_count), data_block_count);
 }

@@ -56,7 +56,7 @@ struct LogHeader {
   LogPosition position = 0;
   LogPosition durable_position = 0;  // All blocks below it, and their data, were durable before.
   std::uint32_t open_count = 0;
-  std::uint32_t data_checksum = 0;  // Of the data blocks of all records, in order.
+  std::uint32_t data_checksum = 0;  // Of the checksums of all records' data blocks, in order.
 };
 static_assert(Packed<LogHeader> && sizeof(LogHeader) == 48);
 

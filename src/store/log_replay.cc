@@ -122,7 +122,10 @@ class LogReplay {
     }
     store_.io_queue.flush();
     while (!transfer.is_done()) co_await store_.runner.wait();
-    for (const Block& block : data) checksum = compute_checksum(block.bytes, checksum);
+    for (const Block& block : data) {
+      const std::uint32_t block_checksum = compute_checksum(block.bytes);
+      checksum = compute_checksum(get_object_bytes(block_checksum), checksum);
+    }
   }
 
   void apply(const Record& record) {

@@ -29,23 +29,28 @@ void LogWriter::add_record(const RecordHeader& header, Bytes body) {
 }
 
 void LogWriter::add_write(RecordType type, MemberId member_id, const StoredWrite& write,
-                          Buffer data) {
+                          Buffer data, bool is_verified) {
   add_record({.type = type, .member_id = member_id}, write.encode());
   if (write.extent.kind == ExtentKind::kTrim) return;
 
-  // The write's own checksums come from a client. If recovery relied on them, a wrong one would
-  // look like a torn write, and would discard the acknowledged writes of other volumes.
   Group& group = *open_group_;
-  group.header.data_checksum = compute_checksum(data.get_bytes(), group.header.data_checksum);
   group.data_block_count += data.get_block_count();
 
   DataWrite& data_write = group.writes.emplace_back();
+  Checksums checksums;
   for (std::uint32_t index = 0; index < data.get_block_count(); ++index) {
     const Address address = write.pointers[index].address;
     data_write.addresses[index] = address;
     group.address_max = std::max(group.address_max, address);
     unwritten_blocks_.emplace(address, data.get_block(index).data());
+    // To recovery, a client's wrong checksum would look like a torn write, and would discard the
+    // acknowledged writes of other volumes.
+    checksums[index] =
+        is_verified ? write.pointers[index].checksum : compute_checksum(data.get_block(index));
   }
+  group.header.data_checksum =
+      compute_checksum(std::as_bytes(std::span{checksums}.first(data.get_block_count())),
+                       group.header.data_checksum);
   data_write.data = std::move(data);
   if (group.data_block_count >= kGroupDataBlockCount) seal();
 }

@@ -20,7 +20,9 @@ class LogWriter {
   void open(const Superblock& superblock);
 
   void add_record(const RecordHeader& header, Bytes body = {});
-  void add_write(RecordType type, MemberId member_id, const StoredWrite& write, Buffer data);
+  // `is_verified` means that the checksums of `write` are known to match `data`.
+  void add_write(RecordType type, MemberId member_id, const StoredWrite& write, Buffer data,
+                 bool is_verified);
 
   CommitIndex request_commit() { return CommitIndex{requested_index_ = mutation_count_}; }
   CommitIndex get_durable_index() const { return CommitIndex{durable_index_}; }

@@ -158,7 +158,8 @@ StoredWrite Member::log_write(RecordType type, Write& write) {
   for (std::uint32_t index = 0; index < block_count; ++index) {
     stored.pointers[index].checksum = write.checksums[index];
   }
-  context_.log_writer.add_write(type, record_.member_id, stored, std::move(write.data));
+  context_.log_writer.add_write(type, record_.member_id, stored, std::move(write.data),
+                                write.is_verified);
   return stored;
 }
 

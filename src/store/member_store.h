@@ -55,6 +55,7 @@ struct Write {
   Extent extent;
   Buffer data;  // Empty for a trim.
   Checksums checksums{};
+  bool is_verified = false;  // The caller has compared `checksums` with `data`.
 };
 
 enum class BlockState : std::uint32_t {

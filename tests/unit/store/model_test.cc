@@ -200,7 +200,9 @@ class ModelRun {
   bool submit(MemberStore& member, bool (MemberStore::*method)(Write),
               const ReferenceWrite& write) {
     const std::uint64_t free_count = get_store().get_usage().writable_block_count;
-    const bool is_accepted = (member.*method)(driver_.make_write(write.extent, write.content_seed));
+    Write store_write = driver_.make_write(write.extent, write.content_seed);
+    store_write.is_verified = random_.draw_chance(0.5);
+    const bool is_accepted = (member.*method)(std::move(store_write));
     if (write.extent.kind == ExtentKind::kData || free_count > 0) {
       EXPECT_EQ(is_accepted, write.extent.get_data_block_count() <= free_count);
     }
