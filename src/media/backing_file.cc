@@ -5,8 +5,10 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <fstream>
 #include <thread>
 
 #include "base/geometry.h"
@@ -86,6 +88,20 @@ std::uint64_t get_available_bytes(const BackingFile& file) {
   struct statvfs status {};
   if (fstatvfs(file.descriptor.get(), &status) != 0) return 0;
   return get_usable_bytes(status.f_bavail * status.f_frsize);
+}
+
+bool needs_cache_flush(int descriptor) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return true;
+  const dev_t device = S_ISBLK(status.st_mode) ? status.st_rdev : status.st_dev;
+  std::filesystem::path disk = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+  if (std::error_code ignored; exists(disk / "partition", ignored)) disk /= "..";
+  const auto read_attribute = [&](const char* name) {
+    std::string value;
+    std::getline(std::ifstream{disk / "queue" / name}, value);
+    return value;
+  };
+  return read_attribute("write_cache") != "write through" && read_attribute("fua") != "1";
 }
 
 }  // namespace keel::media

@@ -38,4 +38,8 @@ BackingFile open_backing_file(const DeviceOptions& options, int open_flags);
 // Returns the free space of the file's file system, as a multiple of kBlockBytes.
 std::uint64_t get_available_bytes(const BackingFile& file);
 
+// Whether each durable write to the file's disk needs a flush of its cache, because that is
+// volatile and the disk has no FUA writes. It is also true if the kernel does not tell.
+bool needs_cache_flush(int descriptor);
+
 }  // namespace keel::media

@@ -132,7 +132,7 @@ constexpr std::array<std::pair<const char*, Duration MediaCosts::*>, 5> kCacheFi
 std::optional<MediaCosts> load_costs(const std::filesystem::path& path) {
   if (!exists(path)) return std::nullopt;
   auto document = nlohmann::json::parse(config::read_text_file(path), nullptr, false);
-  MediaCosts costs;
+  MediaCosts costs{.has_shared_sync = true};
   for (const auto& [key, field] : kCacheFields) {
     if (!document.is_object() || !document[key].is_number_unsigned() ||
         document[key] > Duration{1s}.count()) {
@@ -163,7 +163,8 @@ MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction
           .write = write.per_request,
           .read_per_block = read.per_block,
           .write_per_block = write.per_block,
-          .idle_latency = std::max(read.idle_latency, write.idle_latency)};
+          .idle_latency = std::max(read.idle_latency, write.idle_latency),
+          .has_shared_sync = true};
 }
 
 MediaCosts calibrate_file_media(const DeviceOptions& options) {

@@ -11,6 +11,8 @@
 
 #include "base/assert.h"
 #include "base/geometry.h"
+#include "base/intrusive_list.h"
+#include "base/object_pool.h"
 #include "media/growing_device.h"
 #include "media/request_queue.h"
 #include "reactor/thread.h"
@@ -72,6 +74,7 @@ class FileDevice final : public GrowingDevice {
   FileDevice(reactor::Reactor& reactor, const DeviceOptions& options)
       : GrowingDevice(options, O_DIRECT),
         path_(options.path),
+        is_sync_shared_(needs_cache_flush(get_descriptor())),
         ring_(options.background_cpus),
         completion_watch_(reactor.watch_descriptor(ring_.ring_fd)) {
     for (Transfer& transfer : transfers_) free_transfers_.push_back(&transfer);
@@ -84,8 +87,7 @@ class FileDevice final : public GrowingDevice {
 
   // The kernel must have finished with the requests' memory before their owner frees it.
   ~FileDevice() override {
-    const unsigned started_count =
-        kRingEntryCount - free_transfers_.size() - io_uring_sq_ready(&ring_);
+    const unsigned started_count = entry_count_ - io_uring_sq_ready(&ring_);
     for (unsigned finished_count = 0; finished_count < started_count;) {
       io_uring_cqe* completion = nullptr;
       if (io_uring_wait_cqe(&ring_, &completion) != 0) continue;
@@ -103,6 +105,7 @@ class FileDevice final : public GrowingDevice {
   bool poll(TimePoint) override {
     const bool has_completed = reap_completions();
     while (can_start_request()) start_request(waiting_requests_.pop());
+    open_batch_ = nullptr;
     // Entries that the kernel does not take, for lack of memory, stay queued for the next poll.
     const bool has_submitted = io_uring_sq_ready(&ring_) > 0 && io_uring_submit(&ring_) > 0;
     return has_completed || has_submitted;
@@ -113,11 +116,33 @@ class FileDevice final : public GrowingDevice {
   }
 
  private:
-  struct Transfer {
+  // What a ring entry belongs to.
+  struct Operation {
+    bool is_sync = false;
+  };
+
+  struct Batch;
+
+  struct Transfer : Operation, ListNode<> {
     io::DeviceRequest* request = nullptr;
+    Batch* batch = nullptr;
     std::uint64_t transferred_bytes = 0;
     std::array<iovec, io::kDeviceSegmentCountMax> vectors{};
   };
+
+  // The writes of one poll, which one sync makes durable after the last has been transferred.
+  struct Batch : Operation {
+    Batch() : Operation{.is_sync = true} {}
+
+    unsigned pending_count = 0;
+    IntrusiveList<Transfer> transferred_writes;
+  };
+
+  // Never fails: the ring has an entry for each transfer, and a sync replaces those of its batch.
+  io_uring_sqe* add_entry() {
+    ++entry_count_;
+    return io_uring_get_sqe(&ring_);
+  }
 
   bool can_start_request() const {
     return !waiting_requests_.is_empty() && !free_transfers_.empty();
@@ -128,6 +153,12 @@ class FileDevice final : public GrowingDevice {
     free_transfers_.pop_back();
     transfer.request = &request;
     transfer.transferred_bytes = 0;
+    transfer.batch = nullptr;
+    if (request.is_write && is_sync_shared_) {
+      if (open_batch_ == nullptr) open_batch_ = &batches_.create();
+      transfer.batch = open_batch_;
+      ++open_batch_->pending_count;
+    }
     queue_remainder(transfer);
   }
 
@@ -141,22 +172,26 @@ class FileDevice final : public GrowingDevice {
       if (remainder.empty()) continue;
       transfer.vectors[vector_count++] = {remainder.data(), remainder.size()};
     }
-    // Never null: a transfer has at most one entry, and the ring has one for each transfer.
-    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    io_uring_sqe* entry = add_entry();
     io_uring_prep_rw(request.is_write ? IORING_OP_WRITEV : IORING_OP_READV, entry, get_descriptor(),
                      transfer.vectors.data(), vector_count,
                      request.offset_bytes + transfer.transferred_bytes);
-    entry->rw_flags = request.is_write ? RWF_DSYNC : 0;
-    io_uring_sqe_set_data(entry, &transfer);
+    entry->rw_flags = request.is_write && !is_sync_shared_ ? RWF_DSYNC : 0;
+    io_uring_sqe_set_data(entry, static_cast<Operation*>(&transfer));
   }
 
   bool reap_completions() {
     bool has_completed = false;
     for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring_, &completion) == 0;) {
-      auto& transfer = *static_cast<Transfer*>(io_uring_cqe_get_data(completion));
+      auto& operation = *static_cast<Operation*>(io_uring_cqe_get_data(completion));
       const int result = completion->res;
       io_uring_cqe_seen(&ring_, completion);
-      handle_result(transfer, result);
+      --entry_count_;
+      if (operation.is_sync) {
+        finish_batch(static_cast<Batch&>(operation), result);
+      } else {
+        handle_result(static_cast<Transfer&>(operation), result);
+      }
       has_completed = true;
     }
     return has_completed;
@@ -171,9 +206,33 @@ class FileDevice final : public GrowingDevice {
       queue_remainder(transfer);
       return;
     }
-    if (!is_complete) log_failure(request, result);
+    Batch* const batch = transfer.batch;
+    if (is_complete && batch != nullptr) {
+      batch->transferred_writes.push_back(transfer);
+    } else {
+      finish_transfer(transfer, is_complete, result);
+    }
+    if (batch != nullptr && --batch->pending_count == 0) queue_sync(*batch);
+  }
+
+  void queue_sync(Batch& batch) {
+    if (batch.transferred_writes.empty()) return batches_.destroy(batch);
+    io_uring_sqe* entry = add_entry();
+    io_uring_prep_fsync(entry, get_descriptor(), IORING_FSYNC_DATASYNC);
+    io_uring_sqe_set_data(entry, static_cast<Operation*>(&batch));
+  }
+
+  void finish_batch(Batch& batch, int result) {
+    while (!batch.transferred_writes.empty()) {
+      finish_transfer(take_front(batch.transferred_writes), result == 0, result);
+    }
+    batches_.destroy(batch);
+  }
+
+  void finish_transfer(Transfer& transfer, bool is_success, int result) {
+    if (!is_success) log_failure(*transfer.request, result);
     free_transfers_.push_back(&transfer);
-    request.on_completion(is_complete);
+    transfer.request->on_completion(is_success);
   }
 
   // Logs failures 1, 2, 4, 8 and so on, so that a dead disk does not flood the log.
@@ -186,8 +245,13 @@ class FileDevice final : public GrowingDevice {
   }
 
   std::filesystem::path path_;
+  // Otherwise each write has RWF_DSYNC. Both are durable on any disk: journal/file-media.md.
+  bool is_sync_shared_;
   std::array<Transfer, kRingEntryCount> transfers_;
   std::vector<Transfer*> free_transfers_;
+  ObjectPool<Batch> batches_;
+  Batch* open_batch_ = nullptr;
+  unsigned entry_count_ = 0;  // Queued or in the kernel.
   RequestQueue waiting_requests_;
   Ring ring_;
   std::unique_ptr<reactor::Watch> completion_watch_;

@@ -9,7 +9,7 @@
 namespace keel::media {
 
 // Opens a device on a block device, or on a file that grows by prewriting. Requests go through
-// io_uring with O_DIRECT, and writes have the semantics of O_DSYNC. Only the thread of `reactor`
+// io_uring with O_DIRECT, and a write completes once it is synced. Only the thread of `reactor`
 // may open and use it, and the reactor must outlive it. Its destructor waits for the requests that
 // the kernel has, without completing them. Throws Error.
 std::unique_ptr<io::Device> open_file_device(reactor::Reactor& reactor,

@@ -13,6 +13,10 @@ constexpr qos::CostModel::Line kCpuWriteCost{.per_request = 2200ns, .per_block =
 // Media without latency still completes a request only in the next iteration of the loop.
 constexpr Duration kSaturationCostMin = 50us;
 
+// journal/file-media.md has the throughput at other depths.
+constexpr int kBatchingWriteCount = 64;
+constexpr Duration kBatchingCostMax = 4ms;
+
 // Rounds down, so that the model's capacity is not below `capacity_iops`.
 void scale_costs(qos::CostModel& model, std::uint64_t capacity_iops) {
   const Duration old_cost = std::max(model.get_read_cost(1), model.get_write_cost(1));
@@ -48,6 +52,8 @@ qos::CostModel build_cost_model(std::span<const MediaCosts> layers,
     model.media_read_per_block = std::max(model.media_read_per_block, layer.read_per_block);
     model.media_write_per_block = std::max(model.media_write_per_block, layer.write_per_block);
     model.saturation_cost = std::max(model.saturation_cost, layer.idle_latency);
+    if (layer.has_shared_sync)
+      model.batching_cost = std::min(kBatchingWriteCount * layer.write, kBatchingCostMax);
   }
   if (capacity_iops) scale_costs(model, *capacity_iops);
   return model;

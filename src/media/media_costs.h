@@ -16,7 +16,8 @@ struct MediaCosts {
   Duration write{};
   Duration read_per_block{};
   Duration write_per_block{};
-  Duration idle_latency{};  // Of the slower 4 KiB operation.
+  Duration idle_latency{};       // Of the slower 4 KiB operation.
+  bool has_shared_sync = false;  // The writes of a group commit share its cost.
 
   bool operator==(const MediaCosts&) const = default;
 };

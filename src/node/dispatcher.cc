@@ -35,7 +35,8 @@ bool Dispatcher::has_durable_waiter() const {
 
 // A refused write costs its volume a view change, so tasks wait until growth succeeds or fails.
 std::optional<qos::Phase> Dispatcher::get_last_phase() const {
-  return store_.is_waiting_for_growth() ? std::nullopt : device_queue_.get_last_phase();
+  if (store_.is_waiting_for_growth()) return std::nullopt;
+  return device_queue_.get_last_phase(batching_policy_.may_batch(timers_.get_time()));
 }
 
 bool Dispatcher::complete_commits() {

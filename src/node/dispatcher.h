@@ -2,6 +2,7 @@
 
 #include "base/intrusive_list.h"
 #include "base/timer_queue.h"
+#include "node/batching_policy.h"
 #include "qos/device_queue.h"
 #include "qos/scheduler.h"
 #include "store/store.h"
@@ -42,6 +43,7 @@ class Dispatcher {
       : store_(store), timers_(timers), device_queue_(cost_model) {}
 
   qos::Scheduler& get_scheduler() { return scheduler_; }
+  BatchingPolicy& get_batching_policy() { return batching_policy_; }
 
   // `flow` must outlive the task's time in the queue.
   void enqueue(qos::Flow& flow, Task& task);
@@ -65,6 +67,7 @@ class Dispatcher {
   const TimerQueue& timers_;
   qos::Scheduler scheduler_;
   qos::DeviceQueue device_queue_;
+  BatchingPolicy batching_policy_;
   IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.
 };
 

@@ -23,6 +23,7 @@ struct HostedVolume {
   std::uint32_t serving_member_count = 0;
   TimePoint weight_dispatch_time;  // The last time that it was served beyond its reservation.
   qos::ServiceCounters counters;   // The holder's latest.
+  BatchingPolicy::VolumeState batching_state;
 };
 
 // The volatile state of a member. Sessions and tasks keep it alive after the member is deleted.

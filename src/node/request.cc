@@ -57,6 +57,10 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
 void Request::record_phase() {
   header_.phase = phase;
   const TimePoint now = get_context().timers.get_time();
+  if (!is_from_peer(header_.type)) {
+    get_context().dispatcher.get_batching_policy().record_dispatch(
+        get_member().volume->batching_state, phase, get_member().unanswered_credit - credit_, now);
+  }
   TimePoint& weight_dispatch_time = get_member().volume->weight_dispatch_time;
   if (phase == qos::Phase::kWeight) {
     weight_dispatch_time = now;

@@ -29,6 +29,8 @@ struct CostModel {
   // The outstanding cost at which the media reaches its throughput: by Little's law, the latency
   // of a request on the idle device.
   Duration saturation_cost;
+  // The outstanding cost at which group commits are large enough for a disk's write throughput.
+  Duration batching_cost{};
 
   Duration get_read_cost(std::uint32_t block_count) const {
     return std::max(

@@ -23,10 +23,12 @@ class DeviceQueue {
         // The last request of the weight phase can overshoot its bound by a whole chunk.
         reserved_cost_max_(weight_cost_max_ + kRefillInterval +
                            std::max(model.get_read_cost(kChunkBlockCount),
-                                    model.get_write_cost(kChunkBlockCount))) {}
+                                    model.get_write_cost(kChunkBlockCount))),
+        batching_cost_(model.batching_cost) {}
 
   // Returns the least urgent phase that may be dispatched, or nothing if the queue is full.
-  std::optional<Phase> get_last_phase() const {
+  std::optional<Phase> get_last_phase(bool may_batch = false) const {
+    if (may_batch && outstanding_cost_ < batching_cost_) return Phase::kWeight;
     if (outstanding_cost_ < weight_cost_max_) return Phase::kWeight;
     if (outstanding_cost_ < reserved_cost_max_) return Phase::kShifted;
     return std::nullopt;
@@ -38,6 +40,7 @@ class DeviceQueue {
  private:
   Duration weight_cost_max_;
   Duration reserved_cost_max_;
+  Duration batching_cost_;
   Duration outstanding_cost_{};
 };
 
