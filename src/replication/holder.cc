@@ -22,6 +22,12 @@ constexpr Duration kRejoinTimeoutMax = 4s;
 // The clocks of two holders may differ in rate by this fraction.
 constexpr int kClockDriftDivisor = 64;
 
+// A pair is as slow as its slower member, so a failover must remove all members of a worse kind.
+bool justifies_failover(const PairRank& rank, const PairRank& best) {
+  if (best.healthy_count < 2) return best.alive_count == 2 && rank.alive_count < 2;
+  return rank.healthy_count < 2 || (best.stalling_count == 0 && rank.stalling_count > 0);
+}
+
 }  // namespace
 
 Holder::Holder(HolderContext& context, HolderObserver& observer,
@@ -173,15 +179,16 @@ void Holder::check_view() {
   const std::optional<Pair> best = group_.choose_pair();
   if (!best || recovery_.get_requested_swap()) return;
 
-  const bool is_best_healthy = group_.count_healthy(*best) == 2;
-  if (is_view_broken_ || (is_best_healthy && group_.count_healthy(group_.pair) < 2)) {
+  const PairRank rank = group_.get_rank(group_.pair);
+  const PairRank best_rank = group_.get_rank(*best);
+  if (is_view_broken_ || justifies_failover(rank, best_rank)) {
     if (has_served_) {
       ++failover_count_;
       recovery_.handle_failover();
     }
     propose_view(*best);
-  } else if (view_change_ && is_best_healthy &&
-             group_.count_current(*best) > group_.count_current(group_.pair)) {
+  } else if (view_change_ && best_rank.healthy_count == 2 &&
+             best_rank.current_count > rank.current_count) {
     const TimePoint deadline = view_change_->get_start_time() + rejoin_timeout_;
     if (group_.get_time() < deadline) return group_.step_at(deadline);
     rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);

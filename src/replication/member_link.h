@@ -30,9 +30,14 @@ class MemberLink final : private transport::ChannelObserver {
 
   // Requests can be sent, though perhaps nobody answers.
   bool is_usable(TimePoint now) const { return channel.is_open() && !is_lost && now >= retry_time; }
-  bool is_healthy(TimePoint now) const {
-    return channel.get_health() == transport::Health::kGood && !is_lost && now >= retry_time;
+  // The shard answers pings, though perhaps its device completes nothing.
+  bool is_alive(TimePoint now) const {
+    return channel.get_health() <= transport::Health::kSlowMedia && !is_lost && now >= retry_time;
   }
+  bool is_healthy(TimePoint now) const {
+    return is_alive(now) && channel.get_health() != transport::Health::kSlowMedia;
+  }
+  bool is_stalling() const { return channel.get_health() == transport::Health::kStalling; }
   bool is_available(TimePoint now) const { return channel.is_open() && is_healthy(now); }
 
   const MemberId member_id;

@@ -18,16 +18,21 @@ constexpr std::uint64_t kShortSyncBlockCount = 64;
 // If syncs do not get shorter, try the view change anyway: the holder abandons a slow one.
 constexpr std::uint32_t kSyncCountMax = 16;
 
+// A member that is catching up paces the writes, so it may stall only if the pair does too.
+bool can_catch_up(const StripeGroup& group, const MemberLink& link) {
+  return link.is_available(group.get_time()) &&
+         (!link.is_stalling() || group.get_rank(group.pair).stalling_count > 0);
+}
+
 }  // namespace
 
 std::optional<Pair> Recovery::step() {
   if (requested_swap_) return std::nullopt;
-  const TimePoint now = group_.get_time();
-  if (target_ != nullptr && !target_->is_available(now)) restart();
+  if (target_ != nullptr && !can_catch_up(group_, *target_)) restart();
 
   const wire::Capability& capability = group_.get_grant().capability;
   const Pair pair = group_.pair;
-  if (capability.has_candidate() && group_.get_link(wire::kCandidateSlot).is_available(now)) {
+  if (capability.has_candidate() && can_catch_up(group_, group_.get_link(wire::kCandidateSlot))) {
     // Only the member outside the pair is replaced, so that the pair is a majority of the old and
     // of the new membership.
     if (capability.replaced_slot == wire::kWitnessSlot) {
@@ -57,7 +62,7 @@ std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
 
 std::optional<Pair> Recovery::rejoin(MemberLink& replica) {
   const std::uint32_t source_slot = 1 - replica.slot;
-  if (!replica.is_available(group_.get_time()) || !continue_sync(replica, source_slot)) {
+  if (!can_catch_up(group_, replica) || !continue_sync(replica, source_slot)) {
     return std::nullopt;
   }
   const bool is_short = last_sync_.listed_extent_count <= kShortSyncExtentCount &&

@@ -62,12 +62,9 @@ void StripeGroup::disconnect() {
 }
 
 std::optional<Pair> StripeGroup::choose_pair() const {
-  const auto get_rank = [&](Pair option) {
-    return std::pair{count_healthy(option), count_current(option)};
-  };
   std::optional<Pair> best;
   for (const Pair option : {Pair{wire::kWitnessSlot}, Pair{0}, Pair{1}}) {
-    if (is_usable(option) && (!best || get_rank(option) > get_rank(*best))) best = option;
+    if (is_usable(option) && (!best || get_rank(option).is_above(get_rank(*best)))) best = option;
   }
   return best;
 }
@@ -78,15 +75,16 @@ bool StripeGroup::is_usable(Pair candidate) const {
   });
 }
 
-unsigned StripeGroup::count_healthy(Pair candidate) const {
-  return std::ranges::count_if(candidate.get_slots(), [&](std::uint32_t slot) {
-    return links_[slot]->is_healthy(get_time());
-  });
-}
-
-unsigned StripeGroup::count_current(Pair candidate) const {
-  return std::ranges::count_if(candidate.get_slots(),
-                               [&](std::uint32_t slot) { return links_[slot]->is_current; });
+PairRank StripeGroup::get_rank(Pair candidate) const {
+  PairRank rank;
+  for (const std::uint32_t slot : candidate.get_slots()) {
+    const MemberLink& link = *links_[slot];
+    rank.alive_count += link.is_alive(get_time()) ? 1 : 0;
+    rank.healthy_count += link.is_healthy(get_time()) ? 1 : 0;
+    rank.current_count += link.is_current ? 1 : 0;
+    rank.stalling_count += link.is_stalling() ? 1 : 0;
+  }
+  return rank;
 }
 
 void StripeGroup::penalize(MemberLink& link) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include "replication/member_link.h"
 #include "wire/lease.h"
@@ -22,6 +23,19 @@ struct Pair {
     return {excluded_slot == 0 ? 1U : 0U, is_clean() ? 1U : wire::kWitnessSlot};
   }
   std::uint32_t get_partner(std::uint32_t slot) const { return 0 + 1 + 2 - slot - excluded_slot; }
+};
+
+// How many members of a pair have each property, from the most important to the least.
+struct PairRank {
+  unsigned alive_count = 0;
+  unsigned healthy_count = 0;
+  unsigned current_count = 0;
+  unsigned stalling_count = 0;
+
+  bool is_above(const PairRank& other) const {
+    return std::tie(alive_count, healthy_count, current_count, other.stalling_count) >
+           std::tie(other.alive_count, other.healthy_count, other.current_count, stalling_count);
+  }
 };
 
 // The holder's links to the members of one stripe, and the state that every message to them
@@ -50,11 +64,10 @@ class StripeGroup {
   }
   MemberLink& get_link(std::uint32_t slot) const { return *links_[slot]; }
 
-  // Returns the usable pair with the most healthy members, then the most current ones.
+  // Returns the usable pair of the highest rank.
   std::optional<Pair> choose_pair() const;
   bool is_usable(Pair candidate) const;
-  unsigned count_healthy(Pair candidate) const;
-  unsigned count_current(Pair candidate) const;
+  PairRank get_rank(Pair candidate) const;
 
   // Makes `link` unusable for a while, after a reply that a working member does not give.
   void penalize(MemberLink& link);

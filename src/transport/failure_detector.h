@@ -27,6 +27,7 @@ class FailureDetector {
   // late reply of a shard that was paused does not lengthen the timeout.
   void record_round_trip(Duration sample) {
     round_trip_ = has_round_trip_ ? std::min(sample, 2 * round_trip_ + 1ms) : sample;
+    round_trip_min_ = has_round_trip_ ? std::min(sample, round_trip_min_) : sample;
     has_round_trip_ = true;
   }
 
@@ -36,6 +37,7 @@ class FailureDetector {
     const Duration elapsed = std::min(now - check_time_, 2 * kCheckInterval);
     check_time_ = now;
     silence_ = has_received_ ? Duration{} : silence_ + elapsed;
+    update_slowness(elapsed);
     return !std::exchange(has_received_, false);
   }
 
@@ -44,14 +46,36 @@ class FailureDetector {
   bool has_timed_out() const {
     return silence_ >= kCheckInterval + ping_timeout_ + 2 * round_trip_;
   }
+  // Whether the shard keeps stalling for less than the timeout.
+  bool is_stalling() const { return is_stalling_; }
+  // Whether checks must continue while no reply is owed, to find out if the stalls persist.
+  bool has_recent_stalls() const { return stall_score_ > Duration::zero(); }
 
  private:
+  // A silence is a stall once it exceeds the connection's best round trips by this much.
+  static constexpr Duration kStallSilence = 3 * kCheckInterval;
+  // The score rises this many times faster than it falls, so it grows if stalls take over a quarter
+  // of the time. The shard is stalling from when the score reaches its maximum until it is zero.
+  static constexpr int kStallScoreFactor = 3;
+  static constexpr Duration kStallScoreMax = 1s;
+
+  void update_slowness(Duration elapsed) {
+    if (has_timed_out()) return;  // One outage, however long, is a single stall.
+    const bool is_stalled = silence_ >= kStallSilence + 2 * round_trip_min_;
+    stall_score_ = std::clamp(stall_score_ + (is_stalled ? kStallScoreFactor * elapsed : -elapsed),
+                              Duration::zero(), kStallScoreMax);
+    is_stalling_ = is_stalling_ ? has_recent_stalls() : stall_score_ == kStallScoreMax;
+  }
+
   Duration ping_timeout_;
   Duration round_trip_{};
+  Duration round_trip_min_{};
+  Duration stall_score_{};
   Duration silence_{};
   TimePoint check_time_;
   bool has_round_trip_ = false;
   bool has_received_ = false;
+  bool is_stalling_ = false;
 };
 
 }  // namespace keel::transport

@@ -66,7 +66,11 @@ void ShardConnection::record_request(std::uint32_t credit) {
 bool ShardConnection::on_frame(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (!is_established_) return handle_hello(frame);
-  set_health((header.flags & wire::kFlagSlowMedia) != 0 ? Health::kSlowMedia : Health::kGood);
+  if ((header.flags & wire::kFlagSlowMedia) != 0) {
+    set_health(Health::kSlowMedia);
+  } else {
+    set_health(detector_.is_stalling() ? Health::kStalling : Health::kGood);
+  }
   if (header.type == wire::MessageType::kPing) {
     if (!ping_time_) return false;
     detector_.record_round_trip(pool_.get_timers().get_time() - *ping_time_);
@@ -119,8 +123,11 @@ void ShardConnection::start_checks() {
 }
 
 void ShardConnection::check_liveness() {
-  // Only a reply clears kSlowMedia, so pings continue while it is set.
-  if (is_established_ && unanswered_credit_ == 0 && !ping_time_ && health_ == Health::kGood) return;
+  // Only a reply restores kGood, so pings continue until then.
+  if (is_established_ && unanswered_credit_ == 0 && !ping_time_ && health_ == Health::kGood &&
+      !detector_.has_recent_stalls()) {
+    return;
+  }
   TimerQueue& timers = pool_.get_timers();
   if (detector_.check(timers.get_time()) && is_established_ && !ping_time_) send_ping();
   if (detector_.get_silence() >= kDisconnectSilence) return disconnect();

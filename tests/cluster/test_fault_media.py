@@ -1,6 +1,9 @@
 """Corrupt, slow and full stores cost time or give an error, and never wrong data."""
 
+import os
 import resource
+import signal
+import threading
 import time
 
 import nbd
@@ -146,6 +149,38 @@ def test_slow_device_leaves_the_pair_without_flapping(start_cluster, write_laten
     cluster.run_dev("kill", victim)
     path.write_text(config)
     cluster.run_dev("start", victim)
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
+    disk.verify_volume()
+
+
+def throttle_process(process_id, stop_event):
+    """Each pause is shorter than the ping timeout."""
+    while not stop_event.wait(0.005):
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(0.035)
+        os.kill(process_id, signal.SIGCONT)
+
+
+def test_throttled_node_leaves_the_pair_and_returns(start_cluster):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster, size="2MiB")
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+
+    def is_degraded():
+        disk.write_random_blocks(100)
+        return cluster.query_json("volume", "show", "data")["health"] == "degraded"
+
+    stop_event = threading.Event()
+    thread = threading.Thread(
+        target=throttle_process, args=(cluster.get_processes()[victim]["pid"], stop_event))
+    thread.start()
+    try:
+        wait_until(is_degraded, f"{victim} has left the pair")
+    finally:
+        stop_event.set()
+        thread.join()
+
     cluster.wait_until_healthy()
     cluster.run_dev("kill", other_replica)
     disk.verify_volume()

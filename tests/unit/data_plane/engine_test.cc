@@ -146,6 +146,48 @@ TEST(EngineTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvictsNo
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
 }
 
+// Pauses `process` for 35 of every 45 ms, which is less than the ping timeout, while writes arrive.
+void throttle_process(TestCluster& cluster, TestClient& client, simulation::Process& process,
+                      Duration duration) {
+  for (const TimePoint end = cluster.loop.get_time() + duration; cluster.loop.get_time() < end;) {
+    ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 1).is_ok());
+    cluster.loop.run_for(20us);
+    process.set_paused(true);
+    cluster.loop.run_for(35ms);
+    process.set_paused(false);
+    cluster.loop.run_for(10ms);
+  }
+}
+
+TEST(EngineTest, AThrottledNodeStaysOutOfThePairAndAThrottledClientEvictsNobody) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  throttle_process(cluster, client, client.get_process(), 10s);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+
+  throttle_process(cluster, client, cluster.get_node(0).process, 3s);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
+  const std::uint64_t write_count = cluster.get_node(0).shard->get_statistics().write_count;
+  throttle_process(cluster, client, cluster.get_node(0).process, 60s);
+  EXPECT_EQ(cluster.get_node(0).shard->get_statistics().write_count, write_count);
+
+  client.wait_until_clean();
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
+}
+
+TEST(EngineTest, AStallingWitnessStillReplacesASilentReplica) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(3)};
+  simulation::Process& slow_process = cluster.get_node(0).process;  // The witness of stripe 1.
+  throttle_process(cluster, client, slow_process, 3s);
+  ASSERT_EQ(client.get_volume().get_statistics().failover_count, 2);
+
+  cluster.get_node(1).process.set_paused(true);
+  const TimePoint start_time = cluster.loop.get_time();
+  const TestRequest& write = client.run(Operation::kWrite, kChunkBytes, kBlockBytes, 2);
+  EXPECT_LT(write.completion_time - start_time, 100ms);
+}
+
 TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
   TestCluster cluster;
   TestClient reader{cluster, TestCluster::make_lease(1)};  // Replicas on nodes 0 and 1.
