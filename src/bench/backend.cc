@@ -2,14 +2,21 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <random>
 
+#include "bench/multi_client_transport.h"
 #include "bench/native_transport.h"
 #include "bench/nbd_transport.h"
 
 namespace keel::bench {
 
 Backend::Backend(const Scenario& scenario, const RunOptions& options) : options_(options) {
+  if (std::ranges::any_of(scenario.groups, &Group::has_own_client) &&
+      (options.mixes_groups || !options.nbd_uris.empty())) {
+    throw Error(StatusCode::kInvalidArgument,
+                "a scenario with own_client cannot run with --mix or --uri");
+  }
   if (!options.cluster_directory.empty()) dev_cluster_.emplace(options.cluster_directory);
   if (!scenario.list_faults().empty()) fault_injector_.emplace(scenario, options);
   if (options.nbd_uris.empty()) {
@@ -34,11 +41,14 @@ void Backend::connect_to_cluster() {
     throw Error(StatusCode::kInvalidArgument,
                 "--interface nbd needs agent_socket in the client configuration");
   }
-  control_ = std::make_unique<control::ControlClient>(
-      control::ControlClientOptions{.controller_urls = config_.controller_urls,
-                                    .token = config_.token,
-                                    .ca_file = config_.ca_file});
+  control_ = std::make_unique<control::ControlClient>(get_control_options());
   volumes_.emplace(*control_, fmt::format("bench.{:08x}.", std::random_device{}()));
+}
+
+control::ControlClientOptions Backend::get_control_options() const {
+  return {.controller_urls = config_.controller_urls,
+          .token = config_.token,
+          .ca_file = config_.ca_file};
 }
 
 void Backend::create_volume(VolumePlan& volume) {
@@ -57,6 +67,9 @@ void Backend::create_volume(VolumePlan& volume) {
 
 std::unique_ptr<Transport> Backend::create_transport(const std::vector<const VolumePlan*>& volumes,
                                                      bool is_spinning) const {
+  if (!volumes.empty() && volumes.front()->group->has_own_client) {
+    return std::make_unique<MultiClientTransport>(get_control_options(), is_spinning, volumes);
+  }
   if (!client_) return std::make_unique<NbdTransport>(volumes, is_spinning);
   return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},
                                            volumes);

@@ -44,6 +44,7 @@ class Backend {
 
  private:
   void connect_to_cluster();
+  control::ControlClientOptions get_control_options() const;
 
   const RunOptions& options_;
   std::size_t used_uri_count_ = 0;

@@ -22,6 +22,8 @@ constexpr Duration kWaitStep = 50ms;
 constexpr Duration kStartDelay = 20ms;
 // Every live node sends a heartbeat, with its counters, within this time.
 constexpr Duration kHeartbeatDelayMax = 1300ms;
+// The longest that a failover should take.
+constexpr Duration kFailoverStall = 100ms;
 
 // Returns a CPU for each worker, or none if `cpus` are too few. Sets the affinity that the threads
 // started later inherit, so that none of them preempts a pinned worker.
@@ -155,11 +157,13 @@ void Runner::run_phase(const Phase& phase) {
         if (!absl::c_linear_search(phase.group_names, volume.group->name)) return std::nullopt;
         return create_phase_workload(volume, phase, get_offsets(*volume.group), random_);
       },
-      random_);
+      random_, phase.has_windows ? phase.duration : 0ns);
   const TimePoint start = BootClock::now() + kStartDelay;
   const TimePoint measurement_start = start + phase.warm_up;
+  const bool has_failover = !phase.faults.empty() && !phase.faults.front().restores_node();
   const Schedule schedule{start, measurement_start, measurement_start + phase.duration,
-                          phase.faults.empty() ? nullptr : &fault_time_};
+                          phase.faults.empty() ? nullptr : &fault_time_,
+                          has_failover ? kFailoverStall : 0ns};
   fault_time_ = kNever;
   workers_->start_loads(schedule);
   std::vector<FaultReport> faults = inject_faults(phase, measurement_start);

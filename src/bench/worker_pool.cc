@@ -53,11 +53,20 @@ bool WorkerPool::wait_for_workers(TimePoint deadline) {
   return operations_.empty();
 }
 
-void WorkerPool::prepare_loads(const WorkloadFactory& create_workload, RandomEngine& random) {
+void WorkerPool::prepare_loads(const WorkloadFactory& create_workload, RandomEngine& random,
+                               Duration timeline_duration) {
   for (const auto& worker : workers_) worker->reset_generator(random());
+  timelines_.clear();
   for (Assignment& assignment : assignments_) {
     assignment.load = nullptr;
-    if (const std::optional<Workload> workload = create_workload(*assignment.volume)) {
+    if (std::optional<Workload> workload = create_workload(*assignment.volume)) {
+      if (const Group* group = assignment.volume->group;
+          group->role == Role::kVictim && timeline_duration > 0ns) {
+        workload->timeline =
+            &timelines_.try_emplace({group, assignment.worker_index}, timeline_duration)
+                 .first->second;
+      }
+      assignment.timeline = workload->timeline;
       assignment.load = &workers_[assignment.worker_index]->add_load(*workload, assignment.ledger,
                                                                      assignment.volume_index);
     }
@@ -71,7 +80,8 @@ std::vector<VolumeResult> WorkerPool::get_results() const {
     const Worker& worker = *workers_[assignment.worker_index];
     results.push_back({.plan = assignment.volume,
                        .measurement = &assignment.load->get_measurement(),
-                       .failover_count = worker.get_failover_count(assignment.volume_index)});
+                       .failover_count = worker.get_failover_count(assignment.volume_index),
+                       .timeline = assignment.timeline});
   }
   return results;
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <future>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -38,7 +39,9 @@ class WorkerPool {
   bool wait_for_workers(TimePoint deadline);
 
   // Allocates everything that start_loads() needs, and invalidates the previous results.
-  void prepare_loads(const WorkloadFactory& create_workload, RandomEngine& random);
+  // Victims get a LatencyTimeline, unless `timeline_duration` is zero.
+  void prepare_loads(const WorkloadFactory& create_workload, RandomEngine& random,
+                     Duration timeline_duration = {});
   // Returns the results of the volumes that had a load, in the order of `volumes`.
   std::vector<VolumeResult> get_results() const;
 
@@ -49,10 +52,12 @@ class WorkerPool {
     std::size_t volume_index = 0;  // In the worker's transport.
     BlockLedger ledger;
     const VolumeLoad* load = nullptr;
+    const LatencyTimeline* timeline = nullptr;
   };
 
   std::vector<Assignment> assignments_;
   std::vector<std::vector<const VolumePlan*>> worker_volumes_;
+  std::map<std::pair<const Group*, std::size_t>, LatencyTimeline> timelines_;  // Also by worker.
   std::vector<std::future<void>> operations_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

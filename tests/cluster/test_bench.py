@@ -144,6 +144,58 @@ def test_scenario_with_faults_reads_correct_data(start_cluster, write_scenario, 
     assert cluster.query_json("volume", "list") == []
 
 
+def test_clients_without_backoff_return_to_a_restarted_node(start_cluster, write_scenario):
+    cluster = start_cluster(media="ram")
+    scenario = write_scenario("""
+        [[group]]
+        name = "clients"
+        count = 24
+        own_client = true
+        backoff = false
+        stripes = 2
+        working_set = "128KiB"
+        rate_iops = 20
+        [[phase]]
+        name = "restart"
+        duration = "2s"
+        windows = true
+        fault = [{ at = "0", action = "kill", node = 1 }, { at = "1s", action = "start", node = 1 }]
+        """, SHORT_PHASE, f'wait_healthy = "{TIMEOUT_SECONDS}s"')
+    report = json.loads(
+        run_keel("bench", scenario, "--json", "--directory", cluster.directory).stdout)
+
+    clients, = report["phases"][0]["groups"]
+    assert clients["total"]["failover_count"] > 0
+    assert len(clients["read_windows"]) == 11
+    assert all(window["sample_count"] > 0 for window in clients["read_windows"])
+    assert cluster.query_json("volume", "list") == []
+
+
+@pytest.mark.parametrize("interface", ["native", "nbd"])
+def test_overload_is_refused_or_held_back_without_an_error(
+        shared_cluster, write_scenario, interface):
+    scenario = write_scenario(ONE_VOLUME, """
+        limit_iops = 2000
+        [[group]]
+        name = "neighbor"
+        working_set = "1MiB"
+        rate_iops = 100
+        """, SHORT_PHASE, """
+        [[phase]]
+        name = "overload"
+        duration = "1s"
+        load_phase = "short"
+        load_share = 100
+        """)
+    report = shared_cluster.query_json("bench", scenario, "--interface", interface)
+
+    disk, neighbor = (group["total"] for group in report["phases"][1]["groups"])
+    assert report["error_count"] == 0
+    assert (disk["busy_latency"]["sample_count"] > 0) == (interface == "native")
+    assert 0 < disk["iops_cap_ratio"] <= 1.05
+    assert neighbor["busy_count"] == 0 and neighbor["iops"] > 0
+
+
 @pytest.mark.parametrize("interface", ["native", "nbd"])
 def test_each_kind_of_aggressor_reads_correct_data(start_cluster, write_scenario, interface):
     behaviors = {

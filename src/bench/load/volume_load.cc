@@ -65,7 +65,10 @@ std::uint32_t VolumeLoad::run_slice(TimePoint now) {
   if (now >= schedule_.end && (workload_.drops_backlog || !is_open_loop())) next_arrival_ = kNever;
   if (get_action_deadline() <= now) run_action(now);
   std::uint32_t block_count = 0;
-  while (block_count < kSliceBlockCount && get_request_deadline() <= now) {
+  for (std::uint32_t submission_count = 0;
+       submission_count < kSliceSubmissionCount && block_count < kSliceBlockCount &&
+       get_request_deadline() <= now;
+       ++submission_count) {
     const std::uint32_t block_count_max = kSliceBlockCount - block_count;
     if (!unchecked_slots_.empty()) {
       block_count += check_blocks(unchecked_slots_.front(), block_count_max, now);
@@ -191,6 +194,8 @@ void VolumeLoad::submit_pending(TimePoint now) {
   const Status status = transport_.submit(volume_index_, slot);
   if (status.code == StatusCode::kBusy) {
     ++measurement_.busy_count;
+    if (workload_.drops_busy && slot.operation != Operation::kTrim)
+      return drop_refused_arrival(slot, now);
     retry_time_ = now + std::max<Duration>(status.retry_delay, kRetryDelayMin);
     unblocked_time_ = retry_time_;
     return;
@@ -200,6 +205,19 @@ void VolumeLoad::submit_pending(TimePoint now) {
     slot.status = status;
     record_completion(slot, now);
   }
+}
+
+// The next arrival takes over the prepared request, so a refusal costs the generator little.
+void VolumeLoad::drop_refused_arrival(Slot& slot, TimePoint now) {
+  if (slot.intended_time >= schedule_.measurement_start) {
+    measurement_.busy_latency.record(now - slot.intended_time);
+  }
+  if (next_arrival_ == kNever) {
+    pending_slot_ = nullptr;
+    return release_slot(slot, now);
+  }
+  retry_time_ = slot.intended_time = next_arrival_;
+  schedule_arrival(drawn_arrival_);
 }
 
 void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
@@ -248,6 +266,12 @@ void VolumeLoad::record_latency(const Slot& slot, TimePoint now) {
   const Duration latency = now - slot.intended_time;
   const bool is_read = slot.operation == Operation::kRead;
   (is_read ? measurement_.read_latency : measurement_.write_latency).record(latency);
+  const bool is_stalled = schedule_.failover_stall > 0ns && fault_time < now &&
+                          slot.intended_time < fault_time + schedule_.failover_stall;
+  if (workload_.timeline != nullptr && !is_stalled) {
+    workload_.timeline->record(slot.operation, slot.intended_time - schedule_.measurement_start,
+                               latency);
+  }
   if (latency > measurement_.longest_stall) {
     measurement_.longest_stall = latency;
     measurement_.longest_stall_start = slot.intended_time - schedule_.measurement_start;

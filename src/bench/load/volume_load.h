@@ -10,6 +10,7 @@
 #include "base/intrusive_list.h"
 #include "bench/load/block_ledger.h"
 #include "bench/load/histogram.h"
+#include "bench/load/latency_timeline.h"
 #include "bench/load/sliding_window.h"
 #include "bench/load/transport.h"
 #include "bench/load/zipf.h"
@@ -43,6 +44,10 @@ struct Workload {
   // Whether arrivals that are still waiting at Schedule::end are dropped. Dropping them omits the
   // slowest samples, but a volume that offers more than its cap would otherwise run on and on.
   bool drops_backlog = false;
+  // Open loop only: whether an arrival that is refused with kBusy is dropped instead of retried.
+  bool drops_busy = false;
+  // Also receives each latency outside a failover stall. The loads of one worker may share it.
+  LatencyTimeline* timeline = nullptr;
   PeriodicAction action = PeriodicAction::kNone;
   Duration action_interval{};
   std::uint64_t volume_bytes = 0;  // The length of a trim.
@@ -56,6 +61,9 @@ struct Schedule {
   // Holds kNever until another thread stores the time of the phase's first fault, which it does
   // before the fault takes effect. Null if the phase has no fault.
   const std::atomic<TimePoint>* fault_time = nullptr;
+  // The timeline omits the requests that are incomplete at any moment of this long after
+  // fault_time.
+  Duration failover_stall{};
 };
 
 struct Measurement {
@@ -68,6 +76,8 @@ struct Measurement {
   Histogram in_flight_latency;
   // Open loop only: how long the generator took to submit a request that it was free to submit.
   Histogram lateness;
+  // With Workload::drops_busy: from the intended send time to the refusal.
+  Histogram busy_latency;
   // The maximum includes the warm-up, and the backlogged minimum does not.
   SlidingWindow window;
   std::uint64_t completion_count = 0;     // In [measurement_start, end).
@@ -89,6 +99,8 @@ class VolumeLoad : public ListNode<> {
  public:
   // The most blocks that one call of run_slice() fills or checks.
   static constexpr std::uint32_t kSliceBlockCount = 16;
+  // The most submissions of one call. One that is refused has no block to fill.
+  static constexpr std::uint32_t kSliceSubmissionCount = 256;
 
   VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport& transport,
              std::size_t volume_index);
@@ -138,6 +150,7 @@ class VolumeLoad : public ListNode<> {
   void accept_arrival(TimePoint now);
   std::uint32_t prepare_blocks(Slot& slot, std::uint32_t block_count_max);
   void submit_pending(TimePoint now);
+  void drop_refused_arrival(Slot& slot, TimePoint now);
   void record_completion(Slot& slot, TimePoint now);
   void record_latency(const Slot& slot, TimePoint now);
   std::uint32_t check_blocks(Slot& slot, std::uint32_t block_count_max, TimePoint now);

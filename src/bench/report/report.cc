@@ -58,6 +58,7 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
   LoadReport report{.name = std::move(name)};
   Histogram reads;
   Histogram writes;
+  Histogram refusals;
   for (const VolumeResult& result : results) {
     const Measurement& measurement = *result.measurement;
     const double iops = measurement.completion_count / get_seconds(duration);
@@ -74,10 +75,12 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
     }
     reads.merge(measurement.read_latency);
     writes.merge(measurement.write_latency);
+    refusals.merge(measurement.busy_latency);
     add_window_ratios(result, report);
   }
   report.read_latency = summarize_latency(reads);
   report.write_latency = summarize_latency(writes);
+  report.busy_latency = summarize_latency(refusals);
   reads.merge(writes);
   report.latency = summarize_latency(reads);
   return report;
@@ -167,6 +170,12 @@ GroupReport summarize_group(Results results, Duration duration, const PhaseRepor
     report.read_pools = summarize_pools(results, Operation::kRead, report, baseline_group);
     report.write_pools = summarize_pools(results, Operation::kWrite, report, baseline_group);
   }
+  std::set<const LatencyTimeline*> timelines;
+  for (const VolumeResult& result : results) {
+    if (result.timeline != nullptr) timelines.insert(result.timeline);
+  }
+  report.read_windows = summarize_windows(timelines, Operation::kRead);
+  report.write_windows = summarize_windows(timelines, Operation::kWrite);
   return report;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bench/load/volume_load.h"
+#include "bench/report/windows.h"
 #include "bench/scenario/scenario.h"
 #include "bench/scenario/volume_plan.h"
 
@@ -39,7 +40,8 @@ struct LoadReport {
   double bytes_per_second = 0;
   LatencySummary read_latency;
   LatencySummary write_latency;
-  LatencySummary latency;  // Of both.
+  LatencySummary latency;       // Of both.
+  LatencySummary busy_latency;  // Of the arrivals that an overload dropped.
   Duration longest_stall{};
   Duration longest_stall_start{};  // On the time scale of Fault::time.
 
@@ -81,6 +83,9 @@ struct GroupReport {
   // For victims only, the highest p99 first.
   std::vector<PoolReport> read_pools;
   std::vector<PoolReport> write_pools;
+  // For victims only, with Phase::has_windows.
+  std::vector<WindowReport> read_windows;
+  std::vector<WindowReport> write_windows;
 
   const PoolReport* find_worst_pool(Operation operation) const;
 };
@@ -139,6 +144,7 @@ struct VolumeResult {
   const VolumePlan* plan = nullptr;
   const Measurement* measurement = nullptr;
   std::uint64_t failover_count = 0;
+  const LatencyTimeline* timeline = nullptr;  // Volumes of one group may share it.
 };
 
 // `results` has the volumes of each group next to each other. `baseline` may be null.

@@ -26,6 +26,7 @@ Json encode(const LoadReport& load) {
           {"read_latency", encode(load.read_latency)},
           {"write_latency", encode(load.write_latency)},
           {"latency", encode(load.latency)},
+          {"busy_latency", encode(load.busy_latency)},
           {"longest_stall_us", get_microseconds(load.longest_stall)},
           {"longest_stall_at_seconds", get_seconds(load.longest_stall_start)},
           {"p99_budget_ratio", encode(load.p99_budget_ratio)},
@@ -65,6 +66,12 @@ Json encode(const std::optional<RecoveryReport>& recovery) {
       {"resync_bytes", recovery->resync_bytes}};
 }
 
+Json encode(const WindowReport& window) {
+  return {{"at_seconds", get_seconds(window.start)},
+          {"sample_count", window.sample_count},
+          {"p99_us", get_microseconds(window.p99)}};
+}
+
 Json encode(const GroupReport& group);
 Json encode(const PhaseReport& report);
 
@@ -81,6 +88,8 @@ Json encode(const GroupReport& group) {
           {"total", encode(group.total)},
           {"read_pools", encode(group.read_pools)},
           {"write_pools", encode(group.write_pools)},
+          {"read_windows", encode(group.read_windows)},
+          {"write_windows", encode(group.write_windows)},
           {"volumes", encode(group.volumes)}};
 }
 

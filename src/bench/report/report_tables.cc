@@ -111,6 +111,12 @@ std::string format_pool_table(const PhaseReport& report) {
   return rows.size() == 1 ? "" : '\n' + align_columns(rows);
 }
 
+std::string format_worst_window(const std::vector<WindowReport>& windows) {
+  const WindowReport worst = std::ranges::max(windows, {}, &WindowReport::p99);
+  return fmt::format("{} us from {:.1f} s", format_microseconds(worst.p99),
+                     get_seconds(worst.start));
+}
+
 std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_count,
                          bool lists_volumes) {
   std::string text = fmt::format("\nPhase {}: {:g} s, {:.0f}% reads", report.phase.name,
@@ -123,6 +129,17 @@ std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_c
   if (storage_core_count > 0) {
     text +=
         fmt::format("  IOPS per storage core: {:.0f}\n", report.total.iops / storage_core_count);
+  }
+  for (const GroupReport& group : report.groups) {
+    if (group.read_windows.empty()) continue;
+    text += fmt::format("  Worst p99 of {} in 1 s: reads {}, writes {}\n", group.total.name,
+                        format_worst_window(group.read_windows),
+                        format_worst_window(group.write_windows));
+  }
+  if (report.total.busy_latency.sample_count > 0) {
+    text += fmt::format("  Refused as busy: {} requests, after p50/p99/p99.9 {} us\n",
+                        report.total.busy_latency.sample_count,
+                        format_quantiles(report.total.busy_latency));
   }
   if (report.in_flight_latency.sample_count > 0) {
     text += fmt::format(

@@ -28,6 +28,7 @@ constexpr Duration kIntervalMax = 30s;
 constexpr unsigned kNodeNumberMax = 999;
 constexpr double kSkewMax = 4;
 constexpr double kLoadShareMin = 0.01;
+constexpr double kLoadShareMax = 100;
 constexpr double kReservationShareMax = 1000;
 constexpr Duration kPhaseDurationMax = 168h;
 // BlockLedger takes 32 bytes for each block, or 8 GiB for this many.
@@ -160,6 +161,28 @@ void read_client_behavior(const Table& table, Group& group) {
   group.sends_flushes = table.get_boolean("flush", false);
 }
 
+void read_own_client(const Table& table, const Scenario& scenario, Group& group) {
+  group.has_own_client = table.get_boolean("own_client", false);
+  group.skips_backoff = !table.get_boolean("backoff", true);
+  if (group.skips_backoff && !group.has_own_client)
+    table.reject_value("backoff", "needs own_client");
+  if (group.has_own_client && group.has_own_context) {
+    table.reject_value("own_client",
+                       "cannot be combined with own_context, or the action reconnect or stall");
+  }
+  for (const Group& other : scenario.groups) {
+    if (other.has_own_client != group.has_own_client &&
+        absl::c_find_first_of(group.worker_indexes, other.worker_indexes) !=
+            group.worker_indexes.end()) {
+      table.reject_value(
+          "workers",
+          fmt::format(
+              "must not overlap those of group {}, because only one of the two has own_client",
+              other.name));
+    }
+  }
+}
+
 Group read_group(const Table& table, const Scenario& scenario) {
   Group group;
   group.name = read_unique_name(table, scenario.groups);
@@ -172,6 +195,7 @@ Group read_group(const Table& table, const Scenario& scenario) {
   read_sizes(table, group);
   read_load(table, group);
   read_client_behavior(table, group);
+  read_own_client(table, scenario, group);
   return group;
 }
 
@@ -213,10 +237,15 @@ Phase read_phase(const Table& table, const Scenario& scenario) {
       table.reject_value("groups", fmt::format("no group has the name {:?}", name));
     }
   }
+  phase.has_windows = table.get_boolean("windows", false);
+  if (phase.has_windows && phase.duration > LatencyTimeline::kDurationMax) {
+    table.reject_value("windows", "needs a duration of at most " +
+                                      config::format_duration(LatencyTimeline::kDurationMax));
+  }
   phase.baseline = read_earlier_phase(table, "baseline", scenario);
   phase.load_phase = read_earlier_phase(table, "load_phase", scenario);
   if (!phase.load_phase.empty()) {
-    phase.load_share = table.get_number("load_share", kLoadShareMin, 1);
+    phase.load_share = table.get_number("load_share", kLoadShareMin, kLoadShareMax);
   } else if (table.has_key("load_share")) {
     table.reject_value("load_share", "needs load_phase");
   }

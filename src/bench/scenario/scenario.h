@@ -53,6 +53,11 @@ struct Group {
   PeriodicAction action = PeriodicAction::kNone;
   Duration action_interval{};
 
+  // Each volume has a native client of its own, whatever the interface. Its workers serve no other
+  // kind of group.
+  bool has_own_client = false;
+  bool skips_backoff = false;  // That client reconnects without a delay.
+
   bool has_own_context = false;        // Native API: an IoContext for each volume.
   std::uint32_t connection_count = 1;  // NBD: for each volume.
   bool sends_flushes = false;          // NBD: one after each write.
@@ -96,6 +101,7 @@ struct Phase {
   // Closed-loop volumes run an open loop at load_share of their rate in this earlier phase, if any.
   std::string load_phase;
   double load_share = 0;
+  bool has_windows = false;   // Whether the victims' p99 is reported for each window of 1 s.
   std::string baseline;       // An earlier phase to compare p99 with, or empty.
   std::vector<Fault> faults;  // In the order of time.
 };

@@ -4,12 +4,16 @@
 
 #include <algorithm>
 
+#include "keel/client.h"
+
 namespace keel::bench {
 namespace {
 
 // The largest request to which a p99 budget applies.
 constexpr std::uint64_t kBudgetRequestBytesMax = 16 << 10;
 constexpr std::uint32_t kSweepDepth = 4;
+// More than the client accepts, so that it refuses the excess, and not the generator.
+constexpr std::uint32_t kOverloadDepth = AttachOptions{}.request_count_max * 5 / 4;
 
 // An open loop needs room for the arrivals during a failover, so that they are in the product's
 // queue and not in the generator's.
@@ -18,6 +22,15 @@ std::uint32_t get_default_depth(double rate_iops, std::uint64_t request_bytes) {
   constexpr double kBufferBytesMax = kTransferBytesMax;
   const double depth = std::clamp(rate_iops * kQueuedSeconds, 16.0, 1024.0);
   return static_cast<std::uint32_t>(std::min(depth, kBufferBytesMax / request_bytes));
+}
+
+std::uint32_t get_depth(const VolumePlan& volume, bool is_overloaded) {
+  const Group& group = *volume.group;
+  if (is_overloaded) {
+    return std::min<std::uint64_t>(kOverloadDepth, kTransferBytesMax / group.request_bytes);
+  }
+  if (group.depth && volume.scaled_rate_iops == 0) return *group.depth;
+  return get_default_depth(volume.get_rate_iops(), group.request_bytes);
 }
 
 }  // namespace
@@ -79,16 +92,17 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
   const Group& group = *volume.group;
   const double rate_iops = volume.get_rate_iops();
   const bool is_scaled = volume.scaled_rate_iops > 0;
+  const bool is_overloaded = is_scaled && phase.load_share > 1;
   return {.rate_iops = rate_iops,
           .burst_interval = group.burst_interval,
-          .depth = group.depth && !is_scaled ? *group.depth
-                                             : get_default_depth(rate_iops, group.request_bytes),
+          .depth = get_depth(volume, is_overloaded),
           .request_block_count =
               static_cast<std::uint32_t>(group.request_bytes / group.get_block_bytes()),
           .read_share = group.read_share.value_or(phase.read_share),
           .offsets = offsets,
           .offset_rotation = static_cast<std::uint32_t>(random()),
-          .drops_backlog = group.role == Role::kAggressor && !is_scaled,
+          .drops_backlog = group.role == Role::kAggressor && (!is_scaled || is_overloaded),
+          .drops_busy = is_overloaded,
           .action = group.action,
           .action_interval = group.action_interval,
           .volume_bytes = group.size_bytes};

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "bench/report/windows.h"
 #include "bench/scenario/volume_plan.h"
 
 namespace keel::bench {
@@ -117,6 +118,37 @@ TEST_F(GeneratorTest, OpenLoopHasItsRateAndReadShareAndOmitsWarmUp) {
   EXPECT_LE(measurement.read_latency.get_maximum(), kLatency + kTimeStep);
   EXPECT_LE(measurement.lateness.get_maximum(), kTimeStep);
   EXPECT_EQ(measurement.window.get_backlogged_minimum(), std::nullopt);
+}
+
+TEST_F(GeneratorTest, OverloadDropsEachRefusedArrivalAndTimesItsRefusal) {
+  const Measurement& measurement = add_load({.rate_iops = 100'000,
+                                             .depth = 64,
+                                             .read_share = 0.5,
+                                             .offsets = &offsets,
+                                             .drops_busy = true});
+  transport.busy_start = transport.now + 50ms;
+  transport.busy_end = kNever;
+  run_loads(200ms);
+  EXPECT_EQ(measurement.first_error, "");
+  EXPECT_NEAR(measurement.completion_count, 5000, 300);
+  EXPECT_NEAR(measurement.busy_latency.get_sample_count(), 15'000, 500);
+  EXPECT_GT(measurement.busy_latency.get_maximum(), kTimeStep / 2);
+  EXPECT_LE(measurement.busy_latency.get_maximum(), kTimeStep);
+}
+
+TEST_F(GeneratorTest, AStallShowsInTheWindowsThatContainIt) {
+  LatencyTimeline timeline{3s};
+  add_load({.rate_iops = 2000, .depth = 64, .offsets = &offsets, .timeline = &timeline});
+  transport.stall_start = transport.now + 1520ms;
+  transport.stall_end = transport.now + 1550ms;
+  run_loads(3s);
+  const std::vector<WindowReport> windows = summarize_windows({&timeline}, Operation::kWrite);
+  ASSERT_EQ(windows.size(), 21);
+  for (const WindowReport& window : windows) {
+    EXPECT_NEAR(window.sample_count, 2000, 200);
+    EXPECT_EQ(window.p99 > 10ms, window.start >= 600ms && window.start <= 1500ms)
+        << window.start / 1ms;
+  }
 }
 
 TEST_F(GeneratorTest, RequestsInFlightAtFaultAreTimedFromFault) {

@@ -1,0 +1,101 @@
+#include "bench/multi_client_transport.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <random>
+
+#include "bench/notifying_network.h"
+#include "keel/client.h"
+#include "runtime/lease_manager.h"
+
+namespace keel::bench {
+namespace {
+
+constexpr unsigned kEnginesPerPollMax = 16;
+// A new grant gives an engine work without a socket event.
+constexpr Duration kPollIntervalMax = 200ms;
+constexpr std::size_t kConcurrentDetachCountMax = 32;
+
+}  // namespace
+
+class MultiClientTransport::Host {
+ public:
+  Host(MultiClientTransport& owner, const control::ControlClientOptions& control_options,
+       const VolumePlan& plan)
+      : timers_(owner.timers_),
+        timer_([this] { poll_engine(); }),
+        network_(owner.reactor_, [this] { request_poll(); }),
+        engine_(client::create_engine(
+            network_, {.random_seed = std::random_device{}(), .preallocated_bytes = 0})),
+        control_client_(control_options),
+        volume_(lease_manager_, owner.reactor_, *engine_,
+                control_client_.attach_volume(
+                    {.volume_name = plan.cluster_name, .holder = plan.get_name()}),
+                {}) {
+    request_poll();
+  }
+  ~Host() { control_client_.cancel_calls(); }
+
+  runtime::HeldVolume& get_volume() { return volume_; }
+  void request_poll() { timers_.schedule(timer_, timers_.get_time()); }
+
+ private:
+  void poll_engine() {
+    const TimePoint now = BootClock::now();
+    engine_->poll(now);
+    timers_.schedule(timer_, std::clamp(engine_->get_next_deadline(), now, now + kPollIntervalMax));
+  }
+
+  TimerQueue& timers_;
+  Timer timer_;
+  NotifyingNetwork network_;
+  std::unique_ptr<client::Engine> engine_;
+  control::ControlClient control_client_;
+  runtime::LeaseManager lease_manager_{control_client_};
+  runtime::HeldVolume volume_;
+};
+
+MultiClientTransport::MultiClientTransport(const control::ControlClientOptions& control_options,
+                                           bool is_spinning,
+                                           std::span<const VolumePlan* const> volumes)
+    : reactor_({.is_spinning = is_spinning}) {
+  reactor_.add_poller(*this);
+  for (const VolumePlan* volume : volumes) {
+    hosts_.push_back(std::make_unique<Host>(*this, control_options, *volume));
+  }
+}
+
+MultiClientTransport::~MultiClientTransport() {
+  while (!hosts_.empty()) {
+    const std::size_t batch_size = std::min(hosts_.size(), kConcurrentDetachCountMax);
+    std::size_t detached_count = 0;
+    for (const auto& host : std::span{hosts_}.last(batch_size)) {
+      host->get_volume().start_detach(Volume::kDetachTimeout,
+                                      [&](const std::optional<Error>& error) {
+                                        if (error)
+                                          fmt::print(stderr, "warning: {}\n", error->what());
+                                        ++detached_count;
+                                      });
+      host->request_poll();
+    }
+    while (detached_count < batch_size) poll(kPollIntervalMax);
+    hosts_.resize(hosts_.size() - batch_size);
+  }
+}
+
+Status MultiClientTransport::submit(std::size_t volume_index, Request& request) {
+  hosts_[volume_index]->request_poll();
+  return hosts_[volume_index]->get_volume().submit(request);
+}
+
+std::uint64_t MultiClientTransport::get_failover_count(std::size_t volume_index) const {
+  return hosts_[volume_index]->get_volume().get_statistics().failover_count;
+}
+
+bool MultiClientTransport::poll(TimePoint now) {
+  timers_.set_time(now);
+  return timers_.run_due_timers(kEnginesPerPollMax);
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "bench/load/transport.h"
+#include "bench/scenario/volume_plan.h"
+#include "control/control_client.h"
+#include "reactor/reactor.h"
+
+namespace keel::bench {
+
+// Gives each volume a whole client, as if it were on a compute host of its own: an engine with its
+// connections to the shards, and a thread with its connection to the controller. The engines share
+// only the worker's event loop.
+class MultiClientTransport final : public Transport, private io::Poller {
+ public:
+  // Throws Error if a lease cannot be acquired.
+  MultiClientTransport(const control::ControlClientOptions& control_options, bool is_spinning,
+                       std::span<const VolumePlan* const> volumes);
+  ~MultiClientTransport() override;
+
+  Status submit(std::size_t volume_index, Request& request) override;
+  void poll(Duration timeout) override { reactor_.run_once(timeout); }
+  // A scenario does not allow these two.
+  void reconnect(std::size_t /*volume_index*/) override {}
+  void set_receiving(std::size_t /*volume_index*/, bool /*is_receiving*/) override {}
+  std::uint64_t get_failover_count(std::size_t volume_index) const override;
+
+ private:
+  class Host;
+
+  bool poll(TimePoint now) override;
+  TimePoint get_next_deadline() const override { return timers_.get_next_deadline(); }
+
+  reactor::Reactor reactor_;
+  TimerQueue timers_;  // One for each engine, at its next deadline.
+  std::vector<std::unique_ptr<Host>> hosts_;
+};
+
+}  // namespace keel::bench
