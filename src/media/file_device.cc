@@ -21,6 +21,8 @@ namespace keel::media {
 namespace {
 
 constexpr unsigned kRingEntryCount = 256;  // Further requests wait in a queue.
+// A shared sync runs on an io_uring worker, whose wake-up costs more than a second flush.
+constexpr unsigned kBatchWriteCountMin = 3;
 
 // Larger writes prewrite faster, but requests wait behind them: journal/media-growth-and-copy.md.
 constexpr std::size_t kPrewriteBytes = std::size_t{256} << 10;
@@ -100,11 +102,13 @@ class FileDevice final : public GrowingDevice {
     KEEL_ASSERT(request.segments.size() <= io::kDeviceSegmentCountMax);
     KEEL_ASSERT(request.offset_bytes + get_length_bytes(request) <= get_size_bytes());
     waiting_requests_.push(request);
+    waiting_write_count_ += request.is_write ? 1 : 0;
   }
 
   bool poll(TimePoint) override {
     const bool has_completed = reap_completions();
-    while (can_start_request()) start_request(waiting_requests_.pop());
+    const bool is_batching = is_sync_shared_ && waiting_write_count_ >= kBatchWriteCountMin;
+    while (can_start_request()) start_request(waiting_requests_.pop(), is_batching);
     open_batch_ = nullptr;
     // Entries that the kernel does not take, for lack of memory, stay queued for the next poll.
     const bool has_submitted = io_uring_sq_ready(&ring_) > 0 && io_uring_submit(&ring_) > 0;
@@ -148,13 +152,14 @@ class FileDevice final : public GrowingDevice {
     return !waiting_requests_.is_empty() && !free_transfers_.empty();
   }
 
-  void start_request(io::DeviceRequest& request) {
+  void start_request(io::DeviceRequest& request, bool is_batching) {
     Transfer& transfer = *free_transfers_.back();
     free_transfers_.pop_back();
     transfer.request = &request;
     transfer.transferred_bytes = 0;
     transfer.batch = nullptr;
-    if (request.is_write && is_sync_shared_) {
+    waiting_write_count_ -= request.is_write ? 1 : 0;
+    if (request.is_write && is_batching) {
       if (open_batch_ == nullptr) open_batch_ = &batches_.create();
       transfer.batch = open_batch_;
       ++open_batch_->pending_count;
@@ -176,7 +181,7 @@ class FileDevice final : public GrowingDevice {
     io_uring_prep_rw(request.is_write ? IORING_OP_WRITEV : IORING_OP_READV, entry, get_descriptor(),
                      transfer.vectors.data(), vector_count,
                      request.offset_bytes + transfer.transferred_bytes);
-    entry->rw_flags = request.is_write && !is_sync_shared_ ? RWF_DSYNC : 0;
+    entry->rw_flags = request.is_write && transfer.batch == nullptr ? RWF_DSYNC : 0;
     io_uring_sqe_set_data(entry, static_cast<Operation*>(&transfer));
   }
 
@@ -253,6 +258,7 @@ class FileDevice final : public GrowingDevice {
   Batch* open_batch_ = nullptr;
   unsigned entry_count_ = 0;  // Queued or in the kernel.
   RequestQueue waiting_requests_;
+  unsigned waiting_write_count_ = 0;
   Ring ring_;
   std::unique_ptr<reactor::Watch> completion_watch_;
   std::uint64_t failure_count_ = 0;

@@ -36,7 +36,16 @@ bool Dispatcher::has_durable_waiter() const {
 // A refused write costs its volume a view change, so tasks wait until growth succeeds or fails.
 std::optional<qos::Phase> Dispatcher::get_last_phase() const {
   if (store_.is_waiting_for_growth()) return std::nullopt;
-  return device_queue_.get_last_phase(batching_policy_.may_batch(timers_.get_time()));
+  return device_queue_.get_last_phase(batching_policy_.may_batch(timers_.get_time()),
+                                      get_media_cost());
+}
+
+Duration Dispatcher::get_media_cost() const {
+  const auto [reads, writes] = store_.get_device_load();
+  return std::max(
+      reads.request_count * cost_model_.media_read + writes.request_count * cost_model_.media_write,
+      reads.block_count * cost_model_.media_read_per_block +
+          writes.block_count * cost_model_.media_write_per_block);
 }
 
 bool Dispatcher::complete_commits() {

@@ -40,7 +40,7 @@ class CommitWaiter : public ListNode<CommitWaiter> {
 class Dispatcher {
  public:
   Dispatcher(store::Store& store, const TimerQueue& timers, const qos::CostModel& cost_model)
-      : store_(store), timers_(timers), device_queue_(cost_model) {}
+      : store_(store), timers_(timers), cost_model_(cost_model), device_queue_(cost_model) {}
 
   qos::Scheduler& get_scheduler() { return scheduler_; }
   BatchingPolicy& get_batching_policy() { return batching_policy_; }
@@ -62,9 +62,11 @@ class Dispatcher {
  private:
   bool has_durable_waiter() const;
   std::optional<qos::Phase> get_last_phase() const;
+  Duration get_media_cost() const;
 
   store::Store& store_;
   const TimerQueue& timers_;
+  const qos::CostModel cost_model_;
   qos::Scheduler scheduler_;
   qos::DeviceQueue device_queue_;
   BatchingPolicy batching_policy_;

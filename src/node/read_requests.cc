@@ -75,7 +75,7 @@ void ReadRequest::execute() {
 void ReadRequest::send_blocks() {
   HostedMember& member = get_member();
   if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
-  get_context().charge_page_misses(get_flow(), read_);
+  get_context().charge_read(get_flow(), read_, *this);
   if (header_.type != MessageType::kReadTail) member.corrupt_blocks.record_read(read_);
   const bool is_pull = header_.type == MessageType::kPullBlocks;
   // A witness may have dropped blocks during the read.
@@ -122,7 +122,7 @@ void ListRequest::execute() {
 }
 
 void ListRequest::on_completion() {
-  get_context().charge_page_misses(get_flow(), *this);
+  get_context().charge_read(get_flow(), *this, *this);
   const Result result = get_member().is_deleted()
                             ? Result::kUnknownMember
                             : get_member().get_protocol().check_pull(after_sequence);

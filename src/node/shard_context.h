@@ -40,10 +40,10 @@ struct ShardContext {
   // A listing may read a few map pages.
   Duration get_list_cost() const { return 4 * options.cost_model.get_read_cost(1); }
 
-  void charge_page_misses(qos::Flow& flow, const store::Operation& operation) {
-    if (operation.page_miss_count == 0) return;
-    dispatcher.get_scheduler().add_cost(
-        flow, operation.page_miss_count * options.cost_model.get_read_cost(1));
+  // Charges what map misses and fragmentation have added to the cost of `task`.
+  void charge_read(qos::Flow& flow, const store::Operation& operation, const Task& task) {
+    const Duration cost = operation.device_read_count * options.cost_model.media_read;
+    if (cost > task.cost) dispatcher.get_scheduler().add_cost(flow, cost - task.cost);
   }
 
   // Charges the background work that `task`, which has just written to `member`, adds to the store.

@@ -27,9 +27,10 @@ class DeviceQueue {
         batching_cost_(model.batching_cost) {}
 
   // Returns the least urgent phase that may be dispatched, or nothing if the queue is full.
-  std::optional<Phase> get_last_phase(bool may_batch = false) const {
-    if (may_batch && outstanding_cost_ < batching_cost_) return Phase::kWeight;
-    if (outstanding_cost_ < weight_cost_max_) return Phase::kWeight;
+  // `media_cost` is that of the device's actual requests, with checkpoints and fragments.
+  std::optional<Phase> get_last_phase(bool may_batch = false, Duration media_cost = {}) const {
+    const Duration cost = std::max(outstanding_cost_, media_cost);
+    if (cost < weight_cost_max_ || (may_batch && cost < batching_cost_)) return Phase::kWeight;
     if (outstanding_cost_ < reserved_cost_max_) return Phase::kShifted;
     return std::nullopt;
   }

@@ -40,6 +40,7 @@ void IoQueue::flush() {
   Request& request = *std::exchange(open_request_, nullptr);
   request.segments = {request.segment_storage.data(), request.segment_count};
   outstanding_requests_.push_back(request);
+  add_load(request, 1);
   device_.submit(request);
 }
 
@@ -65,9 +66,24 @@ void IoQueue::complete(Request& request, bool is_success) {
                      request.block_count)});
   }
   Transfer& transfer = request.transfer;
+  add_load(request, -1);
   request_pool_.destroy(request);
   has_completion_ = true;
   if (--transfer.request_count_ == 0) transfer.on_done();
+}
+
+void IoQueue::add_load(const Request& request, int sign) {
+  DeviceLoad::Direction& load = request.is_write ? load_.writes : load_.reads;
+  load.request_count += sign;
+  load.block_count += sign * request.block_count;
+}
+
+IoQueue::Size IoQueue::read_size() const {
+  const auto count_blocks = [](std::uint64_t size_bytes) {
+    return std::min(size_bytes / kBlockBytes, kDeviceBlockCountMax);
+  };
+  const std::uint64_t block_count = count_blocks(device_.get_size_bytes());
+  return {block_count, std::max(block_count, count_blocks(device_.get_size_limit_bytes()))};
 }
 
 void IoQueue::stamp_requests(TimePoint now) {
@@ -78,7 +94,7 @@ void IoQueue::stamp_requests(TimePoint now) {
 }
 
 bool IoQueue::needs_poll() const {
-  return has_completion_ ||
+  return has_completion_ || read_size() != size_ ||
          (!outstanding_requests_.empty() && outstanding_requests_.back().submission_time == kNever);
 }
 

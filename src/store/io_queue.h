@@ -18,6 +18,7 @@ class Transfer {
   virtual ~Transfer() = default;
 
   bool is_done() const { return request_count_ == 0; }
+  std::uint32_t get_request_count() const { return request_count_; }
 
  private:
   friend class IoQueue;
@@ -53,9 +54,15 @@ class IoQueue {
   bool needs_poll() const;
   TimePoint get_oldest_request_time() const;
 
-  std::uint64_t get_block_count() const { return count_blocks(device_.get_size_bytes()); }
-  std::uint64_t get_block_count_limit() const {
-    return count_blocks(std::max(device_.get_size_limit_bytes(), device_.get_size_bytes()));
+  const DeviceLoad& get_load() const { return load_; }
+
+  // The device's size and its limit, as of the last update_size(), which returns whether they
+  // changed.
+  std::uint64_t get_block_count() const { return size_.block_count; }
+  std::uint64_t get_block_count_limit() const { return size_.block_count_limit; }
+  bool update_size() {
+    const Size old_size = std::exchange(size_, read_size());
+    return size_ != old_size;
   }
   void request_block_count(std::uint64_t count) { device_.request_size(count * kBlockBytes); }
 
@@ -76,14 +83,22 @@ class IoQueue {
     std::array<MutableBytes, kRequestBlockCountMax> segment_storage;
   };
 
-  static std::uint64_t count_blocks(std::uint64_t size_bytes) {
-    return std::min(size_bytes / kBlockBytes, kDeviceBlockCountMax);
-  }
+  struct Size {
+    std::uint64_t block_count = 0;
+    std::uint64_t block_count_limit = 0;
+
+    bool operator==(const Size&) const = default;
+  };
+
+  Size read_size() const;
+  void add_load(const Request& request, int sign);
   void add_block(Transfer& transfer, IoKind kind, Address address, MutableBytes block);
   void complete(Request& request, bool is_success);
 
   io::Device& device_;
   FailureLatch& failure_latch_;
+  Size size_ = read_size();
+  DeviceLoad load_;
   ObjectPool<Request> request_pool_;
   IntrusiveList<Request> outstanding_requests_;  // In submission order.
   Request* open_request_ = nullptr;

@@ -78,7 +78,7 @@ class Operation {
   virtual ~Operation() = default;
   virtual void on_completion() = 0;
 
-  std::uint32_t page_miss_count = 0;  // A result: the map pages that the operation waited for.
+  std::uint32_t device_read_count = 0;  // A result: the requests for map pages and for data.
 };
 
 // Each result block is one version of that block, at least as new as at submission.

@@ -63,7 +63,7 @@ void Reader::read_write(const StoredWrite& write, ReadOperation& operation) {
 }
 
 void Reader::wait_for_page(Job& job) {
-  ++job.page_miss_count;
+  ++job.device_read_count;
   waiting_jobs_.push_back(job);
 }
 
@@ -102,6 +102,7 @@ void Reader::submit_reads(ReadJob& job) {
     }
   }
   io_queue_.flush();
+  job.device_read_count += job.get_request_count();
   if (job.is_done()) runnable_jobs_.push_back(job);
 }
 

@@ -42,7 +42,7 @@ class Reader {
     Reader& reader;
     TreeCursor cursor;
     unsigned epoch;
-    std::uint32_t page_miss_count = 0;
+    std::uint32_t device_read_count = 0;
   };
 
   struct ReadJob : Job {
@@ -79,7 +79,7 @@ class Reader {
   template <typename JobType>
   void complete(ObjectPool<JobType>& pool, JobType& job) {
     Operation& operation = job.operation;
-    operation.page_miss_count = job.page_miss_count;
+    operation.device_read_count = job.device_read_count;
     --job_counts_[job.epoch];
     pool.destroy(job);
     operation.on_completion();

@@ -35,6 +35,7 @@ class DeviceStore final : public Store {
   Duration get_write_delay() const override {
     return std::max(store_.allocator.get_write_delay(), checkpointer_.get_write_delay());
   }
+  DeviceLoad get_device_load() const override { return store_.io_queue.get_load(); }
   TimePoint get_oldest_request_time() const override {
     return store_.io_queue.get_oldest_request_time();
   }
@@ -95,7 +96,7 @@ class DeviceStore final : public Store {
   TimePoint get_next_deadline() const override {
     if (has_failed()) return kNever;
     if (store_.io_queue.needs_poll() || store_.runner.is_runnable() || store_.reader.has_work() ||
-        store_.log_writer.has_work() || get_device_size() != polled_device_size_) {
+        store_.log_writer.has_work()) {
       return kImmediately;
     }
     if (is_open_ && store_.allocator.needs_growth()) return kImmediately;
@@ -103,12 +104,6 @@ class DeviceStore final : public Store {
   }
 
  private:
-  // The device's block count and its limit.
-  using DeviceSize = std::pair<std::uint64_t, std::uint64_t>;
-
-  DeviceSize get_device_size() const {
-    return {store_.io_queue.get_block_count(), store_.io_queue.get_block_count_limit()};
-  }
   bool has_failed() const { return store_.failure_latch.get_failure() != nullptr; }
 
   void schedule_checkpoint() {
@@ -116,8 +111,7 @@ class DeviceStore final : public Store {
   }
 
   bool poll_components(TimePoint now) {
-    const DeviceSize device_size = get_device_size();
-    const bool is_resized = std::exchange(polled_device_size_, device_size) != device_size;
+    const bool is_resized = store_.io_queue.update_size();
     const bool has_completion = store_.io_queue.take_completion_flag();
     if (has_completion) store_.reader.check_waiting_jobs();
 
@@ -156,7 +150,6 @@ class DeviceStore final : public Store {
   Checkpointer checkpointer_;
   Buffer probe_buffer_;
   Transfer probe_;
-  DeviceSize polled_device_size_;
   bool is_open_ = false;
 };
 

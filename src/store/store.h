@@ -45,6 +45,17 @@ struct StoreUsage {
   std::uint64_t writable_block_count = 0;
 };
 
+// The device requests that are outstanding, for any purpose.
+struct DeviceLoad {
+  struct Direction {
+    std::uint32_t request_count = 0;
+    std::uint32_t block_count = 0;
+  };
+
+  Direction reads;
+  Direction writes;
+};
+
 // The redirect-on-write store of one shard. Performs I/O only through its Device, which the driver
 // polls, and reads no clock. Everything but get_status, get_error and Poller requires kReady.
 class Store : public io::Poller {
@@ -59,6 +70,7 @@ class Store : public io::Poller {
   // How long a writer beyond its reservation should pause for each block. It is zero unless growth
   // or checkpoints fall behind, and rises until they keep up, so that other writers never wait.
   virtual Duration get_write_delay() const = 0;
+  virtual DeviceLoad get_device_load() const = 0;
   // The submission time of the oldest outstanding device request, or kNever.
   virtual TimePoint get_oldest_request_time() const = 0;
   // Reads one block and discards it, unless the previous probe is still outstanding.

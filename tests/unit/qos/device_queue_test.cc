@@ -19,5 +19,12 @@ TEST(DeviceQueueTest, WeightPhaseLeavesHeadroomEvenAfterAWholeChunk) {
   EXPECT_EQ(queue.get_last_phase(), Phase::kWeight);
 }
 
+TEST(DeviceQueueTest, BackgroundRequestsDisplaceOnlyTheWeightPhase) {
+  const DeviceQueue queue({.saturation_cost = 80us, .batching_cost = 2ms});
+  EXPECT_EQ(queue.get_last_phase(false, 1ms), Phase::kShifted);
+  EXPECT_EQ(queue.get_last_phase(true, 1ms), Phase::kWeight);
+  EXPECT_EQ(queue.get_last_phase(true, 2ms), Phase::kShifted);
+}
+
 }  // namespace
 }  // namespace keel::qos

@@ -55,7 +55,7 @@ class StoreTest : public testing::Test {
       read.block_indexes[0] = leaf * 256;
       driver_->get_member(member_id).read(read);
       driver_->run_until([&] { return read.is_complete; });
-      miss_count += read.page_miss_count;
+      miss_count += read.device_read_count - 1;
     }
     return miss_count;
   }
@@ -76,7 +76,10 @@ TEST_F(StoreTest, GroupIsOneDataRequestAndOneLogRequestInParallel) {
   get_store().request_commit();
   get_store().poll(driver_->get_time());
   EXPECT_EQ(driver_->get_device().get_outstanding_write_count(), 2);
+  EXPECT_EQ(get_store().get_device_load().writes.request_count, 2);
+  EXPECT_EQ(get_store().get_device_load().writes.block_count, 4);
   driver_->commit();
+  EXPECT_EQ(get_store().get_device_load().writes.block_count, 0);
   EXPECT_EQ(get_statistics().write_count - before.write_count, 2);
   EXPECT_EQ(get_statistics().written_block_count - before.written_block_count, 4);
 }
@@ -211,6 +214,7 @@ TEST_F(StoreTest, FailedGrowthLeavesAFullStoreThatCommitsAllAcceptedWrites) {
     ++write_count;
   }
   driver_->get_image().set_size_limit(0);
+  driver_->run_step();
   EXPECT_FALSE(get_store().is_waiting_for_growth());
   checkpoint_and_reopen();
   EXPECT_EQ(driver_->list_extents(get_member()).size(), write_count);
