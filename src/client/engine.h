@@ -27,6 +27,9 @@ struct VolumeOptions {
   // or when the caps would hold a new request for longer than this. A request is always accepted
   // if no other is waiting.
   Duration queue_deadline = 1s;
+  // Off by default, because it gets the volume confined, and gains nothing. `keel bench` sets it to
+  // measure that. See journal/confinement.md.
+  bool skips_pacing = false;
 };
 
 enum class VolumeState : std::uint8_t {

@@ -26,6 +26,15 @@ Piece::Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& ho
   if (operation_ == Operation::kTrim) extent.kind = store::ExtentKind::kTrim;
   if (operation_ == Operation::kBlockStatus) kind = Kind::kList;
   if (is_mutation_ && !is_read_modify_write_) kind = Kind::kWrite;
+  if ((operation_ == Operation::kRead || operation_ == Operation::kWrite) &&
+      length_bytes == std::uint64_t{extent.block_count} * kBlockBytes) {
+    cap_flags = wire::kFlagWholeBlocks;
+  }
+}
+
+void Piece::mark_first_part() {
+  is_first_part_ = true;
+  cap_flags |= wire::kFlagFirstPart;
 }
 
 void Piece::start() {
@@ -86,7 +95,7 @@ void Piece::on_list(const wire::ReceivedList& list) {
 
 void Piece::on_completion(StatusCode code, qos::Phase phase) {
   owner_.service_counters.record_completion(get_transfer_block_count(), phase);
-  if (std::exchange(is_first_part, false)) ++owner_.service_counters.request_count;
+  if (std::exchange(is_first_part_, false)) ++owner_.service_counters.request_count;
   if (code == StatusCode::kOk && is_read_modify_write_ && kind == Kind::kRead) {
     kind = Kind::kWrite;
     return holder_.submit(*this);

@@ -58,6 +58,8 @@ class Piece : public replication::StripeOperation,
 
   // Encrypts the data, if any, and submits the piece to its holder.
   void start();
+  // Makes it the piece that limit_iops counts for its request.
+  void mark_first_part();
 
   PendingRequest& get_pending_request() const { return pending_; }
   const replication::Holder& get_holder() const { return holder_; }
@@ -102,6 +104,7 @@ class Piece : public replication::StripeOperation,
   const Operation operation_;
   const bool is_mutation_;
   const bool is_read_modify_write_;
+  bool is_first_part_ = false;
   bool is_started_ = false;
   replication::OperationList followers_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "qos/usage.h"
+
 namespace keel::client {
 namespace {
 
@@ -73,8 +75,14 @@ RequestPipeline::~RequestPipeline() {
 }
 
 void RequestPipeline::set_settings(const qos::Settings& settings) {
-  submission_gate_.set_settings(settings);
-  completion_gate_.set_settings(settings);
+  for (qos::CapGate* gate : {&submission_gate_, &completion_gate_}) {
+    gate->set_settings(options_.skips_pacing ? qos::Settings{} : settings);
+  }
+  if (!gated_.empty()) context_.timers.schedule(completion_timer_, kImmediately);
+  if (std::exchange(settings_, settings) != settings) {
+    // These passed the gate at the old caps, so no shard may count them against the new ones.
+    for (Piece& piece : active_pieces_) piece.cap_flags = 0;
+  }
   // The gates enforce the caps, so the core's scheduler only orders.
   context_.scheduler.set_policy(
       flow_,
@@ -82,6 +90,11 @@ void RequestPipeline::set_settings(const qos::Settings& settings) {
        .settings = {.reservation_iops = settings.reservation_iops, .weight = settings.weight}},
       context_.timers.get_time());
   link_once(context_.woken_pipelines, *this);
+}
+
+void RequestPipeline::discard_bursts() {
+  submission_gate_.discard_burst(context_.timers.get_time());
+  completion_gate_.discard_burst(context_.timers.get_time());
 }
 
 void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
@@ -125,10 +138,17 @@ Status RequestPipeline::check_backlog() const {
   return {StatusCode::kBusy, std::chrono::ceil<std::chrono::microseconds>(delay)};
 }
 
+bool RequestPipeline::has_filled_windows(unsigned window_count) const {
+  return active_block_count_ >= window_count * active_block_count_max_ ||
+         submission_gate_.get_drain_time(issued_request_count_,
+                                         std::uint64_t{active_block_count_} * kBlockBytes) >=
+             window_count * qos::kInFlightTimeMax;
+}
+
 // Blocked writes fill the window, so the first request that is not a write gets a second window.
 // Returns whether that request is now the first in the queue.
 bool RequestPipeline::overtake_blocked_writes() {
-  if (!are_writes_blocked_ || active_block_count_ >= 2 * active_block_count_max_) return false;
+  if (!are_writes_blocked_ || has_filled_windows(2)) return false;
   const auto next = std::find_if(queued_.begin(), queued_.end(), [](const PendingRequest& pending) {
     return pending.request.operation != Operation::kWrite;
   });
@@ -153,7 +173,7 @@ void RequestPipeline::record_arrivals() {
 void RequestPipeline::schedule_next_slice() {
   record_arrivals();
   if (is_scheduled_ || queued_.empty()) return;
-  if (active_block_count_ >= active_block_count_max_ && !overtake_blocked_writes()) return;
+  if (has_filled_windows(1) && !overtake_blocked_writes()) return;
   const TimePoint now = context_.timers.get_time();
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
@@ -182,7 +202,7 @@ void RequestPipeline::issue_slice() {
     const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
     Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
                                           slice.offset_bytes, slice.length_bytes);
-    piece.is_first_part = slice.request_count > 0 && index == 0;
+    if (slice.request_count > 0 && index == 0) piece.mark_first_part();
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
@@ -194,6 +214,7 @@ void RequestPipeline::issue_slice() {
     accounting_.record_issue(pending.timeline, context_.timers.get_time());
     issued_.push_back(take_front(queued_));
     --queued_request_count_;
+    ++issued_request_count_;
   }
   schedule_next_slice();
 }
@@ -212,6 +233,7 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
   if (!is_last_piece) return;
   pending.unlink();
+  --issued_request_count_;
   gated_.push_back(pending);
   release_completions();
 }

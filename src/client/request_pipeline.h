@@ -26,6 +26,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
   void set_settings(const qos::Settings& settings);
+  // The previous holder may have used the gates' bursts until now.
+  void discard_bursts();
   // While writes wait for space indefinitely, other requests may overtake them.
   void set_writes_blocked(bool are_writes_blocked);
 
@@ -48,6 +50,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool is_valid(const Request& request) const;
   Status check_backlog() const;
   void record_arrivals();
+  bool has_filled_windows(unsigned window_count) const;
   bool overtake_blocked_writes();
   void release_completions();
   void complete_request(PendingRequest& pending);
@@ -66,8 +69,10 @@ class RequestPipeline final : public qos::ScheduledRequest,
   IntrusiveList<PendingRequest, PendingRequest> gated_;  // Waiting for the completion gate.
   std::uint32_t request_count_ = 0;
   std::uint32_t queued_request_count_ = 0;
+  std::uint32_t issued_request_count_ = 0;
   std::uint64_t queued_bytes_ = 0;
 
+  qos::Settings settings_;
   qos::CapGate submission_gate_;
   Timer submission_timer_;
   qos::Flow flow_;

@@ -83,7 +83,9 @@ void LeasedVolume::step() {
     stop(VolumeState::kFenced, StatusCode::kFenced);
   } else if (state_ == VolumeState::kDetaching) {
     continue_detach();
-  } else if (std::ranges::all_of(holders_, &Holder::has_taken_over)) {
+  } else if (state_ == VolumeState::kAttaching &&
+             std::ranges::all_of(holders_, &Holder::has_taken_over)) {
+    pipeline_.discard_bursts();
     state_ = VolumeState::kAttached;
   }
   pipeline_.set_writes_blocked(std::ranges::any_of(holders_, &Holder::is_witness_full));

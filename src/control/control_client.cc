@@ -164,6 +164,10 @@ HeartbeatReply ControlClient::send_heartbeat(const Heartbeat& heartbeat) {
   return transport_->post_json<HeartbeatReply>(kHeartbeatPath, heartbeat);
 }
 
+qos::UsageReply ControlClient::report_usage(const qos::UsageReport& report) {
+  return transport_->post_json<qos::UsageReply>(kUsagePath, report);
+}
+
 std::vector<NodeInfo> ControlClient::list_nodes() {
   return transport_->get_json<std::vector<NodeInfo>>(kNodesPath);
 }

@@ -11,6 +11,7 @@
 #include "control/lease.h"
 #include "control/volume.h"
 #include "keel/status.h"
+#include "qos/usage.h"
 
 namespace keel::control {
 
@@ -58,6 +59,8 @@ class ControlClient {
   // Throws kConflict if the node is removed, or its name or stores belong to another node or
   // cluster. A starting node must not serve then, and may retry.
   HeartbeatReply send_heartbeat(const Heartbeat& heartbeat);
+  // A repeated report counts twice, so retry_timeout must be zero.
+  qos::UsageReply report_usage(const qos::UsageReport& report);
   std::vector<NodeInfo> list_nodes();  // By name. Omits removed nodes that have no members.
   // Returns at once. Throws kConflict if fewer than three failure domains would remain.
   NodeInfo drain_node(const std::string& name);

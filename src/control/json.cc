@@ -18,7 +18,8 @@ KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, 
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, volume_id, size_bytes, tier, qos, p99_budget_us, stripe_count,
-                 health, holder, is_held_for_repair, lease_epoch, overrides, pending_allocation, is_update_pending, stripes);
+                 health, holder, is_held_for_repair, lease_epoch, overrides, pending_allocation,
+                 is_update_pending, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
@@ -38,6 +39,12 @@ KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
                  quarantined_endpoints);
 KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, known_revision);
+KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
+KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
+KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
+KEEL_JSON_FIELDS(qos::LeaseRestriction, volume_id, lease_epoch, restriction);
+KEEL_JSON_FIELDS(qos::UsageReport, start_time_us, leases);
+KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
 KEEL_JSON_FIELDS(MemberList, revision, records);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget);
@@ -64,9 +71,7 @@ std::string_view to_string(Health health) {
   return JsonEnumerators<Health>::kNames.at(to_integer(health));
 }
 
-std::string_view to_string(Rate rate) {
-  return JsonEnumerators<Rate>::kNames.at(to_integer(rate));
-}
+std::string_view to_string(Rate rate) { return JsonEnumerators<Rate>::kNames.at(to_integer(rate)); }
 
 std::string_view to_string(SlotRole role) {
   return JsonEnumerators<SlotRole>::kNames.at(to_integer(role));
@@ -89,6 +94,8 @@ KEEL_JSON_INSTANTIATE(std::vector<HolderReport>);
 KEEL_JSON_INSTANTIATE(std::vector<LeaseUpdate>);
 KEEL_JSON_INSTANTIATE(Heartbeat);
 KEEL_JSON_INSTANTIATE(HeartbeatReply);
+KEEL_JSON_INSTANTIATE(qos::UsageReport);
+KEEL_JSON_INSTANTIATE(qos::UsageReply);
 KEEL_JSON_INSTANTIATE(NodeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<NodeInfo>);
 KEEL_JSON_INSTANTIATE(ClusterStatus);

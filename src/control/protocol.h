@@ -19,6 +19,7 @@ inline constexpr char kReportPath[] = "/v1/leases/report";
 inline constexpr char kDetachPath[] = "/v1/leases/detach";
 inline constexpr char kNodesPath[] = "/v1/nodes";
 inline constexpr char kHeartbeatPath[] = "/v1/nodes/heartbeat";
+inline constexpr char kUsagePath[] = "/v1/nodes/usage";
 inline constexpr char kDrainPath[] = "/v1/nodes/drain";
 inline constexpr char kActivatePath[] = "/v1/nodes/activate";
 inline constexpr char kRemovePath[] = "/v1/nodes/remove";

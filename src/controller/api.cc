@@ -59,6 +59,7 @@ std::vector<Route> Api::get_routes() {
       {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this)},
       {kGet, kNodesPath, [this](const ApiRequest&) { return execute_request({}, list_nodes); }},
       {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this)},
+      {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this)},
       {kPost, kDrainPath, std::bind_front(&Api::change_node_state, this, kDraining)},
       {kPost, kActivatePath, std::bind_front(&Api::change_node_state, this, kActive)},
       {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
@@ -145,6 +146,20 @@ std::string Api::record_heartbeat(const ApiRequest& request) {
   return execute_request(
       [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
       [&](const Context& context) { return build_heartbeat_reply(context, heartbeat); });
+}
+
+// It does not use the database, so it is fast, and works while etcd is down.
+std::string Api::audit_usage(const ApiRequest& request) {
+  const auto report = decode_json<qos::UsageReport>(request.body);
+  const std::lock_guard lock(auditor_mutex_);
+  return control::encode_json(auditor_.audit_report(report, BootClock::now()));
+}
+
+void Api::log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch) {
+  spdlog::warn(
+      "the holder of volume_id={:016x} with lease_epoch={} exceeds its caps, and is confined to "
+      "fixed shares of them; check its client, then attach the volume again",
+      to_integer(volume_id), to_integer(lease_epoch));
 }
 
 std::string Api::change_node_state(control::NodeState state, const ApiRequest& request) {

@@ -5,6 +5,7 @@
 
 #include "controller/database.h"
 #include "controller/http_server.h"
+#include "qos/usage_auditor.h"
 
 namespace keel::controller {
 
@@ -26,6 +27,8 @@ class Api {
   std::string report_leases(const ApiRequest& request);
   std::string detach_volume(const ApiRequest& request);
   std::string record_heartbeat(const ApiRequest& request);
+  std::string audit_usage(const ApiRequest& request);
+  static void log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch);
   std::string change_node_state(control::NodeState state, const ApiRequest& request);
 
   // Returns the JSON form of build_reply(context), after `plan` has nothing left to commit.
@@ -33,6 +36,8 @@ class Api {
 
   Database& database_;
   const Policy& policy_;
+  std::mutex auditor_mutex_;
+  qos::UsageAuditor auditor_{log_confinement};
   // Concurrent creations conflict on the admission record, so those of one controller take turns.
   std::timed_mutex creation_mutex_;
 };

@@ -12,9 +12,10 @@ namespace keel::node {
 struct QueuedRequest : ListNode<QueuedRequest> {};
 
 // One volume's scheduler flow, which all its members on this shard share.
-struct HostedVolume {
+struct HostedVolume : ListNode<HostedVolume> {
   qos::Flow flow;
   // From the newest capability.
+  VolumeId volume_id{};
   Revision issued_revision{};
   LeaseEpoch lease_epoch{};
   qos::Settings settings;

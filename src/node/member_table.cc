@@ -42,6 +42,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
     if (!member->volume) entry = member->volume = std::make_shared<HostedVolume>();
   }
   HostedVolume& volume = *member->volume;
+  volume.volume_id = capability.volume_id;
   if (capability.lease_epoch > volume.lease_epoch) {
     volume.lease_epoch = capability.lease_epoch;
     volume.counters = {};
@@ -127,6 +128,7 @@ bool MemberTable::take_credit(HostedMember& member, std::uint32_t credit) {
   if (member.unanswered_credit + credit > kMemberCreditMax) return false;
   if (member.unanswered_credit == 0) ++busy_member_count_;
   member.unanswered_credit += credit;
+  link_once(used_volumes_, *member.volume);
   return true;
 }
 
@@ -149,6 +151,26 @@ bool MemberTable::is_full(HostedMember& member) const {
     reserved_block_count += usage.capacity_block_count / 16;
   }
   return usage.free_block_count < reserved_block_count;
+}
+
+std::vector<qos::LeaseUsage> MemberTable::take_usage() {
+  std::vector<qos::LeaseUsage> leases;
+  while (!used_volumes_.empty()) {
+    HostedVolume& volume = take_front(used_volumes_);
+    const std::optional<qos::Usage> usage = volume.flow.take_usage();
+    if (usage && volume.settings.algorithm == qos::Algorithm::kKeel) {
+      leases.push_back({volume.volume_id, volume.lease_epoch, *usage});
+    }
+  }
+  return leases;
+}
+
+void MemberTable::restrict_lease(const qos::LeaseRestriction& lease) {
+  const auto entry = volumes_.find(lease.volume_id);
+  const auto volume = entry == volumes_.end() ? nullptr : entry->second.lock();
+  if (volume && volume->lease_epoch == lease.lease_epoch) {
+    scheduler_.set_restriction(volume->flow, lease.restriction, timers_.get_time());
+  }
 }
 
 std::vector<MemberId> MemberTable::list_corrupt_members() const {

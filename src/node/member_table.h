@@ -34,6 +34,10 @@ class MemberTable {
   // Whether the member's holder must sequence no more data.
   bool is_full(HostedMember& member) const;
 
+  // See Shard::take_usage and Shard::restrict_lease.
+  std::vector<qos::LeaseUsage> take_usage();
+  void restrict_lease(const qos::LeaseRestriction& lease);
+
   std::vector<MemberId> list_corrupt_members() const;
 
  private:
@@ -46,7 +50,8 @@ class MemberTable {
   const TimerQueue& timers_;
   std::map<MemberId, std::shared_ptr<HostedMember>> members_;
   std::map<VolumeId, std::weak_ptr<HostedVolume>> volumes_;
-  std::uint32_t busy_member_count_ = 0;  // Those with unanswered credit.
+  IntrusiveList<HostedVolume, HostedVolume> used_volumes_;  // Since the last take_usage().
+  std::uint32_t busy_member_count_ = 0;                     // Those with unanswered credit.
 };
 
 }  // namespace keel::node

@@ -48,6 +48,8 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   cost = request_cost;
   block_count = std::max(request_block_count, 1U);
   is_first_part = (header_.flags & wire::kFlagFirstPart) != 0;
+  has_whole_blocks = (header_.flags & wire::kFlagWholeBlocks) != 0;
+  is_replicated = header_.type == MessageType::kAppend;
   enqueue_time_ = get_context().timers.get_time();
   get_member().queued_requests.push_back(*this);
   session_->add_queued_blocks(block_count);

@@ -61,6 +61,11 @@ class PollingShard final : public Shard, private io::SocketObserver {
     context_.members.reconcile(revision, records);
   }
 
+  std::vector<qos::LeaseUsage> take_usage() override { return context_.members.take_usage(); }
+  void restrict_lease(const qos::LeaseRestriction& lease) override {
+    context_.members.restrict_lease(lease);
+  }
+
   void set_recovery_budget(const RecoveryBudget& budget) override {
     set_policy(context_.recovery_flow,
                {.base_iops = static_cast<double>(budget.reservation_iops),

@@ -8,6 +8,7 @@
 #include "io/network.h"
 #include "io/poller.h"
 #include "qos/cost_model.h"
+#include "qos/usage.h"
 #include "store/store.h"
 #include "wire/capability.h"
 
@@ -54,6 +55,12 @@ class Shard : public io::Poller {
   // that `records` lacks although they are older. Ignores a revision that is already applied.
   virtual void reconcile_members(Revision revision,
                                  std::span<const store::MemberRecord> records) = 0;
+
+  // Returns the usage since the previous call, for a qos::UsageAuditor, of each volume that has
+  // enough to report.
+  virtual std::vector<qos::LeaseUsage> take_usage() = 0;
+  // Ignores a lease that is not the newest of a volume here.
+  virtual void restrict_lease(const qos::LeaseRestriction& lease) = 0;
 
   virtual void set_recovery_budget(const RecoveryBudget& budget) = 0;
   virtual ShardStatistics get_statistics() const = 0;

@@ -7,6 +7,7 @@
 
 #include "node_daemon/heartbeat_thread.h"
 #include "node_daemon/shard_thread.h"
+#include "node_daemon/usage_thread.h"
 #include "reactor/thread.h"
 
 namespace keel::node_daemon {
@@ -32,6 +33,7 @@ struct NodeDaemon::State {
   NodeConfig config;
   std::deque<ShardThread> shards;
   std::optional<HeartbeatThread> heartbeat;
+  std::optional<UsageThread> usage;
 };
 
 NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failure)
@@ -47,6 +49,7 @@ NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failur
   spdlog::info("node {} has opened {} store(s), and serves once the controller accepts them",
                config.name, config.shards.size());
   state_->heartbeat.emplace(state_->config, state_->shards, background_cpus);
+  state_->usage.emplace(state_->config, state_->shards, background_cpus);
 }
 
 NodeDaemon::~NodeDaemon() = default;

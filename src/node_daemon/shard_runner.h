@@ -44,6 +44,8 @@ class ShardRunner final : public io::Poller {
   void apply_directive(const control::StoreDirective& directive, std::uint64_t reported_generation);
   // Replaces a quarantined store with an empty one. Does nothing to any other.
   void format_quarantined_store();
+  // Returns null unless the shard serves.
+  node::Shard* get_shard() { return shard_.get(); }
 
   bool poll(TimePoint now) override;
   TimePoint get_next_deadline() const override;

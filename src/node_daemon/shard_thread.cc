@@ -63,6 +63,24 @@ void ShardThread::apply_reply(const control::HeartbeatReply& reply) {
   });
 }
 
+std::future<std::vector<qos::LeaseUsage>> ShardThread::request_usage() {
+  std::packaged_task task([this] {
+    node::Shard* const shard = runner_->get_shard();
+    return shard != nullptr ? shard->take_usage() : std::vector<qos::LeaseUsage>{};
+  });
+  auto usage = task.get_future();
+  reactor_.post(std::move(task));
+  return usage;
+}
+
+void ShardThread::restrict_leases(std::vector<qos::LeaseRestriction> leases) {
+  reactor_.post([this, leases = std::move(leases)] {
+    if (node::Shard* const shard = runner_->get_shard()) {
+      for (const qos::LeaseRestriction& lease : leases) shard->restrict_lease(lease);
+    }
+  });
+}
+
 void ShardThread::run_shard(const NodeConfig& node, const ShardConfig& shard,
                             const std::vector<unsigned>& background_cpus) {
   bool is_open = false;

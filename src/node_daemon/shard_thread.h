@@ -28,6 +28,10 @@ class ShardThread {
   // Passes on the part of `reply` that answers the result of the last wait_for_report().
   void apply_reply(const control::HeartbeatReply& reply);
 
+  // Any thread may call these two. See node::Shard::take_usage and node::Shard::restrict_lease.
+  std::future<std::vector<qos::LeaseUsage>> request_usage();
+  void restrict_leases(std::vector<qos::LeaseRestriction> leases);
+
  private:
   void run_shard(const NodeConfig& node, const ShardConfig& shard,
                  const std::vector<unsigned>& background_cpus);

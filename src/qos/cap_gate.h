@@ -10,8 +10,9 @@ namespace keel::qos {
 
 // Paces one volume's requests and bytes to its caps. Performs no I/O and reads no clock.
 //
-// In any second, it passes at most the cap plus the larger of the burst and one charge. A cap of
-// zero is no cap.
+// In any second, it passes at most the cap plus the larger of the burst and one charge. A charge
+// that exceeds the burst waits for its own time at the cap, and delays no later one. A cap of zero
+// is no cap.
 class CapGate {
  public:
   // The burst of each gate, as a share of one second's cap.
@@ -20,6 +21,8 @@ class CapGate {
 
   CapGate(const Settings& settings, double burst);
   void set_settings(const Settings& settings);
+  // Treats the burst as used at `now`.
+  void discard_burst(TimePoint now);
 
   // Returns the earliest time at which `request_count` (0 or 1) requests and `byte_count` bytes
   // may pass. It may be in the past.
@@ -32,12 +35,11 @@ class CapGate {
 
  private:
   TimePoint get_release_time(const RateTag& tag, std::uint32_t unit_count) const;
+  void charge_tag(RateTag& tag, std::uint32_t unit_count, TimePoint now) const;
 
-  Settings settings_;
   Duration burst_;
   RateTag request_tag_;
   RateTag byte_tag_;
-  TimePoint last_charge_time_;
 };
 
 }  // namespace keel::qos

@@ -1,6 +1,7 @@
 #include "qos/scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.h"
 #include "base/geometry.h"
@@ -24,6 +25,10 @@ constexpr Duration kShiftedDebtMax = 40ms;
 constexpr Duration kLimitDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 
+// The dispatches of one iteration share `now`. They get distinct times in this range before it,
+// because a heap does not keep equal tags in order.
+constexpr Duration kTurnTimeRange = 1us;
+
 // Virtual time per nanosecond of cost at weight 1. It resolves kWeightMax to 0.1%.
 constexpr std::uint64_t kWeightScale = std::uint64_t{1} << 20;
 
@@ -33,6 +38,12 @@ constexpr Duration kCreditPerWeight = 640us;
 constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
 
 std::uint64_t to_tag(TimePoint time) { return time.time_since_epoch().count(); }
+
+UsageMeter::Charge get_charge(const ScheduledRequest& request) {
+  return {.is_first_part = request.is_first_part,
+          .whole_block_count = request.has_whole_blocks ? request.block_count : 0,
+          .is_replicated = request.is_replicated};
+}
 
 template <typename Heap>
 TimePoint get_first_time(const Heap& heap) {
@@ -45,10 +56,10 @@ FlowPolicy make_shard_policy(const Settings& settings, double share) {
   // The gates count a request's bytes, but a shard sees whole blocks: an unaligned request has up
   // to two partial blocks, each of which may be read and then written.
   constexpr std::uint64_t kPaddingBytesMax = 4 * kBlockBytes;
-  FlowPolicy policy{share * static_cast<double>(settings.reservation_iops), settings};
+  FlowPolicy policy{share * static_cast<double>(settings.reservation_iops), settings, share};
   if (settings.algorithm != Algorithm::kKeel) policy.base_iops = 0;
   if (settings.limit_bytes_per_second != 0) {
-    policy.settings.limit_bytes_per_second += settings.limit_iops * kPaddingBytesMax;
+    policy.padding_bytes_per_second = settings.limit_iops * kPaddingBytesMax;
   }
   return policy;
 }
@@ -60,7 +71,8 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
   flow.base_tag_.set_rate(kReservationMargin * policy.base_iops);
   flow.shifted_tag_.set_rate(kReservationMargin * settings.reservation_iops);
   flow.request_limit_tag_.set_rate(settings.limit_iops);
-  flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second);
+  flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second + policy.padding_bytes_per_second);
+  flow.meter_.set_settings(settings, policy.stripe_share, now);
   flow.weight_scale_ = kWeightScale / std::clamp<std::uint64_t>(settings.weight, 1, kWeightMax);
 
   // Debts were computed at the previous rates.
@@ -76,6 +88,15 @@ void Scheduler::reset_counters(Flow& flow) {
   flow.delta_ = {};
   flow.rho_ = {};
   flow.request_count_ = {};
+  flow.restriction_ = {};
+  flow.meter_.take_usage();
+}
+
+void Scheduler::set_restriction(Flow& flow, const Restriction& restriction, TimePoint now) {
+  const Restriction combined{
+      .is_confined = restriction.is_confined || flow.restriction_.is_confined,
+      .is_demoted = restriction.is_demoted};
+  if (std::exchange(flow.restriction_, combined) != combined) schedule_flow(flow, now, now);
 }
 
 void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
@@ -84,6 +105,7 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   flow.requests_.push_back(request);
   add_queued_blocks(flow, request.block_count);
   request.arrival_index = arrival_count_++;
+  flow.meter_.record_arrival(get_charge(request));
   // The last request carries the freshest counters, so they are charged now and not at its
   // dispatch. A flow that is already in the heaps moves at its next dispatch.
   if (algorithm_ != Algorithm::kMclock) charge_remote_service(flow, request, now);
@@ -114,6 +136,9 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
   if (get_first_time(shifted_heap_) <= now) {
     return dispatch_first_request(shifted_heap_.get_first(), Phase::kShifted, now);
   }
+  if (get_first_time(demoted_heap_) <= now) {
+    return dispatch_first_request(demoted_heap_.get_first(), Phase::kShifted, now);
+  }
   if (last_phase == Phase::kShifted) return nullptr;
 
   while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
@@ -126,7 +151,9 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
 
 TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
   TimePoint time = get_first_time(base_heap_);
-  if (last_phase >= Phase::kShifted) time = std::min(time, get_first_time(shifted_heap_));
+  if (last_phase >= Phase::kShifted) {
+    time = std::min({time, get_first_time(shifted_heap_), get_first_time(demoted_heap_)});
+  }
   if (last_phase == Phase::kWeight) {
     time = weight_heap_.is_empty() ? std::min(time, get_first_time(limited_heap_)) : kImmediately;
   }
@@ -156,11 +183,14 @@ void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& reques
   if (const std::uint32_t block_count = flow.rho_.advance_to(request.counters.rho)) {
     flow.shifted_tag_.charge_until(block_count, now + kShiftedDebtMax);
   }
-  if (const std::uint32_t count = flow.request_count_.advance_to(request.counters.request_count)) {
-    flow.request_limit_tag_.charge_until(count, now + kLimitDebtMax);
-  }
-  if (const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta)) {
+  const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta);
+  // After a stall of this shard the counters jump, which would delay a client that paces.
+  if (algorithm_ == Algorithm::kDmclock) {
+    flow.request_limit_tag_.charge_until(
+        flow.request_count_.advance_to(request.counters.request_count), now + kLimitDebtMax);
     flow.byte_limit_tag_.charge_until(block_count * kBlockBytes, now + kLimitDebtMax);
+  }
+  if (block_count > 0) {
     // The volume's remote blocks are assumed to cost as much as those of this request.
     const Duration cost_per_block = request.cost / std::max(request.block_count, 1U);
     add_weight_debt(flow, cost_per_block * static_cast<std::int64_t>(block_count), request.cost);
@@ -183,6 +213,10 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
     flow.shifted_tag_.charge(block_count, earliest_start);
     flow.rho_.record_local_service(block_count);
   }
+  if (phase == Phase::kShifted) {
+    flow.meter_.record_shifted_service(block_count, request.is_replicated);
+  }
+  if (flow.restriction_.is_confined) flow.meter_.charge_share(get_charge(request), now);
   flow.request_limit_tag_.charge(request.is_first_part, earliest_start);
   flow.request_count_.record_local_service(request.is_first_part);
   flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes, earliest_start);
@@ -190,7 +224,8 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
   add_weight_debt(flow, request.cost, request.cost);
 
-  schedule_flow(flow, now, now);
+  turn_time_ = std::clamp(turn_time_ + 1ns, now - kTurnTimeRange, now);
+  schedule_flow(flow, turn_time_, now);
   // Service that nobody competed for leaves no debt.
   if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_ + get_weight_credit(flow);
   return &request;
@@ -206,6 +241,7 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
   if (flow.is_empty() || algorithm_ == Algorithm::kFifo) {
     base_heap_.remove(flow);
     shifted_heap_.remove(flow);
+    demoted_heap_.remove(flow);
     weight_heap_.remove(flow);
     limited_heap_.remove(flow);
     if (!flow.is_empty()) weight_heap_.set_tag(flow, flow.requests_.front().arrival_index);
@@ -213,6 +249,9 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
   }
 
   TimePoint limit_time = flow.byte_limit_tag_.get_time();
+  if (flow.restriction_.is_confined) {
+    limit_time = std::max(limit_time, flow.meter_.get_share_release_time());
+  }
   if (flow.requests_.front().is_first_part) {
     limit_time = std::max(limit_time, flow.request_limit_tag_.get_time());
   }
@@ -225,15 +264,16 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
     limited_heap_.set_tag(flow, to_tag(weight_time));
   }
 
-  const auto schedule_reserved = [&](auto& heap, const RateTag& tag) {
-    if (tag.has_rate()) {
+  const auto schedule_reserved = [&](auto& heap, const RateTag& tag, bool is_eligible) {
+    if (is_eligible && tag.has_rate()) {
       heap.set_tag(flow, to_tag(std::max(tag.get_time(), earliest_time)));
     } else {
       heap.remove(flow);
     }
   };
-  schedule_reserved(base_heap_, flow.base_tag_);
-  schedule_reserved(shifted_heap_, flow.shifted_tag_);
+  schedule_reserved(base_heap_, flow.base_tag_, true);
+  schedule_reserved(shifted_heap_, flow.shifted_tag_, !flow.restriction_.is_demoted);
+  schedule_reserved(demoted_heap_, flow.shifted_tag_, flow.restriction_.is_demoted);
 }
 
 void Scheduler::schedule_by_weight(Flow& flow) {

@@ -9,6 +9,7 @@
 #include "qos/service.h"
 #include "qos/settings.h"
 #include "qos/tag_heap.h"
+#include "qos/usage_meter.h"
 
 namespace keel::qos {
 
@@ -17,6 +18,10 @@ struct FlowPolicy {
   double base_iops = 0;
   // The promises to the whole volume, across all its shards. A limit of zero is no limit.
   Settings settings;
+  // The fraction of the volume's stripes that this scheduler serves.
+  double stripe_share = 1;
+  // What the limit tag allows beyond settings.limit_bytes_per_second.
+  std::uint64_t padding_bytes_per_second = 0;
 
   bool operator==(const FlowPolicy&) const = default;
 };
@@ -32,6 +37,8 @@ struct ScheduledRequest : ListNode<Flow> {
   std::uint32_t block_count = 1;  // 4 KiB equivalents, charged against the reservation.
   // Whether this is the first part of an application request, which limit_iops counts.
   bool is_first_part = true;
+  bool has_whole_blocks = false;  // Whether limit_bytes_per_second counts all of block_count.
+  bool is_replicated = false;     // Whether a second shard serves the same request.
   // The volume's counters at submission. A flow that this scheduler alone serves leaves them zero.
   ServiceCounters counters;
   Phase phase = Phase::kWeight;     // Set by dispatch.
@@ -43,6 +50,7 @@ struct ScheduledRequest : ListNode<Flow> {
 class Flow {
  public:
   bool is_empty() const { return requests_.empty(); }
+  std::optional<Usage> take_usage() { return meter_.take_usage(); }
 
  private:
   friend class Scheduler;
@@ -52,6 +60,7 @@ class Flow {
   bool is_competing_ = false;  // Whether it is in the weight heap.
   HeapPosition base_position_;
   HeapPosition shifted_position_;
+  HeapPosition demoted_position_;
   HeapPosition weight_position_;
   HeapPosition limited_position_;
 
@@ -68,6 +77,8 @@ class Flow {
   RemoteCounter delta_;
   RemoteCounter rho_;
   RemoteCounter request_count_;
+  Restriction restriction_;
+  UsageMeter meter_;
   FlowPolicy policy_;
 };
 
@@ -80,8 +91,10 @@ class Scheduler {
   void set_algorithm(Algorithm algorithm) { algorithm_ = algorithm; }
   // Must precede the flow's first request. It may be repeated while requests are queued.
   void set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now);
-  // Forgets the last ServiceCounters of `flow`, because a new lease holder counts from zero.
+  // Forgets the ServiceCounters, the usage and the restriction of the flow's last lease holder.
   void reset_counters(Flow& flow);
+  // A confinement lasts until reset_counters, whatever later restrictions say.
+  void set_restriction(Flow& flow, const Restriction& restriction, TimePoint now);
 
   void enqueue(Flow& flow, ScheduledRequest& request, TimePoint now);
   // Removes a queued request without charging it.
@@ -113,12 +126,14 @@ class Scheduler {
   // The non-empty flows, by the time at which they may be dispatched in a reserved phase.
   TagHeap<Flow, &Flow::base_position_> base_heap_;
   TagHeap<Flow, &Flow::shifted_position_> shifted_heap_;
+  TagHeap<Flow, &Flow::demoted_position_> demoted_heap_;  // Follows shifted_heap_.
   // Each non-empty flow is in one of these: by weight tag, or by the time that its limits allow.
   TagHeap<Flow, &Flow::weight_position_> weight_heap_;
   TagHeap<Flow, &Flow::limited_position_> limited_heap_;
 
   std::uint64_t virtual_time_ = 0;  // The highest weight tag dispatched in Phase::kWeight.
   std::uint64_t backlog_block_count_ = 0;
+  TimePoint turn_time_;  // Of the last dispatch.
   std::uint64_t arrival_count_ = 0;
   Algorithm algorithm_ = Algorithm::kKeel;
 };

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/intrusive_list.h"
 #include "keel/status.h"
@@ -32,7 +33,8 @@ class StripeOperation : public ListNode<StripeOperation> {
   virtual void on_completion(StatusCode code, qos::Phase phase) = 0;
 
   Kind kind = Kind::kRead;
-  bool is_first_part = false;  // Of an application request.
+  // wire::kFlagFirstPart and wire::kFlagWholeBlocks, until the operation is first sent.
+  std::uint8_t cap_flags = 0;
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;
   // The range of any kind of operation, and the data of a write. The holder sets the sequence.
@@ -41,7 +43,7 @@ class StripeOperation : public ListNode<StripeOperation> {
   TimePoint send_time = kNever;
   wire::ShardTimes shard_times{};
 
-  std::uint8_t get_request_flags() const { return is_first_part ? wire::kFlagFirstPart : 0; }
+  std::uint8_t take_cap_flags() { return std::exchange(cap_flags, 0); }
 
  private:
   friend class ReadPath;

@@ -54,9 +54,9 @@ bool WritePath::start_next() {
   unsettled_.push_back(take_front(queued_));
   ++unsettled_write_count_;
   unsettled_block_count_ += extent.get_data_block_count();
+  const std::uint8_t flags = operation.take_cap_flags();
   for (const std::uint32_t slot : slots) {
-    group_.send_write(group_.get_link(slot),
-                      {.type = wire::MessageType::kAppend, .flags = operation.get_request_flags()},
+    group_.send_write(group_.get_link(slot), {.type = wire::MessageType::kAppend, .flags = flags},
                       operation.write, previous_sequence);
   }
   return true;

@@ -53,14 +53,16 @@ enum class Result : std::uint8_t {
 };
 
 // Flags of requests. A reply repeats them.
-inline constexpr std::uint8_t kFlagFirstPart = 1U << 0;  // Starts an application request.
+// The first two say what the caps count, and are absent when a request is sent again.
+inline constexpr std::uint8_t kFlagFirstPart = 1U << 0;    // Starts an application request.
+inline constexpr std::uint8_t kFlagWholeBlocks = 1U << 7;  // The application transfers every byte.
 inline constexpr std::uint8_t kFlagUrgent = 1U
                                             << 1;  // A sync that I/O waits for: the volume's class.
 inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member's state durable.
 // kRenew to a witness: both replicas have accepted this view, so its tail is obsolete.
 inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
 inline constexpr std::uint8_t kRequestFlags =
-    kFlagFirstPart | kFlagUrgent | kFlagCommit | kFlagCleanView;
+    kFlagFirstPart | kFlagWholeBlocks | kFlagUrgent | kFlagCommit | kFlagCleanView;
 // Flags of replies.
 inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
 inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.

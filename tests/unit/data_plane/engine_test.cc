@@ -90,45 +90,6 @@ TEST(EngineTest, AnswersBusyOnceTheCapWouldHoldARequestPastTheDeadline) {
   EXPECT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
 }
 
-// Returns the most completions in any second, of requests that meet a 300 ms stall of two nodes.
-std::size_t count_completions_in_busiest_second(const qos::Settings& settings, int request_count,
-                                                std::uint64_t request_bytes) {
-  TestCluster cluster;
-  TestClient client{cluster, TestCluster::make_lease(3, settings), {.queue_deadline = 10s}};
-  for (int index = 0; index < request_count; ++index) {
-    EXPECT_TRUE(client.submit(Operation::kRead, index * 4 * kChunkBytes, request_bytes).is_ok());
-  }
-  cluster.loop.run_for(1s);
-  for (const bool is_paused : {true, false}) {
-    for (std::uint32_t index = 0; index < 2; ++index)
-      cluster.get_node(index).process.set_paused(is_paused);
-    cluster.loop.run_for(300ms);
-  }
-  client.wait_for_requests();
-  std::vector<TimePoint> times;
-  for (const TestRequest& request : client.requests) times.push_back(request.completion_time);
-  std::ranges::sort(times);
-  std::size_t count_max = 0;
-  for (auto start = times.begin(); start != times.end(); ++start) {
-    count_max =
-        std::max<std::size_t>(count_max, std::lower_bound(start, times.end(), *start + 1s) - start);
-  }
-  return count_max;
-}
-
-TEST(EngineTest, NoWindowExceedsTheIopsCapEvenAfterAStall) {
-  const std::size_t count = count_completions_in_busiest_second({.limit_iops = 1000}, 4000, 512);
-  EXPECT_GE(count, 980);
-  EXPECT_LE(count, 1050);
-}
-
-TEST(EngineTest, NoWindowExceedsTheBandwidthCapWithRequestsThatSpanStripes) {
-  const std::size_t count = count_completions_in_busiest_second(
-      {.limit_bytes_per_second = 100 * 4 * kChunkBytes}, 300, 4 * kChunkBytes);
-  EXPECT_GE(count, 98);
-  EXPECT_LE(count, 105);
-}
-
 TEST(EngineTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvictsNobody) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};

@@ -34,8 +34,17 @@ TEST(CapGateTest, ChargeLargerThanTheBurstPassesAtTheCap) {
   CapGate gate({.limit_iops = 2}, CapGate::kSubmissionBurst);
   EXPECT_EQ(gate.get_release_time(1, kBlockBytes), kImmediately);
   gate.charge(1, kBlockBytes, kImmediately);
-  EXPECT_EQ(gate.get_release_time(1, kBlockBytes), kImmediately + 500ms);
+  EXPECT_EQ(gate.get_release_time(1, kBlockBytes), kImmediately + 505ms);
   EXPECT_EQ(gate.get_release_time(0, kBlockBytes), kImmediately);
+}
+
+TEST(CapGateTest, LargeChargeWaitsForItsOwnTimeAndDelaysNoLaterOne) {
+  CapGate gate({.limit_bytes_per_second = 10 * kMebibyte}, CapGate::kCompletionBurst);
+  gate.discard_burst(kImmediately);
+  const TimePoint now = gate.get_release_time(1, 8 * kMebibyte);
+  EXPECT_NEAR((now - kImmediately) / 1ms, 808, 1);
+  gate.charge(1, 8 * kMebibyte, now);
+  EXPECT_LT(gate.get_release_time(1, kBlockBytes), now + 1ms);
 }
 
 TEST(CapGateTest, RaisedCapCancelsTheDebtOfTheLowCap) {

@@ -31,10 +31,10 @@ std::uint64_t Timeline::count_between(TimePoint begin, TimePoint end) const {
   return count_before(end) - count_before(begin);
 }
 
-std::uint64_t Timeline::get_window_max() const {
+std::uint64_t Timeline::get_window_max(TimePoint begin) const {
   std::uint64_t maximum = 0;
   for (const TimePoint time : times_) {
-    maximum = std::max(maximum, count_between(time, time + 1s + 1ns));
+    if (time >= begin) maximum = std::max(maximum, count_between(time, time + 1s + 1ns));
   }
   return maximum;
 }
@@ -96,13 +96,13 @@ VolumeModel::VolumeModel(const Workload& workload, std::vector<ShardModel>& shar
       next_arrival_time_(workload.offered_iops > 0 ? now : kNever) {
   set_stripe_shares(workload.stripe_shares);
   const std::size_t stripe_count = workload.stripe_shares.size();
-  std::vector<FlowPolicy> policies(shards.size(), {.settings = workload.settings});
+  std::vector<double> shares(shards.size());
   for (std::size_t index = 0; index < 2 * stripe_count; ++index) {
-    policies[(workload.first_shard + index / 2 + index % 2) % shards.size()].base_iops +=
-        static_cast<double>(workload.settings.reservation_iops) / stripe_count;
+    shares[(workload.first_shard + index / 2 + index % 2) % shards.size()] += 1.0 / stripe_count;
   }
   for (std::size_t index = 0; index < shards.size(); ++index) {
-    shards[index].set_policy(flows_[index], policies[index], now);
+    shards[index].set_policy(flows_[index], make_shard_policy(workload.settings, shares[index]),
+                             now);
   }
 }
 
@@ -148,6 +148,19 @@ void VolumeModel::receive_reply(const ModelReplicaRequest& reply) {
   answered_requests_.push_back(&request);
 }
 
+void VolumeModel::report_usage(UsageAuditor& auditor, VolumeId volume_id, TimePoint now) {
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const std::optional<Usage> usage = flows_[index].take_usage();
+    if (!usage) continue;
+    const UsageReport report{static_cast<std::uint64_t>(now.time_since_epoch() / 1us),
+                             {{.volume_id = volume_id, .usage = *usage}}};
+    const UsageReply reply = auditor.audit_report(report, now);
+    for (const LeaseRestriction& lease : reply.leases) {
+      shards_[index].set_restriction(flows_[index], lease.restriction, now);
+    }
+  }
+}
+
 bool VolumeModel::pass_gate(CapGate& gate, TimePoint now) const {
   if (!workload_.is_paced) return true;
   const std::uint32_t byte_count = workload_.block_count * kBlockBytes;
@@ -180,6 +193,8 @@ void VolumeModel::send_request(TimePoint arrival_time, std::mt19937& random) {
     replica_request.parent = &request;
     replica_request.flow = &flows_[shard_index];
     replica_request.block_count = workload_.block_count;
+    replica_request.has_whole_blocks = true;
+    replica_request.is_replicated = !request.is_read;
     replica_request.cost = request.is_read ? kCostModel.get_read_cost(workload_.block_count)
                                            : kCostModel.get_write_cost(workload_.block_count);
     replica_request.counters = workload_.is_honest ? counters_ : ServiceCounters{};
@@ -199,6 +214,11 @@ void ClusterModel::run_for(Duration duration) {
   for (const TimePoint end = now_ + duration; now_ < end; now_ += kStep) {
     for (VolumeModel& volume : volumes_) volume.run_step(now_, random_);
     for (ShardModel& shard : shards_) shard.run_step(now_, random_);
+    if (now_ < report_time_) continue;
+    report_time_ = now_ + kUsageReportInterval;
+    for (std::size_t index = 0; index < volumes_.size(); ++index) {
+      volumes_[index].report_usage(auditor_, VolumeId{index}, now_);
+    }
   }
 }
 

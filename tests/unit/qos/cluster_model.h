@@ -8,6 +8,7 @@
 #include "qos/cap_gate.h"
 #include "qos/device_queue.h"
 #include "qos/scheduler.h"
+#include "qos/usage_auditor.h"
 
 // A model of volumes and shards on virtual time, around the real scheduler, gates and device queue.
 // A shard has the `nvme` device profile, no CPU cost, and a loop iteration every 20 to 40 µs.
@@ -22,8 +23,8 @@ class Timeline {
  public:
   void add(TimePoint time, std::uint64_t unit_count = 1);
   std::uint64_t count_between(TimePoint begin, TimePoint end) const;
-  // Returns the most units in any window of one second.
-  std::uint64_t get_window_max() const;
+  // Returns the most units in any window of one second after `begin`.
+  std::uint64_t get_window_max(TimePoint begin = kImmediately) const;
   // Returns the fewest units in any window of one second between `begin` and `end`.
   std::uint64_t get_window_min(TimePoint begin, TimePoint end) const;
 
@@ -67,6 +68,9 @@ class ShardModel {
   ShardModel();
 
   void set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now);
+  void set_restriction(Flow& flow, const Restriction& restriction, TimePoint now) {
+    scheduler_.set_restriction(flow, restriction, now);
+  }
   void receive(ModelReplicaRequest& request) { received_requests_.push_back(&request); }
   void pause_until(TimePoint time) { next_iteration_time_ = time; }
   void run_step(TimePoint now, std::mt19937& random);
@@ -97,6 +101,7 @@ class VolumeModel {
   double get_unreserved_share() const;
 
   void run_step(TimePoint now, std::mt19937& random);
+  void report_usage(UsageAuditor& auditor, VolumeId volume_id, TimePoint now);
   void receive_reply(const ModelReplicaRequest& reply);
 
  private:
@@ -130,6 +135,7 @@ class ClusterModel {
 
   VolumeModel& add_volume(const Workload& workload);
   void pause_shard(std::size_t index, Duration duration);
+  void stop_auditor() { report_time_ = kNever; }
   void run_for(Duration duration);
 
   TimePoint get_time() const { return now_; }
@@ -141,6 +147,8 @@ class ClusterModel {
   std::deque<VolumeModel> volumes_;
   std::mt19937 random_;
   TimePoint now_;
+  UsageAuditor auditor_{[](VolumeId, LeaseEpoch) {}};
+  TimePoint report_time_;
 };
 
 }  // namespace keel::qos

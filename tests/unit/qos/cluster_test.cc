@@ -95,15 +95,53 @@ INSTANTIATE_TEST_SUITE_P(
                     Workload{.settings = {250, 3000, 10 * kMebibyte}, .block_count = 16},
                     Workload{.settings = kPremium, .block_count = 16}));
 
-TEST(ClusterTest, EightShardsTogetherHoldAnUnpacedClientToOneCap) {
+TEST(ClusterTest, EightShardsHoldAnUnpacedOrLyingClientToOneCapAfterOneSecond) {
+  for (const bool is_honest : {true, false}) {
+    for (const auto& [settings, cap_iops] : {std::pair{Settings{50, 100}, 100},
+                                             {kPremium, 64'000},
+                                             {Settings{250, 400'000, 10 * kMebibyte}, 2560}}) {
+      for (const std::size_t stripe_count : {1, 8}) {
+        ClusterModel cluster(8);
+        const Timeline& completions =
+            cluster
+                .add_volume({.settings = settings,
+                             .stripe_shares = std::vector<double>(stripe_count, 1),
+                             .depth = 256,
+                             .read_share = stripe_count == 1 ? 1 : 0.3,
+                             .is_paced = false,
+                             .is_honest = is_honest})
+                .get_completions();
+        cluster.run_for(2500ms);
+        EXPECT_GT(completions.get_window_max(), 1.05 * cap_iops);
+        EXPECT_LE(completions.get_window_max(kImmediately + 1s), 1.05 * cap_iops);
+      }
+    }
+  }
+}
+
+// Returns the lowest second of a skewed volume's reservation, beside clients that together claim
+// 120% of every shard in Phase::kShifted.
+double get_reservation_ratio_beside_false_counters(bool has_auditor) {
   ClusterModel cluster(8);
-  const VolumeModel& volume = cluster.add_volume({.settings = kStandard,
-                                                  .stripe_shares = std::vector<double>(8, 1),
+  if (!has_auditor) cluster.stop_auditor();
+  add_volumes(cluster, 6,
+              {.settings = {.reservation_iops = 40'000},
+               .stripe_shares = std::vector<double>(8, 1),
+               .depth = 1024,
+               .read_share = 1,
+               .is_honest = false});
+  const VolumeModel& volume = cluster.add_volume({.settings = {.reservation_iops = 50'000},
+                                                  .stripe_shares = {63, 1, 1, 1, 1, 1, 1, 1},
                                                   .depth = 256,
-                                                  .is_paced = false});
-  cluster.run_for(2s);
-  EXPECT_NEAR(get_last_iops(cluster, volume, 1s), kStandard.limit_iops,
-              0.03 * kStandard.limit_iops);
+                                                  .read_share = 1,
+                                                  .is_read_balanced = false});
+  cluster.run_for(2100ms);
+  return volume.get_completions().get_window_min(kImmediately + 1s, cluster.get_time()) / 50'000.0;
+}
+
+TEST(ClusterTest, FalseCountersTakeNoShiftedReservationAfterOneSecond) {
+  EXPECT_GE(get_reservation_ratio_beside_false_counters(true), 1);
+  EXPECT_LT(get_reservation_ratio_beside_false_counters(false), 0.8);
 }
 
 TEST(ClusterTest, BackloggedVolumesShareByWeight) {
