@@ -135,9 +135,11 @@ def exclude_other_runs() -> Iterator[None]:
 
 
 def apply_node_settings(keel: Path, directory: Path, settings: Json) -> None:
-    """Restarts each node with `settings` merged into the top level of its configuration."""
+    """Restarts each node with `settings` merged in. Those under "shard" apply to each shard."""
     for path in sorted(directory.glob("node-*/config.toml")):
-        path.write_text(format_toml(tomllib.loads(path.read_text()) | settings))
+        config = tomllib.loads(path.read_text())
+        shards = [shard | settings.get("shard", {}) for shard in config["shard"]]
+        path.write_text(format_toml(config | settings | {"shard": shards}))
         for action in ("kill", "start"):
             subprocess.run([keel, "dev", action, path.parent.name, "--directory", directory],
                            check=True)

@@ -54,6 +54,8 @@ class Runner {
   void create_volumes();
   void start_workers();
   void sweep_working_set(Operation operation);
+  void overwrite_working_set(const Group& group);
+  void run_prepared_loads();
   void run_phase(const Phase& phase);
   const ZipfDistribution* get_offsets(const Group& group);
   Duration wait_until_healthy(Duration timeout) const;
@@ -89,6 +91,7 @@ Report Runner::run() {
   start_workers();
   print_progress(fmt::format("prefilling {}", config::format_size(report_.working_set_bytes)));
   sweep_working_set(Operation::kWrite);
+  for (const Group& group : scenario_.groups) overwrite_working_set(group);
   backend_.take_resync_bytes();  // Earlier resyncs do not count.
   for (const Phase& phase : scenario_.phases) {
     if (report_.error_count == 0) run_phase(phase);
@@ -143,6 +146,23 @@ void Runner::sweep_working_set(Operation operation) {
         return create_sweep_workload(*volume.group, operation);
       },
       random_);
+  run_prepared_loads();
+}
+
+void Runner::overwrite_working_set(const Group& group) {
+  if (group.overwrite_count == 0) return;
+  print_progress("overwriting group " + group.name);
+  const ZipfDistribution offsets(group.working_set_bytes / group.get_block_bytes(), 0, random_);
+  workers_->prepare_loads(
+      [&](const VolumePlan& volume) -> std::optional<Workload> {
+        if (volume.group != &group) return std::nullopt;
+        return create_overwrite_workload(group, offsets);
+      },
+      random_);
+  run_prepared_loads();
+}
+
+void Runner::run_prepared_loads() {
   const TimePoint now = BootClock::now();
   workers_->start_loads({.start = now, .measurement_start = now});
   collect_results();

@@ -14,7 +14,7 @@ namespace keel::node_daemon {
 namespace {
 
 constexpr std::uint64_t kShardBytesMin = std::uint64_t{64} << 20;
-constexpr std::uint64_t kMapCacheBytesMin = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMapCacheBytesMin = std::uint64_t{64} << 10;
 constexpr std::uint64_t kBandwidthMin = std::uint64_t{4} << 10;
 constexpr std::uint64_t kTebibyte = std::uint64_t{1} << 40;
 constexpr std::uint64_t kChannelCountMax = 4096;

@@ -200,6 +200,7 @@ def test_overload_is_refused_or_held_back_without_an_error(
 def test_each_kind_of_aggressor_reads_correct_data(start_cluster, write_scenario, interface):
     behaviors = {
         "first-writes": "prefill = false",
+        "overwritten": "overwrites = 1",
         "sub-block": "request_size = 512",
         "bursts": 'rate_iops = 1000\nburst_interval = "50ms"',
         "connections": "own_context = true\nconnections = 4\nflush = true",

@@ -22,6 +22,7 @@ constexpr std::size_t kNameBytesMax = 32;
 constexpr std::uint32_t kGroupVolumeCountMax = 100'000;
 constexpr std::uint32_t kDepthMax = 65'536;
 constexpr std::uint32_t kConnectionCountMax = 128;
+constexpr std::uint32_t kOverwriteCountMax = 100;
 constexpr std::uint64_t kSectorBytes = 512;
 // Below Worker::kStallTimeout.
 constexpr Duration kIntervalMax = 30s;
@@ -97,6 +98,7 @@ void read_sizes(const Table& table, Group& group) {
     table.reject_value("request_size", "must be 512, 1 KiB, 2 KiB or a multiple of 4 KiB");
   }
   group.is_prefilled = table.get_boolean("prefill", true);
+  group.overwrite_count = table.get_integer("overwrites", 0, kOverwriteCountMax, 0);
   group.working_set_bytes =
       read_size(table, "working_set", kChunkBytes,
                 kGroupBlockCountMax * group.get_block_bytes() / group.volume_count, {});

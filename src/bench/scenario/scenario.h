@@ -40,6 +40,7 @@ struct Group {
   // The prefix of each volume, to which all requests go.
   std::uint64_t working_set_bytes = 0;
   bool is_prefilled = true;
+  std::uint32_t overwrite_count = 0;  // Random single-block writes per block, before the phases.
   std::uint64_t request_bytes = kBlockBytes;
   // The Poisson rate of the busiest volume. At most one is positive; neither in a closed loop.
   double rate_iops = 0;

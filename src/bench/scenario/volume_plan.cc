@@ -12,6 +12,7 @@ namespace {
 // The largest request to which a p99 budget applies.
 constexpr std::uint64_t kBudgetRequestBytesMax = 16 << 10;
 constexpr std::uint32_t kSweepDepth = 4;
+constexpr std::uint32_t kOverwriteDepth = 128;
 // More than the client accepts, so that it refuses the excess, and not the generator.
 constexpr std::uint32_t kOverloadDepth = AttachOptions{}.request_count_max * 5 / 4;
 
@@ -114,6 +115,13 @@ Workload create_sweep_workload(const Group& group, Operation operation) {
           .read_share = operation == Operation::kRead ? 1.0 : 0.0,
           .request_count_max = group.working_set_bytes / kChunkBytes,
           .skips_unwritten = operation == Operation::kRead};
+}
+
+Workload create_overwrite_workload(const Group& group, const ZipfDistribution& offsets) {
+  return {.depth = kOverwriteDepth,
+          .offsets = &offsets,
+          .request_count_max =
+              group.working_set_bytes / group.get_block_bytes() * group.overwrite_count};
 }
 
 }  // namespace keel::bench

@@ -43,5 +43,7 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
 
 // Returns a workload that reads or writes the whole working set once.
 Workload create_sweep_workload(const Group& group, Operation operation);
+// Returns the workload of Group::overwrite_count. `offsets` has an index for each block.
+Workload create_overwrite_workload(const Group& group, const ZipfDistribution& offsets);
 
 }  // namespace keel::bench
