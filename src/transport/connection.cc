@@ -10,12 +10,19 @@ namespace {
 
 // These bound the time of one system call and of its frames' handlers.
 constexpr std::size_t kReceiveBytesMax = 128 << 10;
-constexpr std::size_t kSendBytesMax = 256 << 10;
+constexpr std::size_t kSendBytesMax = 4 * OutputBatch::kPacketBytes;
+constexpr unsigned kSendsPerFlushMax = 16;
 
 constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
 
 std::uint32_t compute_frame_checksum(Bytes header_and_body) {
   return compute_checksum(header_and_body.subspan(sizeof(wire::FrameHeader::checksum)));
+}
+
+// Other frames are rare, and failure detection and failover wait for them.
+bool is_batchable(wire::MessageType type) {
+  using enum wire::MessageType;
+  return type == kRead || type == kAppend || type == kForward || type == kPullBlocks;
 }
 
 void append(std::vector<std::byte>& output, Bytes bytes) {
@@ -39,6 +46,7 @@ void Connection::disconnect() {
   partial_frame_.clear();
   output_.clear();
   sent_bytes_ = 0;
+  batch_ = {};
   is_socket_full_ = false;
   is_receiving_ = true;
   on_disconnect();
@@ -60,16 +68,20 @@ void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> bod
   std::memcpy(&output_[frame_offset], &checksum, sizeof(checksum));
   for (const Bytes segment : data) append(output_, segment);
 
-  if (!is_socket_full_) set_.unflushed_.add(*this, !is_backlogged_);
+  batch_.add_frame(set_.time_);
+  if (!is_batchable(header.type)) batch_.expedite();
+  set_.is_busy_ = true;
+  if (!is_socket_full_) link_once(set_.unflushed_, *this);
   update_read_interest();
 }
 
-void Connection::expedite() { set_.unflushed_.expedite(*this); }
+void Connection::expedite() {
+  if (get_unsent_bytes() > 0) batch_.expedite();
+}
 
 void Connection::set_backlogged(bool is_backlogged) {
   if (std::exchange(is_backlogged_, is_backlogged) && !is_backlogged) {
     set_.readable_.expedite(*this);
-    set_.unflushed_.expedite(*this);
   }
 }
 
@@ -77,7 +89,7 @@ void Connection::on_readable() { set_.readable_.add(*this, !is_backlogged_); }
 
 void Connection::on_writable() {
   is_socket_full_ = false;
-  set_.unflushed_.add(*this, true);
+  if (get_unsent_bytes() > 0) link_once(set_.unflushed_, *this);
 }
 
 void Connection::receive(MutableBytes scratch) {
@@ -117,24 +129,27 @@ bool Connection::handle_frames(Bytes& input) {
   return true;
 }
 
+std::size_t Connection::get_due_bytes() const {
+  return batch_.get_due_bytes(get_unsent_bytes(), set_.time_);
+}
+
 void Connection::flush() {
-  const Bytes unsent = Bytes{output_}.subspan(sent_bytes_);
-  if (unsent.empty()) return;
-  const Bytes slice = unsent.first(std::min(unsent.size(), kSendBytesMax));
+  const Bytes slice = Bytes{output_}.subspan(sent_bytes_, std::min(get_due_bytes(), kSendBytesMax));
   const io::TransferResult result = socket_->send(slice);
   if (result.is_closed) return disconnect();
   sent_bytes_ += result.byte_count;
   is_socket_full_ = result.byte_count < slice.size();
+  batch_.record_send(get_unsent_bytes(), set_.time_);
   // Moving the rest down only after half has been sent keeps the copying linear.
   if (2 * sent_bytes_ >= output_.size()) {
     output_.erase(output_.begin(), output_.begin() + std::exchange(sent_bytes_, 0));
   }
-  if (!output_.empty() && !is_socket_full_) set_.unflushed_.add(*this, true);
+  if (!output_.empty() && !is_socket_full_) link_once(set_.unflushed_, *this);
   update_read_interest();
 }
 
 void Connection::update_read_interest() {
-  const bool should_receive = output_.size() - sent_bytes_ <= unsent_bytes_max_;
+  const bool should_receive = get_unsent_bytes() <= unsent_bytes_max_;
   if (should_receive == is_receiving_) return;
   is_receiving_ = should_receive;
   socket_->set_read_interest(should_receive);
@@ -144,14 +159,27 @@ ConnectionSet::ConnectionSet()
     : scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
 
 bool ConnectionSet::receive(TimePoint now) {
+  time_ = now;
   auto batch = readable_.take_batch(now);
   const bool has_received = !batch.empty();
+  is_busy_ |= has_received;
   while (!batch.empty()) take_front(batch).receive({scratch_.get(), kScratchBytes});
   return has_received;
 }
 
 bool ConnectionSet::flush(TimePoint now) {
-  auto batch = unflushed_.take_batch(now);
+  time_ = now;
+  const bool is_idle = !std::exchange(is_busy_, false);
+  // A disconnect may destroy any connection, so none is flushed during the search.
+  IntrusiveList<Connection, UnflushedTag> batch;
+  unsigned count = 0;
+  for (auto next = unflushed_.begin(); next != unflushed_.end() && count < kSendsPerFlushMax;) {
+    const auto connection = next++;
+    if (is_idle) connection->expedite();
+    if (connection->get_due_bytes() == 0) continue;
+    batch.splice(batch.end(), unflushed_, connection);
+    ++count;
+  }
   const bool has_flushed = !batch.empty();
   while (!batch.empty()) take_front(batch).flush();
   return has_flushed;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/network.h"
+#include "transport/output_batch.h"
 #include "transport/service_queue.h"
 #include "wire/frame.h"
 
@@ -16,22 +17,22 @@ struct UnflushedTag;
 
 using Segments = std::span<const Bytes>;
 
-// Frames over one socket. Frames that are sent in one iteration share one system call.
+// Frames over one socket. Frames share system calls, as OutputBatch decides.
 class Connection : private io::SocketObserver,
                    public ServiceEntry<ReadableTag>,
-                   public ServiceEntry<UnflushedTag> {
+                   public ListNode<UnflushedTag> {
  public:
   // The connection stops receiving while more than `unsent_bytes_max` wait for the peer to read.
   Connection(ConnectionSet& set, std::size_t unsent_bytes_max);
 
   // Copies the frame, and fills in its sizes and checksum. Drops it if there is no socket.
   void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Segments data = {});
-  // Has the frames sent so far leave with the next flush, even if the connection is backlogged.
+  // Has the frames sent so far leave with the next flush, even if the core is busy.
   void expedite();
 
  protected:
-  // A backlogged connection has so many requests waiting on this side that neither receiving more
-  // nor sending replies is urgent.
+  // A backlogged connection has so many requests waiting on this side that receiving more is not
+  // urgent.
   void set_backlogged(bool is_backlogged);
 
   bool has_socket() const { return socket_ != nullptr; }
@@ -54,6 +55,8 @@ class Connection : private io::SocketObserver,
   void receive(MutableBytes scratch);
   // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
   bool handle_frames(Bytes& input);
+  std::size_t get_unsent_bytes() const { return output_.size() - sent_bytes_; }
+  std::size_t get_due_bytes() const;
   void flush();
   void update_read_interest();
 
@@ -63,6 +66,7 @@ class Connection : private io::SocketObserver,
   std::vector<std::byte> partial_frame_;
   std::vector<std::byte> output_;
   std::size_t sent_bytes_ = 0;  // The prefix of output_ that the socket has taken.
+  OutputBatch batch_;
   bool is_socket_full_ = false;
   bool is_receiving_ = true;
   bool is_backlogged_ = false;
@@ -78,14 +82,16 @@ class ConnectionSet {
   bool receive(TimePoint now);
   bool flush(TimePoint now);
 
-  bool has_work() const { return !readable_.is_empty() || !unflushed_.is_empty(); }
+  bool has_work() const { return !readable_.is_empty() || !unflushed_.empty(); }
 
  private:
   friend class Connection;
 
   std::unique_ptr<std::byte[]> scratch_;
   ServiceQueue<Connection, ReadableTag> readable_;
-  ServiceQueue<Connection, UnflushedTag> unflushed_;
+  IntrusiveList<Connection, UnflushedTag> unflushed_;
+  TimePoint time_;        // Of the last receive or flush.
+  bool is_busy_ = false;  // Whether a frame was received or buffered since the last flush.
 };
 
 }  // namespace keel::transport
