@@ -34,6 +34,10 @@ class Backend {
   void add_agent_failovers(std::span<VolumeResult> results);
   // Returns zero for other servers.
   std::uint64_t count_storage_cores() const;
+  // Returns an empty status for other servers.
+  control::ClusterStatus get_cluster_status() const {
+    return control_ ? control_->get_cluster_status() : control::ClusterStatus{};
+  }
   // Returns a reason why the cluster is not healthy, if there is one.
   std::optional<std::string> find_health_problem() const;
   // Returns the bytes that nodes have sent to each other since the previous call, as of their

@@ -19,6 +19,18 @@ std::vector<std::string> list_replica_nodes(const control::VolumeInfo& info) {
   return {node_names.begin(), node_names.end()};
 }
 
+std::uint32_t find_stripe_on_node(const control::VolumeInfo& info, unsigned node_number) {
+  const std::string node_name = fmt::format("node-{}", node_number);
+  for (std::uint32_t index = 0; index < info.stripes.size(); ++index) {
+    for (const control::MemberInfo& member : info.stripes[index].members) {
+      if (member.role == control::SlotRole::kReplica && member.node_name == node_name) return index;
+    }
+  }
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("hot_node={}: volume {} has no replica on {}; give it more stripes",
+                          node_number, info.name, node_name));
+}
+
 }  // namespace
 
 ClusterVolumes::~ClusterVolumes() {
@@ -46,6 +58,9 @@ void ClusterVolumes::create_volume(VolumePlan& volume) {
   volume.qos = info.qos;
   volume.p99_budget = std::chrono::microseconds{info.p99_budget_us};
   volume.replica_node_names = list_replica_nodes(info);
+  if (group.hot_node_number) {
+    volume.hot_stripe_index = find_stripe_on_node(info, *group.hot_node_number);
+  }
 }
 
 void ClusterVolumes::attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket) {

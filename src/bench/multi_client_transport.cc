@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "bench/frame_filter.h"
 #include "bench/notifying_network.h"
 #include "keel/client.h"
 #include "runtime/lease_manager.h"
@@ -26,21 +27,31 @@ class MultiClientTransport::Host {
       : timers_(owner.timers_),
         timer_([this] { poll_engine(); }),
         network_(owner.reactor_, [this] { request_poll(); }),
+        falsifies_counters_(plan.group->falsifies_counters),
+        filter_(network_, [this](wire::FrameHeader& header) { edit_header(header); }),
         engine_(client::create_engine(
-            network_, {.random_seed = std::random_device{}(), .preallocated_bytes = 0})),
+            filter_, {.random_seed = std::random_device{}(), .preallocated_bytes = 0})),
         control_client_(control_options),
         volume_(lease_manager_, owner.reactor_, *engine_,
                 control_client_.attach_volume(
                     {.volume_name = plan.cluster_name, .holder = plan.get_name()}),
-                {}) {
+                {.skips_pacing = plan.group->skips_pacing}) {
     request_poll();
   }
   ~Host() { control_client_.cancel_calls(); }
 
   runtime::HeldVolume& get_volume() { return volume_; }
   void request_poll() { timers_.schedule(timer_, timers_.get_time()); }
+  void count_sent_blocks(SlidingWindow& window) { sent_half_blocks_ = &window; }
 
  private:
+  void edit_header(wire::FrameHeader& header) const {
+    if (falsifies_counters_) header.counters = {};
+    if (sent_half_blocks_ == nullptr || (header.flags & wire::kFlagWholeBlocks) == 0) return;
+    const bool is_write = header.type == wire::MessageType::kAppend;
+    sent_half_blocks_->record_completion(BootClock::now(), header.credit * (is_write ? 1 : 2));
+  }
+
   void poll_engine() {
     const TimePoint now = BootClock::now();
     engine_->poll(now);
@@ -50,6 +61,9 @@ class MultiClientTransport::Host {
   TimerQueue& timers_;
   Timer timer_;
   NotifyingNetwork network_;
+  bool falsifies_counters_;
+  SlidingWindow* sent_half_blocks_ = nullptr;
+  FrameFilter filter_;
   std::unique_ptr<client::Engine> engine_;
   control::ControlClient control_client_;
   runtime::LeaseManager lease_manager_{control_client_};
@@ -87,6 +101,10 @@ MultiClientTransport::~MultiClientTransport() {
 Status MultiClientTransport::submit(std::size_t volume_index, Request& request) {
   hosts_[volume_index]->request_poll();
   return hosts_[volume_index]->get_volume().submit(request);
+}
+
+void MultiClientTransport::count_sent_blocks(std::size_t volume_index, SlidingWindow& window) {
+  hosts_[volume_index]->count_sent_blocks(window);
 }
 
 std::uint64_t MultiClientTransport::get_failover_count(std::size_t volume_index) const {

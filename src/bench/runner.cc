@@ -121,6 +121,9 @@ void Runner::create_volumes() {
   }
   if (volumes_.empty()) throw Error(StatusCode::kInsufficientCapacity, report_.first_refusal);
   report_.volume_count = volumes_.size();
+  const control::ClusterStatus status = backend_.get_cluster_status();
+  report_.reserved_iops = status.reserved_iops;
+  report_.reservable_iops = status.reservable_iops;
 }
 
 void Runner::start_workers() {

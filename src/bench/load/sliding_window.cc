@@ -5,10 +5,10 @@
 
 namespace keel::bench {
 
-void SlidingWindow::record_completion(TimePoint time) {
+void SlidingWindow::record_completion(TimePoint time, std::uint32_t count) {
   advance(time);
-  ++step_counts_[step_index_ % step_counts_.size()];
-  maximum_ = std::max(maximum_, ++completion_count_);
+  step_counts_[step_index_ % step_counts_.size()] += count;
+  maximum_ = std::max(maximum_, completion_count_ += count);
 }
 
 void SlidingWindow::advance(TimePoint time) {
@@ -18,6 +18,7 @@ void SlidingWindow::advance(TimePoint time) {
     step_index_ = completion_count_ == 0 ? final_step_index : step_index_ + 1;
     if (start_ + step_index_ * kStep - kLength >= backlog_start_) {
       backlogged_minimum_ = std::min(backlogged_minimum_.value_or(UINT64_MAX), completion_count_);
+      backlogged_maximum_ = std::max(backlogged_maximum_, completion_count_);
     }
     completion_count_ -= std::exchange(step_counts_[step_index_ % step_counts_.size()], 0);
   }

@@ -14,16 +14,17 @@ class SlidingWindow {
  public:
   explicit SlidingWindow(TimePoint start = {}) : start_(start), backlog_start_(start) {}
 
-  void record_completion(TimePoint time);
+  void record_completion(TimePoint time, std::uint32_t count = 1);
   // Evaluates the windows that end at or before `time`.
   void advance(TimePoint time);
-  // Excludes the windows that start before `time` from the backlogged minimum, unless they have
+  // Excludes the windows that start before `time` from the backlogged extremes, unless they have
   // already been evaluated. `time` may be in the future.
   void record_idle_until(TimePoint time);
 
   std::uint64_t get_maximum() const { return maximum_; }
   // Empty if the volume was never backlogged for a whole window.
   std::optional<std::uint64_t> get_backlogged_minimum() const { return backlogged_minimum_; }
+  std::uint64_t get_backlogged_maximum() const { return backlogged_maximum_; }
 
  private:
   static constexpr Duration kLength = 1s;
@@ -34,6 +35,7 @@ class SlidingWindow {
   std::int64_t step_index_ = 0;
   std::uint64_t completion_count_ = 0;  // The sum of step_counts_.
   std::uint64_t maximum_ = 0;
+  std::uint64_t backlogged_maximum_ = 0;
   std::optional<std::uint64_t> backlogged_minimum_;
   std::array<std::uint32_t, kLength / kStep> step_counts_{};
 };

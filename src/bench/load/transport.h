@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "bench/load/sliding_window.h"
 #include "keel/request.h"
 
 namespace keel::bench {
@@ -25,6 +26,10 @@ class Transport {
 
   // While it is false, the volume's replies stay in its sockets.
   virtual void set_receiving(std::size_t volume_index, bool is_receiving) = 0;
+
+  // From now on, records in `window` the blocks that the volume's client sends to shards, if the
+  // transport can see them. It counts in halves, because a write is sent twice.
+  virtual void count_sent_blocks(std::size_t /*volume_index*/, SlidingWindow& /*window*/) {}
 
   // Returns zero if the interface does not expose failovers.
   virtual std::uint64_t get_failover_count(std::size_t volume_index) const = 0;

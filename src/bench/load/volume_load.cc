@@ -46,6 +46,8 @@ void VolumeLoad::start(const Schedule& schedule, RandomEngine& random,
     action_time_ = schedule.start + workload_.action_interval;
   }
   measurement_.window = SlidingWindow{schedule.start};
+  measurement_.sent_half_blocks = SlidingWindow{schedule.start};
+  transport_.count_sent_blocks(volume_index_, measurement_.sent_half_blocks);
   measurement_.window.record_idle_until(std::max(schedule.measurement_start, next_arrival_));
 }
 
@@ -163,6 +165,10 @@ void VolumeLoad::accept_arrival(TimePoint now) {
   slot.operation = is_read ? Operation::kRead : Operation::kWrite;
   slot.length_bytes = std::uint64_t{workload_.request_block_count} * block_bytes_;
   slot.offset_bytes = offset % offset_count * slot.length_bytes;
+  if (const HotSpot& hot_spot = workload_.hot_spot;
+      hot_spot.share > 0 && std::bernoulli_distribution{hot_spot.share}(*random_)) {
+    slot.offset_bytes = hot_spot.redirect_offset(slot.offset_bytes, now - schedule_.start);
+  }
   slot.write_version = is_read ? 0 : ledger_.create_version();
   slot.intended_time = is_open_loop() ? next_arrival_ : now;
   slot.processed_block_count = 0;

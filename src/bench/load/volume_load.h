@@ -10,6 +10,7 @@
 #include "base/intrusive_list.h"
 #include "bench/load/block_ledger.h"
 #include "bench/load/histogram.h"
+#include "bench/load/hot_spot.h"
 #include "bench/load/latency_timeline.h"
 #include "bench/load/sliding_window.h"
 #include "bench/load/transport.h"
@@ -38,6 +39,7 @@ struct Workload {
   const ZipfDistribution* offsets = nullptr;
   // Added to each drawn offset, so that volumes which share `offsets` have different hot blocks.
   std::uint32_t offset_rotation = 0;
+  HotSpot hot_spot;
   std::uint64_t request_count_max = UINT64_MAX;
   // Whether sequential offsets omit what was never written. Omitted requests count as sent.
   bool skips_unwritten = false;
@@ -80,6 +82,7 @@ struct Measurement {
   Histogram busy_latency;
   // The maximum includes the warm-up, and the backlogged minimum does not.
   SlidingWindow window;
+  SlidingWindow sent_half_blocks;         // See Transport::count_sent_blocks.
   std::uint64_t completion_count = 0;     // In [measurement_start, end).
   std::uint64_t changed_block_count = 0;  // Distinct blocks written, warm-up included.
   std::uint64_t action_count = 0;         // Periodic actions, warm-up included.

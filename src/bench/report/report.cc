@@ -37,10 +37,22 @@ void keep_highest(std::optional<double>& highest, std::optional<double> ratio) {
   highest = std::max(highest, ratio);
 }
 
+// Returns the ratio to the tighter cap, or nothing if `request_count` is zero.
+std::optional<double> get_cap_ratio(const VolumePlan& plan, double request_count) {
+  if (request_count == 0) return std::nullopt;
+  return std::max(
+      get_ratio(request_count, plan.qos.limit_iops),
+      get_ratio(request_count * plan.group->request_bytes, plan.qos.limit_bytes_per_second));
+}
+
 void add_window_ratios(const VolumeResult& result, LoadReport& report) {
   const VolumePlan& plan = *result.plan;
   const SlidingWindow& window = result.measurement->window;
   keep_highest(report.iops_cap_ratio, get_ratio(window.get_maximum(), plan.qos.limit_iops));
+  keep_highest(report.backlogged_cap_ratio, get_cap_ratio(plan, window.get_backlogged_maximum()));
+  keep_highest(report.submission_cap_ratio,
+               get_cap_ratio(plan, 0.5 * result.measurement->sent_half_blocks.get_maximum() *
+                                       kBlockBytes / plan.group->request_bytes));
   keep_highest(
       report.bandwidth_cap_ratio,
       get_ratio(window.get_maximum() * plan.group->request_bytes, plan.qos.limit_bytes_per_second));
@@ -184,7 +196,9 @@ GroupReport summarize_group(Results results, Duration duration, const PhaseRepor
 std::vector<std::string_view> LoadReport::list_missed_promises() const {
   std::vector<std::string_view> promises;
   if (p99_budget_ratio > 1.0) promises.emplace_back("p99");
-  if (std::max(iops_cap_ratio, bandwidth_cap_ratio) > kCapRatioMax) promises.emplace_back("cap");
+  if (std::max({iops_cap_ratio, bandwidth_cap_ratio, submission_cap_ratio}) > kCapRatioMax) {
+    promises.emplace_back("cap");
+  }
   if (reservation_ratio.value_or(1) < 1) promises.emplace_back("reservation");
   return promises;
 }

@@ -48,7 +48,9 @@ struct LoadReport {
   // The worst sliding 1 s window divided by the promised rate.
   std::optional<double> iops_cap_ratio;
   std::optional<double> bandwidth_cap_ratio;
-  std::optional<double> reservation_ratio;  // Empty unless the volume was backlogged.
+  std::optional<double> backlogged_cap_ratio;  // Of the tighter cap, without the warm-up.
+  std::optional<double> submission_cap_ratio;  // Of the tighter cap, in what the client sent.
+  std::optional<double> reservation_ratio;     // Empty unless the volume was backlogged.
   // The higher p99 of the volume's read pool and write pool, divided by its budget.
   std::optional<double> p99_budget_ratio;
 
@@ -125,7 +127,10 @@ struct Report {
   std::string interface_name;
   std::uint64_t random_seed = 0;
   unsigned worker_count = 0;
-  std::vector<unsigned> worker_cpus;     // Empty if the workers were not pinned.
+  std::vector<unsigned> worker_cpus;  // Empty if the workers were not pinned.
+  // Of the whole cluster, once the volumes exist.
+  std::uint64_t reserved_iops = 0;
+  std::uint64_t reservable_iops = 0;
   std::uint64_t storage_core_count = 0;  // Zero if unknown.
   std::uint64_t volume_count = 0;
   std::uint64_t refused_volume_count = 0;

@@ -140,6 +140,27 @@ void read_load(const Table& table, Group& group) {
   }
 }
 
+void read_hot_spot(const Table& table, Group& group) {
+  HotSpot& hot_spot = group.hot_spot;
+  hot_spot.share = table.get_number("hot_share", 0, 1, 0);
+  for (const char* key : {"hot_spot", "hot_interval", "hot_node"}) {
+    if (hot_spot.share == 0 && table.has_key(key)) table.reject_value(key, "needs hot_share");
+  }
+  if (hot_spot.share == 0) return;
+  if (!group.stripe_count || group.working_set_bytes / kChunkBytes % *group.stripe_count != 0 ||
+      kChunkBytes % group.request_bytes != 0) {
+    table.reject_value("hot_share",
+                       "needs stripes, a working_set that is a multiple of stripes * 64 KiB, and a "
+                       "request_size that divides 64 KiB");
+  }
+  hot_spot.stripe_count = *group.stripe_count;
+  hot_spot.kind = table.get_choice<HotSpot::Kind>(
+      "hot_spot", {{"stripe", HotSpot::Kind::kStripe}, {"block", HotSpot::Kind::kBlock}},
+      hot_spot.kind);
+  hot_spot.move_interval = read_duration(table, "hot_interval", 0s, kPhaseDurationMax, 0s);
+  group.hot_node_number = read_optional_integer(table, "hot_node", 0, kNodeNumberMax);
+}
+
 void read_client_behavior(const Table& table, Group& group) {
   group.burst_interval = read_duration(table, "burst_interval", 0s, kIntervalMax, 0s);
   if (group.burst_interval > 0s && !group.is_open_loop()) {
@@ -165,9 +186,14 @@ void read_client_behavior(const Table& table, Group& group) {
 
 void read_own_client(const Table& table, const Scenario& scenario, Group& group) {
   group.has_own_client = table.get_boolean("own_client", false);
-  group.skips_backoff = !table.get_boolean("backoff", true);
-  if (group.skips_backoff && !group.has_own_client)
-    table.reject_value("backoff", "needs own_client");
+  const auto is_disabled = [&](std::string_view key) {
+    const bool is_enabled = table.get_boolean(key, true);
+    if (!is_enabled && !group.has_own_client) table.reject_value(key, "needs own_client");
+    return !is_enabled;
+  };
+  group.skips_backoff = is_disabled("backoff");
+  group.skips_pacing = is_disabled("pacing");
+  group.falsifies_counters = is_disabled("true_counters");
   if (group.has_own_client && group.has_own_context) {
     table.reject_value("own_client",
                        "cannot be combined with own_context, or the action reconnect or stall");
@@ -196,6 +222,7 @@ Group read_group(const Table& table, const Scenario& scenario) {
   read_volume_settings(table, group);
   read_sizes(table, group);
   read_load(table, group);
+  read_hot_spot(table, group);
   read_client_behavior(table, group);
   read_own_client(table, scenario, group);
   return group;

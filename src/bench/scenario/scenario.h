@@ -50,6 +50,9 @@ struct Group {
   double volume_skew = 0;              // Zipf exponents.
   double block_skew = 0;
   bool is_sequential = false;
+  HotSpot hot_spot;
+  // The first hot stripe has a replica on this node. By default, it is the volume's index.
+  std::optional<unsigned> hot_node_number;
   Duration burst_interval{};
   PeriodicAction action = PeriodicAction::kNone;
   Duration action_interval{};
@@ -57,7 +60,9 @@ struct Group {
   // Each volume has a native client of its own, whatever the interface. Its workers serve no other
   // kind of group.
   bool has_own_client = false;
-  bool skips_backoff = false;  // That client reconnects without a delay.
+  bool skips_backoff = false;       // That client reconnects without a delay.
+  bool skips_pacing = false;        // That client has no cap gates.
+  bool falsifies_counters = false;  // That client tells each shard that no other serves it.
 
   bool has_own_context = false;        // Native API: an IoContext for each volume.
   std::uint32_t connection_count = 1;  // NBD: for each volume.

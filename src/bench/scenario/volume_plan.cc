@@ -94,6 +94,8 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
   const double rate_iops = volume.get_rate_iops();
   const bool is_scaled = volume.scaled_rate_iops > 0;
   const bool is_overloaded = is_scaled && phase.load_share > 1;
+  HotSpot hot_spot = group.hot_spot;
+  hot_spot.first_stripe = volume.hot_stripe_index.value_or(volume.index);
   return {.rate_iops = rate_iops,
           .burst_interval = group.burst_interval,
           .depth = get_depth(volume, is_overloaded),
@@ -102,6 +104,7 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
           .read_share = group.read_share.value_or(phase.read_share),
           .offsets = offsets,
           .offset_rotation = static_cast<std::uint32_t>(random()),
+          .hot_spot = hot_spot,
           .drops_backlog = group.role == Role::kAggressor && (!is_scaled || is_overloaded),
           .drops_busy = is_overloaded,
           .action = group.action,

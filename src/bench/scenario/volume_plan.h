@@ -15,11 +15,12 @@ struct VolumePlan {
   const Group* group = nullptr;
   std::uint32_t index = 0;  // In its group. It is also the volume's rank for Group::volume_skew.
 
-  std::string cluster_name;                     // Empty if the volume is another server's export.
-  std::string nbd_uri;                          // Empty with the native API.
-  qos::Settings qos;                            // A zero rate is not promised.
-  Duration p99_budget{};                        // Zero if there is none.
-  std::vector<std::string> replica_node_names;  // Sorted and distinct.
+  std::string cluster_name;                       // Empty if the volume is another server's export.
+  std::string nbd_uri;                            // Empty with the native API.
+  qos::Settings qos;                              // A zero rate is not promised.
+  Duration p99_budget{};                          // Zero if there is none.
+  std::vector<std::string> replica_node_names;    // Sorted and distinct.
+  std::optional<std::uint32_t> hot_stripe_index;  // For Group::hot_node_number.
   // The rate that Phase::load_share gives a closed-loop volume in the current phase, or zero.
   double scaled_rate_iops = 0;
 

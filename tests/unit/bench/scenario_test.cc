@@ -65,7 +65,21 @@ TEST(ScenarioTest, ScaledRateTurnsClosedLoopIntoOpenLoopThatDropsNothing) {
   EXPECT_FALSE(workload.drops_backlog);
 }
 
+TEST(ScenarioTest, HotStripeMovesAndKeepsOffsetsInTheirRow) {
+  const Scenario scenario =
+      parse_scenario("count = 4\nrate_iops = 1\nstripes = 4\nhot_share = 0.9\nhot_interval = '1s'");
+  RandomEngine random{1};
+  const HotSpot hot_spot =
+      create_phase_workload(plan_volumes(scenario)[3], scenario.phases[0], nullptr, random)
+          .hot_spot;
+  EXPECT_EQ(hot_spot.redirect_offset(5 * kChunkBytes + 4096, 999ms), 7 * kChunkBytes + 4096);
+  EXPECT_EQ(hot_spot.redirect_offset(5 * kChunkBytes + 4096, 1s), 4 * kChunkBytes + 4096);
+}
+
 TEST(ScenarioTest, GroupErrorsNameTheCause) {
+  EXPECT_THAT(get_error("rate_iops = 1\nhot_share = 0.9"), HasSubstr("needs stripes"));
+  EXPECT_THAT(get_error("rate_iops = 1\nhot_node = 0"), HasSubstr("needs hot_share"));
+  EXPECT_THAT(get_error("rate_iops = 1\npacing = false"), HasSubstr("needs own_client"));
   EXPECT_EQ(get_error("rate_iops = 1000"), "no error");
   EXPECT_THAT(get_error("rate_iops = 1001"), HasSubstr("exceed the reservation"));
   EXPECT_THAT(get_error("rate_iops = 1\nrequest_size = '32KiB'"), HasSubstr("no p99 budget"));
