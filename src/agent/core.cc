@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 #include <fmt/core.h>
 
+#include "reactor/heap.h"
 #include "reactor/thread.h"
 
 namespace keel::agent {
@@ -15,7 +16,10 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu)
   // In this order a request is sent to its shards in the iteration that received it.
   reactor_.add_poller(server_);
   reactor_.add_poller(*engine_);
-  thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this] { reactor_.run(); });
+  thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
+    if (cpu) reactor::prefault_heap();
+    reactor_.run();
+  });
 }
 
 Core::~Core() { reactor_.stop(); }

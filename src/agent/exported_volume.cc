@@ -15,8 +15,10 @@ constexpr Duration kDetachTimeout = 5s;
 }  // namespace
 
 ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
-                               const std::filesystem::path& socket_path, std::atomic<std::uint64_t>& size_bytes)
-    : core_(core), shared_size_bytes_(size_bytes),
+                               const std::filesystem::path& socket_path,
+                               std::atomic<std::uint64_t>& size_bytes)
+    : core_(core),
+      shared_size_bytes_(size_bytes),
       info_{.volume_name = record.volume_name,
             .uri = format_uri(socket_path),
             .size_bytes = record.size_bytes,
@@ -52,6 +54,7 @@ Status ExportedVolume::submit(Request& request) {
 
 void ExportedVolume::handle_lease_change() {
   shared_size_bytes_ = info_.size_bytes = held_volume_->get_size_bytes();
+  export_.set_qos(held_volume_->get_qos());
   const client::VolumeState state = held_volume_->get_state();
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
   if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/units.h"
+#include "reactor/heap.h"
 #include "reactor/thread.h"
 
 namespace keel::bench {
@@ -19,7 +20,10 @@ constexpr Duration kStallCheckInterval = 5s;
 Worker::Worker(const std::string& thread_name, std::optional<unsigned> cpu,
                std::vector<std::string> volume_names)
     : volume_names_(std::move(volume_names)),
-      thread_(reactor::start_thread(thread_name, cpu, [this] { run_thread(); })) {}
+      thread_(reactor::start_thread(thread_name, cpu, [this, cpu] {
+        if (cpu) reactor::prefault_heap();
+        run_thread();
+      })) {}
 
 Worker::~Worker() { is_stop_requested_ = true; }
 

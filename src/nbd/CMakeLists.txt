@@ -1,1 +1,1 @@
-keel_add_library(nbd keel_base keel_io)
+keel_add_library(nbd keel_base keel_io keel_qos)

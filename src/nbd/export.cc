@@ -5,6 +5,12 @@
 #include "base/assert.h"
 
 namespace keel::nbd {
+namespace {
+
+// The CPU time of a connection's setup and teardown, in the unit of a slice.
+constexpr std::size_t kAcceptCostBytes = 32 << 10;
+
+}  // namespace
 
 Export::Export(Server& server, std::string name, Volume& volume,
                std::unique_ptr<io::Listener> listener)
@@ -20,7 +26,8 @@ void Export::close() {
   for (Connection& connection : connections_) connection.close();
 }
 
-void Export::run_slice(std::size_t slice_bytes) {
+std::size_t Export::run_slice(std::size_t slice_bytes) {
+  const std::size_t accept_cost = is_listener_ready_ ? kAcceptCostBytes : 0;
   if (is_listener_ready_) accept_connection();
   // A completion wakes its connection and so schedules this task, and may have ended a busy period.
   context_.flow_control.retry_deferred_commands();
@@ -34,6 +41,7 @@ void Export::run_slice(std::size_t slice_bytes) {
     }
   }
   if (!context_.ready_connections.empty()) context_.server.schedule(*this);
+  return accept_cost + cost;
 }
 
 void Export::on_readable() {

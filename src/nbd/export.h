@@ -26,11 +26,13 @@ class Export : private Task, private io::SocketObserver {
   // so a client that reconnects sends them again.
   void close();
 
+  using Task::set_qos;
+
   // Includes closed connections whose requests are incomplete.
   std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
-  void run_slice(std::size_t slice_bytes) override;
+  std::size_t run_slice(std::size_t slice_bytes) override;
   void on_readable() override;
   void accept_connection();
 

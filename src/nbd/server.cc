@@ -1,30 +1,64 @@
 #include "nbd/server.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace keel::nbd {
+namespace {
+
+// The work of a 4 KiB request with system calls of its own. Metering work instead of requests also
+// covers flushes, handshakes and invalid commands, which never reach the volume.
+constexpr std::size_t kRequestCostBytes = 16 << 10;
+
+}  // namespace
 
 bool Server::poll(TimePoint now) {
   constexpr unsigned kTimerCountMax = 64;
   timers_.set_time(now);
   const bool has_run_timers = timers_.run_due_timers(kTimerCountMax);
-  if (ready_tasks_.empty()) return has_run_timers;
+  if (ready_tasks_.empty() && bulk_tasks_.empty()) return has_run_timers;
 
-  IntrusiveList<Task, Task> tasks;
-  tasks.swap(ready_tasks_);
-  while (!tasks.empty()) run_task(take_front(tasks), now);
+  const bool has_run_priority = run_priority_tasks(now);
+  // The requests that those have submitted leave the core before a bulk slice can delay them.
+  has_skipped_bulk_ = has_run_priority && !has_skipped_bulk_;
+  if (now >= protection_end_) {
+    while (!bulk_tasks_.empty()) run_task(take_front(bulk_tasks_), kSliceBytes, now);
+  } else if (!has_skipped_bulk_ && !bulk_tasks_.empty()) {
+    run_task(take_front(bulk_tasks_), kBulkSliceBytes, now);
+  }
   return true;
 }
 
 TimePoint Server::get_next_deadline() const {
-  return ready_tasks_.empty() ? timers_.get_next_deadline() : kImmediately;
+  return ready_tasks_.empty() && bulk_tasks_.empty() ? timers_.get_next_deadline() : kImmediately;
 }
 
-void Server::run_task(Task& task, TimePoint now) {
+// Moves the other ready tasks to bulk_tasks_.
+bool Server::run_priority_tasks(TimePoint now) {
+  IntrusiveList<Task, Task> tasks;
+  tasks.swap(ready_tasks_);
+  bool has_run = false;
+  while (!tasks.empty()) {
+    Task& task = take_front(tasks);
+    if (!task.meter_.has_credit(now)) {
+      bulk_tasks_.push_back(task);
+      continue;
+    }
+    protection_end_ = now + qos::PriorityMeter::kProtectionTime;
+    run_task(task, kSliceBytes, now);
+    has_run = true;
+  }
+  return has_run;
+}
+
+void Server::run_task(Task& task, std::size_t slice_bytes, TimePoint now) {
   if (std::exchange(last_task_, &task) != &task) other_task_run_time_ = last_run_time_;
   last_run_time_ = now;
   const bool is_exclusive = now - other_task_run_time_ > kExclusiveDelay;
-  task.run_slice(is_exclusive ? kExclusiveSliceBytes : kSliceBytes);
+  task.unmetered_bytes_ += task.run_slice(is_exclusive ? kExclusiveSliceBytes : slice_bytes);
+  if (task.unmetered_bytes_ < kRequestCostBytes) return;
+  task.meter_.record_request(task.unmetered_bytes_ / kRequestCostBytes, now);
+  task.unmetered_bytes_ %= kRequestCostBytes;
 }
 
 }  // namespace keel::nbd

@@ -6,6 +6,7 @@
 #include "base/timer_queue.h"
 #include "io/poller.h"
 #include "nbd/payload_pool.h"
+#include "qos/priority_meter.h"
 
 namespace keel::nbd {
 
@@ -15,6 +16,8 @@ namespace keel::nbd {
 inline constexpr std::size_t kSliceBytes = 64 << 10;
 inline constexpr std::size_t kExclusiveSliceBytes = 256 << 10;
 inline constexpr Duration kExclusiveDelay = 1s;
+// The slice of an export above its reservation, while one within its reservation is active.
+inline constexpr std::size_t kBulkSliceBytes = 32 << 10;
 
 struct ServerOptions {
   // Further connections to an export are closed as soon as they are accepted.
@@ -34,8 +37,18 @@ class Task : public ListNode<Task> {
  public:
   virtual ~Task() = default;
 
-  // Does about `slice_bytes` of work. It schedules itself again if more remains.
-  virtual void run_slice(std::size_t slice_bytes) = 0;
+  // The reservation bounds the work for which the task has priority.
+  void set_qos(const qos::Settings& settings) { meter_.set_settings(settings); }
+
+  // Does about `slice_bytes` of work and returns how much. It schedules itself again if more
+  // remains.
+  virtual std::size_t run_slice(std::size_t slice_bytes) = 0;
+
+ private:
+  friend class Server;
+
+  qos::PriorityMeter meter_;
+  std::size_t unmetered_bytes_ = 0;
 };
 
 // Runs the Exports of one core and holds what they share. It must outlive them. Performs I/O only
@@ -45,7 +58,8 @@ class Server : public io::Poller {
   explicit Server(const ServerOptions& options)
       : options_(options), payloads_(options.preallocated_bytes) {}
 
-  // Runs one slice of each task that was scheduled before the call.
+  // Runs one slice of each task that was scheduled before the call. While tasks with priority are
+  // active, only one of the others runs.
   bool poll(TimePoint now) override;
   TimePoint get_next_deadline() const override;
 
@@ -58,12 +72,16 @@ class Server : public io::Poller {
   PayloadPool& get_payloads() { return payloads_; }
 
  private:
-  void run_task(Task& task, TimePoint now);
+  bool run_priority_tasks(TimePoint now);
+  void run_task(Task& task, std::size_t slice_bytes, TimePoint now);
 
   ServerOptions options_;
   TimerQueue timers_;
   PayloadPool payloads_;
   IntrusiveList<Task, Task> ready_tasks_;
+  IntrusiveList<Task, Task> bulk_tasks_;  // Ready, and without priority.
+  TimePoint protection_end_;
+  bool has_skipped_bulk_ = false;
 
   const Task* last_task_ = nullptr;  // Only compared: it may have been destroyed.
   TimePoint last_run_time_;

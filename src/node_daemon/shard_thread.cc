@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reactor/heap.h"
 #include "reactor/thread.h"
 
 namespace keel::node_daemon {
@@ -85,6 +86,7 @@ void ShardThread::run_shard(const NodeConfig& node, const ShardConfig& shard,
                             const std::vector<unsigned>& background_cpus) {
   bool is_open = false;
   try {
+    if (shard.cpu) reactor::prefault_heap();
     runner_.emplace(reactor_, node, shard, background_cpus);
     std::promise<ShardReport> promise;
     std::future<ShardReport> report = promise.get_future();

@@ -270,5 +270,31 @@ TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnecti
   EXPECT_LT(bulk_bytes, 3 * kSliceBytes);
 }
 
+TEST_F(TransmissionTest, ExportWithinItsReservationWaitsForOneSliceOfAllBulkExports) {
+  std::vector<Channel*> bulk_clients(8);
+  for (Channel*& channel : bulk_clients) {
+    channel = &connect_client(exports_.emplace_back(server_, kVolumeBytes));
+    exports_.back().nbd_export.set_qos({.reservation_iops = 250});
+  }
+  const auto count_bulk_bytes = [&] {
+    std::size_t byte_count = 0;
+    for (const Channel* channel : bulk_clients) byte_count += channel->input_offset;
+    return byte_count;
+  };
+  for (Channel* channel : bulk_clients) write_request(*channel, kWrite, 0, kMebibyte);
+  for (int iteration = 0; iteration < 5; ++iteration) run_iteration();  // They use up their credit.
+
+  const std::size_t initial_bytes = count_bulk_bytes();
+  disk_.nbd_export.set_qos({.reservation_iops = 250});
+  write_reads(client_, 1, 4096);
+  run_iteration();
+  run_iteration();
+  EXPECT_THAT(take_errors(client_, 4096), ElementsAre(0));
+  EXPECT_EQ(count_bulk_bytes() - initial_bytes, kBulkSliceBytes);
+
+  run_until_idle();
+  for (Channel* channel : bulk_clients) EXPECT_THAT(take_errors(*channel, 0), ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace keel::nbd

@@ -1,0 +1,10 @@
+#pragma once
+
+namespace keel::reactor {
+
+// Faults in the memory that the calling thread's pools will grow into, and has the process keep
+// freed memory. A pool grows when a tenant's queue does, and each page fault would then stall the
+// other tenants of the core: see journal/priority-path.md.
+void prefault_heap();
+
+}  // namespace keel::reactor
