@@ -61,9 +61,9 @@ class Cluster:
         return int(json.loads(self.run_keel("cluster", "status", "--json"))["used_bytes"])
 
     def time_release_of_space(self) -> float:
-        """Includes up to one heartbeat interval."""
+        """Includes up to one heartbeat interval. Trims leave some map pages."""
         start_time = time.monotonic()
-        while (used_bytes := self.get_used_bytes()) > GIB // 64:
+        while (used_bytes := self.get_used_bytes()) > GIB // 3:
             if time.monotonic() > start_time + TIMEOUT_SECONDS:
                 sys.exit(f"the stores still have used_bytes={used_bytes}")
             time.sleep(0.05)

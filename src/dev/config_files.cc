@@ -70,7 +70,7 @@ std::string format_controller_config(const Layout& layout, const Service& contro
                   {"token_file", format_shared_path(kTokenFileName)},
                   {"cluster_secret_file", format_shared_path(kSecretFileName)},
                   {"space_overcommit", std::numeric_limits<double>::infinity()},
-                  {"recovery_limit_min", "200MiB/s"},
+                  {"recovery_limit_min", "256MiB/s"},
                   {"qos_algorithm", layout.settings.qos_algorithm},
                   {"node_timeout",
                    config::format_duration(std::min(kNodeTimeout, layout.settings.repair_delay))},
