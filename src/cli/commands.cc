@@ -10,6 +10,7 @@
 
 #include "bench/bench_command.h"
 #include "cli/arguments.h"
+#include "cli/output.h"
 
 namespace keel::cli {
 namespace {
@@ -38,6 +39,7 @@ void add_commands(CLI::App& app) {
   app.footer("KEEL_CONFIG names the client configuration (default: /etc/keel/client.toml).");
   add_volume_commands(app);
   add_cluster_commands(app);
+  add_top_command(app);
   CLI::App& node = add_group(app, "node", "List, drain, remove and run storage nodes");
   CLI::App& controller = add_group(app, "controller", "Run a controller");
   CLI::App& agent = add_group(app, "agent", "Run a compute host's NBD agent");
@@ -73,9 +75,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_commands(app);
   try {
     app.parse(argument_count, arguments);
-    if (std::fflush(stdout) != 0) {
-      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
-    }
+    flush_output();
     return 0;
   } catch (const CLI::Success& request) {
     return app.exit(request);

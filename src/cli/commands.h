@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 namespace CLI {
 class App;
 }  // namespace CLI
@@ -12,8 +14,13 @@ int run_command_line(int argument_count, char** arguments);
 // Each function adds subcommands whose callbacks do the work, and throw if they fail.
 void add_volume_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
+void add_top_command(CLI::App& app);
 void add_node_commands(CLI::App& node);
 void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent);
 void add_dev_commands(CLI::App& app);
+
+enum class Format;
+// Prints where the volume's requests spend their time.
+void explain_volume(const std::string& name, Format format);
 
 }  // namespace keel::cli

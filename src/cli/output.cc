@@ -40,6 +40,11 @@ void print_table(const std::vector<Row>& rows) { fmt::print("{}", format_table(r
 
 std::string format_count(std::uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
 
+void flush_output() {
+  if (std::fflush(stdout) == 0) return;
+  throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+}
+
 void print_json(const nlohmann::json& json) {
   // A path need not be UTF-8.
   fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));

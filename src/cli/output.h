@@ -20,6 +20,9 @@ void print_table(const std::vector<Row>& rows);
 // Returns text such as "16,000".
 std::string format_count(std::uint64_t count);
 
+// Throws if standard output is a closed pipe or a full disk.
+void flush_output();
+
 void print_json(const nlohmann::json& json);
 
 // Prints a type of the control API.

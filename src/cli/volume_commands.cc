@@ -58,18 +58,19 @@ void print_stripes(const VolumeInfo& volume) {
 
 void print_volume(const VolumeInfo& volume, Format format) {
   if (format == Format::kJson) return print_control_json(volume);
-  std::vector<Row> rows{{"Name:", volume.name},
-               {"ID:", fmt::format("{:016x}", to_integer(volume.volume_id))},
-               {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
-                                     format_count(volume.size_bytes))},
-               {"Tier:", format_tier(volume)},
-               {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
-               {"Limits:", fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops),
-                                       format_bandwidth(volume))},
-               {"Weight:", format_count(volume.qos.weight)},
-               {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
-               {"Health:", std::string{to_string(volume.health)}},
-               {"Attached to:", format_holder(volume)}};
+  std::vector<Row> rows{
+      {"Name:", volume.name},
+      {"ID:", fmt::format("{:016x}", to_integer(volume.volume_id))},
+      {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
+                            format_count(volume.size_bytes))},
+      {"Tier:", format_tier(volume)},
+      {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
+      {"Limits:",
+       fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops), format_bandwidth(volume))},
+      {"Weight:", format_count(volume.qos.weight)},
+      {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
+      {"Health:", std::string{to_string(volume.health)}},
+      {"Attached to:", format_holder(volume)}};
   if (volume.is_update_pending) rows.push_back({"Pending:", format_pending_update(volume)});
   rows.emplace_back();
   print_table(rows);
@@ -112,9 +113,11 @@ void add_size_option(CLI::App& command, auto& size_bytes) {
 }
 
 // Adds --tier and its overrides. `on_reset` receives each rate that is given as "tier".
-void add_rate_options(CLI::App& command, auto& request, const std::function<void(control::Rate)>& on_reset) {
-  const auto add_rate = [&](const std::string& name, control::Rate rate, std::optional<std::uint64_t>& value,
-                            auto parse_value, const std::string& description) {
+void add_rate_options(CLI::App& command, auto& request,
+                      const std::function<void(control::Rate)>& on_reset) {
+  const auto add_rate = [&](const std::string& name, control::Rate rate,
+                            std::optional<std::uint64_t>& value, auto parse_value,
+                            const std::string& description) {
     const auto parse = [=](const std::string& text) -> std::optional<std::uint64_t> {
       if (text != "tier") return parse_value(text);
       on_reset(rate);
@@ -133,7 +136,8 @@ void add_rate_options(CLI::App& command, auto& request, const std::function<void
   add_rate("--limit-iops", Rate::kLimitIops, request.limit_iops, make_parser(1, qos::kLimitIopsMax),
            "Cap on requests per second");
   add_rate("--limit-bandwidth", Rate::kLimitBytesPerSecond, request.limit_bytes_per_second,
-           config::parse_bandwidth, "Cap on bytes per second, such as 200MiB")->type_name("SIZE");
+           config::parse_bandwidth, "Cap on bytes per second, such as 200MiB")
+      ->type_name("SIZE");
   add_rate("--weight", Rate::kWeight, request.weight, make_parser(1, qos::kWeightMax),
            "Share of the spare capacity, from 1 to 1000");
 }
@@ -159,27 +163,31 @@ struct UpdateOptions {
 void update_volume(const UpdateOptions& options, Format format) {
   VolumeInfo volume = connect_to_controllers().update_volume(options.request);
   if (volume.is_update_pending) {
-    poll_controllers(options.timeout.value_or(kConfirmationTimeout), [&](control::ControlClient& client) {
-      volume = client.get_volume(options.request.name);
-      return !volume.is_update_pending;
-    });
+    poll_controllers(options.timeout.value_or(kConfirmationTimeout),
+                     [&](control::ControlClient& client) {
+                       volume = client.get_volume(options.request.name);
+                       return !volume.is_update_pending;
+                     });
   }
   print_volume(volume, format);
   if (!options.timeout || !volume.is_update_pending) return;
-  throw Error(StatusCode::kUnavailable,
-              fmt::format("the update is accepted, but still pending after {}: {}",
-                          config::format_duration(*options.timeout), format_pending_update(volume)));
+  throw Error(
+      StatusCode::kUnavailable,
+      fmt::format("the update is accepted, but still pending after {}: {}",
+                  config::format_duration(*options.timeout), format_pending_update(volume)));
 }
 
 // Returns the group for the command's settings, of which at least one is required.
-CLI::App& add_changing_command(CLI::App& group, const std::string& command_name, const std::string& description,
+CLI::App& add_changing_command(CLI::App& group, const std::string& command_name,
+                               const std::string& description,
                                const std::shared_ptr<UpdateOptions>& options) {
   CLI::App& command = add_volume_command(group, command_name, description,
                                          [options](const std::string& name, Format format) {
                                            options->request.name = name;
                                            update_volume(*options, format);
                                          });
-  add_seconds_option(command, "--wait", options->timeout, "Wait until the change is in effect, or fail");
+  add_seconds_option(command, "--wait", options->timeout,
+                     "Wait until the change is in effect, or fail");
   return *command.add_option_group("Settings")->require_option();
 }
 
@@ -187,14 +195,17 @@ void add_update_command(CLI::App& group) {
   const auto options = std::make_shared<UpdateOptions>();
   control::UpdateVolumeRequest& request = options->request;
   CLI::App& settings = add_changing_command(
-      group, "update", "Change a volume's tier or rates; the value \"tier\" removes an override", options);
-  add_rate_options(settings, request, [&request](control::Rate rate) { request.reset_rates.push_back(rate); });
+      group, "update", "Change a volume's tier or rates; the value \"tier\" removes an override",
+      options);
+  add_rate_options(settings, request,
+                   [&request](control::Rate rate) { request.reset_rates.push_back(rate); });
 }
 
 void add_resize_command(CLI::App& group) {
   const auto options = std::make_shared<UpdateOptions>();
-  add_size_option(add_changing_command(group, "resize", "Grow a volume, also while it is attached", options),
-                  options->request.size_bytes);
+  add_size_option(
+      add_changing_command(group, "resize", "Grow a volume, also while it is attached", options),
+      options->request.size_bytes);
 }
 
 void add_attach_command(CLI::App& group) {
@@ -226,6 +237,8 @@ void add_volume_commands(CLI::App& app) {
                      [](const std::string& name, Format format) {
                        print_volume(connect_to_controllers().get_volume(name), format);
                      });
+  add_volume_command(group, "explain", "Print where a volume's requests spend their time",
+                     explain_volume);
   add_command(group, "list", "Print every volume", list_volumes);
   add_volume_command(group, "delete", "Delete a detached volume and its data",
                      [](const std::string& name, Format format) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "client/volume_activity.h"
 #include "io/network.h"
 #include "io/poller.h"
 #include "keel/request.h"
@@ -47,12 +48,8 @@ class VolumeObserver {
   // The volume's state, size or report changed. Called from Engine::poll. It must not destroy the
   // volume.
   virtual void on_volume_change() = 0;
-};
-
-// Each is zero without a request of its operation.
-struct TailLatency {
-  Duration read_p99{};
-  Duration write_p99{};
+  // Called in the same way about once a second, unless the volume has no requests.
+  virtual void on_activity(const VolumeActivity& /*activity*/) {}
 };
 
 // The lease holder of one volume. Destroy it before its Engine, and not from inside Engine::poll.
@@ -73,8 +70,6 @@ class AttachedVolume {
   // It rises once the grants of all stripes have a larger size.
   virtual std::uint64_t get_size_bytes() const = 0;
   virtual VolumeStatistics get_statistics() const = 0;
-  // Describes the requests that have completed since the previous call.
-  virtual TailLatency take_tail_latency() = 0;
 
   // What to tell the controller, and its two possible answers. Grants may be any subset of the
   // stripes; outdated ones are ignored.

@@ -166,7 +166,7 @@ bool RequestPipeline::overtake_blocked_writes() {
 void RequestPipeline::record_arrivals() {
   for (auto next = queued_.rbegin(); next != queued_.rend() && !next->timeline.has_arrived();
        ++next) {
-    accounting_.record_arrival(next->timeline, context_.timers.get_time());
+    accounting_.record_arrival(next->timeline);
   }
 }
 
@@ -178,7 +178,7 @@ void RequestPipeline::schedule_next_slice() {
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
       submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
-  accounting_.set_gate_closed(release_time > now, now);
+  accounting_.set_gate_closed(release_time > now);
   if (release_time > now) return context_.timers.schedule(submission_timer_, release_time);
   submission_gate_.charge(slice.request_count, slice.transfer_bytes, now);
 
@@ -211,7 +211,7 @@ void RequestPipeline::issue_slice() {
   pending.issued_bytes += slice.length_bytes;
   queued_bytes_ -= slice.transfer_bytes;
   if (pending.issued_bytes == pending.request.length_bytes) {
-    accounting_.record_issue(pending.timeline, context_.timers.get_time());
+    accounting_.record_issue(pending.timeline);
     issued_.push_back(take_front(queued_));
     --queued_request_count_;
     ++issued_request_count_;
@@ -226,8 +226,7 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   const bool is_last_piece =
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
   if (is_last_piece) {
-    accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time(),
-                               context_.timers.get_time());
+    accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
   }
   context_.pieces.destroy(piece);
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
@@ -248,7 +247,7 @@ void RequestPipeline::release_completions() {
     const TimePoint release_time = completion_gate_.get_release_time(1, byte_count);
     if (release_time > now) return context_.timers.schedule(completion_timer_, release_time);
     completion_gate_.charge(1, byte_count, now);
-    accounting_.record_completion(gated_.front().request, gated_.front().timeline, now);
+    accounting_.record_completion(gated_.front().request, gated_.front().timeline);
     complete_request(gated_.front());
   }
 }

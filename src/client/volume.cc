@@ -17,6 +17,7 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
     : context_(context),
       observer_(observer),
       timer_([this] { step(); }),
+      accounting_(context.timers, observer, lease.volume_id),
       pipeline_(context, lease, options, holders_, accounting_),
       granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
       report_{.volume_id = lease.volume_id, .lease_epoch = lease.lease_epoch} {
@@ -119,6 +120,7 @@ void LeasedVolume::continue_detach() {
 void LeasedVolume::stop(VolumeState state, StatusCode code) {
   for (Holder& holder : holders_) holder.stop();
   pipeline_.fail_requests(code);
+  accounting_.stop();
   state_ = state;
 }
 

@@ -18,7 +18,6 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeState get_state() const override { return state_; }
   std::uint64_t get_size_bytes() const override { return pipeline_.get_size_bytes(); }
   VolumeStatistics get_statistics() const override;
-  TailLatency take_tail_latency() override { return accounting_.take_tail_latency(); }
   wire::LeaseReport get_report() const override { return report_; }
   void update_grants(std::span<const wire::StripeGrant> grants) override;
   void fence() override;

@@ -6,34 +6,48 @@
 namespace keel::client {
 namespace {
 
+constexpr Duration kInterval = 1s;
+
 void add_wrapping(Duration& total, Duration time) {
   total = Duration{static_cast<std::uint64_t>(total.count()) + time.count()};
 }
 
-Duration take_p99(IntervalHistogram& histogram) {
-  if (histogram.get_sample_count() == 0) return {};
-  return std::exchange(histogram, {}).get_quantile(0.99);
+std::uint64_t take_p99_us(IntervalHistogram& histogram) {
+  if (histogram.get_sample_count() == 0) return 0;
+  return std::exchange(histogram, {}).get_quantile(0.99) / 1us;
 }
 
 }  // namespace
 
-void VolumeAccounting::set_gate_closed(bool is_closed, TimePoint now) {
-  gate_wait_ = get_gate_wait(now);
-  gate_closing_time_ = is_closed ? std::optional{now} : std::nullopt;
+VolumeAccounting::VolumeAccounting(TimerQueue& timers, VolumeObserver& observer, VolumeId volume_id)
+    : timers_(timers),
+      observer_(observer),
+      interval_offset_(to_integer(volume_id) % kInterval.count()) {}
+
+Duration VolumeAccounting::get_gate_wait() const {
+  return gate_closing_time_ ? gate_wait_ + (timers_.get_time() - *gate_closing_time_) : gate_wait_;
 }
 
-void VolumeAccounting::record_arrival(RequestTimeline& timeline, TimePoint now) const {
-  timeline.arrival_time = now;
-  timeline.arrival_gate_wait = get_gate_wait(now);
+void VolumeAccounting::set_gate_closed(bool is_closed) {
+  gate_wait_ = get_gate_wait();
+  gate_closing_time_ = is_closed ? std::optional{timers_.get_time()} : std::nullopt;
 }
 
-void VolumeAccounting::record_issue(RequestTimeline& timeline, TimePoint now) const {
-  timeline.times.own_cap = get_gate_wait(now) - timeline.arrival_gate_wait;
+void VolumeAccounting::record_arrival(RequestTimeline& timeline) {
+  timeline.arrival_time = timers_.get_time();
+  timeline.arrival_gate_wait = get_gate_wait();
+  ++arrival_count_;
+  if (!interval_timer_.is_linked()) start_interval();
+}
+
+void VolumeAccounting::record_issue(RequestTimeline& timeline) const {
+  timeline.times.own_cap = get_gate_wait() - timeline.arrival_gate_wait;
 }
 
 void VolumeAccounting::record_service(RequestTimeline& timeline,
                                       const replication::StripeOperation& last_piece,
-                                      TimePoint view_start_time, TimePoint now) {
+                                      TimePoint view_start_time) {
+  const TimePoint now = timers_.get_time();
   RequestTimes& times = timeline.times;
   timeline.service_end_time = now;
 
@@ -51,8 +65,8 @@ void VolumeAccounting::record_service(RequestTimeline& timeline,
   times.client_queue = client_wait - times.failover;
 }
 
-void VolumeAccounting::record_completion(const Request& request, const RequestTimeline& timeline,
-                                         TimePoint now) {
+void VolumeAccounting::record_completion(const Request& request, const RequestTimeline& timeline) {
+  const TimePoint now = timers_.get_time();
   const RequestTimes& times = timeline.times;
   add_wrapping(totals_.times.own_cap, times.own_cap + (now - timeline.service_end_time));
   add_wrapping(totals_.times.client_queue, times.client_queue);
@@ -73,8 +87,38 @@ void VolumeAccounting::record_completion(const Request& request, const RequestTi
   }
 }
 
-TailLatency VolumeAccounting::take_tail_latency() {
-  return {.read_p99 = take_p99(read_latency_), .write_p99 = take_p99(write_latency_)};
+// The first interval after an idle time lasts from half a second to one and a half.
+void VolumeAccounting::start_interval() {
+  interval_start_ = timers_.get_time();
+  const TimePoint latest_end = interval_start_ + kInterval * 3 / 2;
+  timers_.schedule(interval_timer_,
+                   latest_end - (latest_end.time_since_epoch() - interval_offset_) % kInterval);
+}
+
+void VolumeAccounting::finish_interval() {
+  const VolumeStatistics start = std::exchange(interval_start_totals_, totals_);
+  if (arrival_count_ == start.request_count) return;
+  const auto get_us = [&](Duration RequestTimes::*part) {
+    return (static_cast<std::uint64_t>((totals_.times.*part).count()) -
+            (start.times.*part).count()) /
+           1000;
+  };
+  observer_.on_activity(
+      {.duration_us = static_cast<std::uint64_t>((timers_.get_time() - interval_start_) / 1us),
+       .request_count = totals_.request_count - start.request_count,
+       .transferred_bytes =
+           totals_.read_bytes - start.read_bytes + totals_.write_bytes - start.write_bytes,
+       .busy_count = totals_.busy_count - start.busy_count,
+       .pending_request_count = arrival_count_ - totals_.request_count,
+       .read_p99_us = take_p99_us(read_latency_),
+       .write_p99_us = take_p99_us(write_latency_),
+       .times = {.own_cap_us = get_us(&RequestTimes::own_cap),
+                 .client_queue_us = get_us(&RequestTimes::client_queue),
+                 .network_us = get_us(&RequestTimes::network),
+                 .shard_queue_us = get_us(&RequestTimes::shard_queue),
+                 .media_us = get_us(&RequestTimes::media),
+                 .failover_us = get_us(&RequestTimes::failover)}});
+  start_interval();
 }
 
 }  // namespace keel::client

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/histogram.h"
+#include "base/timer_queue.h"
 #include "client/engine.h"
 #include "replication/stripe_operation.h"
 
@@ -23,35 +24,50 @@ struct RequestTimeline {
 // design and its cost.
 class VolumeAccounting {
  public:
+  // `observer` receives the activity of each interval.
+  VolumeAccounting(TimerQueue& timers, VolumeObserver& observer, VolumeId volume_id);
+
   // Whether the submission gate holds back the first queued request, and with it all the others.
-  void set_gate_closed(bool is_closed, TimePoint now);
+  void set_gate_closed(bool is_closed);
 
   // Each request passes these four in order. The first is called in the poll after its submission.
-  void record_arrival(RequestTimeline& timeline, TimePoint now) const;
+  void record_arrival(RequestTimeline& timeline);
   // Its last slice has passed the submission gate.
-  void record_issue(RequestTimeline& timeline, TimePoint now) const;
+  void record_issue(RequestTimeline& timeline) const;
   // Its last piece has completed, in a view that has served I/O since `view_start_time`.
   void record_service(RequestTimeline& timeline, const replication::StripeOperation& last_piece,
-                      TimePoint view_start_time, TimePoint now);
+                      TimePoint view_start_time);
   // It has passed the completion gate.
-  void record_completion(const Request& request, const RequestTimeline& timeline, TimePoint now);
+  void record_completion(const Request& request, const RequestTimeline& timeline);
 
   void record_busy() { ++totals_.busy_count; }
 
+  // The incomplete requests have been abandoned, and no further one arrives.
+  void stop() { interval_timer_.cancel(); }
+
   const VolumeStatistics& get_totals() const { return totals_; }
-  TailLatency take_tail_latency();
 
  private:
   // Returns how long the submission gate has been closed since the attach.
-  Duration get_gate_wait(TimePoint now) const {
-    return gate_wait_ + (now - gate_closing_time_.value_or(now));
-  }
+  Duration get_gate_wait() const;
+  void start_interval();
+  void finish_interval();
 
+  TimerQueue& timers_;
+  VolumeObserver& observer_;
   Duration gate_wait_{};  // Up to gate_closing_time_.
   std::optional<TimePoint> gate_closing_time_;
   // The latest of any stripe, because one stalled stripe fills the window that all of them share.
   TimePoint view_start_time_;
   VolumeStatistics totals_;
+  std::uint64_t arrival_count_ = 0;
+
+  // Intervals end at this offset into a second, so that a core does not finish all its volumes' at
+  // once.
+  const Duration interval_offset_;
+  Timer interval_timer_{[this] { finish_interval(); }};
+  TimePoint interval_start_;
+  VolumeStatistics interval_start_totals_;
   IntervalHistogram read_latency_;
   IntervalHistogram write_latency_;
 };

@@ -4,6 +4,8 @@
 #include <absl/synchronization/notification.h>
 #include <fmt/format.h>
 
+#include <future>
+
 #include "control/http_client.h"
 #include "control/json.h"
 #include "control/protocol.h"
@@ -67,6 +69,25 @@ class ControlClient::Transport {
   template <typename Result>
   Result get_json(const char* path, std::multimap<std::string, std::string> query = {}) {
     return decode_json<Result>(send_with_retries({"GET", path, "", std::move(query)}));
+  }
+
+  // Returns at least one result. If no controller has one, the usual retries yield it or the error.
+  template <typename Result>
+  std::vector<Result> get_json_from_all(const char* path,
+                                        const std::multimap<std::string, std::string>& query) {
+    std::vector<std::future<HttpResponse>> calls;
+    for (std::size_t index = 0; index < http_.get_server_count(); ++index) {
+      calls.push_back(std::async(std::launch::async, [&, index] {
+        return http_.send_request({"GET", path, "", query}, index);
+      }));
+    }
+    std::vector<Result> results;
+    for (std::future<HttpResponse>& call : calls) {
+      const HttpResponse response = call.get();
+      if (response.status == 200) results.push_back(decode_json<Result>(response.body));
+    }
+    if (results.empty()) results.push_back(get_json<Result>(path, query));
+    return results;
   }
 
   template <typename Result, typename Body>
@@ -186,6 +207,21 @@ NodeInfo ControlClient::remove_node(const std::string& name) {
 
 ClusterStatus ControlClient::get_cluster_status() {
   return transport_->get_json<ClusterStatus>(kStatusPath);
+}
+
+ActivityInfo ControlClient::get_volume_activity(const std::string& name) {
+  validate_name("volume name", name);
+  return merge_activity(
+      transport_->get_json_from_all<ActivityInfo>(kVolumeActivityPath, {{"name", name}}));
+}
+
+ClusterActivity ControlClient::get_cluster_activity(ActivityOrder order,
+                                                    std::uint32_t volume_count_max) {
+  ClusterActivity cluster = merge_activity(transport_->get_json_from_all<ClusterActivity>(
+      kActivityPath,
+      {{"sort", std::string{to_string(order)}}, {"limit", std::to_string(volume_count_max)}}));
+  keep_highest(cluster.volumes, order, volume_count_max);
+  return cluster;
 }
 
 void ControlClient::cancel_calls() { transport_->cancel_calls(); }

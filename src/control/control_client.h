@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "control/activity.h"
 #include "control/cluster.h"
 #include "control/heartbeat.h"
 #include "control/lease.h"
@@ -71,6 +72,10 @@ class ControlClient {
   NodeInfo remove_node(const std::string& name);
 
   ClusterStatus get_cluster_status();
+
+  // Both ask every controller at once, and lack what was reported to those that do not answer.
+  ActivityInfo get_volume_activity(const std::string& name);
+  ClusterActivity get_cluster_activity(ActivityOrder order, std::uint32_t volume_count_max);
 
   // Makes calls in progress, and all later ones, throw kUnavailable promptly. For shutdown.
   void cancel_calls();

@@ -88,13 +88,15 @@ HttpClient::~HttpClient() {
   idle_connections_.clear();
 }
 
-HttpResponse HttpClient::send_request(const HttpRequest& request) {
+HttpResponse HttpClient::send_request(const HttpRequest& request,
+                                      std::optional<std::size_t> chosen_index) {
   const SigpipeBlocker sigpipe_blocker;
   std::unique_lock lock(mutex_);
-  const std::size_t server_index = server_index_;
+  const std::size_t server_index = chosen_index.value_or(server_index_);
   HttpResponse response{.url = options_.urls[server_index], .body = "the request was cancelled"};
   if (is_cancelled_) return response;
-  if (idle_connections_.empty()) idle_connections_.push_back(create_connection(server_index));
+  if (idle_connections_.empty() || server_index != server_index_)
+    idle_connections_.push_back(create_connection(server_index));
   std::unique_ptr<httplib::Client> connection = std::move(idle_connections_.back());
   idle_connections_.pop_back();
   active_connections_.insert(connection.get());

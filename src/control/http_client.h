@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -49,7 +50,9 @@ class HttpClient {
   ~HttpClient();
 
   // Makes one attempt. After a server failure, later attempts go to the next server.
-  HttpResponse send_request(const HttpRequest& request);
+  // `chosen_index` overrides the choice of the server for this attempt.
+  HttpResponse send_request(const HttpRequest& request,
+                            std::optional<std::size_t> chosen_index = {});
   std::size_t get_server_count() const { return options_.urls.size(); }
 
   // Fails the requests in progress and all later ones.

@@ -1,5 +1,6 @@
 #include "control/json.h"
 
+#include "control/activity.h"
 #include "control/json_fields.h"
 #include "control/lease.h"
 #include "control/protocol.h"
@@ -8,6 +9,8 @@ namespace keel::control {
 
 KEEL_JSON_ENUMERATORS(Health, "clean", "unconfirmed", "degraded", "unavailable");
 KEEL_JSON_ENUMERATORS(Rate, "reservation_iops", "limit_iops", "limit_bytes_per_second", "weight");
+KEEL_JSON_ENUMERATORS(Bottleneck, "iops_cap", "bandwidth_cap", "client_queue", "network",
+                      "shard_queue", "media", "failover", "stalled");
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 KEEL_JSON_ENUMERATORS(store::MemberRole, "replica", "witness");
 
@@ -22,6 +25,15 @@ KEEL_JSON_FIELDS(VolumeInfo, name, volume_id, size_bytes, tier, qos, p99_budget_
                  is_update_pending, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
+KEEL_JSON_FIELDS(client::StageTimes, own_cap_us, client_queue_us, network_us, shard_queue_us,
+                 media_us, failover_us);
+KEEL_JSON_FIELDS(client::VolumeActivity, duration_us, request_count, transferred_bytes, busy_count,
+                 pending_request_count, read_p99_us, write_p99_us, times);
+KEEL_JSON_FIELDS(IntervalSummary, age_ms, iops, bytes_per_second, busy_per_second,
+                 pending_request_count, read_p99_us, write_p99_us, mean_latency, bottleneck);
+KEEL_JSON_FIELDS(ActivityInfo, name, holder, qos, p99_budget_us, current, worst);
+KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, volumes);
+
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
 KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
                  stripe_count, replaced_slot, volume_block_count, qos, members);
@@ -33,7 +45,7 @@ KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
                  expected_volume_id, request_id);
-KEEL_JSON_FIELDS(HolderReport, report, grants_revision);
+KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity);
 KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants);
 
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
@@ -73,6 +85,10 @@ std::string_view to_string(Health health) {
 
 std::string_view to_string(Rate rate) { return JsonEnumerators<Rate>::kNames.at(to_integer(rate)); }
 
+std::string_view to_string(Bottleneck bottleneck) {
+  return JsonEnumerators<Bottleneck>::kNames.at(to_integer(bottleneck));
+}
+
 std::string_view to_string(SlotRole role) {
   return JsonEnumerators<SlotRole>::kNames.at(to_integer(role));
 }
@@ -87,6 +103,8 @@ KEEL_JSON_INSTANTIATE(UpdateVolumeRequest);
 KEEL_JSON_INSTANTIATE(VolumeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<VolumeInfo>);
 KEEL_JSON_INSTANTIATE(VolumePage);
+KEEL_JSON_INSTANTIATE(ActivityInfo);
+KEEL_JSON_INSTANTIATE(ClusterActivity);
 KEEL_JSON_INSTANTIATE(AttachRequest);
 KEEL_JSON_INSTANTIATE(wire::Lease);
 KEEL_JSON_INSTANTIATE(wire::LeaseReport);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/volume_activity.h"
 #include "wire/lease.h"
 
 namespace keel::control {
@@ -32,6 +33,8 @@ struct HolderReport {
   // The result of get_grants_revision over all grants received under this lease. Zero requests
   // every grant.
   Revision grants_revision{};
+  // Since the previous report that had one. Absent while the volume is idle.
+  std::optional<client::VolumeActivity> activity;
 };
 
 // The answer to one HolderReport.

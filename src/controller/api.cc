@@ -54,6 +54,8 @@ std::vector<Route> Api::get_routes() {
       {kGet, kVolumePath, std::bind_front(&Api::show_volume, this)},
       {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this)},
       {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this)},
+      {kGet, kVolumeActivityPath, std::bind_front(&Api::show_volume_activity, this)},
+      {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this)},
       {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this)},
       {kPost, kReportPath, std::bind_front(&Api::report_leases, this)},
       {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this)},
@@ -126,6 +128,7 @@ std::string Api::report_leases(const ApiRequest& request) {
   const auto reports = decode_json<std::vector<control::HolderReport>>(request.body);
   return execute_request([&](const Context& context) { return plan_reports(context, reports); },
                          [&](const Context& context) {
+                           activity_.record_reports(context, reports);
                            std::vector<control::LeaseUpdate> updates;
                            updates.reserve(reports.size());
                            for (const control::HolderReport& report : reports)
@@ -139,6 +142,30 @@ std::string Api::detach_volume(const ApiRequest& request) {
   database_.execute_request([&](const Context& context) { return plan_detach(context, report); },
                             {});
   return kEmptyObject;
+}
+
+std::string Api::show_volume_activity(const ApiRequest& request) {
+  return execute_request({}, [&](const Context& context) {
+    return activity_.describe_volume(context,
+                                     context.state.get_volume(get_parameter(request, "name")));
+  });
+}
+
+std::string Api::show_cluster_activity(const ApiRequest& request) {
+  const control::ActivityOrder order =
+      control::parse_activity_order(get_parameter(request, "sort", "iops"));
+  std::uint32_t limit = 0;
+  if (!absl::SimpleAtoi(get_parameter(request, "limit", "100"), &limit) ||
+      limit > control::kActivityCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the parameter limit must be an integer from 0 to {}",
+                            control::kActivityCountMax));
+  }
+  control::ClusterActivity cluster;
+  database_.execute_request(
+      {}, [&](const Context& context) { cluster = activity_.describe_cluster(context); });
+  control::keep_highest(cluster.volumes, order, limit);
+  return control::encode_json(cluster);
 }
 
 std::string Api::record_heartbeat(const ApiRequest& request) {

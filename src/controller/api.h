@@ -5,6 +5,7 @@
 
 #include "controller/database.h"
 #include "controller/http_server.h"
+#include "controller/logic/activity_table.h"
 #include "qos/usage_auditor.h"
 
 namespace keel::controller {
@@ -26,6 +27,8 @@ class Api {
   std::string attach_volume(const ApiRequest& request);
   std::string report_leases(const ApiRequest& request);
   std::string detach_volume(const ApiRequest& request);
+  std::string show_volume_activity(const ApiRequest& request);
+  std::string show_cluster_activity(const ApiRequest& request);
   std::string record_heartbeat(const ApiRequest& request);
   std::string audit_usage(const ApiRequest& request);
   static void log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch);
@@ -36,6 +39,7 @@ class Api {
 
   Database& database_;
   const Policy& policy_;
+  ActivityTable activity_;
   std::mutex auditor_mutex_;
   qos::UsageAuditor auditor_{log_confinement};
   // Concurrent creations conflict on the admission record, so those of one controller take turns.

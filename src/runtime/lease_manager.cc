@@ -36,8 +36,18 @@ class HeldVolume::Mailbox final : public LeaseListener {
 
   void on_lease_update(control::LeaseUpdate update) override;
 
+  void add_activity(const client::VolumeActivity& activity) {
+    const std::scoped_lock lock(mutex_);
+    (activity_ ? *activity_ : activity_.emplace()).append(activity);
+  }
+  std::optional<client::VolumeActivity> take_activity() override {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(activity_, std::nullopt);
+  }
+
  private:
   std::mutex mutex_;
+  std::optional<client::VolumeActivity> activity_;
   reactor::Reactor* reactor_;
   std::weak_ptr<Holder> holder_;
 };
@@ -85,6 +95,10 @@ class HeldVolume::Holder final : public client::VolumeObserver,
       volume_->update_grants(update.grants);
       on_volume_change();  // The next report confirms the grants.
     }
+  }
+
+  void on_activity(const client::VolumeActivity& activity) override {
+    mailbox_->add_activity(activity);
   }
 
   void on_volume_change() override {

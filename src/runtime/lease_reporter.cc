@@ -117,7 +117,9 @@ void LeaseReporter::send_reports(bool is_periodic) {
 void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners) {
   std::vector<control::HolderReport> reports;
   reports.reserve(listeners.size());
-  for (const auto& listener : listeners) reports.push_back(entries_.at(listener).report);
+  for (const auto& listener : listeners) {
+    reports.emplace_back(entries_.at(listener).report).activity = listener->take_activity();
+  }
 
   std::vector<control::LeaseUpdate> updates = control_client_.report_leases(reports);
   const auto is_answer = [](const control::HolderReport& sent, const control::LeaseUpdate& update) {

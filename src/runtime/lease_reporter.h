@@ -22,6 +22,8 @@ class LeaseListener {
 
   // Called only if `update` fences the lease or has grants.
   virtual void on_lease_update(control::LeaseUpdate update) = 0;
+  // Returns what the volume has done since the previous call, if anything.
+  virtual std::optional<client::VolumeActivity> take_activity() = 0;
 };
 
 // The thread that sends LeaseReports: all of them periodically, and the changed ones at once. Its

@@ -23,14 +23,15 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
                               std::uint32_t stripe_index) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
   wire::StripeGrant grant{.volume_size_bytes = volume.get_granted_allocation().size_bytes};
-  grant.capability = {.volume_id = volume.volume_id,
-                      .issued_revision = get_issued_revision(context.state, stripe),
-                      .lease_epoch = volume.lease.epoch,
-                      .stripe_index = stripe_index,
-                      .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
-                      .replaced_slot = stripe.candidate ? stripe.candidate->replaced_slot : 0,
-                      .volume_block_count = divide_rounding_up(grant.volume_size_bytes, kBlockBytes),
-                      .qos = volume.get_granted_qos()};
+  grant.capability = {
+      .volume_id = volume.volume_id,
+      .issued_revision = get_issued_revision(context.state, stripe),
+      .lease_epoch = volume.lease.epoch,
+      .stripe_index = stripe_index,
+      .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
+      .replaced_slot = stripe.candidate ? stripe.candidate->replaced_slot : 0,
+      .volume_block_count = divide_rounding_up(grant.volume_size_bytes, kBlockBytes),
+      .qos = volume.get_granted_qos()};
   std::size_t index = 0;
   visit_members(stripe, [&](const Member& member, std::uint32_t) {
     grant.capability.members[index] = {member.member_id, member.store_id};
@@ -161,7 +162,7 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
   }
   Transaction transaction;
   std::set<VolumeId> written_volume_ids;
-  for (const auto& [report, grants_revision] : reports) {
+  for (const auto& [report, grants_revision, activity] : reports) {
     const VolumeRecord* current = find_held_volume(state, report);
     if (current == nullptr || report.report_number < current->lease.report_number) continue;
     const bool is_new = report.report_number != current->lease.report_number;

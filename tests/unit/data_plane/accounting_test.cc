@@ -66,7 +66,7 @@ TEST_P(AccountingTest, NamesTheShardQueue) {
   EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1, 0.05);
 }
 
-TEST_P(AccountingTest, NamesSlowMediaAndReportsItsP99Once) {
+TEST_P(AccountingTest, NamesSlowMediaAndReportsOneIntervalUntilTheNextRequest) {
   TestClient writer{cluster, TestCluster::make_lease(1)};
   writer.run(Operation::kWrite, 0, kBlockBytes, 1);
   TestClient client{cluster, TestCluster::make_lease(1, {}, LeaseEpoch{2})};
@@ -76,12 +76,26 @@ TEST_P(AccountingTest, NamesSlowMediaAndReportsItsP99Once) {
   }
   EXPECT_NEAR(measure_share(client, 1, &RequestTimes::media), 0.9, 0.1);
 
-  const client::TailLatency latency = client.get_volume().take_tail_latency();
+  cluster.loop.run_for(10s);
+  ASSERT_EQ(client.activities.size(), 1);
+  const client::VolumeActivity& activity = client.activities.front();
   const bool is_read = GetParam() == Operation::kRead;
-  EXPECT_GT(is_read ? latency.read_p99 : latency.write_p99, kSlow.minimum);
-  EXPECT_EQ(is_read ? latency.write_p99 : latency.read_p99, 0ns);
-  const client::TailLatency next_latency = client.get_volume().take_tail_latency();
-  EXPECT_EQ(next_latency.read_p99 + next_latency.write_p99, 0ns);
+  EXPECT_EQ(activity.transferred_bytes, kBlockBytes);
+  EXPECT_GE(activity.times.media_us * 1us, kSlow.minimum);
+  EXPECT_GT((is_read ? activity.read_p99_us : activity.write_p99_us) * 1us, kSlow.minimum);
+  EXPECT_EQ(is_read ? activity.write_p99_us : activity.read_p99_us, 0);
+}
+
+TEST_P(AccountingTest, KeepsReportingARequestThatDoesNotComplete) {
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.kill_node(0);
+  cluster.kill_node(1);
+  ASSERT_TRUE(client.submit(GetParam(), 0, kBlockBytes).is_ok());
+  cluster.loop.run_for(5s);
+  ASSERT_GE(client.activities.size(), 4);
+  EXPECT_EQ(client.activities.back().request_count, 0);
+  EXPECT_EQ(client.activities.back().pending_request_count, 1);
+  EXPECT_NEAR(client.activities.back().duration_us, 1'000'000, 1000);
 }
 
 TEST_P(AccountingTest, NamesAFailoverIncludingItsDetection) {

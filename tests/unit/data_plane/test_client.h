@@ -77,8 +77,12 @@ class TestClient final : private client::VolumeObserver {
   }
 
   std::deque<TestRequest> requests;
+  std::vector<client::VolumeActivity> activities;
 
  private:
+  void on_activity(const client::VolumeActivity& activity) override {
+    activities.push_back(activity);
+  }
   void on_volume_change() override {}
 
   TestCluster& cluster_;

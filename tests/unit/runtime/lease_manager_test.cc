@@ -28,7 +28,6 @@ struct FakeVolume final : client::AttachedVolume {
   VolumeState get_state() const override { return state; }
   std::uint64_t get_size_bytes() const override { return 0; }
   VolumeStatistics get_statistics() const override { return {}; }
-  client::TailLatency take_tail_latency() override { return {}; }
   wire::LeaseReport get_report() const override { return report; }
   void update_grants(std::span<const wire::StripeGrant> grants) override {
     grant_count += grants.size();

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <span>
+
+#include "control/activity.h"
+#include "control/lease.h"
+#include "controller/logic/context.h"
+
+namespace keel::controller {
+
+// The activity that lease holders have reported to this controller. It is only in memory, and has
+// no entry for a volume that has been idle for long. Thread-safe.
+class ActivityTable {
+ public:
+  // An interval and the period of a holder's reports may add up to this gap.
+  static constexpr Duration kIdleTimeout = 2500ms;
+  static constexpr Duration kRetention = 10min;
+
+  // Ignores the reports of leases that have ended.
+  void record_reports(const Context& context, std::span<const control::HolderReport> reports);
+
+  control::ActivityInfo describe_volume(const Context& context, const VolumeRecord& volume) const;
+  control::ClusterActivity describe_cluster(const Context& context) const;
+
+ private:
+  struct Interval {
+    TimePoint report_time;
+    control::IntervalSummary summary;
+
+    // Returns nothing if the report is older than `age_max`.
+    std::optional<control::IntervalSummary> get_summary(TimePoint now, Duration age_max) const;
+  };
+  struct Entry {
+    Interval latest;
+    Interval worst;
+  };
+
+  static control::ActivityInfo describe_entry(const Entry* entry, const VolumeRecord& volume,
+                                              TimePoint now);
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<VolumeId, Entry> entries_;
+  TimePoint next_eviction_time_;
+};
+
+}  // namespace keel::controller
