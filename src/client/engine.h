@@ -20,6 +20,10 @@ struct EngineOptions {
   Duration ping_timeout = 40ms;
   // Must be the same for all clients of a cluster.
   Duration read_lease = 2s;
+  // Repeats a failed connection or handshake at once. That finds a restarted shard up to a second
+  // sooner, and is off because the client spins for as long as the shard is down. Set it only to
+  // test shards against a reconnect storm. See journal/reconnect-storm.md.
+  bool skips_backoff = false;
 };
 
 struct VolumeOptions {

@@ -15,7 +15,9 @@ struct EngineContext {
   EngineContext(io::Network& network, const EngineOptions& options)
       : buffer_pool(options.preallocated_bytes),
         connection_pool(network, connections, timers,
-                        {.random_seed = options.random_seed, .ping_timeout = options.ping_timeout}),
+                        {.random_seed = options.random_seed,
+                         .ping_timeout = options.ping_timeout,
+                         .skips_backoff = options.skips_backoff}),
         holders{.connection_pool = connection_pool,
                 .buffer_pool = buffer_pool,
                 .read_lease = options.read_lease} {}

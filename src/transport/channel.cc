@@ -81,8 +81,7 @@ bool Channel::handle_reply(const wire::Frame& frame) {
     is_refused_ = header.result != wire::Result::kBusy;
     const bool was_open = is_open_;
     reset();
-    pool_.get_timers().schedule(
-        open_timer_, pool_.get_timers().get_time() + open_backoff_.draw_delay(pool_.get_random()));
+    pool_.schedule_retry(open_timer_, open_backoff_);
     was_open ? observer_.on_reset() : observer_.on_health_change();
     return true;
   }

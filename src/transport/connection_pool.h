@@ -13,6 +13,7 @@ class ConnectionPool {
   struct Options {
     std::uint64_t random_seed = 0;
     Duration ping_timeout{};
+    bool skips_backoff = false;  // See client::EngineOptions.
   };
 
   ConnectionPool(io::Network& network, ConnectionSet& connection_set, TimerQueue& timers,
@@ -27,6 +28,11 @@ class ConnectionPool {
     return connections_.try_emplace(endpoint, *this, endpoint).first->second;
   }
   void destroy_connection(Endpoint endpoint) { connections_.erase(endpoint); }
+
+  void schedule_retry(Timer& timer, Backoff& backoff) {
+    const Duration delay = options_.skips_backoff ? 0ns : backoff.draw_delay(random_);
+    timers_.schedule(timer, timers_.get_time() + delay);
+  }
 
   io::Network& get_network() { return network_; }
   ConnectionSet& get_connection_set() { return connection_set_; }

@@ -103,9 +103,8 @@ void ShardConnection::on_disconnect() {
   ping_time_.reset();
   check_timer_.cancel();
   health_ = Health::kSilent;
+  pool_.schedule_retry(connect_timer_, connect_backoff_);
   TimerQueue& timers = pool_.get_timers();
-  timers.schedule(connect_timer_,
-                  timers.get_time() + connect_backoff_.draw_delay(pool_.get_random()));
   if (channels_.empty()) timers.schedule(release_timer_, timers.get_time());
   for (auto next = channels_.begin(); next != channels_.end();) next++->handle_disconnect();
 }

@@ -22,7 +22,7 @@ class ActivityTest : public LogicTest {
 
   void send_activity(ActivityTable& receiver, const std::string& name,
                      const client::VolumeActivity& activity) {
-    const control::HolderReport report{.report = make_clean_report(leases[name]),
+    const control::HolderReport report{.report = make_clean_report(leases[name], 1),
                                        .activity = activity};
     receiver.record_reports(get_context(), {&report, 1});
   }
