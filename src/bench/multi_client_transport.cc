@@ -29,8 +29,9 @@ class MultiClientTransport::Host {
         network_(owner.reactor_, [this] { request_poll(); }),
         falsifies_counters_(plan.group->falsifies_counters),
         filter_(network_, [this](wire::FrameHeader& header) { edit_header(header); }),
-        engine_(client::create_engine(
-            filter_, {.random_seed = std::random_device{}(), .preallocated_bytes = 0})),
+        engine_(client::create_engine(filter_, {.random_seed = std::random_device{}(),
+                                                .preallocated_bytes = 0,
+                                                .skips_backoff = plan.group->skips_backoff})),
         control_client_(control_options),
         volume_(lease_manager_, owner.reactor_, *engine_,
                 control_client_.attach_volume(
