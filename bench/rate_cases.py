@@ -9,9 +9,8 @@ from pathlib import Path
 
 import harness
 from harness import Figure, Json
-from keel_runner import run_keel
+from keel_runner import plan_native_cpus, run_keel
 
-NODE_COUNT = 8
 STRIPE_COUNT = 8
 CAP_RATIO_MAX = 1.05
 CAP_SHARE_MIN = 0.98
@@ -67,21 +66,25 @@ class Cluster:
 def run_cluster(arguments: argparse.Namespace, interface: str, read_share: float,
                 algorithm: str = "keel") -> Iterator[Cluster]:
     """Gives the clients every CPU that the nodes leave. With NBD, the agent gets half of those."""
-    client_cpu_count = len(arguments.cpus) - 2 - arguments.nodes
-    agent_core_count = max(1, client_cpu_count // 2) if interface == "nbd" else 1
-    worker_count = min(16, max(3, client_cpu_count - agent_core_count))
-    cpu_plan = harness.plan_cpus(arguments.cpus, arguments.nodes, worker_count, agent_core_count)
+    client_cpu_count = len(arguments.cpus) - 1 - arguments.nodes
+    agent_core_count = max(1, client_cpu_count // 2) if interface == "nbd" else 0
+    worker_count = min(16, max(2, client_cpu_count - agent_core_count))
+    cpu_plan = (harness.plan_cpus(arguments.cpus, arguments.nodes, worker_count, agent_core_count)
+                if agent_core_count
+                else plan_native_cpus(arguments.cpus, arguments.nodes, worker_count))
     slowdown = arguments.slowdown
     profile = {"channels": 16 // slowdown, "bandwidth": 2_000_000_000 // slowdown}
     with harness.run_cluster(
             arguments.keel, cpu_plan, up_options=[f"--qos-algorithm={algorithm}"],
             node_settings={"profile": profile} if slowdown > 1 else None) as directory:
+        if not agent_core_count:
+            run_keel(arguments, directory, "dev", "kill", "agent", f"--directory={directory}")
         yield Cluster(arguments, directory, cpu_plan, worker_count, interface, read_share)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--nodes", type=int, choices=range(3, 17), default=NODE_COUNT, metavar="N",
-                        help=f"single-core nodes (default: {NODE_COUNT})")
+    parser.add_argument("--nodes", type=int, choices=range(3, 17), default=8, metavar="N",
+                        help="single-core nodes (default: 8)")
     parser.add_argument("--slowdown", type=int, choices=[1, 2, 4, 8, 16], default=1,
                         help="divides the devices' channels and bandwidth, and the highest rates, "
                              "for machines with few CPUs")
@@ -206,8 +209,9 @@ def measure_reservations(cluster: Cluster, hot_spot: Json) -> Iterator[Figure]:
                                  "reservation_iops": node_iops // 4},
         backlogged | {"name": "medium", "count": 7 * node_count,
                       "reservation_iops": node_iops // 9, "depth": 128},
-        backlogged | {"name": "small", "count": 8 * node_count, "reservation_iops": 250,
-                      "stripes": 1, "depth": 16, "working_set": "1MiB"}]
+        backlogged | {"name": "small", "count": 8 * node_count, "stripes": 1,
+                      "reservation_iops": cluster.scale_iops(250),
+                      "depth": 16, "working_set": "1MiB"}]
     rivals = backlogged | {"name": "rival", "count": 2 * node_count, "weight": 1000}
     report = cluster.run_scenario([*reserved, rivals], [
         {"name": "peak", "groups": ["rival"], "duration": "2s"},
