@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import os
+import shlex
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -30,6 +31,10 @@ def run_keel(arguments: argparse.Namespace, directory: Path, *command: str) -> s
     return subprocess.check_output([arguments.keel, *command], env=environment, text=True).strip()
 
 
+def stop_agent(arguments: argparse.Namespace, directory: Path) -> None:
+    run_keel(arguments, directory, "dev", "kill", "agent", f"--directory={directory}")
+
+
 def build_scenario(loads: Sequence[Load], stripe_count: int, seconds: int) -> Json:
     """Loads that differ only in their read share use the same volumes."""
     groups = {}
@@ -51,25 +56,37 @@ def run_native_loads(arguments: argparse.Namespace, cpu_plan: CpuPlan, loads: Se
     """`keel bench` checks every byte that it reads. cpu_plan.node_count counts shards."""
     with harness.run_cluster(arguments.keel, cpu_plan, profile=profile,
                              cores_per_node=cores_per_node) as directory:
-        run_keel(arguments, directory, "dev", "kill", "agent", f"--directory={directory}")
+        stop_agent(arguments, directory)
         scenario = directory / "scenario.toml"
+        stripe_count = cpu_plan.node_count // cores_per_node
         scenario.write_text(
-            harness.format_toml(build_scenario(loads, cpu_plan.node_count, arguments.seconds)))
+            harness.format_toml(build_scenario(loads, stripe_count, arguments.seconds)))
         report = harness.run_bench(arguments, directory, cpu_plan, scenario)
-    return {phase["name"]: Result(phase["total"]["iops"], phase["total"]["latency"]["p50_us"])
+    return {phase["name"]: Result(phase["total"]["iops"], phase["total"]["latency"]["p50_us"],
+                                  client_core_count=report["worker_count"])
             for phase in report["phases"]}
 
 
-def run_nbd_loads(arguments: argparse.Namespace, cpu_plan: CpuPlan, loads: Sequence[Load],
-                  volume_count: int) -> dict[str, Result]:
+def get_fio_engine_path(arguments: argparse.Namespace) -> Path:
+    return Path(arguments.keel).resolve().parent.parent / "lib/libfio_keel.so"
+
+
+def run_fio_loads(arguments: argparse.Namespace, cpu_plan: CpuPlan, loads: Sequence[Load],
+                  volume_count: int = 1, is_native: bool = False) -> dict[str, Result]:
+    """Runs the jobs that the peers get, through NBD or the native API."""
     client_cpus = cpu_plan.workers or cpu_plan.cluster
+    names = [f"volume-{index}" for index in range(volume_count)]
     with harness.run_cluster(arguments.keel, cpu_plan, profile="none") as directory:
-        volumes = []
-        for index in range(volume_count):
-            run_keel(arguments, directory, "volume", "create", f"volume-{index}",
+        for name in names:
+            run_keel(arguments, directory, "volume", "create", name,
                      f"--size={fio_runner.WORKING_SET_BYTES}B", f"--stripes={cpu_plan.node_count}",
                      f"--limit-iops={LIMIT_IOPS}", f"--limit-bandwidth={LIMIT_BANDWIDTH}")
-            volumes.append(run_keel(arguments, directory, "volume", "attach", f"volume-{index}"))
+        if is_native:
+            stop_agent(arguments, directory)
+            volumes = [shlex.join([f"ioengine={get_fio_engine_path(arguments)}", f"volume={name}",
+                                   f"keel_config={directory}/client.toml"]) for name in names]
+        else:
+            volumes = [run_keel(arguments, directory, "volume", "attach", name) for name in names]
         fio_runner.prefill_volumes(volumes, client_cpus)
         return {load.name: fio_runner.run_load(load, volumes, client_cpus, arguments.seconds)
                 for load in loads}

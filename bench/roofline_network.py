@@ -1,31 +1,131 @@
 """The cases of bench/roofline that the network and the CPU limit."""
 
 import argparse
-from collections.abc import Callable, Iterable, Iterator
+import dataclasses
+import sys
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
+import harness
 import keel_runner
 import peer_runner
-from fio_runner import Load
-from harness import Figure
+import roofline_limits
+from fio_runner import Load, Result
+from harness import CpuPlan, Figure
 
 NODE_COUNT = 4
+SMALL_NODE_COUNT = 3
 CLIENT_COUNT = 4
+OPERATIONS = {"read": 1.0, "write": 0.0}
 READ_SHARES = {"read": 1.0, "mixed": 0.7, "write": 0.0}
+
+
+def run_peers(arguments: argparse.Namespace, cpu_plan: CpuPlan, loads: Sequence[Load],
+              volume_count: int = 1) -> Iterator[tuple[str, str, Result]]:
+    """Yields the name of the peer, the name of the load, and its result."""
+    for peer in arguments.peers:
+        results = peer_runner.run_loads(peer, cpu_plan, loads, volume_count, arguments.seconds)
+        yield from ((peer.name, name, result) for name, result in results.items())
 
 
 def measure_peak(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(name, share, 128, CLIENT_COUNT) for name, share in READ_SHARES.items()]
     plan = keel_runner.plan_native_cpus(arguments.cpus, NODE_COUNT, CLIENT_COUNT)
+    probe = roofline_limits.get_probe_report(arguments)
     keel = keel_runner.run_native_loads(arguments, plan, loads)
     for name, result in keel.items():
+        roofline_iops = NODE_COUNT * roofline_limits.compute_storage_iops(probe, READ_SHARES[name])
         yield Figure("peak", f"{name}: IOPS per storage core", result.iops / NODE_COUNT)
-    for peer in arguments.peers:
-        results = peer_runner.run_loads(peer, plan, loads, CLIENT_COUNT, arguments.seconds)
-        for name, result in results.items():
-            yield Figure("peak", f"{name}: {peer.name}'s IOPS per storage core",
+        yield Figure("peak", f"{name}: Keel / roofline", result.iops / roofline_iops)
+    if keel_runner.get_fio_engine_path(arguments).is_file():
+        for name, result in keel_runner.run_fio_loads(arguments, plan, loads, CLIENT_COUNT,
+                                                      is_native=True).items():
+            yield Figure("peak", f"{name}: IOPS per storage core with fio",
                          result.iops / NODE_COUNT)
-            yield Figure("peak", f"{name}: Keel / {peer.name}", keel[name].iops / result.iops,
-                         minimum=5)
+    for peer, name, result in run_peers(arguments, plan, loads, CLIENT_COUNT):
+        ratio = keel[name].iops / result.iops
+        yield Figure("peak", f"{name}: IOPS per storage core of {peer}", result.iops / NODE_COUNT)
+        yield Figure("peak", f"{name}: Keel / {peer}", ratio, minimum=5)
+        yield Figure("peak", f"{name}: Keel / {peer}, counting client cores",
+                     ratio * (NODE_COUNT + result.client_core_count)
+                     / (NODE_COUNT + keel[name].client_core_count), minimum=3)
 
 
-CASES: dict[str, Callable[[argparse.Namespace], Iterable[Figure]]] = {"peak": measure_peak}
+def measure_latency(arguments: argparse.Namespace) -> Iterator[Figure]:
+    loads = [Load(name, share, 1) for name, share in OPERATIONS.items()]
+    plan = keel_runner.plan_native_cpus(arguments.cpus, NODE_COUNT, 1)
+    probe = roofline_limits.get_probe_report(arguments)
+    for name, result in keel_runner.run_native_loads(arguments, plan, loads).items():
+        yield Figure("latency", f"{name}: p50, us", result.p50_us)
+        yield Figure("latency", f"{name}: p50 / bare TCP round trip",
+                     result.p50_us / probe[name]["single"]["round_trip_us"], maximum=2)
+    for peer, name, result in run_peers(arguments, plan, loads):
+        yield Figure("latency", f"{name}: p50 of {peer}, us", result.p50_us)
+
+
+def measure_volume(arguments: argparse.Namespace) -> Iterator[Figure]:
+    loads = [Load(name, share, 256) for name, share in READ_SHARES.items()]
+    plan = keel_runner.plan_native_cpus(arguments.cpus, NODE_COUNT, 1)
+    for profile in ("none", "nvme"):
+        for name, result in keel_runner.run_native_loads(arguments, plan, loads, profile).items():
+            yield Figure("volume", f"{name}, profile {profile}: IOPS", result.iops, minimum=400e3)
+
+
+def measure_scaling(arguments: argparse.Namespace) -> Iterator[Figure]:
+    """Each storage core adds a volume and a client core."""
+    iops = {}
+    for core_count in (1, 2, 4):
+        shard_count = SMALL_NODE_COUNT * core_count
+        plan = keel_runner.plan_native_cpus(arguments.cpus, shard_count, shard_count)
+        if not plan.workers:
+            print(f"skipping {core_count} cores per node", file=sys.stderr)
+            return
+        iops[core_count] = keel_runner.run_native_loads(
+            arguments, plan, [Load("mixed", READ_SHARES["mixed"], 128, shard_count)],
+            cores_per_node=core_count)["mixed"].iops
+        yield Figure("scaling", f"cores per node {core_count}: IOPS", iops[core_count])
+        if core_count > 1:
+            yield Figure("scaling", f"cores per node {core_count}: share of linear",
+                         iops[core_count] / core_count / iops[1], minimum=0.9)
+
+
+def plan_nbd_cpus(cpus: list[int]) -> tuple[CpuPlan, CpuPlan]:
+    """Returns Keel's plan and the peers', which also get the agent's core for storage."""
+    plan = harness.plan_cpus(cpus, SMALL_NODE_COUNT, CLIENT_COUNT)
+    return plan, dataclasses.replace(plan, node_count=plan.node_count + 1, agent_core_count=0)
+
+
+def measure_nbd(arguments: argparse.Namespace) -> Iterator[Figure]:
+    shallow = [Load(f"{name}, depth 1", share, 1) for name, share in OPERATIONS.items()]
+    deep = [Load(f"{name}, 4 jobs", share, 64, CLIENT_COUNT) for name, share in OPERATIONS.items()]
+    deep += [Load(f"{name}, 1 MiB", share, 8, 1, 1 << 20) for name, share in OPERATIONS.items()]
+    plan, peer_plan = plan_nbd_cpus(arguments.cpus)
+    keel = keel_runner.run_fio_loads(arguments, plan, shallow + deep)
+    yield from (Figure("nbd", f"{load.name}: p50, us", keel[load.name].p50_us) for load in shallow)
+    yield from (Figure("nbd", f"{load.name}: IOPS", keel[load.name].iops) for load in deep)
+    for peer, name, result in run_peers(arguments, peer_plan, shallow + deep):
+        if any(load.name == name for load in shallow):
+            yield Figure("nbd", f"{name}: p50 of {peer}, us", result.p50_us)
+            yield Figure("nbd", f"{name}: Keel / {peer}", keel[name].p50_us / result.p50_us,
+                         maximum=1)
+        else:
+            yield Figure("nbd", f"{name}: IOPS of {peer}", result.iops)
+            yield Figure("nbd", f"{name}: Keel / {peer}", keel[name].iops / result.iops, minimum=1)
+
+
+def measure_sizes(arguments: argparse.Namespace) -> Iterator[Figure]:
+    loads = [Load(f"{name}-{size}", share, 64, 1, size)
+             for size in (512, 4 << 10, 16 << 10, 64 << 10) for name, share in OPERATIONS.items()]
+    native_plan = keel_runner.plan_native_cpus(arguments.cpus, SMALL_NODE_COUNT, 1)
+    nbd_plan, peer_plan = plan_nbd_cpus(arguments.cpus)
+    for name, result in keel_runner.run_native_loads(arguments, native_plan, loads).items():
+        yield Figure("sizes", f"{name}: IOPS, native", result.iops)
+    for name, result in keel_runner.run_fio_loads(arguments, nbd_plan, loads).items():
+        yield Figure("sizes", f"{name}: IOPS, NBD", result.iops)
+    for peer, name, result in run_peers(arguments, peer_plan, loads):
+        yield Figure("sizes", f"{name}: IOPS of {peer}", result.iops)
+
+
+CASES: dict[str, Callable[[argparse.Namespace], Iterable[Figure]]] = {
+    "limits": roofline_limits.measure_limits, "peak": measure_peak, "latency": measure_latency,
+    "volume": measure_volume, "scaling": measure_scaling, "nbd": measure_nbd,
+    "sizes": measure_sizes}
