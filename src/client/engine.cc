@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/step_rotation.h"
 #include "client/volume.h"
 
 namespace keel::client {
@@ -26,10 +27,17 @@ class PollingEngine final : public Engine {
   // on in the next poll, so with a time that was read after it, even if the process was paused.
   bool poll(TimePoint now) override {
     context_.timers.set_time(now);
-    bool has_worked = issue_slices(now);
+    const bool is_protecting = now < protection_end_;
+    bool has_worked = issue_slices(now, is_protecting ? qos::Phase::kShifted : qos::Phase::kWeight);
     has_worked |= run_holders();
-    has_worked |= context_.connections.flush(now);
-    has_worked |= context_.connections.receive(now);
+    has_worked |= context_.connections.flush_priority(now) > 0;
+    if (is_protecting) {
+      has_worked |= run_bulk_step(now);
+    } else {
+      has_worked |= context_.connections.flush(now);
+      has_worked |= context_.connections.receive(now);
+    }
+    has_worked |= context_.connections.receive_priority(now) > 0;
     has_worked |= context_.timers.run_due_timers(kTimersPerPollMax);
     return has_worked;
   }
@@ -44,14 +52,30 @@ class PollingEngine final : public Engine {
   }
 
  private:
-  bool issue_slices(TimePoint now) {
+  // Output that is due goes first: a priority request would wait behind it in its connection.
+  bool run_bulk_step(TimePoint now) {
+    transport::ConnectionSet& connections = context_.connections;
+    has_skipped_step_ = connections.has_priority_input() && !has_skipped_step_;
+    if (has_skipped_step_) return false;
+    const auto issue = [&] {
+      const bool has_issued = issue_slices(now, qos::Phase::kWeight);
+      return run_holders() || has_issued;
+    };
+    return connections.flush_step(now, /*is_idle=*/false) ||
+           steps_.run_next_step(issue, [&] { return connections.receive_step(now); }) ||
+           connections.flush_step(now, /*is_idle=*/true);
+  }
+
+  bool issue_slices(TimePoint now, qos::Phase last_phase) {
     while (!context_.woken_pipelines.empty())
       take_front(context_.woken_pipelines).schedule_next_slice();
     Duration cost{};
     while (cost < kIssueCostPerPollMax) {
-      auto* const pipeline = static_cast<RequestPipeline*>(context_.scheduler.dispatch(now));
+      auto* const pipeline =
+          static_cast<RequestPipeline*>(context_.scheduler.dispatch(now, last_phase));
       if (pipeline == nullptr) break;
       cost += pipeline->cost;
+      if (pipeline->has_priority) protection_end_ = now + qos::PriorityMeter::kProtectionTime;
       pipeline->issue_slice();
     }
     return cost > Duration{};
@@ -66,6 +90,9 @@ class PollingEngine final : public Engine {
   }
 
   EngineContext context_;
+  TimePoint protection_end_;
+  StepRotation steps_;
+  bool has_skipped_step_ = false;
 };
 
 }  // namespace

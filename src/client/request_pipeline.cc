@@ -75,6 +75,7 @@ RequestPipeline::~RequestPipeline() {
 }
 
 void RequestPipeline::set_settings(const qos::Settings& settings) {
+  priority_meter_.set_settings(settings);
   for (qos::CapGate* gate : {&submission_gate_, &completion_gate_}) {
     gate->set_settings(options_.skips_pacing ? qos::Settings{} : settings);
   }
@@ -185,6 +186,8 @@ void RequestPipeline::schedule_next_slice() {
   const bool is_write = queued_.front().request.operation == Operation::kWrite;
   block_count = std::max<std::uint32_t>(1, divide_rounding_up(slice.transfer_bytes, kBlockBytes));
   cost = kSliceCost + block_count * (is_write ? kWriteBlockCost : kReadBlockCost);
+  has_priority = priority_meter_.record_request(block_count, now) &&
+                 !priority_meter_.is_backlogged(request_count_);
   is_scheduled_ = true;
   context_.scheduler.enqueue(flow_, *this, now);
 }
@@ -203,6 +206,7 @@ void RequestPipeline::issue_slice() {
     Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
+    piece.has_priority = has_priority;
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);

@@ -6,6 +6,7 @@
 #include "client/engine_context.h"
 #include "client/overlap_tracker.h"
 #include "qos/cap_gate.h"
+#include "qos/priority_meter.h"
 
 namespace keel::client {
 
@@ -76,6 +77,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::CapGate submission_gate_;
   Timer submission_timer_;
   qos::Flow flow_;
+  qos::PriorityMeter priority_meter_;
   bool is_scheduled_ = false;
   bool are_writes_blocked_ = false;
 

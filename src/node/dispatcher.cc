@@ -7,19 +7,36 @@ namespace {
 
 // Bounds an iteration whose tasks finish at once, and so never fill the device queue.
 constexpr unsigned kTasksPerPollMax = 64;
+constexpr unsigned kTasksPerStepMax = 16;
 
 }  // namespace
 
 void Dispatcher::enqueue(qos::Flow& flow, Task& task) {
   task.flow_ = &flow;
-  scheduler_.enqueue(flow, task, timers_.get_time());
+  const bool is_first = flow.is_empty();
+  const TimePoint now = timers_.get_time();
+  scheduler_.enqueue(flow, task, now);
+  if (!task.has_priority) return;
+  priority_time_ = now;
+  if (is_first && device_queue_.has_priority_room() && !store_.is_waiting_for_growth() &&
+      scheduler_.dispatch_reserved(flow, now)) {
+    start_task(task, /*uses_priority_room=*/true);
+  }
+}
+
+void Dispatcher::start_task(Task& task, bool uses_priority_room) {
+  task.flow_ = nullptr;
+  task.is_outstanding_ = true;
+  task.uses_priority_room_ = uses_priority_room;
+  device_queue_.add(task.cost, uses_priority_room);
+  task.run();
 }
 
 void Dispatcher::release(Task& task) {
   if (task.flow_ != nullptr) {
     scheduler_.cancel(*std::exchange(task.flow_, nullptr), task, timers_.get_time());
   } else if (std::exchange(task.is_outstanding_, false)) {
-    device_queue_.remove(task.cost);
+    device_queue_.remove(task.cost, task.uses_priority_room_);
   }
 }
 
@@ -36,8 +53,9 @@ bool Dispatcher::has_durable_waiter() const {
 // A refused write costs its volume a view change, so tasks wait until growth succeeds or fails.
 std::optional<qos::Phase> Dispatcher::get_last_phase() const {
   if (store_.is_waiting_for_growth()) return std::nullopt;
-  return device_queue_.get_last_phase(batching_policy_.may_batch(timers_.get_time()),
-                                      get_media_cost());
+  using enum qos::DeviceQueue::Depth;
+  const auto bulk_depth = batching_policy_.may_batch(timers_.get_time()) ? kBatching : kNormal;
+  return device_queue_.get_last_phase(is_protecting() ? kShort : bulk_depth, get_media_cost());
 }
 
 Duration Dispatcher::get_media_cost() const {
@@ -55,16 +73,14 @@ bool Dispatcher::complete_commits() {
 }
 
 bool Dispatcher::run_tasks() {
+  const unsigned task_count_max = is_protecting() ? kTasksPerStepMax : kTasksPerPollMax;
   unsigned task_count = 0;
-  for (; task_count < kTasksPerPollMax; ++task_count) {
+  for (; task_count < task_count_max; ++task_count) {
     const auto last_phase = get_last_phase();
     if (!last_phase) break;
     auto* const task = static_cast<Task*>(scheduler_.dispatch(timers_.get_time(), *last_phase));
     if (task == nullptr) break;
-    task->flow_ = nullptr;
-    task->is_outstanding_ = true;
-    device_queue_.add(task->cost);
-    task->run();
+    start_task(*task, /*uses_priority_room=*/false);
   }
   return task_count > 0;
 }

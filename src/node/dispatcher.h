@@ -4,6 +4,7 @@
 #include "base/timer_queue.h"
 #include "node/batching_policy.h"
 #include "qos/device_queue.h"
+#include "qos/priority_meter.h"
 #include "qos/scheduler.h"
 #include "store/store.h"
 
@@ -22,6 +23,7 @@ class Task : public qos::ScheduledRequest {
 
   qos::Flow* flow_ = nullptr;  // While the task is queued.
   bool is_outstanding_ = false;
+  bool uses_priority_room_ = false;
 };
 
 class CommitWaiter : public ListNode<CommitWaiter> {
@@ -45,7 +47,8 @@ class Dispatcher {
   qos::Scheduler& get_scheduler() { return scheduler_; }
   BatchingPolicy& get_batching_policy() { return batching_policy_; }
 
-  // `flow` must outlive the task's time in the queue.
+  // `flow` must outlive the task's time in the queue. A task with priority may run, and be
+  // destroyed, before this returns.
   void enqueue(qos::Flow& flow, Task& task);
   // Withdraws a queued task, or returns the cost of one that has run. Otherwise does nothing.
   void release(Task& task);
@@ -58,8 +61,15 @@ class Dispatcher {
   bool run_tasks();
 
   TimePoint get_next_deadline() const;
+  // Returns when a task with priority last arrived.
+  TimePoint get_priority_time() const { return priority_time_; }
+  // Whether bulk work must run in short steps.
+  bool is_protecting() const {
+    return timers_.get_time() < priority_time_ + qos::PriorityMeter::kProtectionTime;
+  }
 
  private:
+  void start_task(Task& task, bool uses_priority_room);
   bool has_durable_waiter() const;
   std::optional<qos::Phase> get_last_phase() const;
   Duration get_media_cost() const;
@@ -70,6 +80,7 @@ class Dispatcher {
   qos::Scheduler scheduler_;
   qos::DeviceQueue device_queue_;
   BatchingPolicy batching_policy_;
+  TimePoint priority_time_ = kImmediately - qos::PriorityMeter::kProtectionTime;
   IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.
 };
 

@@ -5,6 +5,7 @@
 
 #include "node/corrupt_blocks.h"
 #include "node/dispatcher.h"
+#include "qos/priority_meter.h"
 #include "replication/member.h"
 
 namespace keel::node {
@@ -14,6 +15,7 @@ struct QueuedRequest : ListNode<QueuedRequest> {};
 // One volume's scheduler flow, which all its members on this shard share.
 struct HostedVolume : ListNode<HostedVolume> {
   qos::Flow flow;
+  qos::PriorityMeter priority_meter;
   // From the newest capability.
   VolumeId volume_id{};
   Revision issued_revision{};
@@ -22,8 +24,7 @@ struct HostedVolume : ListNode<HostedVolume> {
   std::uint32_t stripe_count = 1;
   // The replicas, and the witnesses that are in a pair. Each has a base share.
   std::uint32_t serving_member_count = 0;
-  TimePoint weight_dispatch_time;  // The last time that it was served beyond its reservation.
-  qos::ServiceCounters counters;   // The holder's latest.
+  qos::ServiceCounters counters;  // The holder's latest.
   BatchingPolicy::VolumeState batching_state;
 };
 

@@ -51,6 +51,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   if (capability.issued_revision >= volume.issued_revision) {
     volume.issued_revision = capability.issued_revision;
     volume.settings = capability.qos;
+    volume.priority_meter.set_settings(capability.qos);
     volume.stripe_count = capability.stripe_count;
     scheduler_.set_algorithm(capability.qos.algorithm);
     update_policy(volume);

@@ -52,8 +52,15 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   is_replicated = header_.type == MessageType::kAppend;
   enqueue_time_ = get_context().timers.get_time();
   get_member().queued_requests.push_back(*this);
-  session_->add_queued_blocks(block_count);
+  if (header_.type == MessageType::kRead || header_.type == MessageType::kAppend) grant_priority();
   get_context().dispatcher.enqueue(flow, *this);
+}
+
+// The holder's meter sees all of the volume's requests. This one bounds what a false claim gains.
+void Request::grant_priority() {
+  has_priority = header_.has_priority != 0 &&
+                 get_member().volume->priority_meter.record_request(block_count, enqueue_time_);
+  session_->connection->record_request(has_priority, enqueue_time_);
 }
 
 void Request::record_phase() {
@@ -63,19 +70,12 @@ void Request::record_phase() {
     get_context().dispatcher.get_batching_policy().record_dispatch(
         get_member().volume->batching_state, phase, get_member().unanswered_credit - credit_, now);
   }
-  TimePoint& weight_dispatch_time = get_member().volume->weight_dispatch_time;
-  if (phase == qos::Phase::kWeight) {
-    weight_dispatch_time = now;
-  } else if (is_first_part && session_->connection != nullptr &&
-             now >= weight_dispatch_time + SessionConnection::kObservationTime) {
-    session_->connection->record_well_behaved_request(now);
-  }
 }
 
 void Request::run() {
   dispatch_time_ = get_context().timers.get_time();
   record_phase();
-  leave_queue();
+  QueuedRequest::unlink();
   const wire::Result result = check_member();
   if (result != wire::Result::kOk) return finish_with_status(result);
   execute();
@@ -89,6 +89,7 @@ void Request::finish_with_status(wire::Result result) {
 void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
                      transport::Segments data) {
   session_->send_reply(header_, result, body, data, get_shard_times());
+  if (has_priority && session_->connection != nullptr) session_->connection->prioritize_output();
   release();
 }
 
@@ -98,13 +99,8 @@ wire::ShardTimes Request::get_shard_times() const {
           .media_us = to_microseconds(get_context().timers.get_time() - dispatch_time_)};
 }
 
-void Request::leave_queue() {
-  QueuedRequest::unlink();
-  session_->add_queued_blocks(-std::int64_t{block_count});
-}
-
 void Request::release() {
-  if (QueuedRequest::is_linked()) leave_queue();
+  QueuedRequest::unlink();
   get_context().dispatcher.release(*this);
   if (credit_ > 0) get_context().members.return_credit(get_member(), credit_);
   destroy();

@@ -41,9 +41,9 @@ class Request : public Task, public QueuedRequest {
 
  private:
   void run() final;
+  void grant_priority();
   void record_phase();
   wire::ShardTimes get_shard_times() const;
-  void leave_queue();
   void release();
   virtual void destroy() = 0;
 

@@ -28,7 +28,6 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
   connection->send(header, body, data);
-  if (header.phase != qos::Phase::kWeight) connection->expedite();
 }
 
 void Session::send_status(wire::FrameHeader header, wire::Result result) const {

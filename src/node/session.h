@@ -16,16 +16,7 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
 
   bool has_member() const { return member && !member->is_deleted(); }
 
-  // Counts the blocks of requests that enter the scheduler, or with a negative count, leave it.
-  void add_queued_blocks(std::int64_t block_count) {
-    queued_block_count += block_count;
-    if (connection != nullptr)
-      connection->add_queued_blocks(block_count, context.timers.get_time());
-  }
-  void close() {
-    std::exchange(connection, nullptr)
-        ->add_queued_blocks(-queued_block_count, context.timers.get_time());
-  }
+  void close() { connection = nullptr; }
 
   // Stores the member's settled_through and delta_base in `header`.
   void copy_member_state(wire::FrameHeader& header) const;
@@ -37,7 +28,6 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   void send_status(wire::FrameHeader header, wire::Result result) const;
 
   ShardContext& context;
-  std::int64_t queued_block_count = 0;
   SessionConnection* connection;  // Null once the channel has closed.
   // These are set once the capability is verified.
   std::shared_ptr<HostedMember> member;

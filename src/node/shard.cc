@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/step_rotation.h"
 #include "node/client_connection.h"
 #include "node/scrubber.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr unsigned kAcceptsPerPollMax = 2;
 constexpr unsigned kTimersPerPollMax = 16;
+// Bulk work gets a further step for each this many system calls with priority, so it cannot starve.
+constexpr unsigned kPriorityCallsPerStep = 3;
 
 constexpr qos::FlowPolicy kHandshakePolicy{
     .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
@@ -36,16 +39,16 @@ class PollingShard final : public Shard, private io::SocketObserver {
   // Replies leave before new requests are read, and the store commits the new writes as one group.
   bool poll(TimePoint now) override {
     context_.timers.set_time(now);
-    bool has_worked = context_.store.poll(now);
+    bool has_worked = context_.store.poll_requests(now);
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
     check_media(now);
     has_worked |= context_.dispatcher.complete_commits();
-    has_worked |= context_.connections.flush(now);
-    has_worked |= accept_connections();
-    has_worked |= context_.connections.receive(now);
-    has_worked |= context_.timers.run_due_timers(kTimersPerPollMax);
-    has_worked |= context_.dispatcher.run_tasks();
-    return context_.store.poll(now) || has_worked;
+    unsigned priority_call_count = context_.connections.flush_priority(now);
+    priority_call_count += context_.connections.receive_priority(now);
+    has_worked |= priority_call_count > 0;
+    has_worked |= context_.dispatcher.is_protecting() ? run_bulk_steps(priority_call_count, now)
+                                                      : run_bulk_work(now);
+    return context_.store.poll_requests(now) || has_worked;
   }
 
   TimePoint get_next_deadline() const override {
@@ -82,6 +85,43 @@ class PollingShard final : public Shard, private io::SocketObserver {
 
  private:
   void on_readable() override { is_listener_readable_ = true; }
+
+  bool run_bulk_work(TimePoint now) {
+    bool has_worked = context_.connections.flush(now);
+    has_worked |= accept_connections();
+    has_worked |= context_.connections.receive(now);
+    has_worked |= context_.timers.run_due_timers(kTimersPerPollMax);
+    has_worked |= context_.dispatcher.run_tasks();
+    // Two slices, so that a checkpoint keeps up with the writes of a long iteration.
+    has_worked |= context_.store.poll(now);
+    return context_.store.poll(now) || has_worked;
+  }
+
+  // A priority request that has just arrived reaches the device first, unless the previous
+  // iteration has postponed the steps already.
+  bool run_bulk_steps(unsigned priority_call_count, TimePoint now) {
+    const bool may_postpone = due_step_count_ == 0;
+    due_step_count_ = std::max(due_step_count_, 1U) + priority_call_count / kPriorityCallsPerStep;
+    if (may_postpone && context_.dispatcher.get_priority_time() == now) return false;
+    bool has_worked = false;
+    for (unsigned count = std::exchange(due_step_count_, 0); count > 0 && run_bulk_step(now);
+         --count) {
+      has_worked = true;
+    }
+    return has_worked;
+  }
+
+  // Output that is due goes first: a priority reply would wait behind it in its connection.
+  bool run_bulk_step(TimePoint now) {
+    if (context_.store.get_status() != store::StoreStatus::kReady) return false;
+    return context_.connections.flush_step(now, /*is_idle=*/false) ||
+           steps_.run_next_step(
+               [&] { return context_.connections.receive_step(now); },
+               [&] { return context_.dispatcher.run_tasks(); },
+               [&] { return context_.store.poll(now); }, [&] { return accept_connections(); },
+               [&] { return context_.timers.run_due_timers(kTimersPerPollMax); }) ||
+           context_.connections.flush_step(now, /*is_idle=*/true);
+  }
 
   void set_policy(qos::Flow& flow, const qos::FlowPolicy& policy) {
     context_.dispatcher.get_scheduler().set_policy(flow, policy, context_.timers.get_time());
@@ -123,6 +163,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
   std::uint64_t accepted_count_ = 0;
   std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;
+  StepRotation steps_;
+  unsigned due_step_count_ = 0;  // Postponed by the previous iteration.
   TimePoint slow_media_end_;
   Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };

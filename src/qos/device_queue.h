@@ -17,9 +17,19 @@ class DeviceQueue {
   // The longest usual time between two refills by the polling loop. The media must have this much
   // work beyond its saturation cost, or it idles. See journal/scheduler.md.
   static constexpr Duration kRefillInterval = 40us;
+  // The same for a loop that does its bulk work in steps. See journal/priority-path.md.
+  static constexpr Duration kStepRefillInterval = 10us;
+
+  enum class Depth : std::uint8_t {
+    kShort,  // Beside priority requests.
+    kNormal,
+    kBatching,  // While every volume is backlogged.
+  };
 
   explicit DeviceQueue(const CostModel& model)
-      : weight_cost_max_(model.saturation_cost + kRefillInterval),
+      : priority_cost_max_(model.saturation_cost / 2),
+        short_cost_max_(model.saturation_cost + kStepRefillInterval),
+        weight_cost_max_(model.saturation_cost + kRefillInterval),
         // The last request of the weight phase can overshoot its bound by a whole chunk.
         reserved_cost_max_(weight_cost_max_ + kRefillInterval +
                            std::max(model.get_read_cost(kChunkBlockCount),
@@ -28,21 +38,38 @@ class DeviceQueue {
 
   // Returns the least urgent phase that may be dispatched, or nothing if the queue is full.
   // `media_cost` is that of the device's actual requests, with checkpoints and fragments.
-  std::optional<Phase> get_last_phase(bool may_batch = false, Duration media_cost = {}) const {
+  std::optional<Phase> get_last_phase(Depth depth = Depth::kNormal,
+                                      Duration media_cost = {}) const {
     const Duration cost = std::max(outstanding_cost_, media_cost);
-    if (cost < weight_cost_max_ || (may_batch && cost < batching_cost_)) return Phase::kWeight;
+    if (depth == Depth::kShort) {
+      if (cost < short_cost_max_) return Phase::kWeight;
+      // Priority requests skip the scheduler's order, so they must not close the reserved phases.
+      if (outstanding_cost_ - priority_cost_ < short_cost_max_) return Phase::kShifted;
+      return std::nullopt;
+    }
+    if (cost < weight_cost_max_) return Phase::kWeight;
+    if (depth == Depth::kBatching && cost < batching_cost_) return Phase::kWeight;
     if (outstanding_cost_ < reserved_cost_max_) return Phase::kShifted;
     return std::nullopt;
   }
 
-  void add(Duration cost) { outstanding_cost_ += cost; }
-  void remove(Duration cost) { outstanding_cost_ -= cost; }
+  // Whether a priority request may start at once, whatever else is outstanding.
+  bool has_priority_room() const { return priority_cost_ < priority_cost_max_; }
+
+  void add(Duration cost, bool uses_priority_room = false) {
+    outstanding_cost_ += cost;
+    if (uses_priority_room) priority_cost_ += cost;
+  }
+  void remove(Duration cost, bool uses_priority_room = false) { add(-cost, uses_priority_room); }
 
  private:
+  Duration priority_cost_max_;
+  Duration short_cost_max_;
   Duration weight_cost_max_;
   Duration reserved_cost_max_;
   Duration batching_cost_;
   Duration outstanding_cost_{};
+  Duration priority_cost_{};  // Part of outstanding_cost_.
 };
 
 }  // namespace keel::qos

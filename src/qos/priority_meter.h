@@ -26,6 +26,11 @@ class PriorityMeter {
 
   bool has_credit(TimePoint now) const { return tag_.has_rate() && tag_.get_time() <= now; }
 
+  // A volume with this many incomplete requests offers more than it gets, however low its rate is.
+  bool is_backlogged(std::uint32_t request_count) const {
+    return request_count > kBacklogRequestCountMin && tag_.get_duration(request_count) > kBurstMin;
+  }
+
   // Returns whether the request has priority.
   bool record_request(std::uint32_t block_count, TimePoint now) {
     const bool has_priority = has_credit(now) && block_count <= kBlockCountMax;
@@ -39,6 +44,7 @@ class PriorityMeter {
  private:
   static constexpr double kRateFactor = 2;
   static constexpr std::uint64_t kBurstRequestCount = 8;
+  static constexpr std::uint32_t kBacklogRequestCountMin = 24;
   static constexpr Duration kBurstMin = 2ms;
   static constexpr Duration kDebtMax = 200ms;
 

@@ -149,6 +149,15 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
   return dispatch_first_request(weight_heap_.get_first(), Phase::kWeight, now);
 }
 
+bool Scheduler::dispatch_reserved(Flow& flow, TimePoint now) {
+  const auto is_due = [now](const RateTag& tag) { return tag.has_rate() && tag.get_time() <= now; };
+  const bool is_base = is_due(flow.base_tag_);
+  const bool is_shifted = is_due(flow.shifted_tag_) && !flow.restriction_.is_demoted;
+  if ((!is_base && !is_shifted) || get_limit_time(flow) > now) return false;
+  dispatch_first_request(flow, is_base ? Phase::kBase : Phase::kShifted, now);
+  return true;
+}
+
 TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
   TimePoint time = get_first_time(base_heap_);
   if (last_phase >= Phase::kShifted) {
@@ -231,6 +240,15 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   return &request;
 }
 
+// Returns when the limits of `flow` allow its first request.
+TimePoint Scheduler::get_limit_time(const Flow& flow) {
+  TimePoint time = flow.byte_limit_tag_.get_time();
+  if (flow.restriction_.is_confined) time = std::max(time, flow.meter_.get_share_release_time());
+  if (flow.requests_.front().is_first_part)
+    time = std::max(time, flow.request_limit_tag_.get_time());
+  return time;
+}
+
 // Puts `flow` at the positions of its first request in all heaps.
 //
 // In the reserved phases, its position is no earlier than `earliest_time`. That is `now` for a flow
@@ -248,13 +266,7 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
     return;
   }
 
-  TimePoint limit_time = flow.byte_limit_tag_.get_time();
-  if (flow.restriction_.is_confined) {
-    limit_time = std::max(limit_time, flow.meter_.get_share_release_time());
-  }
-  if (flow.requests_.front().is_first_part) {
-    limit_time = std::max(limit_time, flow.request_limit_tag_.get_time());
-  }
+  const TimePoint limit_time = get_limit_time(flow);
   if (limit_time > now) earliest_time = limit_time;
   const TimePoint weight_time = std::max(limit_time, flow.pause_end_);
   if (weight_time <= now) {

@@ -39,6 +39,7 @@ struct ScheduledRequest : ListNode<Flow> {
   bool is_first_part = true;
   bool has_whole_blocks = false;  // Whether limit_bytes_per_second counts all of block_count.
   bool is_replicated = false;     // Whether a second shard serves the same request.
+  bool has_priority = false;      // See PriorityMeter.
   // The volume's counters at submission. A flow that this scheduler alone serves leaves them zero.
   ServiceCounters counters;
   Phase phase = Phase::kWeight;     // Set by dispatch.
@@ -108,6 +109,9 @@ class Scheduler {
 
   // Removes and returns the next request that is eligible in a phase up to `last_phase`, or null.
   ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
+  // Dispatches the first request of `flow` ahead of its turn, if it is due in a reserved phase.
+  [[nodiscard]] bool dispatch_reserved(Flow& flow, TimePoint now);
+
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
   TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;
   // Returns the queued blocks that wait for other flows, and not for a limit of their own.
@@ -119,6 +123,7 @@ class Scheduler {
   std::uint64_t get_weight_credit(const Flow& flow) const;
   void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
+  static TimePoint get_limit_time(const Flow& flow);
   void schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now);
   void schedule_by_weight(Flow& flow);
   void add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const;

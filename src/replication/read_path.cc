@@ -53,7 +53,9 @@ bool ReadPath::start_next() {
     free_ids_.push_back(in_flight_.size());
     in_flight_.push_back(nullptr);
   }
-  wire::FrameHeader header{.flags = operation.take_cap_flags(), .request_id = free_ids_.back()};
+  wire::FrameHeader header{.flags = operation.take_cap_flags(),
+                           .request_id = free_ids_.back(),
+                           .has_priority = operation.has_priority};
   free_ids_.pop_back();
   in_flight_[header.request_id] = &operation;
   operation.send_time = group_.get_time();

@@ -35,6 +35,7 @@ class StripeOperation : public ListNode<StripeOperation> {
   Kind kind = Kind::kRead;
   // wire::kFlagFirstPart and wire::kFlagWholeBlocks, until the operation is first sent.
   std::uint8_t cap_flags = 0;
+  bool has_priority = false;  // See qos::PriorityMeter.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;
   // The range of any kind of operation, and the data of a write. The holder sets the sequence.

@@ -56,7 +56,10 @@ bool WritePath::start_next() {
   unsettled_block_count_ += extent.get_data_block_count();
   const std::uint8_t flags = operation.take_cap_flags();
   for (const std::uint32_t slot : slots) {
-    group_.send_write(group_.get_link(slot), {.type = wire::MessageType::kAppend, .flags = flags},
+    group_.send_write(group_.get_link(slot),
+                      {.type = wire::MessageType::kAppend,
+                       .flags = flags,
+                       .has_priority = operation.has_priority},
                       operation.write, previous_sequence);
   }
   return true;

@@ -81,16 +81,9 @@ class DeviceStore final : public Store {
   }
   CommitIndex get_durable_index() const override { return store_.log_writer.get_durable_index(); }
 
-  bool poll(TimePoint now) override {
-    if (has_failed()) return false;
-    try {
-      const bool has_worked = poll_components(now);
-      store_.io_queue.stamp_requests(now);
-      return has_worked;
-    } catch (const Failure& failure) {
-      store_.failure_latch.report(failure);
-      return true;
-    }
+  bool poll(TimePoint now) override { return try_poll(now, /*includes_background=*/true); }
+  bool poll_requests(TimePoint now) override {
+    return try_poll(now, /*includes_background=*/false);
   }
 
   TimePoint get_next_deadline() const override {
@@ -110,7 +103,19 @@ class DeviceStore final : public Store {
     if (store_.member_context.changes.has_member_change) checkpointer_.schedule();
   }
 
-  bool poll_components(TimePoint now) {
+  bool try_poll(TimePoint now, bool includes_background) {
+    if (has_failed()) return false;
+    try {
+      const bool has_worked = poll_components(now, includes_background);
+      store_.io_queue.stamp_requests(now);
+      return has_worked;
+    } catch (const Failure& failure) {
+      store_.failure_latch.report(failure);
+      return true;
+    }
+  }
+
+  bool poll_components(TimePoint now, bool includes_background) {
     const bool is_resized = store_.io_queue.update_size();
     const bool has_completion = store_.io_queue.take_completion_flag();
     if (has_completion) store_.reader.check_waiting_jobs();
@@ -128,7 +133,7 @@ class DeviceStore final : public Store {
     if (has_worked) store_.runner.wake();
     if (has_failed()) return true;
 
-    has_worked |= poll_background(now);
+    if (includes_background) has_worked |= poll_background(now);
     if (is_open_) store_.allocator.grow_device();
     return has_worked;
   }

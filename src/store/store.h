@@ -95,6 +95,9 @@ class Store : public io::Poller {
   // group. Mutations that nobody commits cause no device write until memory runs short.
   virtual CommitIndex request_commit() = 0;
   virtual CommitIndex get_durable_index() const = 0;
+
+  // Like poll(), but advances only reads and commits, and no checkpoint.
+  virtual bool poll_requests(TimePoint now) = 0;
 };
 
 // Starts recovery or formatting, which poll() carries out. `device` must be destroyed before the

@@ -65,6 +65,15 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   used_credit_ += header.credit;
   connection_->record_request(header.credit);
   connection_->send(header, body, {&data, 1});
+  if (header.has_priority != 0) connection_->prioritize_output();
+  if (header.type == wire::MessageType::kRead || header.type == wire::MessageType::kAppend) {
+    set_priority(header.has_priority != 0);
+  }
+}
+
+void Channel::set_priority(bool has_priority) {
+  if (std::exchange(has_priority_, has_priority) == has_priority) return;
+  connection_->add_priority_channels(has_priority ? 1 : -1);
 }
 
 bool Channel::handle_reply(const wire::Frame& frame) {
@@ -72,6 +81,7 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   if (header.credit > used_credit_) return false;
   used_credit_ -= header.credit;
   connection_->record_reply(header.credit);
+  if (used_credit_ == 0) set_priority(false);
   credit_window_ = std::clamp<std::uint32_t>(header.credit_window, wire::kCreditWindowMin,
                                              wire::kCreditWindowMax);
 
@@ -106,6 +116,7 @@ void Channel::reset() {
   open_timer_.cancel();
   if (id_ != 0) connection_->unregister_channel(std::exchange(id_, 0));
   connection_->record_reply(std::exchange(used_credit_, 0));
+  set_priority(false);
   is_open_ = false;
 }
 

@@ -70,6 +70,7 @@ class Channel : public ListNode<Channel> {
   bool handle_reply(const wire::Frame& frame);
   void handle_disconnect();
   void reset();
+  void set_priority(bool has_priority);
 
   ConnectionPool& pool_;
   ChannelObserver& observer_;
@@ -79,6 +80,7 @@ class Channel : public ListNode<Channel> {
   std::uint32_t credit_window_ = wire::kCreditWindowMin;
   bool is_open_ = false;
   bool is_refused_ = false;
+  bool has_priority_ = false;  // Whether the last read or write had it, until all are answered.
   ChannelTarget target_;
   Backoff open_backoff_{10ms, 1s};
   Timer open_timer_;

@@ -11,7 +11,11 @@ namespace {
 // These bound the time of one system call and of its frames' handlers.
 constexpr std::size_t kReceiveBytesMax = 128 << 10;
 constexpr std::size_t kSendBytesMax = 4 * OutputBatch::kPacketBytes;
-constexpr unsigned kSendsPerFlushMax = 16;
+constexpr unsigned kConnectionsPerCallMax = 16;
+
+// The input of one step, and the CPU time of a system call as the bytes that take as long.
+constexpr std::size_t kStepReceiveBytes = 68 << 10;
+constexpr std::size_t kReceiveCostBytes = 24 << 10;
 
 constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
 
@@ -46,6 +50,7 @@ void Connection::disconnect() {
   partial_frame_.clear();
   output_.clear();
   sent_bytes_ = 0;
+  priority_bytes_ = 0;
   batch_ = {};
   is_socket_full_ = false;
   is_receiving_ = true;
@@ -71,42 +76,49 @@ void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> bod
   batch_.add_frame(set_.time_);
   if (!is_batchable(header.type)) batch_.expedite();
   set_.is_busy_ = true;
-  if (!is_socket_full_) link_once(set_.unflushed_, *this);
+  request_flush();
   update_read_interest();
 }
 
-void Connection::expedite() {
-  if (get_unsent_bytes() > 0) batch_.expedite();
+void Connection::prioritize_output() {
+  priority_bytes_ = get_unsent_bytes();
+  if (priority_bytes_ == 0) return;
+  batch_.expedite();
+  ListNode<UnflushedTag>::unlink();
+  request_flush();
 }
 
-void Connection::set_backlogged(bool is_backlogged) {
-  if (std::exchange(is_backlogged_, is_backlogged) && !is_backlogged) {
-    set_.readable_.expedite(*this);
-  }
+void Connection::request_flush() {
+  if (is_socket_full_ || get_unsent_bytes() == 0) return;
+  link_once(priority_bytes_ > 0 ? set_.priority_unflushed_ : set_.unflushed_, *this);
 }
 
-void Connection::on_readable() { set_.readable_.add(*this, !is_backlogged_); }
+void Connection::on_readable() {
+  if (!expects_priority_input(set_.time_)) return link_once(set_.readable_, *this);
+  // It may be waiting among the others.
+  if (!std::exchange(has_priority_input_, true)) ListNode<ReadableTag>::unlink();
+  link_once(set_.priority_readable_, *this);
+}
 
 void Connection::on_writable() {
   is_socket_full_ = false;
-  if (get_unsent_bytes() > 0) link_once(set_.unflushed_, *this);
+  request_flush();
 }
 
-void Connection::receive(MutableBytes scratch) {
+std::size_t Connection::receive(std::size_t byte_count_max) {
+  has_priority_input_ = false;
+  const MutableBytes scratch{set_.scratch_.get(), kScratchBytes};
   const std::size_t partial_bytes = partial_frame_.size();
-  const io::TransferResult result =
-      socket_->receive(scratch.subspan(partial_bytes, kReceiveBytesMax));
+  io::TransferResult result = socket_->receive(scratch.subspan(partial_bytes, byte_count_max));
   if (result.byte_count > 0) {
     on_receive();
     std::ranges::copy(partial_frame_, scratch.begin());
     Bytes input = scratch.first(partial_bytes + result.byte_count);
-    if (!handle_frames(input)) return disconnect();
+    result.is_closed |= !handle_frames(input);
     partial_frame_.assign(input.begin(), input.end());
   }
-  if (result.is_closed) return disconnect();
-  // A queue must wait in the scheduler, which orders it. In the socket it would delay the other
-  // volumes of this connection.
-  if (result.byte_count == kReceiveBytesMax && is_receiving_) set_.readable_.add(*this, true);
+  if (result.is_closed) disconnect();
+  return result.byte_count;
 }
 
 bool Connection::handle_frames(Bytes& input) {
@@ -133,10 +145,12 @@ std::size_t Connection::get_due_bytes() const {
   return batch_.get_due_bytes(get_unsent_bytes(), set_.time_);
 }
 
-void Connection::flush() {
-  const Bytes slice = Bytes{output_}.subspan(sent_bytes_, std::min(get_due_bytes(), kSendBytesMax));
+void Connection::flush(std::size_t byte_count_max) {
+  const Bytes slice =
+      Bytes{output_}.subspan(sent_bytes_, std::min(get_due_bytes(), byte_count_max));
   const io::TransferResult result = socket_->send(slice);
   if (result.is_closed) return disconnect();
+  priority_bytes_ -= std::min(priority_bytes_, result.byte_count);
   sent_bytes_ += result.byte_count;
   is_socket_full_ = result.byte_count < slice.size();
   batch_.record_send(get_unsent_bytes(), set_.time_);
@@ -144,7 +158,7 @@ void Connection::flush() {
   if (2 * sent_bytes_ >= output_.size()) {
     output_.erase(output_.begin(), output_.begin() + std::exchange(sent_bytes_, 0));
   }
-  if (!output_.empty() && !is_socket_full_) link_once(set_.unflushed_, *this);
+  request_flush();
   update_read_interest();
 }
 
@@ -158,31 +172,61 @@ void Connection::update_read_interest() {
 ConnectionSet::ConnectionSet()
     : scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
 
-bool ConnectionSet::receive(TimePoint now) {
-  time_ = now;
-  auto batch = readable_.take_batch(now);
-  const bool has_received = !batch.empty();
-  is_busy_ |= has_received;
-  while (!batch.empty()) take_front(batch).receive({scratch_.get(), kScratchBytes});
-  return has_received;
+unsigned ConnectionSet::receive_priority(TimePoint now) {
+  return receive_from(priority_readable_, now);
 }
+
+unsigned ConnectionSet::flush_priority(TimePoint now) {
+  time_ = now;
+  return flush_due(priority_unflushed_, kConnectionsPerCallMax, kSendBytesMax, false);
+}
+
+bool ConnectionSet::receive(TimePoint now) { return receive_from(readable_, now) > 0; }
 
 bool ConnectionSet::flush(TimePoint now) {
   time_ = now;
   const bool is_idle = !std::exchange(is_busy_, false);
-  // A disconnect may destroy any connection, so none is flushed during the search.
-  IntrusiveList<Connection, UnflushedTag> batch;
+  return flush_due(unflushed_, kConnectionsPerCallMax, kSendBytesMax, is_idle) > 0;
+}
+
+bool ConnectionSet::receive_step(TimePoint now) {
+  time_ = now;
+  std::size_t cost = 0;
+  while (cost < kStepReceiveBytes && !readable_.empty()) {
+    cost += kReceiveCostBytes + take_front(readable_).receive(kStepReceiveBytes - cost);
+  }
+  return cost > 0;
+}
+
+bool ConnectionSet::flush_step(TimePoint now, bool is_idle) {
+  time_ = now;
+  return flush_due(unflushed_, 1, OutputBatch::kPacketBytes, is_idle) > 0;
+}
+
+unsigned ConnectionSet::receive_from(ReadableList& connections, TimePoint now) {
+  time_ = now;
   unsigned count = 0;
-  for (auto next = unflushed_.begin(); next != unflushed_.end() && count < kSendsPerFlushMax;) {
+  for (; count < kConnectionsPerCallMax && !connections.empty(); ++count) {
+    is_busy_ = true;
+    take_front(connections).receive(kReceiveBytesMax);
+  }
+  return count;
+}
+
+unsigned ConnectionSet::flush_due(UnflushedList& connections, unsigned count_max,
+                                  std::size_t byte_count_max, bool is_idle) {
+  // A disconnect may destroy any connection, so none is flushed during the search.
+  UnflushedList batch;
+  unsigned count = 0;
+  for (auto next = connections.begin(); next != connections.end() && count < count_max;) {
     const auto connection = next++;
-    if (is_idle) connection->expedite();
+    if (is_idle) connection->batch_.expedite();
     if (connection->get_due_bytes() == 0) continue;
-    batch.splice(batch.end(), unflushed_, connection);
+    batch.splice(batch.end(), connections, connection);
     ++count;
   }
-  const bool has_flushed = !batch.empty();
-  while (!batch.empty()) take_front(batch).flush();
-  return has_flushed;
+  while (!batch.empty()) take_front(batch).flush(byte_count_max);
+  return count;
 }
 
 }  // namespace keel::transport

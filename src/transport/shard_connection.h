@@ -29,8 +29,13 @@ class ShardConnection final : public Connection {
 
   void record_request(std::uint32_t credit);
   void record_reply(std::uint32_t credit) { unanswered_credit_ -= credit; }
+  // Counts the channels that may be owed the reply to a priority request.
+  void add_priority_channels(int count) { priority_channel_count_ += count; }
 
  private:
+  bool expects_priority_input(TimePoint /*now*/) const override {
+    return priority_channel_count_ > 0;
+  }
   void on_receive() override { detector_.record_receive(); }
   bool on_frame(const wire::Frame& frame) override;
   void on_disconnect() override;
@@ -48,6 +53,7 @@ class ShardConnection final : public Connection {
   absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
   std::uint32_t last_channel_id_ = 0;
   std::uint64_t unanswered_credit_ = 0;
+  int priority_channel_count_ = 0;
 
   bool is_established_ = false;
   wire::Challenge challenge_{};

@@ -100,7 +100,10 @@ struct FrameHeader {
     qos::ServiceCounters counters{};  // Requests.
     ShardTimes shard_times;           // Replies. Zero unless the scheduler dispatched the request.
   };
-  std::uint16_t credit_window = 0;  // Replies only.
+  union {
+    std::uint16_t has_priority = 0;  // Requests: 1 if the holder's qos::PriorityMeter grants it.
+    std::uint16_t credit_window;     // Replies.
+  };
   // Replies only: the blocks of all volumes that compete in the shard's scheduler. It saturates.
   std::uint16_t backlog_block_count = 0;
 };

@@ -15,6 +15,7 @@ class ObservedStore final : public store::Store {
       : context_(context), host_(host), store_(std::move(store)) {}
 
   bool poll(TimePoint now) override { return store_->poll(now); }
+  bool poll_requests(TimePoint now) override { return store_->poll_requests(now); }
   TimePoint get_next_deadline() const override { return store_->get_next_deadline(); }
   store::StoreStatus get_status() const override { return store_->get_status(); }
   std::string get_error() const override { return store_->get_error(); }

@@ -5,6 +5,8 @@
 namespace keel::qos {
 namespace {
 
+using enum DeviceQueue::Depth;
+
 TEST(DeviceQueueTest, WeightPhaseLeavesHeadroomEvenAfterAWholeChunk) {
   const CostModel model{.media_write_per_block = 20us, .saturation_cost = 80us};
   const Duration chunk_cost = model.get_write_cost(kChunkBlockCount);
@@ -21,9 +23,21 @@ TEST(DeviceQueueTest, WeightPhaseLeavesHeadroomEvenAfterAWholeChunk) {
 
 TEST(DeviceQueueTest, BackgroundRequestsDisplaceOnlyTheWeightPhase) {
   const DeviceQueue queue({.saturation_cost = 80us, .batching_cost = 2ms});
-  EXPECT_EQ(queue.get_last_phase(false, 1ms), Phase::kShifted);
-  EXPECT_EQ(queue.get_last_phase(true, 1ms), Phase::kWeight);
-  EXPECT_EQ(queue.get_last_phase(true, 2ms), Phase::kShifted);
+  EXPECT_EQ(queue.get_last_phase(kNormal, 1ms), Phase::kShifted);
+  EXPECT_EQ(queue.get_last_phase(kBatching, 1ms), Phase::kWeight);
+  EXPECT_EQ(queue.get_last_phase(kBatching, 2ms), Phase::kShifted);
+}
+
+TEST(DeviceQueueTest, PriorityRoomIsBoundedAndLeavesTheReservedPhasesOpen) {
+  DeviceQueue queue({.saturation_cost = 80us});
+  queue.add(80us + DeviceQueue::kStepRefillInterval);
+  EXPECT_EQ(queue.get_last_phase(kNormal), Phase::kWeight);
+  EXPECT_EQ(queue.get_last_phase(kShort), std::nullopt);
+  EXPECT_TRUE(queue.has_priority_room());
+  queue.add(40us, /*uses_priority_room=*/true);
+  EXPECT_FALSE(queue.has_priority_room());
+  queue.remove(5us);
+  EXPECT_EQ(queue.get_last_phase(kShort), Phase::kShifted);
 }
 
 }  // namespace
