@@ -22,6 +22,10 @@ PullRequest::PullRequest(Session& session, const wire::FrameHeader& header)
   for (Transfer& transfer : transfers_) transfer.request = this;
 }
 
+PullRequest::~PullRequest() {
+  for (Transfer& transfer : transfers_) get_context().pull_pacer.release(transfer);
+}
+
 void PullRequest::start(const wire::Frame& frame) {
   // Its buffers count as credit, so a client cannot start pulls without bound.
   const std::uint32_t credit = transfers_.size() * kChunkBlockCount;
@@ -81,11 +85,19 @@ void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks, Sequence af
   Transfer& transfer = *std::ranges::find(transfers_, Transfer::State::kFree, &Transfer::state);
   transfer.state = Transfer::State::kRequested;
   transfer.blocks.assign(blocks.begin(), blocks.end());
-  send_to_source(
+  transfer.after_sequence = after_sequence;
+  if ((header_.flags & wire::kFlagUrgent) != 0) return transfer.send_request();
+  get_context().pull_pacer.enqueue(transfer, blocks.size());
+}
+
+void PullRequest::Transfer::send_request() {
+  if (request->result_) return;
+  request->send_to_source(
       {.type = MessageType::kPullBlocks,
        .credit = static_cast<std::uint8_t>(blocks.size()),
-       .request_id = static_cast<std::uint64_t>(&transfer - transfers_.data())},
-      {get_object_bytes(wire::PullBlocksRequest{after_sequence}), std::as_bytes(blocks)});
+       .request_id = static_cast<std::uint64_t>(this - request->transfers_.data())},
+      {get_object_bytes(wire::PullBlocksRequest{after_sequence}),
+       std::as_bytes(std::span{blocks})});
 }
 
 // The pull repeats the holder's header, so the source settles that far even if the holder's own
@@ -178,6 +190,7 @@ void PullRequest::Transfer::run() {
 
 void PullRequest::Transfer::on_commit() {
   request->get_context().dispatcher.release(*this);
+  request->get_context().pull_pacer.release(*this);
   state = State::kFree;
   request->request_step();
 }

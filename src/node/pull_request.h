@@ -14,6 +14,7 @@ namespace keel::node {
 class PullRequest : public Request, private transport::ChannelObserver {
  public:
   PullRequest(Session& session, const wire::FrameHeader& header);
+  ~PullRequest() override;
   void start(const wire::Frame& frame) override;
 
  protected:
@@ -45,15 +46,17 @@ class PullRequest : public Request, private transport::ChannelObserver {
 
  private:
   // One kPullBlocks, until its blocks are durable here.
-  struct Transfer final : Task, CommitWaiter {
+  struct Transfer final : PullPacer::Pull, Task, CommitWaiter {
     enum class State : std::uint8_t { kFree, kRequested, kStoring };
 
+    void send_request() override;
     void run() override;
     void on_commit() override;
 
     PullRequest* request = nullptr;
     State state = State::kFree;
     std::vector<std::uint64_t> blocks;
+    Sequence after_sequence{};
     std::vector<store::Write> writes;
   };
 

@@ -18,6 +18,11 @@ constexpr unsigned kPriorityCallsPerStep = 3;
 constexpr qos::FlowPolicy kHandshakePolicy{
     .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
 
+// A limit that equals the reservation must still leave a margin for it. Margin and credit together
+// keep every second within 1.05 times the limit.
+constexpr double kRecoveryLimitMargin = 1.02;
+constexpr Duration kRecoveryLimitCredit = 15ms;
+
 // Slow media is reported for this long after the last slow request, so that holders do not return
 // to a device that is slow for most requests.
 constexpr Duration kSlowMediaHoldTime = 1s;
@@ -70,10 +75,16 @@ class PollingShard final : public Shard, private io::SocketObserver {
   }
 
   void set_recovery_budget(const RecoveryBudget& budget) override {
+    const double reservation_iops = static_cast<double>(budget.reservation_iops);
+    const double limit_iops =
+        std::max(static_cast<double>(budget.limit_iops), kRecoveryLimitMargin * reservation_iops);
+    context_.pull_pacer.set_rate(limit_iops);
     set_policy(context_.recovery_flow,
-               {.base_iops = static_cast<double>(budget.reservation_iops),
+               {.base_iops = reservation_iops,
                 .settings = {.reservation_iops = budget.reservation_iops,
-                             .limit_bytes_per_second = budget.limit_iops * kBlockBytes}});
+                             .limit_bytes_per_second =
+                                 static_cast<std::uint64_t>(limit_iops * kBlockBytes)},
+                .limit_credit = kRecoveryLimitCredit});
   }
 
   ShardStatistics get_statistics() const override {

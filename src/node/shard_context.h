@@ -2,6 +2,7 @@
 
 #include "node/dispatcher.h"
 #include "node/member_table.h"
+#include "node/pull_pacer.h"
 #include "node/shard.h"
 #include "transport/connection_pool.h"
 
@@ -71,6 +72,7 @@ struct ShardContext {
   MemberTable members;
   transport::ConnectionPool peer_pool;
   qos::Flow recovery_flow;
+  PullPacer pull_pacer{timers};
   qos::Flow handshake_flow;
   bool is_media_slow = false;
   ShardStatistics statistics;

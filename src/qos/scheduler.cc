@@ -228,7 +228,8 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   if (flow.restriction_.is_confined) flow.meter_.charge_share(get_charge(request), now);
   flow.request_limit_tag_.charge(request.is_first_part, earliest_start);
   flow.request_count_.record_local_service(request.is_first_part);
-  flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes, earliest_start);
+  flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes,
+                              now - flow.policy_.limit_credit);
   flow.delta_.record_local_service(block_count);
   // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
   add_weight_debt(flow, request.cost, request.cost);

@@ -22,6 +22,8 @@ struct FlowPolicy {
   double stripe_share = 1;
   // What the limit tag allows beyond settings.limit_bytes_per_second.
   std::uint64_t padding_bytes_per_second = 0;
+  // How much of an unused byte limit the flow keeps. The default exceeds both cap gates' bursts.
+  Duration limit_credit = 100ms;
 
   bool operator==(const FlowPolicy&) const = default;
 };
