@@ -68,7 +68,8 @@ void Backend::create_volume(VolumePlan& volume) {
 std::unique_ptr<Transport> Backend::create_transport(const std::vector<const VolumePlan*>& volumes,
                                                      bool is_spinning) const {
   if (!volumes.empty() && volumes.front()->group->has_own_client) {
-    return std::make_unique<MultiClientTransport>(get_control_options(), is_spinning, volumes);
+    return std::make_unique<MultiClientTransport>(get_control_options(), background_cpus_,
+                                                  is_spinning, volumes);
   }
   if (!client_) return std::make_unique<NbdTransport>(volumes, is_spinning);
   return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},

@@ -14,6 +14,7 @@
 #include "config/client_config.h"
 #include "control/control_client.h"
 #include "keel/client.h"
+#include "reactor/thread.h"
 
 namespace keel::bench {
 
@@ -51,6 +52,7 @@ class Backend {
   control::ControlClientOptions get_control_options() const;
 
   const RunOptions& options_;
+  const std::vector<unsigned> background_cpus_ = reactor::get_allowed_cpus();
   std::size_t used_uri_count_ = 0;
   std::optional<dev::Cluster> dev_cluster_;
   config::ClientConfig config_;

@@ -8,6 +8,7 @@
 #include "bench/frame_filter.h"
 #include "bench/notifying_network.h"
 #include "keel/client.h"
+#include "reactor/thread.h"
 #include "runtime/lease_manager.h"
 
 namespace keel::bench {
@@ -72,13 +73,17 @@ class MultiClientTransport::Host {
 };
 
 MultiClientTransport::MultiClientTransport(const control::ControlClientOptions& control_options,
+                                           std::span<const unsigned> background_cpus,
                                            bool is_spinning,
                                            std::span<const VolumePlan* const> volumes)
     : reactor_({.is_spinning = is_spinning}) {
   reactor_.add_poller(*this);
+  const std::vector<unsigned> worker_cpus = reactor::get_allowed_cpus();
+  reactor::set_allowed_cpus(background_cpus);  // The clients' threads inherit them.
   for (const VolumePlan* volume : volumes) {
     hosts_.push_back(std::make_unique<Host>(*this, control_options, *volume));
   }
+  reactor::set_allowed_cpus(worker_cpus);
 }
 
 MultiClientTransport::~MultiClientTransport() {

@@ -17,7 +17,8 @@ namespace keel::bench {
 class MultiClientTransport final : public Transport, private io::Poller {
  public:
   // Throws Error if a lease cannot be acquired.
-  MultiClientTransport(const control::ControlClientOptions& control_options, bool is_spinning,
+  MultiClientTransport(const control::ControlClientOptions& control_options,
+                       std::span<const unsigned> background_cpus, bool is_spinning,
                        std::span<const VolumePlan* const> volumes);
   ~MultiClientTransport() override;
 

@@ -12,12 +12,11 @@ constexpr std::size_t kThreadCount = 4;
 }  // namespace
 
 LeaseReleaser::LeaseReleaser(control::ControlClient& control_client)
-    : control_client_(control_client) {}
+    : control_client_(control_client), thread_pool_(kThreadCount) {}
 
 void LeaseReleaser::start_release(wire::LeaseReport report, Callback on_released) {
-  std::call_once(start_flag_, [this] { thread_pool_.emplace(kThreadCount); });
   boost::asio::post(
-      *thread_pool_,
+      thread_pool_,
       [this, report = std::move(report), on_released = std::move(on_released),
        request_time = BootClock::now()] { on_released(release_lease(report, request_time)); });
 }

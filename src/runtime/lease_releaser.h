@@ -28,8 +28,7 @@ class LeaseReleaser {
   std::mutex outage_mutex_;
   std::optional<Error> outage_error_;  // The latest kUnavailable, which was thrown at outage_time_.
   TimePoint outage_time_;
-  std::once_flag start_flag_;
-  std::optional<boost::asio::thread_pool> thread_pool_;  // Started by the first release.
+  boost::asio::thread_pool thread_pool_;
 };
 
 }  // namespace keel::runtime

@@ -128,7 +128,10 @@ Duration VolumeLoad::get_stall_duration(TimePoint now) const {
 void VolumeLoad::schedule_arrival(TimePoint previous_arrival) {
   next_arrival_ = previous_arrival;
   if (is_open_loop()) {
-    const double seconds = std::exponential_distribution{workload_.rate_iops}(*random_);
+    // Drawing millions of intervals a second would cost more than refusing the requests does.
+    const double seconds = workload_.drops_busy
+                               ? 1 / workload_.rate_iops
+                               : std::exponential_distribution{workload_.rate_iops}(*random_);
     // The bound keeps a rate near zero from overflowing the time.
     const std::chrono::duration<double> interval{std::min(seconds, kIntervalSecondsMax)};
     next_arrival_ += std::chrono::round<Duration>(interval);

@@ -46,7 +46,7 @@ struct Workload {
   // Whether arrivals that are still waiting at Schedule::end are dropped. Dropping them omits the
   // slowest samples, but a volume that offers more than its cap would otherwise run on and on.
   bool drops_backlog = false;
-  // Open loop only: whether an arrival that is refused with kBusy is dropped instead of retried.
+  // Open loop only: arrivals are evenly spaced, and one that is refused with kBusy is not retried.
   bool drops_busy = false;
   // Also receives each latency outside a failover stall. The loads of one worker may share it.
   LatencyTimeline* timeline = nullptr;

@@ -121,7 +121,7 @@ TEST_F(GeneratorTest, OpenLoopHasItsRateAndReadShareAndOmitsWarmUp) {
 }
 
 TEST_F(GeneratorTest, OverloadDropsEachRefusedArrivalAndTimesItsRefusal) {
-  const Measurement& measurement = add_load({.rate_iops = 100'000,
+  const Measurement& measurement = add_load({.rate_iops = 99'000,
                                              .depth = 64,
                                              .read_share = 0.5,
                                              .offsets = &offsets,
