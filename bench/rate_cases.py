@@ -233,13 +233,11 @@ def measure_reservations(cluster: Cluster, hot_spot: Json) -> Iterator[Figure]:
 def measure_weights(cluster: Cluster) -> Iterator[Figure]:
     """Saturating volumes with the standard reservation and different weights."""
     weights = (1, 2, 4, 16)
-    count = max(2, cluster.worker_count // 2)
+    count = cluster.worker_count  # No client core has more than its share of the load.
     groups = [BACKLOGGED | {"name": f"weight-{weight}", "weight": weight, "count": count,
                             "reservation_iops": cluster.scale_iops(250), "depth": 512,
-                            "working_set": "32MiB",
-                            "workers": [(index * count + offset) % cluster.worker_count
-                                        for offset in range(count)]}
-              for index, weight in enumerate(weights)]
+                            "workers": cluster.get_workers()}
+              for weight in weights]
     phase = cluster.run_scenario(groups, [{"name": "weights"}])["phases"]["weights"]
     iops_per_weight = phase["total"]["iops"] / (count * sum(weights))
     yield Figure("", "total IOPS", phase["total"]["iops"])

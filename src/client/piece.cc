@@ -28,13 +28,23 @@ Piece::Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& ho
   if (is_mutation_ && !is_read_modify_write_) kind = Kind::kWrite;
   if ((operation_ == Operation::kRead || operation_ == Operation::kWrite) &&
       length_bytes == std::uint64_t{extent.block_count} * kBlockBytes) {
-    cap_flags = wire::kFlagWholeBlocks;
+    cap_flags_ = wire::kFlagWholeBlocks;
   }
+  owner.unsent_block_count += get_transfer_block_count();
 }
 
 void Piece::mark_first_part() {
   is_first_part_ = true;
-  cap_flags |= wire::kFlagFirstPart;
+  cap_flags_ |= wire::kFlagFirstPart;
+  ++owner_.unsent_request_count;
+}
+
+std::uint8_t Piece::take_cap_flags() {
+  if (std::exchange(is_sent_, true)) return 0;
+  owner_.unsent_request_count -= is_first_part_;
+  owner_.unsent_block_count -= get_transfer_block_count();
+  owner_.on_piece_sent();
+  return cap_flags_;
 }
 
 void Piece::start() {
@@ -94,6 +104,7 @@ void Piece::on_list(const wire::ReceivedList& list) {
 }
 
 void Piece::on_completion(StatusCode code, qos::Phase phase) {
+  take_cap_flags();  // It may complete without being sent.
   owner_.service_counters.record_completion(get_transfer_block_count(), phase);
   if (std::exchange(is_first_part_, false)) ++owner_.service_counters.request_count;
   if (code == StatusCode::kOk && is_read_modify_write_ && kind == Kind::kRead) {

@@ -34,6 +34,7 @@ class PieceOwner {
         buffer_pool(core_buffer_pool) {}
   virtual ~PieceOwner() = default;
 
+  virtual void on_piece_sent() = 0;
   // May destroy the piece.
   virtual void on_piece_completion(Piece& piece) = 0;
 
@@ -41,6 +42,9 @@ class PieceOwner {
   BlockCipher cipher;
   BufferPool& buffer_pool;
   qos::ServiceCounters service_counters;
+  // Of the pieces that have never been sent.
+  std::uint32_t unsent_request_count = 0;
+  std::uint32_t unsent_block_count = 0;
 };
 
 struct OverlapTag;
@@ -60,6 +64,8 @@ class Piece : public replication::StripeOperation,
   void start();
   // Makes it the piece that limit_iops counts for its request.
   void mark_first_part();
+  // Keeps the shards from counting it against the caps.
+  void clear_cap_flags() { cap_flags_ = 0; }
 
   PendingRequest& get_pending_request() const { return pending_; }
   const replication::Holder& get_holder() const { return holder_; }
@@ -82,6 +88,7 @@ class Piece : public replication::StripeOperation,
   std::uint64_t number = 0;  // Rises with the order of submission.
 
  private:
+  std::uint8_t take_cap_flags() final;
   void on_blocks(std::span<const wire::ReceivedBlock> blocks) override;
   void on_list(const wire::ReceivedList& list) override;
   void on_completion(StatusCode code, qos::Phase phase) override;
@@ -105,6 +112,8 @@ class Piece : public replication::StripeOperation,
   const bool is_mutation_;
   const bool is_read_modify_write_;
   bool is_first_part_ = false;
+  std::uint8_t cap_flags_ = 0;
+  bool is_sent_ = false;
   bool is_started_ = false;
   replication::OperationList followers_;
 };

@@ -12,6 +12,10 @@ constexpr Duration kSliceCost = 1us;
 constexpr Duration kReadBlockCost = 1us;
 constexpr Duration kWriteBlockCost = 2us;
 
+// Pieces that have passed the submission gate and wait for credit or a view leave together after a
+// stall. With the gate's burst, this much of the caps stays within 5% of a second.
+constexpr Duration kUnsentTimeMax = 20ms;
+
 constexpr Duration kRetryDelayMin = 100us;
 
 bool has_data(const Request& request) {
@@ -82,7 +86,7 @@ void RequestPipeline::set_settings(const qos::Settings& settings) {
   if (!gated_.empty()) context_.timers.schedule(completion_timer_, kImmediately);
   if (std::exchange(settings_, settings) != settings) {
     // These passed the gate at the old caps, so no shard may count them against the new ones.
-    for (Piece& piece : active_pieces_) piece.cap_flags = 0;
+    for (Piece& piece : active_pieces_) piece.clear_cap_flags();
   }
   // The gates enforce the caps, so the core's scheduler only orders.
   context_.scheduler.set_policy(
@@ -143,7 +147,10 @@ bool RequestPipeline::has_filled_windows(unsigned window_count) const {
   return active_block_count_ >= window_count * active_block_count_max_ ||
          submission_gate_.get_drain_time(issued_request_count_,
                                          std::uint64_t{active_block_count_} * kBlockBytes) >=
-             window_count * qos::kInFlightTimeMax;
+             window_count * qos::kInFlightTimeMax ||
+         submission_gate_.get_drain_time(unsent_request_count,
+                                         std::uint64_t{unsent_block_count} * kBlockBytes) >=
+             window_count * kUnsentTimeMax;
 }
 
 // Blocked writes fill the window, so the first request that is not a write gets a second window.
@@ -221,6 +228,10 @@ void RequestPipeline::issue_slice() {
     ++issued_request_count_;
   }
   schedule_next_slice();
+}
+
+void RequestPipeline::on_piece_sent() {
+  if (!queued_.empty() && !is_scheduled_) link_once(context_.woken_pipelines, *this);
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {

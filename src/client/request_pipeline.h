@@ -46,6 +46,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void issue_slice();
 
  private:
+  void on_piece_sent() override;
   void on_piece_completion(Piece& piece) override;
 
   bool is_valid(const Request& request) const;

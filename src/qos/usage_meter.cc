@@ -16,9 +16,10 @@ constexpr int kStripeShareSumMax = 4;
 constexpr double kRequestRateMin = 100;
 constexpr double kBlockRateMin = kRequestRateMin * kChunkBlockCount;
 
-// The shards of a confined volume do not release in step, and each may pass one request more than
-// its share in a second. The shares therefore add up to less than the caps.
-constexpr double kConfinedCapFraction = 0.9;
+// The shards of a confined volume do not release in step: one replica may be a credit window ahead
+// of the other, and each may pass one request more than its share in a second. The shares therefore
+// add up to less than the caps.
+constexpr double kConfinedCapFraction = 0.8;
 constexpr Duration kConfinedCredit = 10ms;
 
 std::uint64_t count_halves(std::uint32_t unit_count, bool is_replicated) {

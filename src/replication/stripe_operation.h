@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <optional>
-#include <utility>
 
 #include "base/intrusive_list.h"
 #include "keel/status.h"
@@ -33,8 +32,6 @@ class StripeOperation : public ListNode<StripeOperation> {
   virtual void on_completion(StatusCode code, qos::Phase phase) = 0;
 
   Kind kind = Kind::kRead;
-  // wire::kFlagFirstPart and wire::kFlagWholeBlocks, until the operation is first sent.
-  std::uint8_t cap_flags = 0;
   bool has_priority = false;  // See qos::PriorityMeter.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;
@@ -44,7 +41,9 @@ class StripeOperation : public ListNode<StripeOperation> {
   TimePoint send_time = kNever;
   wire::ShardTimes shard_times{};
 
-  std::uint8_t take_cap_flags() { return std::exchange(cap_flags, 0); }
+  // Called whenever the operation is sent. Only the first call returns wire::kFlagFirstPart and
+  // wire::kFlagWholeBlocks.
+  virtual std::uint8_t take_cap_flags() { return 0; }
 
  private:
   friend class ReadPath;

@@ -6,6 +6,7 @@
 
 #include "qos/usage_auditor.h"
 #include "unit/data_plane/test_client.h"
+#include "wire/frame.h"
 
 namespace keel::data_plane_test {
 namespace {
@@ -100,6 +101,27 @@ TEST_F(CapsTest, NoWindowExceedsTheBandwidthCapWithRequestsThatSpanStripes) {
   stall_two_nodes_and_finish(client);
   EXPECT_GE(count_busiest_second(), 98);
   EXPECT_LE(count_busiest_second(), 105);
+}
+
+TEST_F(CapsTest, FewRequestsBeyondTheCreditWindowPassTheGateDuringAStall) {
+  TestClient& client = attach_client({.limit_iops = 3000});
+  client.run(Operation::kRead, 0, 512);
+  for (std::uint32_t index = 0; index < 3; ++index) set_paused(index, true);
+  submit_reads(client, 1000, 0);
+  cluster_.loop.run_for(300ms);
+  for (std::uint32_t index = 0; index < 3; ++index) set_paused(index, false);
+  cluster_.loop.run_for(10ms);
+
+  // Unlike a shard's statistics, its usage omits reads that are sent again in a new view.
+  std::uint64_t read_count = 0;
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    for (const qos::LeaseUsage& lease : cluster_.get_node(index).shard->take_usage()) {
+      read_count += lease.usage.request_us * 3 / 1000;
+    }
+  }
+  // Two windows were sent before the stall. The rest may be 10 ms plus 5% of a second at the cap.
+  EXPECT_GE(read_count, wire::kCreditWindowMax);
+  EXPECT_LE(read_count, 2 * wire::kCreditWindowMax + 30 + 150);
 }
 
 TEST_F(CapsTest, AlternatingLargeAndSmallRequestsReachTheBandwidthCap) {

@@ -112,11 +112,20 @@ TEST(ClusterTest, EightShardsHoldAnUnpacedOrLyingClientToOneCapAfterOneSecond) {
                              .is_honest = is_honest})
                 .get_completions();
         cluster.run_for(2500ms);
-        EXPECT_GT(completions.get_window_max(), 1.05 * cap_iops);
+        EXPECT_GT(completions.get_window_max(kImmediately + 1s), 0.6 * cap_iops);
         EXPECT_LE(completions.get_window_max(kImmediately + 1s), 1.05 * cap_iops);
       }
     }
   }
+}
+
+TEST(ClusterTest, WithoutTheAuditorAnUnpacedClientGetsItsCapFromEachShard) {
+  ClusterModel cluster(4);
+  cluster.stop_auditor();
+  const VolumeModel& volume =
+      cluster.add_volume({.settings = kStandard, .depth = 256, .read_share = 1, .is_paced = false});
+  cluster.run_for(2s);
+  EXPECT_NEAR(get_last_iops(cluster, volume, 1s) / kStandard.limit_iops, 4, 0.2);
 }
 
 // Returns the lowest second of a skewed volume's reservation, beside clients that together claim
