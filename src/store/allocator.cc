@@ -11,6 +11,9 @@ namespace {
 
 constexpr unsigned kWordBits = 64;
 constexpr unsigned kRunProbeCountMax = 64;
+constexpr std::uint64_t kLogProbeCountMax = 4096;
+// Half of such a log holds about ten writes for each leaf, which share the cost of rewriting it.
+constexpr std::uint64_t kDeviceBlocksPerLogBlock = 128;
 constexpr std::uint64_t kMebibyteBlockCount = (1 << 20) / kBlockBytes;
 constexpr std::uint64_t kGrowthStepBlockCount = 4 * kMebibyteBlockCount;
 // What a chunk's worth of separate writes can withhold: each its block, and two paths with copies.
@@ -31,11 +34,18 @@ std::uint64_t get_fixed_reserve(std::uint64_t device_block_count) {
   return device_block_count / 64 + 32;
 }
 
-std::uint64_t count_usable_blocks(std::uint64_t device_block_count) {
-  return subtract_saturating(device_block_count, get_fixed_reserve(device_block_count));
-}
-
 }  // namespace
+
+void Allocator::open(const Superblock& superblock) {
+  first_address_ = end_address_ = kLogAddress + superblock.initial_log_block_count;
+  log_block_count_ = superblock.get_log_block_count();
+  log_segment_block_count_ = superblock.log_segment_block_count;
+  for (const Address start :
+       std::span{superblock.log_segments}.first(superblock.log_segment_count)) {
+    if (start >= kLogAddress && start + log_segment_block_count_ <= first_address_) continue;
+    for (std::uint32_t index = 0; index < log_segment_block_count_; ++index) claim(start + index);
+  }
+}
 
 Address Allocator::allocate() {
   if (free_count_ == 0) extend(end_address_ + 1);
@@ -78,6 +88,25 @@ Address Allocator::allocate_run(std::uint32_t block_count) {
       return run_word_index_ * kWordBits + bit_index;
     }
     if (++run_word_index_ * kWordBits >= end_address_) run_word_index_ = first_address_ / kWordBits;
+  }
+  return 0;
+}
+
+// The log grows after the device has, so the search starts in the newest space.
+Address Allocator::allocate_log_segment() {
+  const std::uint64_t block_count = io_queue_.get_block_count();
+  if (count_missing_log_blocks(block_count) < log_segment_block_count_ ||
+      count_free_blocks(block_count) == 0 || free_count_ == 0) {
+    return 0;
+  }
+  const std::uint64_t mask = get_low_bits(log_segment_block_count_);
+  const std::uint64_t end_index = end_address_ / kWordBits;
+  for (std::uint64_t count = 1; count <= std::min(end_index, kLogProbeCountMax); ++count) {
+    const std::uint64_t word_index = end_index - count;
+    if ((get_used_word(word_index) & mask) != 0) continue;
+    mark_used(word_index, mask);
+    log_block_count_ += log_segment_block_count_;
+    return word_index * kWordBits;
   }
   return 0;
 }
@@ -164,34 +193,49 @@ void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitma
   region.pointer = pointer;
 }
 
+std::uint64_t Allocator::count_missing_log_blocks(std::uint64_t device_block_count) const {
+  return subtract_saturating(std::min(device_block_count / kDeviceBlocksPerLogBlock,
+                                      kLogSegmentCountMax * log_segment_block_count_),
+                             log_block_count_);
+}
+
+std::uint64_t Allocator::count_usable_blocks(std::uint64_t device_block_count) const {
+  return subtract_saturating(device_block_count, get_fixed_reserve(device_block_count) +
+                                                     count_missing_log_blocks(device_block_count));
+}
+
 std::uint64_t Allocator::count_free_blocks(std::uint64_t device_block_count) const {
   // The checkpoint of an empty store has one page.
-  return subtract_saturating(count_usable_blocks(device_block_count),
-                             std::max(get_committed_count() + page_demand_, first_address_ + 1));
+  return subtract_saturating(
+      count_usable_blocks(device_block_count),
+      std::max(get_committed_count() + page_demand_, get_overhead_count() + 1));
 }
 
 StoreUsage Allocator::get_usage() const {
   const std::uint64_t limit = io_queue_.get_block_count_limit();
-  return {
-      .capacity_block_count = subtract_saturating(count_usable_blocks(limit), first_address_ + 1),
-      .free_block_count = count_free_blocks(limit),
-      .writable_block_count = count_free_blocks(io_queue_.get_block_count())};
+  return {.capacity_block_count =
+              subtract_saturating(count_usable_blocks(limit), get_overhead_count() + 1),
+          .free_block_count = count_free_blocks(limit),
+          .writable_block_count = count_free_blocks(io_queue_.get_block_count())};
 }
 
 bool Allocator::has_space_for_trim() const {
   const std::uint64_t block_count = io_queue_.get_block_count();
-  return get_committed_count() + get_fixed_reserve(block_count) / 2 <= block_count;
+  return get_committed_count() <=
+         count_usable_blocks(block_count) + get_fixed_reserve(block_count) / 2;
 }
 
 // The space to keep writable: 8 MiB in an empty store, 256 MiB to 1 GiB in a large one.
 std::uint64_t Allocator::get_headroom() const {
-  const std::uint64_t data_block_count = get_used_count() - first_address_;
+  const std::uint64_t data_block_count =
+      subtract_saturating(get_used_count(), get_overhead_count());
   return std::max(std::clamp(data_block_count, 8 * kMebibyteBlockCount, 256 * kMebibyteBlockCount),
                   std::min(data_block_count / 16, 1024 * kMebibyteBlockCount));
 }
 
 std::uint64_t Allocator::get_target_block_count() const {
   std::uint64_t target = get_committed_count() + page_demand_ + get_headroom();
+  target += count_missing_log_blocks(target);
   target += target / 63;  // The fixed reserve.
   return std::min(divide_rounding_up(target, kGrowthStepBlockCount) * kGrowthStepBlockCount,
                   io_queue_.get_block_count_limit());

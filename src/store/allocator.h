@@ -32,13 +32,16 @@ class Allocator {
 
   explicit Allocator(IoQueue& io_queue) : io_queue_(io_queue) {}
 
-  void set_first_address(Address address) { first_address_ = end_address_ = address; }
+  // Must come first. Throws a Failure if the log's segments are invalid.
+  void open(const Superblock& superblock);
 
   // Allocation never fails. Only metadata beyond the fixed reserve can get an address above the
   // device's present size; its writer waits.
   Address allocate();
   // Prefers consecutive addresses.
   void allocate(std::span<BlockPointer> pointers);
+  // Returns zero if the log is large enough for the device, or if no run is free.
+  Address allocate_log_segment();
 
   // Frees a block that the present state no longer references, after the next checkpoint.
   void release(Address address) { released_.push_back(address); }
@@ -85,6 +88,9 @@ class Allocator {
   std::uint64_t get_committed_count() const {
     return get_used_count() + reserved_count_ + map_page_count_ + page_demand_;
   }
+  std::uint64_t get_overhead_count() const { return kLogAddress + log_block_count_; }
+  std::uint64_t count_missing_log_blocks(std::uint64_t device_block_count) const;
+  std::uint64_t count_usable_blocks(std::uint64_t device_block_count) const;
   std::uint64_t count_free_blocks(std::uint64_t device_block_count) const;
   std::uint64_t get_headroom() const;
   std::uint64_t get_target_block_count() const;
@@ -98,6 +104,8 @@ class Allocator {
   std::uint64_t first_address_ = 0;
   std::uint64_t end_address_ = 0;  // Of the managed blocks.
   std::uint64_t free_count_ = 0;   // Among the managed blocks.
+  std::uint64_t log_block_count_ = 0;
+  std::uint64_t log_segment_block_count_ = 0;
   std::uint64_t reserved_count_ = 0;
   std::uint64_t page_demand_ = 0;
   std::uint64_t map_page_count_ = 0;

@@ -11,8 +11,10 @@ namespace keel::store {
 namespace {
 
 constexpr Duration kCheckpointDelay = 1s;
-// Bounds the memory of the deltas and the space that replaced blocks occupy.
-constexpr std::uint64_t kUpdateCountPerLogBlock = 8;
+// For each block of the log, which bounds the space that replaced blocks occupy, and for each page
+// of the cache, which bounds the memory of the deltas.
+constexpr std::uint64_t kUpdateCountPerPage = 8;
+constexpr std::uint64_t kDeltaPageCountMin = 4096;
 // Batches of TreeMerger::collect_garbage per checkpoint.
 constexpr unsigned kGarbageBatchCountMin = 4;
 constexpr unsigned kGarbageBatchCountMax = 512;
@@ -23,7 +25,8 @@ constexpr std::size_t kFreeBatchSize = 64;
 // ---- When ----
 
 bool Checkpointer::needs_timer() const {
-  return timer_deadline_ == kNever && (is_scheduled_ || store_.member_context.changes.has_garbage);
+  return is_scheduled_ ||
+         (garbage_deadline_ == kNever && store_.member_context.changes.has_garbage);
 }
 
 // Whether free space might run out before a checkpoint has returned what the updates replaced.
@@ -36,15 +39,18 @@ bool Checkpointer::is_space_short() const {
 TimePoint Checkpointer::get_deadline() const {
   const Changes& changes = store_.member_context.changes;
   const LogWriter& log = store_.log_writer;
+  const std::uint64_t update_count_max =
+      kUpdateCountPerPage *
+      std::min(log.get_block_count(), std::max(store_.cache.get_capacity(), kDeltaPageCountMin));
   const bool is_due = 2 * log.get_used_block_count() >= log.get_block_count() ||
-                      changes.update_count >= kUpdateCountPerLogBlock * log.get_block_count() ||
-                      changes.has_long_trim_list || !store_.garbage.empty() ||
-                      (changes.update_count > 0 && is_space_short());
-  return is_due || needs_timer() ? kImmediately : timer_deadline_;
+                      changes.update_count >= update_count_max || changes.has_long_trim_list ||
+                      !store_.garbage.empty() || (changes.update_count > 0 && is_space_short());
+  return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
 
 void Checkpointer::poll(TimePoint now) {
-  if (needs_timer()) timer_deadline_ = now + kCheckpointDelay;
+  if (std::exchange(is_scheduled_, false)) idle_deadline_ = now + kCheckpointDelay;
+  if (needs_timer()) garbage_deadline_ = now + kCheckpointDelay;
   if (store_.runner.is_idle() && get_deadline() <= now) store_.runner.start(write_checkpoint());
 }
 
@@ -66,7 +72,7 @@ Duration Checkpointer::get_write_delay() const {
 
 Task Checkpointer::write_checkpoint() {
   is_scheduled_ = false;
-  timer_deadline_ = kNever;
+  idle_deadline_ = garbage_deadline_ = kNever;
   const LogPosition position = store_.log_writer.seal();
   const StoreState state = store_.state;
   store_.directory.start_checkpoint();
@@ -83,10 +89,10 @@ Task Checkpointer::write_checkpoint() {
   while (store_.cache.has_unwritten_pages() || !store_.log_writer.is_flushed(position)) {
     co_await store_.runner.wait();
   }
-  store_.superblock.checkpoint_position = position;
+  co_await advance_log(position);
   store_.superblock.root = store_.root_chain.head;
   co_await write_superblock(store_);
-  store_.log_writer.truncate(position);
+  store_.log_writer.truncate(store_.superblock);
   // Until its group is durable, the log writer answers reads of an address from memory.
   while (store_.log_writer.get_durable_position() < position) co_await store_.runner.wait();
   co_await free_retired_blocks();
@@ -182,6 +188,21 @@ Task Checkpointer::write_chain(Chain& chain) {
     chain.head = store_.cache.write(store_.allocator.allocate(), std::move(page));
     chain.addresses.push_back(chain.head.address);
     end = start;
+    co_await store_.runner.charge(kPageCost);
+  }
+}
+
+// Moves the segments below `position` to the end of the log, and adds new ones. Later positions
+// keep their address, so the log writer continues meanwhile.
+Task Checkpointer::advance_log(LogPosition position) {
+  Superblock& superblock = store_.superblock;
+  const std::span segments{superblock.log_segments.data(), superblock.log_segment_count};
+  std::ranges::rotate(
+      segments,
+      segments.begin() + std::min(superblock.get_log_segment_index(position), segments.size()));
+  superblock.checkpoint_position = position;
+  while (const Address address = store_.allocator.allocate_log_segment()) {
+    superblock.log_segments[superblock.log_segment_count++] = address;
     co_await store_.runner.charge(kPageCost);
   }
 }

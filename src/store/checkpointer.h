@@ -13,8 +13,8 @@ class Checkpointer {
  public:
   explicit Checkpointer(Components& store) : store_(store), tree_merger_(store) {}
 
-  // Has a checkpoint start within a second, so that an idle store frees its replaced blocks, and
-  // so that recovery can tell corruption of the last commit from a torn write.
+  // Has a checkpoint start a second after the last call, so that an idle store frees its replaced
+  // blocks, and so that recovery can tell corruption of the last commit from a torn write.
   void schedule() { is_scheduled_ = true; }
 
   // Returns when the next checkpoint is due, provided that none is running.
@@ -36,6 +36,7 @@ class Checkpointer {
   Task write_bitmap();
   Task write_root(StoreState state);
   Task write_chain(Chain& chain);
+  Task advance_log(LogPosition position);
   void retire_page(Address address);
   Task free_retired_blocks();
 
@@ -43,7 +44,8 @@ class Checkpointer {
   TreeMerger tree_merger_;
   std::vector<std::byte> chain_bytes_;  // The input of write_chain.
   bool is_scheduled_ = false;
-  TimePoint timer_deadline_ = kNever;
+  TimePoint idle_deadline_ = kNever;
+  TimePoint garbage_deadline_ = kNever;
 };
 
 }  // namespace keel::store

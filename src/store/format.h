@@ -21,9 +21,11 @@ inline constexpr std::uint64_t kDeviceBlockCountMax = 0xffff'0000;
 inline constexpr Address kSuperblockCount = 2;
 inline constexpr Address kLogAddress = kSuperblockCount;
 inline constexpr std::uint32_t kLogBlockCountMin = 4;
-inline constexpr std::uint32_t kLogBlockCountMax = 1 << 18;
+inline constexpr std::uint32_t kLogSegmentCountMax = 1000;
+inline constexpr std::uint32_t kLogSegmentBlockCountMax = 64;
+inline constexpr std::uint32_t kLogBlockCountMax = kLogSegmentCountMax * kLogSegmentBlockCountMax;
 
-// Counts the log blocks since the format. A block lies at kLogAddress + position % log_block_count.
+// Counts the log blocks since the format.
 using LogPosition = std::uint64_t;
 
 struct BlockPointer {
@@ -38,13 +40,34 @@ struct Superblock {
   std::uint32_t version = kFormatVersion;
   std::uint64_t update_count = 0;  // The copy with the higher count is current.
   StoreId store_id{};
-  std::uint32_t log_block_count = 0;
+  std::uint32_t initial_log_block_count = 0;  // At kLogAddress.
   std::uint32_t open_count = 0;
   LogPosition checkpoint_position = 0;  // The checkpoint includes all log blocks below it.
   LogPosition open_position = 0;        // The end of the log when the store was last opened.
   BlockPointer root;                    // A chain that starts with a RootHeader.
+  // No client knows it, so none can write data that passes for a log block in a later segment.
+  std::uint64_t log_id = 0;
+  std::uint32_t log_segment_block_count = 0;
+  std::uint32_t log_segment_count = 0;
+  // In the order of their positions. The first holds checkpoint_position.
+  std::array<Address, kLogSegmentCountMax> log_segments{};
+
+  std::uint64_t get_log_block_count() const {
+    return std::uint64_t{log_segment_count} * log_segment_block_count;
+  }
+  // The first position that has no address.
+  LogPosition get_log_end() const {
+    return checkpoint_position - checkpoint_position % log_segment_block_count +
+           get_log_block_count();
+  }
+  std::uint64_t get_log_segment_index(LogPosition position) const {
+    return position / log_segment_block_count - checkpoint_position / log_segment_block_count;
+  }
+  Address get_log_address(LogPosition position) const {
+    return log_segments[get_log_segment_index(position)] + position % log_segment_block_count;
+  }
 };
-static_assert(Packed<Superblock> && sizeof(Superblock) == 64);
+static_assert(Packed<Superblock> && sizeof(Superblock) == 4080);
 
 // ---- Log ----
 
@@ -52,7 +75,7 @@ struct LogHeader {
   std::uint64_t magic = kLogMagic;
   std::uint32_t checksum = 0;    // Of the rest of the header and the records.
   std::uint32_t size_bytes = 0;  // Of the header and the records.
-  StoreId store_id{};
+  std::uint64_t log_id = 0;
   LogPosition position = 0;
   LogPosition durable_position = 0;  // All blocks below it, and their data, were durable before.
   std::uint32_t open_count = 0;

@@ -1,7 +1,7 @@
 #include "store/log_replay.h"
 
 #include <algorithm>
-#include <memory>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -11,7 +11,7 @@
 namespace keel::store {
 namespace {
 
-constexpr std::uint32_t kReadBlockCount = 256;
+constexpr std::uint64_t kReadBlockCount = 512;
 
 struct alignas(kBlockBytes) Block {
   std::array<std::byte, kBlockBytes> bytes;
@@ -38,27 +38,17 @@ class LogReplay {
   explicit LogReplay(Components& store)
       : store_(store),
         superblock_(store.superblock),
-        blocks_(std::make_unique_for_overwrite<Block[]>(superblock_.log_block_count)),
         durable_position_(superblock_.open_position) {}
 
   Task replay(LogPosition& position) {
     co_await read_log();
-    const LogPosition end_position = superblock_.checkpoint_position + superblock_.log_block_count;
-    for (position = superblock_.checkpoint_position; position < end_position; ++position) {
-      const std::optional<LogHeader> header = decode_header(position);
-      if (header) durable_position_ = std::max(durable_position_, header->durable_position);
-      co_await store_.runner.charge(kPageCost / 4);
-    }
-
-    for (position = superblock_.checkpoint_position; position < end_position; ++position) {
-      const std::optional<LogHeader> header = decode_header(position);
-      if (!header) break;
-      const Bytes records =
-          get_block(position).first(header->size_bytes).subspan(sizeof(LogHeader));
+    for (position = superblock_.checkpoint_position; !groups_.empty();
+         ++position, groups_.pop_front()) {
+      const Bytes records = groups_.front().records;
       if (position >= durable_position_) {
         std::uint32_t data_checksum = 0;
         co_await compute_data_checksum(records, data_checksum);
-        if (data_checksum != header->data_checksum) break;
+        if (data_checksum != groups_.front().data_checksum) break;
       }
       for (Decoder decoder(records); !decoder.is_at_end();) {
         apply(read_record(decoder));
@@ -72,25 +62,43 @@ class LogReplay {
   }
 
  private:
-  Bytes get_block(LogPosition position) const {
-    return blocks_[position % superblock_.log_block_count].bytes;
-  }
+  struct Group {
+    std::uint32_t data_checksum = 0;
+    std::vector<std::byte> records;
+  };
 
+  // Also reads beyond the first invalid block, which may show that block to have been durable.
   Task read_log() {
-    for (std::uint32_t index = 0; index < superblock_.log_block_count; index += kReadBlockCount) {
-      const std::span<Block> blocks{&blocks_[index],
-                                    std::min(kReadBlockCount, superblock_.log_block_count - index)};
-      co_await store_.io_queue.transfer_blocks(store_.runner, IoKind::kMetadataRead,
-                                               kLogAddress + index, std::as_writable_bytes(blocks));
+    std::vector<Block> blocks;
+    const LogPosition end = superblock_.get_log_end();
+    for (LogPosition start = superblock_.checkpoint_position; start < end; start += blocks.size()) {
+      blocks.resize(std::min(kReadBlockCount, end - start));
+      Transfer transfer;
+      for (std::size_t index = 0; index < blocks.size(); ++index) {
+        store_.io_queue.add(transfer, IoKind::kMetadataRead,
+                            superblock_.get_log_address(start + index), blocks[index].bytes);
+      }
+      store_.io_queue.flush();
+      while (!transfer.is_done()) co_await store_.runner.wait();
+      for (std::size_t index = 0; index < blocks.size(); ++index)
+        add_block(blocks[index].bytes, start + index);
     }
   }
 
+  void add_block(Bytes block, LogPosition position) {
+    const std::optional<LogHeader> header = decode_header(block, position);
+    if (!header) return;
+    durable_position_ = std::max(durable_position_, header->durable_position);
+    if (position != superblock_.checkpoint_position + groups_.size()) return;
+    const Bytes records = block.first(header->size_bytes).subspan(sizeof(LogHeader));
+    groups_.push_back({header->data_checksum, {records.begin(), records.end()}});
+  }
+
   // Returns nothing for a block that is torn, or left from an earlier format, pass or crash.
-  std::optional<LogHeader> decode_header(LogPosition position) const {
-    const Bytes block = get_block(position);
+  std::optional<LogHeader> decode_header(Bytes block, LogPosition position) const {
     const auto header = Decoder{block}.read<LogHeader>();
     const bool is_current =
-        header.magic == kLogMagic && header.store_id == superblock_.store_id &&
+        header.magic == kLogMagic && header.log_id == superblock_.log_id &&
         header.position == position &&
         (position < superblock_.open_position || header.open_count == superblock_.open_count);
     if (!is_current || header.size_bytes < sizeof(LogHeader) || header.size_bytes > kBlockBytes ||
@@ -201,7 +209,7 @@ class LogReplay {
 
   Components& store_;
   const Superblock& superblock_;
-  std::unique_ptr<Block[]> blocks_;
+  std::deque<Group> groups_;      // From the checkpoint up to the first invalid block.
   LogPosition durable_position_;  // The groups below it are known to be complete.
   std::vector<StoredWrite> staged_writes_;
 };

@@ -8,10 +8,7 @@
 namespace keel::store {
 
 void LogWriter::open(const Superblock& superblock) {
-  store_id_ = superblock.store_id;
-  open_count_ = superblock.open_count;
-  block_count_ = superblock.log_block_count;
-  checkpoint_position_ = superblock.checkpoint_position;
+  truncate(superblock);
   durable_position_ = next_position_ = superblock.open_position;
 }
 
@@ -81,8 +78,7 @@ bool LogWriter::can_submit_data() const {
 }
 
 bool LogWriter::can_submit_log_block() const {
-  return !unlogged_groups_.empty() &&
-         unlogged_groups_.front().header.position < checkpoint_position_ + block_count_;
+  return !unlogged_groups_.empty() && unlogged_groups_.front().header.position < end_position_;
 }
 
 bool LogWriter::can_retire() const {
@@ -118,17 +114,17 @@ void LogWriter::submit_log_block(Group& group) {
   logged_groups_.push_back(group);
   LogHeader& header = group.header;
   // A checkpoint has made the group durable while it waited for log space.
-  if (header.position < checkpoint_position_) return;
+  if (header.position < superblock_.checkpoint_position) return;
 
-  header.store_id = store_id_;
-  header.open_count = open_count_;
+  header.log_id = superblock_.log_id;
+  header.open_count = superblock_.open_count;
   header.durable_position = durable_position_;
   const MutableBytes block = group.block.get_bytes();
   std::memcpy(block.data(), &header, sizeof(header));
   header.checksum = compute_checksum(block.first(header.size_bytes).subspan(kChecksumEndOffset));
   std::memcpy(block.data(), &header, kChecksumEndOffset);
   std::memset(block.data() + header.size_bytes, 0, kBlockBytes - header.size_bytes);
-  io_queue_.add(group, IoKind::kWrite, kLogAddress + header.position % block_count_, block);
+  io_queue_.add(group, IoKind::kWrite, superblock_.get_log_address(header.position), block);
 }
 
 void LogWriter::retire(Group& group) {

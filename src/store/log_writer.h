@@ -38,13 +38,18 @@ class LogWriter {
   // Whether the groups below `position` have written all that they can without a checkpoint: their
   // data, and their log block unless the log is full.
   bool is_flushed(LogPosition position) const;
-  // Reuses the log below `position`, which a durable checkpoint includes.
-  void truncate(LogPosition position) { checkpoint_position_ = position; }
+  // Reuses the log below the checkpoint of `superblock`, both of whose copies are durable.
+  void truncate(const Superblock& superblock) {
+    superblock_ = superblock;
+    end_position_ = superblock.get_log_end();
+  }
 
   LogPosition get_durable_position() const { return durable_position_; }
-  std::uint64_t get_block_count() const { return block_count_; }
+  std::uint64_t get_block_count() const { return superblock_.get_log_block_count(); }
   // It exceeds get_block_count() while groups wait for a checkpoint.
-  std::uint64_t get_used_block_count() const { return next_position_ - checkpoint_position_; }
+  std::uint64_t get_used_block_count() const {
+    return next_position_ + get_block_count() - end_position_;
+  }
 
  private:
   // A group is sealed, and written without a commit request, when it has this much data.
@@ -79,11 +84,9 @@ class LogWriter {
 
   IoQueue& io_queue_;
   BufferPool& buffer_pool_;
-  StoreId store_id_{};
-  std::uint32_t open_count_ = 0;
-  std::uint64_t block_count_ = 0;
+  Superblock superblock_;
 
-  LogPosition checkpoint_position_ = 0;
+  LogPosition end_position_ = 0;
   LogPosition durable_position_ = 0;
   LogPosition next_position_ = 0;
   std::uint64_t mutation_count_ = 0;

@@ -240,7 +240,7 @@ void Member::add_to_delta(const StoredWrite& write, bool is_repair) {
     delta.add_trim(key, key + extent.block_count, extent.sequence);
     dirtied_page_count_ +=
         count_paths(extent) + std::min(extent.block_count, root_.block_count) / kLeafEntryCount;
-    ++context_.changes.update_count;
+    note_garbage();
     context_.changes.has_long_trim_list |= delta.get_trims().size() >= kDeltaTrimCountTarget;
     return;
   }

@@ -12,8 +12,8 @@ namespace keel::store {
 
 // What has happened since the last checkpoint started. It decides when the next one does.
 struct Changes {
-  bool has_member_change = false;
-  bool has_garbage = false;         // A member was deleted, or a witness dropped blocks.
+  bool has_member_change = false;   // And since the last commit request.
+  bool has_garbage = false;         // After a trim, a deletion, or a drop by a witness.
   bool has_long_trim_list = false;  // A further trim may take too long to add to a delta.
   std::uint64_t update_count = 0;   // Blocks and trims added to a delta, and blocks discarded.
 };

@@ -8,11 +8,23 @@ namespace keel::store {
 namespace {
 
 constexpr std::uint64_t kDataBlockCountMin = 32;
+// The segment of a checkpoint is partly lost, so a small log has small segments.
+constexpr std::uint32_t kInitialSegmentCountMin = 16;
 // Far beyond any real log, and far from overflow.
 constexpr LogPosition kLogPositionMax = LogPosition{1} << 62;
 
 bool is_valid_log_size(std::uint64_t block_count) {
   return block_count >= kLogBlockCountMin && block_count <= kLogBlockCountMax;
+}
+
+bool has_valid_log(const Superblock& superblock, std::uint64_t device_block_count) {
+  return is_valid_log_size(superblock.initial_log_block_count) &&
+         kLogAddress + superblock.initial_log_block_count <= device_block_count &&
+         superblock.log_segment_count <= kLogSegmentCountMax &&
+         superblock.log_segment_count >= kLogBlockCountMin &&
+         superblock.log_segment_block_count <= kLogSegmentBlockCountMax &&
+         superblock.get_log_block_count() >= superblock.initial_log_block_count &&
+         superblock.checkpoint_position <= kLogPositionMax;
 }
 
 // Prepares the superblock of an empty store. A format writes nothing else, so an interrupted one
@@ -40,25 +52,30 @@ Task prepare_format(Components& store, const StoreOptions& options) {
     co_await store.runner.wait();
   }
 
-  const std::uint64_t update_count = store.superblock.update_count;
-  store.superblock = {};
-  store.superblock.update_count = update_count;
-  store.superblock.store_id = options.new_store_id;
-  store.superblock.log_block_count = log_block_count;
-  store.allocator.set_first_address(kLogAddress + log_block_count);
+  Superblock& superblock = store.superblock;
+  const std::uint64_t update_count = superblock.update_count;
+  superblock = {};
+  superblock.update_count = update_count;
+  superblock.store_id = options.new_store_id;
+  superblock.log_id = to_integer(options.new_store_id) ^ options.new_log_salt;
+  superblock.log_segment_block_count = std::clamp<std::uint32_t>(
+      log_block_count / kInitialSegmentCountMin, 1, kLogSegmentBlockCountMax);
+  superblock.log_segment_count = log_block_count / superblock.log_segment_block_count;
+  for (std::uint32_t index = 0; index < superblock.log_segment_count; ++index) {
+    superblock.log_segments[index] = kLogAddress + index * superblock.log_segment_block_count;
+  }
+  superblock.initial_log_block_count = superblock.get_log_block_count();
+  store.allocator.open(superblock);
 }
 
 Task recover(Components& store) {
   Superblock& superblock = store.superblock;
-  const std::uint64_t first_address = std::uint64_t{kLogAddress} + superblock.log_block_count;
-  if (!is_valid_log_size(superblock.log_block_count) ||
-      first_address > store.io_queue.get_block_count() ||
-      superblock.checkpoint_position > kLogPositionMax) {
+  if (!has_valid_log(superblock, store.io_queue.get_block_count())) {
     throw make_damage("log_block_count={} at position={} is invalid for a device of {} blocks",
-                      superblock.log_block_count, superblock.checkpoint_position,
+                      superblock.get_log_block_count(), superblock.checkpoint_position,
                       store.io_queue.get_block_count());
   }
-  store.allocator.set_first_address(first_address);
+  store.allocator.open(superblock);
   co_await load_checkpoint(store);
   LogPosition end_position = 0;
   co_await replay_log(store, end_position);

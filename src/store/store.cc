@@ -100,7 +100,9 @@ class DeviceStore final : public Store {
   bool has_failed() const { return store_.failure_latch.get_failure() != nullptr; }
 
   void schedule_checkpoint() {
-    if (store_.member_context.changes.has_member_change) checkpointer_.schedule();
+    if (std::exchange(store_.member_context.changes.has_member_change, false)) {
+      checkpointer_.schedule();
+    }
   }
 
   bool try_poll(TimePoint now, bool includes_background) {

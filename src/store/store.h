@@ -17,10 +17,12 @@ enum class CommitIndex : std::uint64_t {};
 struct StoreOptions {
   // Used only when the store is formatted. It must be random and not zero.
   StoreId new_store_id{};
+  // Used only when the store is formatted. It must be random and secret.
+  std::uint64_t new_log_salt = 0;
   // Formats the device even if it holds a store. Otherwise only a blank device is formatted.
   bool is_format_forced = false;
 
-  std::uint64_t log_bytes = std::uint64_t{16} << 20;  // Used only when the store is formatted.
+  std::uint64_t log_bytes = std::uint64_t{16} << 20;  // Of a new store. It grows with the device.
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;  // A bound, not preallocated.
 };
 

@@ -169,7 +169,8 @@ TEST_F(StoreTest, RecoveryAndListSkipUnchangedMapPages) {
   checkpoint_and_reopen();
   EXPECT_THAT(driver_->list_extents(get_member(), Sequence{sequence_ - 1}),
               ElementsAre(make_data_extent(sequence_, 77'777)));
-  EXPECT_LT(get_statistics().read_block_count, 32) << "the map has 2000 leaves";
+  const std::uint64_t log_block_count = driver_->get_image().get_size_bytes() / kBlockBytes / 128;
+  EXPECT_LT(get_statistics().read_block_count, log_block_count + 16) << "the map has 2000 leaves";
   EXPECT_EQ(driver_->list_extents(get_member()).size(), 2001);
 }
 
@@ -260,7 +261,7 @@ TEST_F(StoreTest, ReportsTheMapPagesThatUpdatesDirty) {
 }
 
 TEST_F(StoreTest, WritersAreDelayedBeforeTheLogIsFull) {
-  open({64 * kMebibyte, 64 * kMebibyte});
+  open({8 * kMebibyte, 8 * kMebibyte});
   // Each two chunks take one of the log's 16 blocks.
   for (std::uint64_t chunk = 0; chunk < 28; ++chunk) {
     EXPECT_EQ(get_store().get_write_delay() > 0ns, chunk >= 24) << "chunk=" << chunk;
@@ -269,6 +270,25 @@ TEST_F(StoreTest, WritersAreDelayedBeforeTheLogIsFull) {
   EXPECT_GT(get_store().get_write_delay(), 1ms);
   driver_->run_until_idle();
   EXPECT_EQ(get_store().get_write_delay(), 0ns);
+}
+
+TEST_F(StoreTest, LogGrowsWithTheDeviceSoThatWritesShareALeaf) {
+  open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}, .log_bytes = 128 << 10});
+  const std::uint64_t capacity = get_store().get_usage().capacity_block_count;
+  constexpr std::uint64_t kBlockCount = 32768;
+  for (std::uint64_t block = 0; block < kBlockCount; block += 16) ASSERT_TRUE(write(block, 16));
+  checkpoint_and_reopen();
+
+  simulation::Random random(1);
+  std::uint64_t block = 0;
+  for (unsigned count = 1; count <= 8000; ++count) {
+    ASSERT_TRUE(write(block = random.draw_below(kBlockCount)));
+    if (count % 16 == 0) driver_->commit();
+  }
+  EXPECT_LT(get_statistics().written_block_count, 8000 * 1.2) << "the initial log gives 1.5";
+  ASSERT_EQ(driver_->reopen(), StoreStatus::kReady);
+  EXPECT_EQ(driver_->read_block(get_member(), block).sequence, Sequence{sequence_});
+  EXPECT_EQ(get_store().get_usage().capacity_block_count, capacity);
 }
 
 TEST_F(StoreTest, ReportsTheOldestOutstandingRequest) {
