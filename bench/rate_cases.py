@@ -63,8 +63,8 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_cluster(arguments: argparse.Namespace, interface: str, read_share: float,
-                algorithm: str = "keel") -> Iterator[Cluster]:
+def run_cluster(arguments: argparse.Namespace, interface: str,
+                read_share: float) -> Iterator[Cluster]:
     """Gives the clients every CPU that the nodes leave. With NBD, the agent gets half of those."""
     client_cpu_count = len(arguments.cpus) - 1 - arguments.nodes
     agent_core_count = max(1, client_cpu_count // 2) if interface == "nbd" else 0
@@ -75,19 +75,11 @@ def run_cluster(arguments: argparse.Namespace, interface: str, read_share: float
     slowdown = arguments.slowdown
     profile = {"channels": 16 // slowdown, "bandwidth": 2_000_000_000 // slowdown}
     with harness.run_cluster(
-            arguments.keel, cpu_plan, up_options=[f"--qos-algorithm={algorithm}"],
+            arguments.keel, cpu_plan, up_options=[f"--qos-algorithm={arguments.qos_algorithm}"],
             node_settings={"profile": profile} if slowdown > 1 else None) as directory:
         if not agent_core_count:
             run_keel(arguments, directory, "dev", "kill", "agent", f"--directory={directory}")
         yield Cluster(arguments, directory, cpu_plan, worker_count, interface, read_share)
-
-
-def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--nodes", type=int, choices=range(3, 17), default=8, metavar="N",
-                        help="single-core nodes (default: 8)")
-    parser.add_argument("--slowdown", type=int, choices=[1, 2, 4, 8, 16], default=1,
-                        help="divides the devices' channels and bandwidth, and the highest rates, "
-                             "for machines with few CPUs")
 
 
 def get_total(phase: Json, group_name: str) -> Json:
@@ -108,6 +100,31 @@ def get_victim_figures(phases: Json, name: str, baseline: str) -> Iterator[Figur
 
 def build_victims(cluster: Cluster) -> Json:
     return VICTIMS | {"reservation_iops": cluster.scale_iops(8000)}
+
+
+def list_stall_faults(cluster: Cluster) -> list[Json]:
+    """Pauses all nodes but one for 300 ms, so that no stripe can fail over."""
+    return [{"at": time, "action": action, "node": node}
+            for time, action in (("1s", "pause"), ("1300ms", "resume"))
+            for node in range(1, cluster.cpu_plan.node_count)]
+
+
+def measure_striping(cluster: Cluster) -> Iterator[Figure]:
+    """The short case of bench/policies: one volume's cap, and another's reservation under skew."""
+    groups = [
+        BACKLOGGED | {"name": "capped", "limit_iops": 3000, "depth": 1024},
+        BACKLOGGED | MOVING_STRIPE | {"name": "skewed", "depth": 64,
+                                      "reservation_iops": cluster.scale_iops(64_000)},
+        BACKLOGGED | {"name": "rival", "count": 24, "weight": 1000, "depth": 1024,
+                      "workers": cluster.get_workers(1)}]
+    phases = cluster.run_scenario(groups, [
+        {"name": "skewed", "groups": ["skewed", "rival"]},
+        {"name": "capped", "groups": ["capped"], "duration": "3s",
+         "fault": list_stall_faults(cluster)}])["phases"]
+    yield Figure("", "highest 1 s / cap", get_cap_ratio(phases["capped"]["total"]),
+                 maximum=CAP_RATIO_MAX)
+    yield Figure("", "lowest 1 s / reservation",
+                 get_total(phases["skewed"], "skewed")["reservation_ratio"], minimum=1)
 
 
 def measure_caps(cluster: Cluster) -> Iterator[Figure]:
@@ -131,16 +148,12 @@ def measure_caps(cluster: Cluster) -> Iterator[Figure]:
               for name, cap in caps.items()]
     groups.append(BACKLOGGED | {"name": "400000-depth-1024", "depth": 1024, "working_set": "64MiB",
                                 "limit_iops": cluster.scale_iops(400_000)})
-    # No stripe can fail over while all nodes but one are paused.
-    stall = [{"at": time, "action": action, "node": node}
-             for time, action in (("1s", "pause"), ("1300ms", "resume"))
-             for node in range(1, cluster.cpu_plan.node_count)]
     failover = [{"at": time, "action": action, "node": 0} for time, action in (
         ("500ms", "pause"), ("1500ms", "resume"), ("3s", "kill"), ("4s", "start"))]
     phases = cluster.run_scenario(groups, [
         {"name": "fastest", "groups": ["400000-depth-1024"]},
         {"name": "after-idle", "groups": list(caps), "duration": "10s"},
-        {"name": "stall", "fault": stall, "duration": "4s"},
+        {"name": "stall", "fault": list_stall_faults(cluster), "duration": "4s"},
         {"name": "failover", "fault": failover, "duration": "6s", "wait_healthy": "60s"},
     ])["phases"]
     for group in groups:
@@ -176,7 +189,7 @@ def measure_misbehavior(cluster: Cluster) -> Iterator[Figure]:
         "16000": {"limit_iops": cluster.scale_iops(16_000)}, "10MiB": {"limit_bandwidth": "10MiB"}}
     capped = [unpaced | cap | {"name": f"{kind}-{name}", "true_counters": kind == "unpaced"}
               for kind in ("unpaced", "lying") for name, cap in caps.items()]
-    # Together they claim 120% of every shard in the shifted phase.
+    # If all are admitted, they claim 120% of every shard in the shifted phase.
     liars = BACKLOGGED | {"name": "lying-rho", "count": 6, "reservation_iops": shard_iops // 5,
                           "own_client": True, "true_counters": False, "depth": 1024,
                           "workers": f"1-{cluster.worker_count // 2}"}
@@ -184,7 +197,7 @@ def measure_misbehavior(cluster: Cluster) -> Iterator[Figure]:
     neighbors = [build_victims(cluster), others | {"name": "rival", "count": 8, "weight": 1000},
                  others | MOVING_STRIPE | {"name": "skewed", "reservation_iops": shard_iops // 4}]
     names = [group["name"] for group in neighbors]
-    phases = cluster.run_scenario([*capped, liars, *neighbors], [
+    phases = cluster.run_scenario([*neighbors, *capped, liars], [
         *({"name": group["name"], "groups": [group["name"]], "warm_up": "1s", "duration": "3s"}
           for group in capped),
         {"name": "before", "groups": names},
@@ -242,7 +255,7 @@ def measure_weights(cluster: Cluster) -> Iterator[Figure]:
     iops_per_weight = phase["total"]["iops"] / (count * sum(weights))
     yield Figure("", "total IOPS", phase["total"]["iops"])
     for weight in weights:
-        ratios = [volume["iops"] / (weight * iops_per_weight)
+        ratios = [float(volume["iops"] / (weight * iops_per_weight))
                   for volume in phase["groups"][f"weight-{weight}"]["volumes"]]
         yield Figure(str(weight), "IOPS / weighted share, worst",
                      max(ratios, key=lambda ratio: abs(ratio - 1)),
@@ -272,6 +285,7 @@ def measure_hot_shard(cluster: Cluster) -> Iterator[Figure]:
 
 
 CASES: dict[str, Callable[[Cluster], Iterator[Figure]]] = {
+    "striping": measure_striping,
     "caps": measure_caps,
     "reattaching": measure_reattaching,
     "misbehavior": measure_misbehavior,

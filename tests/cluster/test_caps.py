@@ -1,4 +1,4 @@
-"""Caps on a real cluster. Only upper bounds are asserted, over times that a busy machine extends."""
+"""Caps on a real cluster. The bounds on rates are upper ones, which a slow machine meets."""
 
 import concurrent.futures
 import contextlib

@@ -180,7 +180,7 @@ TEST_F(CapsTest, AClientAtItsCapIsNeverConfinedThroughStallsFailoversAndSkew) {
 TEST_F(CapsTest, ABacklogFromBeforeALoweredCapDoesNotConfine) {
   TestClient& client = attach_client({.limit_iops = 1'000'000});
   for (std::uint32_t index = 0; index < 3; ++index) set_paused(index, true);
-  submit_reads(client, 1000);
+  submit_reads(client, 1000, 0);
   cluster_.loop.run_for(10ms);
   wire::Lease lease = TestCluster::make_lease(kStripeCount, {.limit_iops = 100});
   for (wire::StripeGrant& grant : lease.stripes) {
