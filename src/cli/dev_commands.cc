@@ -102,6 +102,20 @@ void add_down_command(CLI::App& group) {
   command.add_flag("--delete", *is_deleting, "Also delete the cluster's data and files");
 }
 
+void add_node_addition_command(CLI::App& group) {
+  const auto cpus = std::make_shared<std::vector<unsigned>>();
+  CLI::App& command = add_dev_command(
+      group, "add-node", "Start one more storage node, which the rebalancer then fills",
+      [cpus](const std::string& directory, Format format) {
+        const dev::Cluster cluster{directory};
+        cluster.add_node(*cpus);
+        print_status(cluster, format);
+      });
+  add_parsed_option(command, "--cpus", *cpus, config::parse_cpu_list,
+                    "A CPU for each of its shards to spin on (default: they block when idle)")
+      ->type_name("LIST");
+}
+
 void add_fault_command(CLI::App& group, const std::string& name, const std::string& description,
                        void (dev::Cluster::*operation)(std::string_view) const) {
   const auto process_name = std::make_shared<std::string>();
@@ -124,6 +138,7 @@ void add_dev_commands(CLI::App& app) {
   CLI::App& group = add_group(app, "dev", "Run a development cluster on this machine");
   add_up_command(group);
   add_down_command(group);
+  add_node_addition_command(group);
   add_dev_command(group, "status", "Print each process with its pid and CPUs",
                   [](const std::string& directory, Format format) {
                     print_status(dev::Cluster{directory}, format);

@@ -55,7 +55,10 @@ struct ClusterStatus {
   std::uint64_t unconfirmed_stripe_count = 0;
   std::uint64_t degraded_stripe_count = 0;
   std::uint64_t unavailable_stripe_count = 0;
-  std::uint64_t replacement_count = 0;  // Stripes that have a candidate.
+  std::uint64_t replacement_count = 0;    // Stripes that have a candidate, other than for a move.
+  std::uint64_t moving_member_count = 0;  // For the rebalancer, or for a volume's increase.
+  // Shards whose reserved demand was above their capacity at their last heartbeat.
+  std::uint64_t overloaded_shard_count = 0;
 
   // Capacities are sums over the active nodes that are up.
   std::uint64_t capacity_iops = 0;

@@ -26,6 +26,7 @@ struct StoreHeartbeat {
   std::uint64_t used_bytes = 0;
   Revision reconciled_revision{};
   node::ShardStatistics statistics;
+  node::ReservedDemand demand;  // Since the previous heartbeat.
 };
 
 struct Heartbeat {

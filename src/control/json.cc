@@ -66,8 +66,9 @@ KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops
 KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores);
 KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_count, up_node_count,
                  volume_count, attached_volume_count, stripe_count, unconfirmed_stripe_count,
-                 degraded_stripe_count, unavailable_stripe_count, replacement_count, capacity_iops,
-                 reserved_iops, reservable_iops, capacity_bytes, booked_bytes, used_bytes);
+                 degraded_stripe_count, unavailable_stripe_count, replacement_count,
+                 moving_member_count, overloaded_shard_count, capacity_iops, reserved_iops,
+                 reservable_iops, capacity_bytes, booked_bytes, used_bytes);
 
 KEEL_JSON_FIELDS(NodeSelector, name);
 KEEL_JSON_FIELDS(ErrorBody, code, message);

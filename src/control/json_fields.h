@@ -19,7 +19,9 @@ KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(node::ShardStatistics, connection_count, read_count, write_count, busy_count,
                  synced_bytes, sync_sent_bytes, forwarded_bytes, scrubbed_bytes,
                  repaired_block_count, corrupt_member_ids);
+KEEL_JSON_FIELDS(node::MemberDemand, member_id, demand_iops);
+KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_members);
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops, capacity_bytes,
-                 used_bytes, reconciled_revision, statistics);
+                 used_bytes, reconciled_revision, statistics, demand);
 
 }  // namespace keel::control

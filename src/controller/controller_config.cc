@@ -77,6 +77,8 @@ Policy read_policy(const config::Table& root) {
   if (policy.replacement_timeout < policy.node_timeout)
     root.reject_value("replacement_timeout", "expected at least node_timeout");
   policy.holder_timeout = read_interval(root, "holder_timeout", policy.holder_timeout);
+  policy.is_rebalancing = root.get_boolean("rebalance", policy.is_rebalancing);
+  policy.rebalance_delay = read_interval(root, "rebalance_delay", policy.rebalance_delay);
   policy.rebuilds_per_store =
       root.get_integer("rebuilds_per_store", 1, 1024, policy.rebuilds_per_store);
   return policy;

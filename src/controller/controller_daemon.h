@@ -25,6 +25,8 @@ namespace keel::controller {
 //   node_timeout = "5s"
 //   replacement_timeout = "10m"
 //   holder_timeout = "30s"
+//   rebalance = true
+//   rebalance_delay = "10s"
 //   rebuilds_per_store = 16
 //   recovery_reservation_percent = 5
 //   recovery_limit_percent = 25

@@ -43,11 +43,11 @@ ClusterState find_cluster_state(const fs::path& directory) {
   return ClusterState::kStopped;
 }
 
-void check_entries_are_absent(const Layout& layout) {
-  for (const fs::path& entry : layout.list_entries()) {
+void check_entries_are_absent(const std::vector<fs::path>& entries) {
+  for (const fs::path& entry : entries) {
     if (!fs::exists(fs::symlink_status(entry))) continue;
     throw Error(StatusCode::kConflict,
-                fmt::format("{} exists, and a new cluster would overwrite it; use an empty "
+                fmt::format("{} exists, and the cluster would overwrite it; use an empty "
                             "directory",
                             entry.string()));
   }
@@ -79,7 +79,7 @@ Cluster Cluster::start_cluster(const fs::path& directory, const Options& options
   std::optional<PortReservation> ports;
   if (state == ClusterState::kNew) {
     const Layout draft{absolute_directory, settings};
-    check_entries_are_absent(draft);
+    check_entries_are_absent(draft.list_entries());
     settings.base_port = ports.emplace(draft.count_ports()).get_base_port();
     settings.cluster_id = generate_random_hex(kClusterIdBytes);
   }
@@ -165,6 +165,19 @@ void Cluster::start_process(std::string_view name) const {
   const auto lock = lock_directory(directory_);
   const Layout layout = load_layout(directory_);
   start_service(layout, layout.find_service(name));
+}
+
+void Cluster::add_node(const std::vector<unsigned>& polling_cpus) const {
+  const auto lock = lock_directory(directory_);
+  Settings settings = load_layout(directory_).settings;
+  const PortReservation ports{settings.cores_per_node};
+  dev::add_node({ports.get_base_port(), polling_cpus}, settings);
+  const Layout layout{directory_, settings};
+  const Service node = layout.list_services(Role::kNode).back();
+  check_entries_are_absent({node.directory});
+  write_config_file(layout, node);
+  save_settings(settings, directory_ / kSettingsFileName);
+  start_service(layout, node, /*is_first_start=*/true);
 }
 
 void Cluster::wipe_node(std::string_view name) const {

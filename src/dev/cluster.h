@@ -59,6 +59,8 @@ class Cluster {
   // Starts or resumes a process. Waits until it is ready, which for a node means that a controller,
   // if one is available, has its heartbeat.
   void start_process(std::string_view name) const;
+  // Starts one more node. Its shards spin on `polling_cpus`, or block if there are none.
+  void add_node(const std::vector<unsigned>& polling_cpus) const;
   // Deletes the stores of a stopped node.
   void wipe_node(std::string_view name) const;
 

@@ -134,12 +134,14 @@ void write_config_files(const Layout& layout) {
     config::write_private_file(layout.directory / file_name,
                                generate_random_hex(kSecretBytes) + '\n');
   }
-  for (const Service& service : layout.services) {
-    std::filesystem::create_directory(service.directory);
-    config::write_private_file(service.get_config_file(), format_service_config(layout, service));
-  }
+  for (const Service& service : layout.services) write_config_file(layout, service);
   config::write_private_file(layout.directory / kClientConfigFileName,
                              format_client_config(layout));
+}
+
+void write_config_file(const Layout& layout, const Service& service) {
+  std::filesystem::create_directory(service.directory);
+  config::write_private_file(service.get_config_file(), format_service_config(layout, service));
 }
 
 std::string generate_random_hex(std::size_t byte_count) {

@@ -105,8 +105,7 @@ class Launcher {
 
   // Waits for a heartbeat from each spawned node. The instance in `previous_nodes` does not count,
   // because a killed node still appears to be up for some seconds.
-  void wait_for_heartbeats(NodesByName previous_nodes) {
-    const bool is_first_start = previous_nodes.empty();
+  void wait_for_heartbeats(NodesByName previous_nodes, bool is_first_start) {
     NodesByName nodes;
     for (const auto& entry : spawned_) {
       const std::string& name = entry.first.name;
@@ -190,13 +189,13 @@ void start_all_services(const Layout& layout) {
   }
   const NodesByName previous_nodes = launcher.wait_for_control_plane();
   launcher.spawn_services(layout.list_services(Role::kNode));
-  launcher.wait_for_heartbeats(previous_nodes);
+  launcher.wait_for_heartbeats(previous_nodes, previous_nodes.empty());
   launcher.spawn_services(layout.list_services(Role::kAgent));
   launcher.wait_for_agent();
   std::move(roll_back).Cancel();
 }
 
-void start_service(const Layout& layout, const Service& service) {
+void start_service(const Layout& layout, const Service& service, bool is_first_start) {
   if (const auto process = Process::find(service.get_pid_file())) {
     process->send_signal(SIGCONT);
     return;
@@ -210,7 +209,7 @@ void start_service(const Layout& layout, const Service& service) {
   } else if (service.role != Role::kNode) {
     launcher.wait_for_ports({service});
   } else if (previous_nodes) {
-    launcher.wait_for_heartbeats(*previous_nodes);
+    launcher.wait_for_heartbeats(*previous_nodes, is_first_start || previous_nodes->empty());
   }
 }
 

@@ -13,7 +13,7 @@ void start_all_services(const Layout& layout);
 
 // Starts `service` unless it runs, and waits until it is ready, as far as the services that it
 // depends on are running.
-void start_service(const Layout& layout, const Service& service);
+void start_service(const Layout& layout, const Service& service, bool is_first_start = false);
 
 // Sends SIGKILL, and waits for the exit.
 void kill_service(const Service& service);

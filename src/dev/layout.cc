@@ -22,6 +22,7 @@ Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settin
   const CpuPlan plan = plan_cpus(settings.cpus, demand);
   agent_core_count = plan.agent_core_count;
 
+  std::uint16_t base_port = settings.base_port;
   unsigned port_index = 0;
   const auto add_service = [&](Role role, const std::string& name, unsigned port_count,
                                std::span<const unsigned> polling_cpus) {
@@ -32,7 +33,7 @@ Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settin
                     .polling_cpus = {polling_cpus.begin(), polling_cpus.end()}};
     service.cpus.insert(service.cpus.end(), polling_cpus.begin(), polling_cpus.end());
     while (service.ports.size() < port_count) {
-      service.ports.push_back(get_reserved_port(settings.base_port, port_index++));
+      service.ports.push_back(get_reserved_port(base_port, port_index++));
     }
     services.push_back(std::move(service));
   };
@@ -47,6 +48,13 @@ Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settin
     add_service(Role::kNode, fmt::format("node-{}", index), settings.cores_per_node,
                 std::span{plan.shard_cpus}.subspan(index * cpus_per_node, cpus_per_node));
   }
+  unsigned node_number = settings.node_count;
+  for (const AddedNode& node : settings.added_nodes) {
+    base_port = node.base_port;
+    port_index = 0;
+    add_service(Role::kNode, fmt::format("node-{}", node_number++), settings.cores_per_node,
+                node.polling_cpus);
+  }
   add_service(Role::kAgent, "agent", 0, plan.agent_cpus);
 }
 
@@ -58,7 +66,7 @@ const Service& Layout::find_service(std::string_view name) const {
   throw Error(StatusCode::kNotFound,
               fmt::format("the cluster has no process \"{}\"; give a node number from 0 to {}, or "
                           "a name from `keel dev status`",
-                          name, settings.node_count - 1));
+                          name, list_services(Role::kNode).size() - 1));
 }
 
 std::vector<Service> Layout::list_services(Role role) const {

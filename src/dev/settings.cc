@@ -90,6 +90,24 @@ void apply_options(const Options& options, ClusterState state, Settings& setting
   }
 }
 
+void add_node(const AddedNode& node, Settings& settings) {
+  const std::size_t node_count = settings.node_count + settings.added_nodes.size() + 1;
+  if (node_count > kNodeCountMax || node_count * settings.cores_per_node > kShardCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("a development cluster has at most {} nodes and {} shards",
+                            kNodeCountMax, kShardCountMax));
+  }
+  if (!node.polling_cpus.empty()) {
+    if (node.polling_cpus.size() != settings.cores_per_node) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("--cpus names {} CPUs; expected {}, one for each shard of a node",
+                              node.polling_cpus.size(), settings.cores_per_node));
+    }
+    check_cpus_exist(node.polling_cpus);
+  }
+  settings.added_nodes.push_back(node);
+}
+
 Settings load_settings(const std::filesystem::path& path) {
   const auto table = config::Table::load_file(path);
   Settings settings;
@@ -111,27 +129,37 @@ Settings load_settings(const std::filesystem::path& path) {
   settings.agent_core_count = table.get_integer("agent_cores", 0, kCoreCountMax);
   settings.polling = table.get_string("polling");
   settings.repair_delay = table.get_duration("repair_delay");
+  for (const config::Table& node : table.get_tables("added_nodes")) {
+    settings.added_nodes.push_back(
+        {static_cast<std::uint16_t>(node.get_integer("base_port", 1, UINT16_MAX)),
+         node.get_cpu_list("cpus", std::vector<unsigned>{})});
+  }
   table.reject_unknown_keys();
   return settings;
 }
 
 void save_settings(const Settings& settings, const std::filesystem::path& path) {
+  toml::table table{{"cluster_id", settings.cluster_id},
+                    {"base_port", settings.base_port},
+                    {"nodes", settings.node_count},
+                    {"cores_per_node", settings.cores_per_node},
+                    {"controllers", settings.controller_count},
+                    {"media", settings.media},
+                    {"qos_algorithm", settings.qos_algorithm},
+                    {"device_profile", settings.device_profile},
+                    {"cpus", config::format_cpu_list(settings.cpus)},
+                    {"has_explicit_cpus", settings.has_explicit_cpus},
+                    {"agent_cores", settings.agent_core_count},
+                    {"polling", settings.polling},
+                    {"repair_delay", config::format_duration(settings.repair_delay)}};
+  for (const AddedNode& node : settings.added_nodes) {
+    toml::table entry{{"base_port", node.base_port}};
+    if (!node.polling_cpus.empty())
+      entry.insert("cpus", config::format_cpu_list(node.polling_cpus));
+    table.emplace<toml::array>("added_nodes").first->second.as_array()->push_back(std::move(entry));
+  }
   std::ostringstream text;
-  text << "# Written by `keel dev up`. Do not edit.\n"
-       << toml::table{{"cluster_id", settings.cluster_id},
-                      {"base_port", settings.base_port},
-                      {"nodes", settings.node_count},
-                      {"cores_per_node", settings.cores_per_node},
-                      {"controllers", settings.controller_count},
-                      {"media", settings.media},
-                      {"qos_algorithm", settings.qos_algorithm},
-                      {"device_profile", settings.device_profile},
-                      {"cpus", config::format_cpu_list(settings.cpus)},
-                      {"has_explicit_cpus", settings.has_explicit_cpus},
-                      {"agent_cores", settings.agent_core_count},
-                      {"polling", settings.polling},
-                      {"repair_delay", config::format_duration(settings.repair_delay)}}
-       << '\n';
+  text << "# Written by `keel dev up`. Do not edit.\n" << table << '\n';
   config::write_private_file(path, text.str());
 }
 

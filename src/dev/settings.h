@@ -32,6 +32,12 @@ struct Options {
   std::optional<Duration> repair_delay;
 };
 
+// A node from `keel dev add-node`.
+struct AddedNode {
+  std::uint16_t base_port = 0;
+  std::vector<unsigned> polling_cpus;  // One for each shard, or none.
+};
+
 // What a cluster remembers between commands.
 struct Settings {
   // These never change.
@@ -50,12 +56,17 @@ struct Settings {
   unsigned agent_core_count = 0;   // Zero follows the CPUs.
   std::string polling = "auto";    // Or "block".
   Duration repair_delay = 10min;
+
+  std::vector<AddedNode> added_nodes;  // Their numbers start at node_count.
 };
 
 enum class ClusterState { kNew, kStopped, kRunning };
 
 // Throws Error with kConflict if `state` does not allow a change that `options` asks for.
 void apply_options(const Options& options, ClusterState state, Settings& settings);
+
+// Throws Error if the cluster has its limit of nodes, or `node` has unusable CPUs.
+void add_node(const AddedNode& node, Settings& settings);
 
 Settings load_settings(const std::filesystem::path& path);
 void save_settings(const Settings& settings, const std::filesystem::path& path);

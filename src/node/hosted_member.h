@@ -49,6 +49,10 @@ class HostedMember {
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;
   std::uint64_t sync_count = 0;  // A sync ends when a newer one starts.
   CorruptBlocks corrupt_blocks;
+  // The holder's requests since the last MemberTable::measure_demand, and its `delta` then.
+  std::uint64_t dispatched_block_count = 0;
+  Duration queue_time{};
+  std::uint32_t measured_delta = 0;
 
  private:
   replication::Member protocol_;

@@ -182,4 +182,19 @@ std::vector<MemberId> MemberTable::list_corrupt_members() const {
   return member_ids;
 }
 
+ReservedDemand MemberTable::measure_demand() {
+  std::vector<MemberActivity> activities;
+  for (const auto& [member_id, member] : members_) {
+    if (!member->volume) continue;
+    const std::uint32_t delta = member->volume->counters.delta;
+    const std::uint32_t volume_block_count = delta - std::exchange(member->measured_delta, delta);
+    if (member->dispatched_block_count == 0) continue;
+    activities.push_back({member_id, member->volume->settings.reservation_iops,
+                          std::exchange(member->dispatched_block_count, 0), volume_block_count,
+                          std::exchange(member->queue_time, {})});
+  }
+  const TimePoint now = timers_.get_time();
+  return estimate_demand(activities, now - std::exchange(measurement_time_, now));
+}
+
 }  // namespace keel::node

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/hosted_member.h"
+#include "node/reserved_demand.h"
 #include "wire/capability.h"
 
 namespace keel::node {
@@ -39,6 +40,8 @@ class MemberTable {
   void restrict_lease(const qos::LeaseRestriction& lease);
 
   std::vector<MemberId> list_corrupt_members() const;
+  // See Shard::measure_demand.
+  ReservedDemand measure_demand();
 
  private:
   void create_if_new(MemberId member_id, const wire::Capability& capability);
@@ -52,6 +55,7 @@ class MemberTable {
   std::map<VolumeId, std::weak_ptr<HostedVolume>> volumes_;
   IntrusiveList<HostedVolume, HostedVolume> used_volumes_;  // Since the last take_usage().
   std::uint32_t busy_member_count_ = 0;                     // Those with unanswered credit.
+  TimePoint measurement_time_;
 };
 
 }  // namespace keel::node

@@ -76,6 +76,10 @@ void Request::run() {
   dispatch_time_ = get_context().timers.get_time();
   record_phase();
   QueuedRequest::unlink();
+  if (header_.type == MessageType::kRead || header_.type == MessageType::kAppend) {
+    get_member().dispatched_block_count += block_count;
+    get_member().queue_time += dispatch_time_ - enqueue_time_;
+  }
   const wire::Result result = check_member();
   if (result != wire::Result::kOk) return finish_with_status(result);
   execute();

@@ -94,6 +94,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
     return statistics;
   }
 
+  ReservedDemand measure_demand() override { return context_.members.measure_demand(); }
+
  private:
   void on_readable() override { is_listener_readable_ = true; }
 

@@ -7,6 +7,7 @@
 
 #include "io/network.h"
 #include "io/poller.h"
+#include "node/reserved_demand.h"
 #include "qos/cost_model.h"
 #include "qos/usage.h"
 #include "store/store.h"
@@ -64,6 +65,8 @@ class Shard : public io::Poller {
 
   virtual void set_recovery_budget(const RecoveryBudget& budget) = 0;
   virtual ShardStatistics get_statistics() const = 0;
+  // Returns the demand since the previous call.
+  virtual ReservedDemand measure_demand() = 0;
 };
 
 // Starts to serve at once, so the store must be ready, and the control plane must have accepted its

@@ -160,7 +160,9 @@ bool ShardRunner::advance_report() {
 }
 
 void ShardRunner::send_report() {
-  report_promise_->set_value(build_report());
+  ShardReport report = build_report();
+  if (shard_ != nullptr) report.heartbeat.demand = shard_->measure_demand();
+  report_promise_->set_value(std::move(report));
   report_promise_.reset();
   report_commit_index_.reset();
 }

@@ -45,6 +45,14 @@ inline bool is_unconfirmed(const VolumeRecord& volume, const StoreEntry& store) 
          store.start_revision > volume.lease.confirmed_revision;
 }
 
+// Returns whether volumes miss their reservations because too much of them is on the store. A store
+// may be slower than its capacity_iops; one that misses half of it has a fault instead.
+inline bool is_overloaded(const StoreEntry& store) {
+  const control::StoreHeartbeat& heartbeat = store.record.heartbeat;
+  return heartbeat.demand.unmet_iops > 0 &&
+         heartbeat.demand.demand_iops > heartbeat.capacity_iops / 2;
+}
+
 struct NodeEntry {
   NodeRecord record;
   TimePoint start_time;

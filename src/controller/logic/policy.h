@@ -35,6 +35,9 @@ struct Policy {
   Duration replacement_timeout = 10min;
   // A volume that needs repair is taken from a holder that has not reported for this long.
   Duration holder_timeout = 30s;
+  // The rebalancer acts on an overload or an imbalance that has lasted for rebalance_delay.
+  bool is_rebalancing = true;
+  Duration rebalance_delay = 10s;
   // How many replicas are rebuilt onto one store at once, and from one store.
   std::uint32_t rebuilds_per_store = 16;
   // How many volumes the leader holds for repair at once.

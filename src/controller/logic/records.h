@@ -46,9 +46,14 @@ struct StripeRecord {
   bool is_available = true;
 
   bool has_destination() const {
-    return std::ranges::any_of(members, [](const Member& member) { return member.destination.has_value(); });
+    return std::ranges::any_of(members,
+                               [](const Member& member) { return member.destination.has_value(); });
   }
-  bool is_replacing(std::uint32_t slot) const { return candidate && candidate->replaced_slot == slot; }
+  bool is_replacing(std::uint32_t slot) const {
+    return candidate && candidate->replaced_slot == slot;
+  }
+
+  bool is_repairing() const { return candidate && !members[candidate->replaced_slot].destination; }
 
   // Must follow every swap, and every change of `candidate`.
   void raise_membership_version() {
@@ -111,17 +116,21 @@ struct VolumeRecord {
     settings.reservation_iops = get_granted_allocation().reservation_iops;
     return settings;
   }
-  bool has_destination() const { return std::ranges::any_of(stripes, &StripeRecord::has_destination); }
+  bool has_destination() const {
+    return std::ranges::any_of(stripes, &StripeRecord::has_destination);
+  }
 
   // Must follow every change of the granted size or rates.
   void reissue_grants() {
     for (StripeRecord& stripe : stripes) stripe.grant_revision = kCommitRevision;
-    if (lease.holder_kind == HolderKind::kClient) lease.unconfirmed_update_revision = kCommitRevision;
+    if (lease.holder_kind == HolderKind::kClient)
+      lease.unconfirmed_update_revision = kCommitRevision;
   }
 };
 
 // Keeps enough identifiers that a request which was delayed behind its own retry is recognized.
-inline void append_request_id(std::vector<std::string>& request_ids, const std::string& request_id) {
+inline void append_request_id(std::vector<std::string>& request_ids,
+                              const std::string& request_id) {
   constexpr std::size_t kRequestIdCountMax = 8;
   if (request_ids.size() >= kRequestIdCountMax) request_ids.erase(request_ids.begin());
   request_ids.push_back(request_id);

@@ -47,6 +47,7 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
       plan.transaction.push_back(state.make_write(std::move(*changed)));
   }
   if (plan.transaction.empty()) plan_candidates(context, volume_ids, plan.transaction);
+  if (plan.transaction.empty()) plan.transaction = rebalancer_.plan_moves(context);
   return plan;
 }
 
@@ -94,9 +95,16 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
   VolumeRecord changed = volume;
   if (is_client && !lease.is_report_requested) {
     changed.lease.is_report_requested = true;
-  } else {
-    start_lease(changed, HolderKind::kRepair, holder_);
+    return changed;
   }
+  if (is_client) {
+    // The holder may be cut off from the controllers only, and a move does not justify fencing it.
+    VolumeRecord unmoved = volume;
+    cancel_moves(context, unmoved);
+    if (!has_repair_work(context, unmoved))
+      return volume.interim_allocation ? std::nullopt : std::optional{unmoved};
+  }
+  start_lease(changed, HolderKind::kRepair, holder_);
   return changed;
 }
 

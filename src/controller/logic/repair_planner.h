@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/logic/context.h"
+#include "controller/logic/rebalancer.h"
 
 namespace keel::controller {
 
@@ -16,9 +17,9 @@ struct RepairPlan {
   std::vector<wire::Lease> leases;
 };
 
-// The leader's state machine: it orders replacements, and takes the lease of volumes that have
-// repair work and no holder to do it. Every change is conditional, so a deposed leader that keeps
-// planning wastes work but is not unsafe.
+// The leader's state machine: it orders replacements and moves, and takes the lease of volumes that
+// have repair work and no holder to do it. Every change is conditional, so a deposed leader that
+// keeps planning wastes work but is not unsafe.
 class RepairPlanner {
  public:
   // `holder` must be unique to this object, because a lease epoch can be used only once.
@@ -57,6 +58,7 @@ class RepairPlanner {
   std::string holder_;
   std::map<VolumeId, Progress> progress_;
   VolumeId last_visited_volume_id_{};
+  Rebalancer rebalancer_;
 };
 
 }  // namespace keel::controller

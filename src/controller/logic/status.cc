@@ -31,7 +31,7 @@ Health get_stripe_health(const Context& context, const VolumeRecord& volume,
     is_confirmed &= !is_unconfirmed(volume, store) || !has_started_recently(context, store);
   }
   if (live_count < 2 || !stripe.is_available) return Health::kUnavailable;
-  if (live_count < wire::kMemberCount || !stripe.is_clean || stripe.candidate ||
+  if (live_count < wire::kMemberCount || !stripe.is_clean || stripe.is_repairing() ||
       needs_inspection(context.state, stripe)) {
     return Health::kDegraded;
   }
@@ -112,7 +112,9 @@ void count_stripes(const Context& context, ClusterStatus& status) {
       status.unconfirmed_stripe_count += health == Health::kUnconfirmed;
       status.degraded_stripe_count += health == Health::kDegraded;
       status.unavailable_stripe_count += health == Health::kUnavailable;
-      status.replacement_count += stripe.candidate.has_value();
+      status.replacement_count += stripe.is_repairing();
+      for (const Member& member : stripe.members)
+        status.moving_member_count += member.destination.has_value();
     }
     if (worst_health != Health::kClean)
       add_problem(status, fmt::format("volume \"{}\" is {}", volume.name, to_string(worst_health)));
@@ -128,6 +130,7 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     const control::StoreHeartbeat& heartbeat = store.record.heartbeat;
     status.capacity_iops += heartbeat.capacity_iops;
     status.capacity_bytes += heartbeat.capacity_bytes;
+    status.overloaded_shard_count += is_overloaded(store);
     status.used_bytes += heartbeat.used_bytes;
     status.booked_bytes += store.booking.get_bytes();
     free_iops += heartbeat.capacity_iops -

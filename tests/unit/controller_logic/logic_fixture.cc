@@ -63,6 +63,15 @@ const VolumeRecord& LogicTest::create_volume(control::CreateVolumeRequest reques
   return state.get_volume(request.name);
 }
 
+std::string LogicTest::fill_cluster(control::CreateVolumeRequest request) {
+  try {
+    for (;; request.name += "x") create_volume(request);
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), StatusCode::kInsufficientCapacity);
+    return error.what();
+  }
+}
+
 wire::Lease LogicTest::attach_volume(control::AttachRequest request) {
   if (!request.request_id) request.request_id = std::to_string(random());
   execute_plan([&](const Context& context) { return plan_attach(context, request); });

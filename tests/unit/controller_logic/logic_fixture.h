@@ -42,6 +42,8 @@ class LogicTest : public testing::Test {
   const VolumeRecord& create_small_volume(const std::string& name, std::uint32_t stripe_count = 1) {
     return create_volume({.name = name, .size_bytes = kGiB, .stripe_count = stripe_count});
   }
+  // Creates volumes until admission refuses one, and returns the refusal.
+  std::string fill_cluster(control::CreateVolumeRequest request);
   const StripeRecord& get_stripe(const std::string& name = "a") const {
     return state.get_volume(name).stripes.front();
   }

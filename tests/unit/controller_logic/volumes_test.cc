@@ -7,16 +7,6 @@ namespace {
 class VolumesTest : public LogicTest {
  protected:
   void SetUp() override { add_nodes(4); }
-
-  // Creates volumes until admission refuses one, and returns the refusal.
-  std::string fill_cluster(control::CreateVolumeRequest request) {
-    try {
-      for (;; request.name += "x") create_volume(request);
-    } catch (const Error& error) {
-      EXPECT_EQ(error.get_code(), StatusCode::kInsufficientCapacity);
-      return error.what();
-    }
-  }
 };
 
 TEST_F(VolumesTest, TierAndSizeDetermineTheDefaults) {
