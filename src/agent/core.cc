@@ -13,9 +13,7 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu)
       reactor_({.is_spinning = cpu.has_value()}),
       engine_(client::create_engine(
           reactor_, {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{})})) {
-  // In this order a request is sent to its shards in the iteration that received it.
-  reactor_.add_poller(server_);
-  reactor_.add_poller(*engine_);
+  reactor_.add_poller(*this);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
     if (cpu) reactor::prefault_heap();
     reactor_.run();
@@ -23,5 +21,18 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu)
 }
 
 Core::~Core() { reactor_.stop(); }
+
+// In this order a request is sent to its shards in the iteration that received it. The read lease
+// needs a time that was read after the request arrived.
+bool Core::poll(TimePoint now) {
+  bool has_worked = server_.poll(now);
+  has_worked |= engine_->poll(BootClock::now());
+  server_.set_core_busy(has_worked);
+  return has_worked;
+}
+
+TimePoint Core::get_next_deadline() const {
+  return std::min(server_.get_next_deadline(), engine_->get_next_deadline());
+}
 
 }  // namespace keel::agent

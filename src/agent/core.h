@@ -13,12 +13,12 @@
 namespace keel::agent {
 
 // One polling thread with its NBD server and its client engine.
-class Core {
+class Core final : private io::Poller {
  public:
   // With a `cpu`, the thread is pinned and spins. Throws Error if the CPU is not available.
   Core(std::uint32_t index, std::optional<unsigned> cpu);
   // All volumes of the core must already be closed.
-  ~Core();
+  ~Core() override;
 
   std::uint32_t get_index() const { return index_; }
 
@@ -34,6 +34,9 @@ class Core {
   client::Engine& get_engine() { return *engine_; }
 
  private:
+  bool poll(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
+
   std::uint32_t index_;
   reactor::Reactor reactor_;
   nbd::Server server_{nbd::ServerOptions{}};

@@ -38,7 +38,7 @@ std::size_t Connection::serve(std::size_t slice_bytes) {
     cost += parse_input(slice_bytes);
   }
   update_read_interest();
-  if (input_state_ == InputState::kRunnable || (has_output() && is_writable_)) wake();
+  if (input_state_ == InputState::kRunnable || can_send()) wake();
   return cost;
 }
 
@@ -72,10 +72,12 @@ void Connection::on_writable() {
 void Connection::on_reply(Command& command) {
   if (socket_ == nullptr) {
     destroy_command(command);
-  } else {
-    replies_.push_back(command);
+    return wake();
   }
-  wake();
+  if (!has_output()) context_.server.offer_batch(context_.task, reply_batch_);
+  replies_.push_back(command);
+  reply_batch_.record_reply(command.operation == Operation::kWrite ? 0
+                                                                   : command.get_payload().size());
 }
 
 void Connection::on_resubmission(Command& command) { context_.flow_control.submit(*this, command); }
@@ -163,6 +165,7 @@ Connection::InputState Connection::parse_write_payload() {
 }
 
 void Connection::start_command(Command& command, const std::optional<CommandError>& error) {
+  reply_batch_.record_command();
   if (error) {
     command.fail(*error);
   } else if (command.needs_submission()) {
@@ -189,7 +192,7 @@ void Connection::update_read_interest() {
 }
 
 std::size_t Connection::send_slice(std::size_t slice_bytes) {
-  if (!is_writable_ || !has_output()) return 0;
+  if (!can_send()) return 0;
   io::TransferResult result;
   if (output_.empty() && replies_.front().peek_reply().size() >= kDirectTransferBytesMin) {
     const Bytes rest = replies_.front().peek_reply();

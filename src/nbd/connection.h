@@ -86,6 +86,7 @@ class Connection : public ListNode<Connection>,
   void consume_reply(std::size_t byte_count);
   void copy_handshake_output();
   bool has_output() const { return !output_.empty() || !replies_.empty(); }
+  bool can_send() const { return has_output() && is_writable_ && !reply_batch_.is_held(); }
 
   void destroy_command(Command& command);
 
@@ -103,6 +104,7 @@ class Connection : public ListNode<Connection>,
   bool is_writable_ = true;
   Bytes output_;  // The unsent part of output_storage_.
   IntrusiveList<Command> replies_;
+  ReplyBatch reply_batch_{[this] { wake(); }};
 
   std::array<std::byte, kExclusiveSliceBytes + kHeaderAllowanceBytes> input_storage_;
   std::array<std::byte, kExclusiveSliceBytes + kHeaderAllowanceBytes> output_storage_;

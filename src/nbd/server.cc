@@ -16,6 +16,10 @@ bool Server::poll(TimePoint now) {
   constexpr unsigned kTimerCountMax = 64;
   timers_.set_time(now);
   const bool has_run_timers = timers_.run_due_timers(kTimerCountMax);
+  while (!held_batches_.empty() &&
+         (!is_core_busy_ || held_batches_.front().get_deadline() <= now)) {
+    held_batches_.front().release();
+  }
   if (ready_tasks_.empty() && bulk_tasks_.empty()) return has_run_timers;
 
   const bool has_run_priority = run_priority_tasks(now);
@@ -30,7 +34,13 @@ bool Server::poll(TimePoint now) {
 }
 
 TimePoint Server::get_next_deadline() const {
-  return ready_tasks_.empty() && bulk_tasks_.empty() ? timers_.get_next_deadline() : kImmediately;
+  const bool is_idle = ready_tasks_.empty() && bulk_tasks_.empty() && held_batches_.empty();
+  return is_idle ? timers_.get_next_deadline() : kImmediately;
+}
+
+void Server::offer_batch(const Task& task, ReplyBatch& batch) {
+  const TimePoint now = timers_.get_time();
+  if (is_core_busy_ && !task.has_priority(now)) batch.hold(held_batches_, now);
 }
 
 // Moves the other ready tasks to bulk_tasks_.
@@ -40,7 +50,7 @@ bool Server::run_priority_tasks(TimePoint now) {
   bool has_run = false;
   while (!tasks.empty()) {
     Task& task = take_front(tasks);
-    if (!task.meter_.has_credit(now)) {
+    if (!task.has_priority(now)) {
       bulk_tasks_.push_back(task);
       continue;
     }

@@ -6,6 +6,7 @@
 #include "base/timer_queue.h"
 #include "io/poller.h"
 #include "nbd/payload_pool.h"
+#include "nbd/reply_batch.h"
 #include "qos/priority_meter.h"
 
 namespace keel::nbd {
@@ -39,6 +40,7 @@ class Task : public ListNode<Task> {
 
   // The reservation bounds the work for which the task has priority.
   void set_qos(const qos::Settings& settings) { meter_.set_settings(settings); }
+  bool has_priority(TimePoint now) const { return meter_.has_credit(now); }
 
   // Does about `slice_bytes` of work and returns how much. It schedules itself again if more
   // remains.
@@ -67,6 +69,11 @@ class Server : public io::Poller {
     if (!task.is_linked()) ready_tasks_.push_back(task);
   }
 
+  // Whether the core has other work. Without any, the next poll releases all held replies.
+  void set_core_busy(bool is_busy) { is_core_busy_ = is_busy; }
+  // Starts `batch`, unless the core has time for each reply or `task` has priority.
+  void offer_batch(const Task& task, ReplyBatch& batch);
+
   const ServerOptions& get_options() const { return options_; }
   TimerQueue& get_timers() { return timers_; }
   PayloadPool& get_payloads() { return payloads_; }
@@ -82,6 +89,8 @@ class Server : public io::Poller {
   IntrusiveList<Task, Task> bulk_tasks_;  // Ready, and without priority.
   TimePoint protection_end_;
   bool has_skipped_bulk_ = false;
+  IntrusiveList<ReplyBatch> held_batches_;  // By deadline.
+  bool is_core_busy_ = false;
 
   const Task* last_task_ = nullptr;  // Only compared: it may have been destroyed.
   TimePoint last_run_time_;

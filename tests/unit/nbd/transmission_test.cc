@@ -296,5 +296,52 @@ TEST_F(TransmissionTest, ExportWithinItsReservationWaitsForOneSliceOfAllBulkExpo
   for (Channel* channel : bulk_clients) EXPECT_THAT(take_errors(*channel, 0), ElementsAre(0));
 }
 
+class ReplyBatchTest : public TransmissionTest {
+ protected:
+  ReplyBatchTest() {
+    server_.set_core_busy(true);
+    volume_.is_paused = true;
+    write_reads(client_, ReplyBatch::kCommandCountMin + 1, 512);
+    run_until_idle();
+  }
+
+  // Returns the number of replies that the client has received since the last call.
+  std::size_t take_reply_count() {
+    run_iteration();
+    return take_errors(client_, 512).size();
+  }
+
+  void complete_request() {
+    volume_.requests.front()->on_completion({});
+    volume_.requests.pop_front();
+  }
+};
+
+TEST_F(ReplyBatchTest, RepliesWaitUntilTheQueueIsShallow) {
+  complete_request();
+  EXPECT_EQ(take_reply_count(), 0);
+  complete_request();
+  EXPECT_EQ(take_reply_count(), 2);
+}
+
+TEST_F(ReplyBatchTest, ReplyWaitsAtMostTheDelayLimit) {
+  complete_request();
+  now_ += ReplyBatch::kDelayMax;
+  EXPECT_EQ(take_reply_count(), 1);
+}
+
+TEST_F(ReplyBatchTest, IdleCoreSendsHeldRepliesInsteadOfBlocking) {
+  complete_request();
+  server_.set_core_busy(false);
+  EXPECT_EQ(server_.get_next_deadline(), kImmediately);
+  EXPECT_EQ(take_reply_count(), 1);
+}
+
+TEST_F(ReplyBatchTest, ExportWithinItsReservationIsNotHeld) {
+  disk_.nbd_export.set_qos({.reservation_iops = 250});
+  complete_request();
+  EXPECT_EQ(take_reply_count(), 1);
+}
+
 }  // namespace
 }  // namespace keel::nbd
