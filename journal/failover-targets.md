@@ -41,31 +41,46 @@ Batching the system calls of backlogged connections (`batching.md`) raised the p
 longest request of a run was 1,552, 1,205 and 1,178 ms. With one of 6 nodes down, the survivors
 average 84% of their peak, and random placement gives some of them more than that.
 
-## Steering reads by the shard's backlog did not meet the target
+A first attempt at steering reads by the shards' backlog changed nothing (596, 1,108 and 1,305 ms),
+which said that imbalance was not the main cause.
 
-The volumes with no replica on the failed node mostly keep a p99 of 7 to 44 ms while others wait for
-a second. The guess: fair queueing serves a volume below its share promptly, so its own unanswered
-work never shows that a shard is saturated, and it keeps sending reads there that its other replica
-could serve. `experiments/backlog-read-steering.patch` puts the shard's backlog into each reply, and
-reads avoid a shard whose backlog exceeds twice the other's plus 64 blocks.
+## The stalls of a second were hot blocks
 
-| Three runs each | Peak, 1,000 IOPS | Longest request of the run, ms | Median of the 18 phases' longest, ms |
-|---|---|---|---|
-| Without | 791 / 802 / 921 | 1,552 / 1,205 / 1,178 | 703 |
-| With | 889 / 942 / 1,055 | 596 / 1,108 / 1,305 | 587 |
+With Zipf 0.8 over 4,096 blocks, a volume of 20,000 IOPS sends 900 requests a second to one block. Each
+change between reading and writing it took a round trip, 380 a second. On a saturated shard a round
+trip takes 10 ms, so that block's requests piled up until they filled the volume's window: 512 requests
+at 900 a second are 570 ms. The closed loop that measures the peak hides this, because it stops offering
+requests when its depth is used up.
 
-The runs did not alternate, and other changes lie between the two builds, so neither difference is
-established. A higher peak also raises the offered load. The patch is not applied, because its effect
-on the main job is unmeasured.
+A read directly behind a write of all its blocks now takes that write's data when it is acknowledged,
+and later writes do not wait for it. No chain is then longer than a read and a write.
 
-## Open
+- It still needs the read lease. The write may have been stored long before its reply arrives, and
+  another holder may have written since.
+- If the write fails for lack of space, the read must return the old data, though later writes are
+  already queued. It becomes a barrier in the holder. Taking the later writes back into the client's
+  queue was designed first, but they include read-modify-writes that have done their read.
 
-The 100 ms target is missed at this load. The failover itself is not the cause: in the first runs, at
-353,000 to 455,000 IOPS, the best phases had 10 ms for a kill, 66 ms for a pause, 77 ms for a
-partition and 8 ms for a rejoin. Not yet tried:
+Two more changes followed. Single runs of the phases up to the kill, all on one machine; the p99 is the
+median over the volumes with no replica on the killed node:
 
-- A higher weight for a degraded stripe, which needs all its service from one replica.
-- Placement that spreads each node's partners and witnesses evenly by load.
-- Volumes of several stripes, which would spread a failed node's load by themselves.
-- `OverlapTracker::remove` scans all blocked pieces, and a hot block needs one round trip for each
-  change between reading and writing. Both may slow a backlogged volume further.
+| Reads take a write's data | Choice of replica | Weight credit | Longest, ms | p50, µs | Unaffected p99, ms |
+|---|---|---|---|---|---|
+| No | Own unanswered work | None | 1,006 | 930 | 7.8 |
+| No | That + the shard's backlog | None | 652 | 1,401 | 35.9 |
+| Yes | Own unanswered work | None | 123, 166 | 1,319, 1,614 | 13.4, 10.6 |
+| Yes | Backlog, if over twice the other's | None | 81 | 1,319 | 19.3 |
+| Yes | Own work + backlog | None | 108, 112 | 692, 2,114 | 13.8, 12.1 |
+| Yes | Own unanswered work | 160 µs; 640 µs | 89; 263 | 510; 465 | 7.0; 18.7 |
+| Yes | 8 × own work + backlog | 160 µs | 109 | 449 | 4.0 |
+| Yes | Own work + backlog | 160 µs | 31 | 522 | 7.0 |
+| Yes | Own work + backlog (chosen) | 640 µs | 41 | 473 | 5.1 |
+
+**Steering.** Fair queueing serves a volume below its share promptly, so its own unanswered work never
+shows that a shard is saturated. With the backlog added, the five survivors' backlogs stay within 10%
+of each other; without it they ranged from 12 to 1,010 blocks. The backlog leaves out flows that wait
+for their own limit, so that a confined volume or a resync does not divert reads from an idle shard.
+
+**Weight credit.** Under start-time fair queueing, a volume at 84% of its share is an M/D/1 queue at
+84%, however small its share of the shard. A bounded credit lets its bursts pass. It grows with the
+weight only up to 4, or a volume of weight 1,000 would hold its equals to their reservations for 640 ms.
