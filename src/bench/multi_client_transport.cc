@@ -1,6 +1,7 @@
 #include "bench/multi_client_transport.h"
 
 #include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <random>
@@ -18,6 +19,14 @@ constexpr unsigned kEnginesPerPollMax = 16;
 // A new grant gives an engine work without a socket event.
 constexpr Duration kPollIntervalMax = 200ms;
 constexpr std::size_t kConcurrentDetachCountMax = 32;
+
+// Since Linux 6.16, a process has a few futex hash buckets for each CPU, and with thousands of
+// waiting threads, every wake-up searches a long list. Earlier kernels refuse the call.
+void enlarge_futex_hash() {
+  constexpr int kPrFutexHash = 78;
+  constexpr unsigned long kSetSlots = 1;
+  prctl(kPrFutexHash, kSetSlots, 1UL << 14, 0UL, 0UL);
+}
 
 }  // namespace
 
@@ -77,6 +86,7 @@ MultiClientTransport::MultiClientTransport(const control::ControlClientOptions& 
                                            bool is_spinning,
                                            std::span<const VolumePlan* const> volumes)
     : reactor_({.is_spinning = is_spinning}) {
+  enlarge_futex_hash();
   reactor_.add_poller(*this);
   const std::vector<unsigned> worker_cpus = reactor::get_allowed_cpus();
   reactor::set_allowed_cpus(background_cpus);  // The clients' threads inherit them.

@@ -13,8 +13,9 @@ class SocketObserver {
  public:
   virtual ~SocketObserver() = default;
 
-  // Level-triggered: called in every iteration while bytes, the end of the stream or an error are
-  // pending, or while a listener has a connection to accept.
+  // Called when bytes, the end of the stream or an error arrive, and again after each receive that
+  // may have left some. A socket need not repeat it until then, so the observer must remember it. A
+  // listener calls it in every iteration while it has a connection to accept.
   virtual void on_readable() = 0;
 
   // Called once after a send that accepted fewer bytes than it was given, when there is room again.

@@ -32,7 +32,7 @@ void Epoll::wait(Duration timeout) {
 }
 
 bool Epoll::dispatch() {
-  const bool has_events = !undelivered_events_.empty();
+  bool has_events = !undelivered_events_.empty();
   while (!undelivered_events_.empty()) {
     const epoll_event event = undelivered_events_.front();
     undelivered_events_ = undelivered_events_.subspan(1);
@@ -40,7 +40,7 @@ bool Epoll::dispatch() {
   }
   if (timers_.get_next_deadline() != kNever) {
     timers_.set_time(BootClock::now());
-    timers_.run_due_timers(kEventCountMax);
+    has_events |= timers_.run_due_timers(kEventCountMax);
   }
   return has_events;
 }

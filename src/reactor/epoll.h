@@ -14,7 +14,7 @@ namespace keel::reactor {
 
 class Watch;
 
-// A level-triggered epoll instance, and the timers that its watches need.
+// An epoll instance, and the timers that its watches need.
 class Epoll {
  public:
   Epoll();
@@ -50,7 +50,7 @@ class Watch {
   Watch& operator=(const Watch&) = delete;
   ~Watch();
 
-  // `events` is a combination of EPOLLIN and EPOLLOUT. Zero unregisters the descriptor, because
+  // `events` is that of epoll_ctl. Zero unregisters the descriptor, because
   // epoll reports a hang-up whatever was requested. Returns false, and sets errno, on failure.
   bool set_events(std::uint32_t events);
 

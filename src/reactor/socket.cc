@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "base/assert.h"
+
 namespace keel::reactor {
 namespace {
 
@@ -17,7 +19,7 @@ StreamSocket::StreamSocket(Epoll& epoll, FileDescriptor descriptor)
       descriptor_(std::move(descriptor)),
       watch_(epoll, descriptor_.get(), [this](std::uint32_t events) { handle_events(events); }),
       has_failed_(!descriptor_.is_valid()),
-      failure_timer_([this] { report_failure(); }) {}
+      repeat_timer_([this] { handle_events(has_failed_ ? EPOLLERR : EPOLLIN); }) {}
 
 void StreamSocket::set_observer(io::SocketObserver& observer) {
   observer_ = &observer;
@@ -31,10 +33,14 @@ void StreamSocket::set_read_interest(bool is_enabled) {
 
 io::TransferResult StreamSocket::receive(MutableBytes destination) {
   if (has_failed_) return {.is_closed = true};
-  if (destination.empty()) return {};
+  KEEL_ASSERT(!destination.empty());
   const ssize_t result = recv(descriptor_.get(), destination.data(), destination.size(), 0);
-  if (result > 0) return {.byte_count = static_cast<std::size_t>(result)};
-  return {.is_closed = result == 0 || !is_retryable(errno)};
+  if (result <= 0) return {.is_closed = result == 0 || !is_retryable(errno)};
+  // No further event announces the remaining bytes, or an end of the stream that came with them.
+  if (result == std::ssize(destination) || has_peer_closed_) {
+    epoll_.get_timers().schedule(repeat_timer_, kImmediately);
+  }
+  return {.byte_count = static_cast<std::size_t>(result)};
 }
 
 io::TransferResult StreamSocket::send(Bytes source) {
@@ -55,29 +61,26 @@ FileDescriptor StreamSocket::release_descriptor() {
   return std::move(descriptor_);
 }
 
+// Level-triggered events would cost every iteration 0.3 µs for each socket that waits for its turn,
+// and hide a new request behind them. See journal/reconnect-storm.md.
 void StreamSocket::update_events() {
   if (observer_ == nullptr) return;
-  const std::uint32_t events =
-      (has_read_interest_ ? +EPOLLIN : 0U) | (has_write_interest_ ? +EPOLLOUT : 0U);
+  const std::uint32_t events = (has_read_interest_ ? EPOLLIN | EPOLLRDHUP | EPOLLET : 0U) |
+                               (has_write_interest_ ? EPOLLOUT | EPOLLET : 0U);
   has_failed_ = has_failed_ || !watch_.set_events(events);
-  if (has_failed_ && events != 0) epoll_.get_timers().schedule(failure_timer_, kImmediately);
+  if (has_failed_ && events != 0) epoll_.get_timers().schedule(repeat_timer_, kImmediately);
 }
 
 void StreamSocket::handle_events(std::uint32_t events) {
   // After a hang-up or an error, the next transfer in either direction reports it.
   const bool is_closed = (events & (EPOLLHUP | EPOLLERR)) != 0;
+  has_peer_closed_ |= is_closed || (events & EPOLLRDHUP) != 0;
   if (has_write_interest_ && (is_closed || (events & EPOLLOUT) != 0)) {
     has_write_interest_ = false;
     update_events();
     observer_->on_writable();
   }
   if (has_read_interest_ && (is_closed || (events & EPOLLIN) != 0)) observer_->on_readable();
-}
-
-void StreamSocket::report_failure() {
-  TimerQueue& timers = epoll_.get_timers();
-  if (has_read_interest_) timers.schedule(failure_timer_, timers.get_time() + 1ns);
-  handle_events(EPOLLERR);
 }
 
 StreamListener::StreamListener(Epoll& epoll, FileDescriptor descriptor,

@@ -25,7 +25,6 @@ class StreamSocket final : public io::Socket {
  private:
   void update_events();
   void handle_events(std::uint32_t events);
-  void report_failure();
 
   Epoll& epoll_;
   FileDescriptor descriptor_;
@@ -35,7 +34,8 @@ class StreamSocket final : public io::Socket {
   bool has_write_interest_ = false;
   // The socket could not be created or registered, so a timer reports it instead of epoll.
   bool has_failed_;
-  Timer failure_timer_;
+  bool has_peer_closed_ = false;
+  Timer repeat_timer_;  // Reports what epoll, which is edge-triggered, does not.
 };
 
 class StreamListener final : public io::Listener {

@@ -50,7 +50,8 @@ class SocketTest : public testing::Test {
   }
 
   void expect_client_closed() {
-    run_until(reactor, [&] { return client_observer.readable_count >= 2; });
+    run_until(reactor, [&] { return client_observer.readable_count > 0; });
+    client_observer.readable_count = 0;
     EXPECT_TRUE(client->receive(buffer).is_closed);
   }
 
@@ -61,16 +62,31 @@ class SocketTest : public testing::Test {
   std::vector<std::byte> buffer = std::vector<std::byte>(1 << 20);
 };
 
-TEST_F(SocketTest, StaysReadableUntilItsBytesAreReceived) {
+TEST_F(SocketTest, ASocketThatWaitsForItsTurnCostsAnIterationNothing) {
   connect_pair();
   EXPECT_EQ(tcp.listener->accept(), nullptr);
   ASSERT_EQ(client->send(kMessage).byte_count, kMessage.size());
-  run_until(reactor, [&] { return server_observer.readable_count >= 3; });
+  run_until(reactor, [&] { return server_observer.readable_count > 0; });
+  EXPECT_FALSE(reactor.run_once(0s));
 
   const io::TransferResult result = server->receive(buffer);
   EXPECT_THAT(std::span{buffer}.first(result.byte_count), testing::ElementsAreArray(kMessage));
   EXPECT_FALSE(reactor.run_once(0s));
+  EXPECT_EQ(server_observer.readable_count, 1);
   EXPECT_FALSE(server->receive(buffer).is_closed);
+}
+
+TEST_F(SocketTest, IsReadableAgainForTheRemainingBytesAndForTheEndOfTheStream) {
+  connect_pair();
+  client->send(kMessage);
+  client.reset();
+  const auto receive_two_bytes = [&] {
+    run_until(reactor, [&] { return std::exchange(server_observer.readable_count, 0) > 0; });
+    return server->receive(std::span{buffer}.first(2));
+  };
+  EXPECT_EQ(receive_two_bytes().byte_count, 2);
+  EXPECT_EQ(receive_two_bytes().byte_count, 1);
+  EXPECT_TRUE(receive_two_bytes().is_closed);
 }
 
 TEST_F(SocketTest, IsWritableOnceAfterAShortSend) {
