@@ -63,11 +63,13 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_cluster(arguments: argparse.Namespace, interface: str,
+def run_cluster(arguments: argparse.Namespace, case: str, interface: str,
                 read_share: float) -> Iterator[Cluster]:
-    """Gives the clients every CPU that the nodes leave. With NBD, the agent gets half of those."""
+    """Gives the clients every CPU that the nodes leave. With NBD, the agent gets a third."""
     client_cpu_count = len(arguments.cpus) - 1 - arguments.nodes
-    agent_core_count = max(1, client_cpu_count // 2) if interface == "nbd" else 0
+    agent_core_count = 0
+    if interface == "nbd":
+        agent_core_count = 1 if case == "client-core" else max(1, client_cpu_count // 3)
     worker_count = min(16, max(2, client_cpu_count - agent_core_count))
     cpu_plan = (harness.plan_cpus(arguments.cpus, arguments.nodes, worker_count, agent_core_count)
                 if agent_core_count
@@ -96,6 +98,16 @@ def get_victim_figures(phases: Json, name: str, baseline: str) -> Iterator[Figur
     yield Figure(name, "bystanders' p99 / budget", load["p99_budget_ratio"], maximum=1)
     yield Figure(name, "bystanders' p99 / before",
                  load["latency"]["p99_us"] / baseline_load["latency"]["p99_us"], maximum=1.5)
+
+
+def get_weight_figures(case: str, phase: Json, groups: list[Json]) -> Iterator[Figure]:
+    volumes = [(volume["iops"], group["weight"])
+               for group in groups for volume in phase["groups"][group["name"]]["volumes"]]
+    iops_per_weight = sum(iops for iops, _ in volumes) / sum(weight for _, weight in volumes)
+    yield Figure(case, "total IOPS", phase["total"]["iops"])
+    yield Figure(case, "largest error of a weighted share",
+                 max(abs(iops / weight / iops_per_weight - 1) for iops, weight in volumes),
+                 maximum=WEIGHT_ERROR_MAX)
 
 
 def build_victims(cluster: Cluster) -> Json:
@@ -252,14 +264,22 @@ def measure_weights(cluster: Cluster) -> Iterator[Figure]:
                             "workers": cluster.get_workers()}
               for weight in weights]
     phase = cluster.run_scenario(groups, [{"name": "weights"}])["phases"]["weights"]
-    iops_per_weight = phase["total"]["iops"] / (count * sum(weights))
-    yield Figure("", "total IOPS", phase["total"]["iops"])
-    for weight in weights:
-        ratios = [float(volume["iops"] / (weight * iops_per_weight))
-                  for volume in phase["groups"][f"weight-{weight}"]["volumes"]]
-        yield Figure(str(weight), "IOPS / weighted share, worst",
-                     max(ratios, key=lambda ratio: abs(ratio - 1)),
-                     minimum=1 - WEIGHT_ERROR_MAX, maximum=1 + WEIGHT_ERROR_MAX)
+    yield from get_weight_figures("", phase, groups)
+
+
+def measure_client_core(cluster: Cluster) -> Iterator[Figure]:
+    """The bottleneck is one core of the agent, or the one thread of a native client."""
+    workers = cluster.get_workers(1) if cluster.interface == "nbd" else 0
+    rivals = [BACKLOGGED | {"name": f"weight-{weight}", "weight": weight, "count": 4,
+                            "workers": workers} for weight in (100, 300)]
+    reserved = BACKLOGGED | {"name": "reserved", "reservation_iops": cluster.scale_iops(50_000)}
+    phases = cluster.run_scenario([build_victims(cluster), reserved, *rivals], [
+        {"name": "backlogged", "groups": [group["name"] for group in (reserved, *rivals)]},
+        {"name": "with-victims"}])["phases"]
+    for name, phase in phases.items():
+        yield Figure(name, "lowest 1 s / reservation",
+                     get_total(phase, "reserved")["reservation_ratio"], minimum=1)
+        yield from get_weight_figures(name, phase, rivals)
 
 
 def measure_hot_shard(cluster: Cluster) -> Iterator[Figure]:
@@ -269,6 +289,7 @@ def measure_hot_shard(cluster: Cluster) -> Iterator[Figure]:
     groups = [
         build_victims(cluster), others | {"name": "rival", "count": 8, "weight": 1000},
         others | {"name": "skewed", "count": count, "hot_share": HOT_SHARE, "hot_node": 0,
+                  "read_share": 0,  # Reads would go to the other replica.
                   "reservation_iops": int(0.85 * cluster.get_status()["reservable_iops"] / count)}]
     phases = cluster.run_scenario(groups, [
         {"name": "before", "groups": ["victim", "rival"]},
@@ -294,5 +315,6 @@ CASES: dict[str, Callable[[Cluster], Iterator[Figure]]] = {
     "hot-block": lambda cluster: measure_reservations(
         cluster, {"hot_share": HOT_SHARE, "hot_spot": "block"}),
     "weights": measure_weights,
+    "client-core": measure_client_core,
     "hot-shard": measure_hot_shard,
 }
