@@ -55,6 +55,7 @@ struct StoreDirective {
   std::string refusal_reason;
   std::optional<MemberList> members;  // Absent if unchanged since reconciled_revision.
   node::RecoveryBudget recovery_budget;
+  std::uint64_t witness_space_bytes = 0;  // For Shard::set_witness_space.
 };
 
 struct HeartbeatReply {

@@ -59,7 +59,8 @@ KEEL_JSON_FIELDS(qos::UsageReport, start_time_us, leases);
 KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
 KEEL_JSON_FIELDS(MemberList, revision, records);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
-KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget);
+KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
+                 witness_space_bytes);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes);

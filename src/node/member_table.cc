@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "node/space_limits.h"
+
 namespace keel::node {
 namespace {
 
@@ -12,9 +14,6 @@ constexpr std::uint32_t kShardCredit = 16384;
 // Far above what a holder and the peers that it directs use together.
 constexpr std::uint32_t kMemberCreditMax = 8 * wire::kCreditWindowMax;
 
-// A holder that has not yet heard that the store is full sends at most one window of writes, and a
-// view change stages them once more beside the old tail.
-constexpr std::uint64_t kReservedBlocksPerMember = 2 * (wire::kCreditWindowMax + kChunkBlockCount);
 // In a nearly full store, a witness stops at this size, so that it leaves the rest to replicas.
 constexpr std::uint64_t kSmallWitnessBlockCount = 1024;
 
@@ -56,6 +55,9 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
     scheduler_.set_algorithm(capability.qos.algorithm);
     update_policy(volume);
   }
+  member->witness_quota_block_count =
+      std::max(member->witness_quota_block_count,
+               capability.volume_block_count / capability.stripe_count / kWitnessQuotaDivisor);
   if (!member->get_protocol().is_witness()) set_serving(*member, true);
   return member;
 }
@@ -104,6 +106,7 @@ void MemberTable::delete_member(MemberId member_id) {
     HostedMember& member = *entry.mapped();
     const VolumeId volume_id = member.get_store().get_record().volume_id;
     set_serving(member, false);
+    witness_block_count_ -= member.excess_block_count;
     member.mark_deleted();
     if (member.volume.use_count() == 1) volumes_.erase(volume_id);
   }
@@ -143,13 +146,29 @@ std::uint32_t MemberTable::get_credit_window() const {
                     wire::kCreditWindowMax);
 }
 
-bool MemberTable::is_full(HostedMember& member) const {
+void MemberTable::set_witness_space(std::uint64_t size_bytes) {
+  witness_block_count_max_ = size_bytes / kBlockBytes;
+  // A checkpoint frees a witness's blocks without any request.
+  for (const auto& [member_id, member] : members_) count_witness_blocks(*member);
+}
+
+void MemberTable::count_witness_blocks(HostedMember& member) {
+  if (!member.get_protocol().is_witness()) return;
+  const std::uint64_t quota = member.witness_quota_block_count;
+  const std::uint64_t excess =
+      std::max(member.get_store().get_allocated_block_count(), quota) - quota;
+  witness_block_count_ += excess - std::exchange(member.excess_block_count, excess);
+}
+
+bool MemberTable::is_full(HostedMember& member) {
+  count_witness_blocks(member);
+  if (member.excess_block_count > 0 && witness_block_count_ > witness_block_count_max_) return true;
   const store::StoreUsage usage = store_.get_usage();
   std::uint64_t reserved_block_count =
       std::min(members_.size() * kReservedBlocksPerMember, usage.capacity_block_count / 4);
   if (member.get_protocol().is_witness() &&
       member.get_store().get_allocated_block_count() > kSmallWitnessBlockCount) {
-    reserved_block_count += usage.capacity_block_count / 16;
+    reserved_block_count += usage.capacity_block_count / kHeadroomDivisor / 2;
   }
   return usage.free_block_count < reserved_block_count;
 }

@@ -33,7 +33,9 @@ class MemberTable {
   std::uint32_t get_credit_window() const;
 
   // Whether the member's holder must sequence no more data.
-  bool is_full(HostedMember& member) const;
+  bool is_full(HostedMember& member);
+  // See Shard::set_witness_space.
+  void set_witness_space(std::uint64_t size_bytes);
 
   // See Shard::take_usage and Shard::restrict_lease.
   std::vector<qos::LeaseUsage> take_usage();
@@ -45,6 +47,7 @@ class MemberTable {
 
  private:
   void create_if_new(MemberId member_id, const wire::Capability& capability);
+  void count_witness_blocks(HostedMember& member);
   void delete_member(MemberId member_id);
   void update_policy(HostedVolume& volume);
 
@@ -56,6 +59,8 @@ class MemberTable {
   IntrusiveList<HostedVolume, HostedVolume> used_volumes_;  // Since the last take_usage().
   std::uint32_t busy_member_count_ = 0;                     // Those with unanswered credit.
   TimePoint measurement_time_;
+  std::uint64_t witness_block_count_ = 0;  // The sum of excess_block_count.
+  std::uint64_t witness_block_count_max_ = UINT64_MAX;
 };
 
 }  // namespace keel::node

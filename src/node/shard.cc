@@ -87,6 +87,10 @@ class PollingShard final : public Shard, private io::SocketObserver {
                 .limit_credit = kRecoveryLimitCredit});
   }
 
+  void set_witness_space(std::uint64_t size_bytes) override {
+    context_.members.set_witness_space(size_bytes);
+  }
+
   ShardStatistics get_statistics() const override {
     ShardStatistics statistics = context_.statistics;
     statistics.connection_count = connections_.size();

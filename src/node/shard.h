@@ -64,6 +64,9 @@ class Shard : public io::Poller {
   virtual void restrict_lease(const qos::LeaseRestriction& lease) = 0;
 
   virtual void set_recovery_budget(const RecoveryBudget& budget) = 0;
+  // Bounds what all witnesses together hold above their quotas, so that they cannot take the space
+  // that is booked for replicas. Beyond it, the witnesses that are above their quota are full.
+  virtual void set_witness_space(std::uint64_t size_bytes) = 0;
   virtual ShardStatistics get_statistics() const = 0;
   // Returns the demand since the previous call.
   virtual ReservedDemand measure_demand() = 0;

@@ -17,7 +17,8 @@ void resolve_revision(Revision& field, Revision commit_revision) {
 
 std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revision revision) {
   resolve_revision(volume.lease.confirmed_revision, revision);
-  if (auto& update_revision = volume.lease.unconfirmed_update_revision) resolve_revision(*update_revision, revision);
+  if (auto& update_revision = volume.lease.unconfirmed_update_revision)
+    resolve_revision(*update_revision, revision);
   for (StripeRecord& stripe : volume.stripes) resolve_revision(stripe.grant_revision, revision);
   return std::make_shared<const VolumeRecord>(std::move(volume));
 }
@@ -141,8 +142,8 @@ Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeR
                                        std::uint32_t slot) const {
   Demand demand = get_demand(volume, slot);
   if (demand.is_witness) {
-    demand.replica_domains = {get_store(stripe.members[0].get_final_store_id()).failure_domain,
-                              get_store(stripe.members[1].get_final_store_id()).failure_domain};
+    demand.replica_domains = {get_store(stripe.members[0].get_final_store_id()).domain_id,
+                              get_store(stripe.members[1].get_final_store_id()).domain_id};
   }
   return demand;
 }
@@ -180,6 +181,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       store.record = store_record;
       store.node_name = record.name;
       store.failure_domain = record.failure_domain;
+      store.domain_id = DomainId{std::hash<std::string>{}(record.failure_domain)};
       store.node_state = record.state;
       store.is_current = stores == &record.stores;
       store.shard_index = store.is_current ? index : 0;

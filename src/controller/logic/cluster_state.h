@@ -19,6 +19,7 @@ struct StoreEntry {
   StoreRecord record;
   std::string node_name;
   std::string failure_domain;
+  DomainId domain_id{};
   control::NodeState node_state = control::NodeState::kActive;
   std::uint32_t shard_index = 0;
   bool is_current = false;  // Its node lists it.

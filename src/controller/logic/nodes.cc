@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "controller/logic/capacity.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -169,6 +170,7 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
       .recovery_budget = get_recovery_budget(context.policy, store.capacity_iops)};
   const StoreEntry* entry = state.find_store(store.store_id);
   if (entry == nullptr) return directive;
+  directive.witness_space_bytes = get_witness_space_bytes(context.policy, *entry);
   // Members that changed after the node's record was written are sent with the next heartbeat.
   const Revision revision = get_node_revision(state, entry->node_name);
   if (!is_recorded && is_rolled_back(state, store)) {

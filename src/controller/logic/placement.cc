@@ -15,10 +15,6 @@ namespace {
 // with the fleet. It visits all stores before it gives up.
 constexpr std::size_t kSampleStoreCount = 128;
 
-std::uint64_t get_recovery_iops(const Policy& policy, const StoreEntry& store) {
-  return get_recovery_budget(policy, store.record.heartbeat.capacity_iops).reservation_iops;
-}
-
 // Returns how much adding `amount` raises the square of a resource's utilization. Minimizing the
 // sum over IOPS and bytes balances both, and weights each by how much of it the member needs.
 double get_marginal_cost(std::uint64_t booked, std::uint64_t amount, double capacity) {
@@ -37,7 +33,8 @@ void require_known_liveness(const Context& context) {
   }
 }
 
-[[noreturn]] void refuse_volume(const Context& context, const VolumeRecord& volume, std::string_view reason) {
+[[noreturn]] void refuse_volume(const Context& context, const VolumeRecord& volume,
+                                std::string_view reason) {
   require_known_liveness(context);
   throw Error(StatusCode::kInsufficientCapacity,
               fmt::format("insufficient capacity for volume \"{}\": {}", volume.name, reason));
@@ -45,25 +42,13 @@ void require_known_liveness(const Context& context) {
 
 }  // namespace
 
-std::uint64_t get_booked_iops(const Policy& policy, const StoreEntry& store) {
-  return store.booking.get_iops() + get_recovery_iops(policy, store);
-}
-
-std::uint64_t get_bookable_iops(const Policy& policy, const StoreEntry& store) {
-  return store.record.heartbeat.capacity_iops - get_recovery_iops(policy, store);
-}
-
-double get_bookable_bytes(const Policy& policy, const StoreEntry& store) {
-  return store.record.heartbeat.capacity_bytes * policy.space_overcommit;
-}
-
 // The constraints and preferences for one member.
 struct Placer::Search {
   Demand demand;
-  std::vector<std::string_view> excluded_domains;
+  std::vector<DomainId> excluded_domains;
   // The volume's other members of the same role.
   absl::flat_hash_map<const StoreEntry*, std::uint32_t> store_member_counts;
-  absl::flat_hash_map<std::string_view, std::uint32_t> domain_member_counts;
+  absl::flat_hash_map<DomainId, std::uint32_t> domain_member_counts;
 
   // Lower is better: spread the volume, then balance the load, then the member counts.
   auto get_rank(const Target& target, const Policy& policy) const {
@@ -75,13 +60,16 @@ struct Placer::Search {
     const control::StoreHeartbeat& capacity = target.store->record.heartbeat;
     const std::uint64_t iops =
         demand.is_witness ? booking.get_witness_iops(demand) : booking.get_base_iops();
-    const double cost = get_marginal_cost(iops, demand.base_iops, capacity.capacity_iops) +
-                        get_marginal_cost(booking.get_bytes(), demand.bytes,
-                                          capacity.capacity_bytes * policy.space_overcommit);
+    const std::uint64_t bytes =
+        demand.is_witness ? booking.get_witness_bytes(demand) : booking.get_replica_bytes();
+    const double cost =
+        get_marginal_cost(iops, demand.base_iops, capacity.capacity_iops) +
+        get_marginal_cost(bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
+                          capacity.capacity_bytes * policy.space_overcommit);
     return std::tuple{
         get_count(store_member_counts, target.store),
-        get_count(domain_member_counts, std::string_view{target.store->failure_domain}), cost,
-        demand.is_witness ? booking.get_witness_count() : booking.get_bytes()};
+        get_count(domain_member_counts, target.store->domain_id), cost,
+        demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
   }
 };
 
@@ -99,8 +87,7 @@ void Placer::place_volume(VolumeRecord& volume) {
       });
       if (target == nullptr) refuse_member(volume, search);
       target->change_booking().add_demand(search.demand);
-      stripe.members[slot] = {context_.generate_id<MemberId>(),
-                              target->store->get_id()};
+      stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
     }
   }
 }
@@ -108,7 +95,9 @@ void Placer::place_volume(VolumeRecord& volume) {
 void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
   book_volume(previous, &Booking::remove_demand);
   book_volume(volume, &Booking::add_demand);
-  const auto is_exceeded = [&](const Target& target) { return exceeds_iops(target) || exceeds_bytes(target); };
+  const auto is_exceeded = [&](const Target& target) {
+    return exceeds_iops(target) || exceeds_bytes(target);
+  };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     for (StripeRecord& stripe : volume.stripes) {
@@ -126,7 +115,8 @@ void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
   }
 }
 
-const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot,
+const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& stripe,
+                                    std::uint32_t slot,
                                     absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
                                     bool may_exceed_iops) {
   // The moves of a stripe are made in an order that keeps its failure domains distinct.
@@ -135,7 +125,8 @@ const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& st
   const Search search = start_search(volume, final_stripe, slot);
   Target& source = get_target(stripe.members[slot].store_id);
   Target* target = find_target(search, [&](const Target& option) {
-    return &option != &source && is_eligible(*option.store) && has_free_bytes(option, search.demand, 0) &&
+    return &option != &source && is_eligible(*option.store) &&
+           has_free_bytes(option, search.demand, 0) &&
            (may_exceed_iops || has_free_iops(option, search.demand));
   });
   if (target == nullptr) return nullptr;
@@ -143,7 +134,8 @@ const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& st
   const auto get_witness_demand = [&] {
     return context_.state.get_member_demand(volume, stripe, wire::kWitnessSlot);
   };
-  Booking& witness_booking = get_target(final_stripe.members[wire::kWitnessSlot].store_id).change_booking();
+  Booking& witness_booking =
+      get_target(final_stripe.members[wire::kWitnessSlot].store_id).change_booking();
   witness_booking.remove_demand(get_witness_demand());
   stripe.members[slot].destination = target->store->get_id();
   witness_booking.add_demand(get_witness_demand());
@@ -154,7 +146,8 @@ const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& st
 
 std::optional<StoreId> Placer::start_move(const StripeRecord& stripe, std::uint32_t slot) {
   Target& target = get_target(stripe.members[slot].get_final_store_id());
-  if (!context_.is_up(*target.store) || !can_send_copy(stripe, slot) || !can_receive_copy(target, slot))
+  if (!context_.is_up(*target.store) || !can_send_copy(stripe, slot) ||
+      !can_receive_copy(target, slot))
     return std::nullopt;
   return count_copy(stripe, slot, target);
 }
@@ -165,9 +158,12 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   if (!can_send_copy(stripe, slot)) return std::nullopt;
   const Search search = start_search(volume, stripe, slot);
   const StoreEntry* replaced_store = &context_.state.get_store(stripe.members[slot].store_id);
-  const auto is_booked = [&](const Target& option) { return option.store->get_id() == stripe.members[slot].destination; };
+  const auto is_booked = [&](const Target& option) {
+    return option.store->get_id() == stripe.members[slot].destination;
+  };
   const auto has_space = [&](const Target& option) {
-    return is_booked(option) || has_free_bytes(option, search.demand,
+    return is_booked(option) ||
+           has_free_bytes(option, search.demand,
                           option.store == replaced_store ? search.demand.bytes : 0);
   };
   const auto is_admitted = [&](const Target& option) {
@@ -175,7 +171,8 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   };
   const bool may_exceed_iops = is_urgent && find_target(search, is_admitted) == nullptr;
   Target* target = find_target(search, [&](const Target& option) {
-    return can_receive_copy(option, slot) && (may_exceed_iops ? has_space(option) : is_admitted(option));
+    return can_receive_copy(option, slot) &&
+           (may_exceed_iops ? has_space(option) : is_admitted(option));
   });
   if (target == nullptr) return std::nullopt;
   if (!is_booked(*target)) target->change_booking().add_demand(search.demand);
@@ -189,7 +186,7 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
   for (std::uint32_t other_slot = 0; other_slot < wire::kMemberCount; ++other_slot) {
     const Member& other = stripe.members[other_slot];
     if (other_slot == slot || other.store_id == StoreId{}) continue;
-    search.excluded_domains.emplace_back(state.get_store(other.store_id).failure_domain);
+    search.excluded_domains.emplace_back(state.get_store(other.store_id).domain_id);
   }
   for (const StripeRecord& other_stripe : volume.stripes) {
     visit_members(other_stripe, [&](const Member& member, std::uint32_t other_slot) {
@@ -197,7 +194,7 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
       if (store == nullptr || !store->is_current) return;
       if ((other_slot == wire::kWitnessSlot) != search.demand.is_witness) return;
       ++search.store_member_counts[store];
-      ++search.domain_member_counts[store->failure_domain];
+      ++search.domain_member_counts[store->domain_id];
     });
   }
   return search;
@@ -213,7 +210,7 @@ Placer::Target* Placer::find_target(const Search& search,
     Target* target = draw_target(index);
     if (target == nullptr) break;
     const auto& domains = search.excluded_domains;
-    if (std::count(domains.begin(), domains.end(), target->store->failure_domain) > 0) continue;
+    if (std::count(domains.begin(), domains.end(), target->store->domain_id) > 0) continue;
     if (!is_eligible(*target)) continue;
     ++eligible_count;
     const auto rank = search.get_rank(*target, context_.policy);
@@ -242,39 +239,44 @@ Placer::Target& Placer::get_target(StoreId store_id) {
   const auto [entry, is_new] = targets_.try_emplace(store_id);
   if (is_new) {
     const StoreEntry& store = context_.state.get_store(store_id);
-    entry->second = {&store, std::nullopt, store.incoming_rebuild_count, store.outgoing_rebuild_count};
+    entry->second = {&store, std::nullopt, store.incoming_rebuild_count,
+                     store.outgoing_rebuild_count};
   }
   return entry->second;
 }
 
 bool Placer::has_free_iops(const Target& target, const Demand& demand) const {
-  return demand.base_iops == 0 || target.get_booking().get_iops(demand) <= get_bookable_iops(context_.policy, *target.store);
+  return demand.base_iops == 0 ||
+         target.get_booking().get_iops(demand) <= get_bookable_iops(context_.policy, *target.store);
 }
 
 bool Placer::has_free_bytes(const Target& target, const Demand& demand,
                             std::uint64_t freed_bytes) const {
-  return demand.bytes == 0 ||
-         target.get_booking().get_bytes() - freed_bytes + demand.bytes <=
-             get_bookable_bytes(context_.policy, *target.store);
+  return target.get_booking().get_bytes(demand) - freed_bytes <=
+         get_bookable_bytes(context_.policy, *target.store);
 }
 
 bool Placer::exceeds_iops(const Target& target) const {
   return target.get_booking().get_iops() >
-         std::max(target.store->booking.get_iops(), get_bookable_iops(context_.policy, *target.store));
+         std::max(target.store->booking.get_iops(),
+                  get_bookable_iops(context_.policy, *target.store));
 }
 
 bool Placer::exceeds_bytes(const Target& target) const {
   const std::uint64_t bytes = target.get_booking().get_bytes();
-  return bytes > target.store->booking.get_bytes() && bytes > get_bookable_bytes(context_.policy, *target.store);
+  return bytes > target.store->booking.get_bytes() &&
+         bytes > get_bookable_bytes(context_.policy, *target.store);
 }
 
 bool Placer::can_send_copy(const StripeRecord& stripe, std::uint32_t slot) {
   return slot == wire::kWitnessSlot ||
-         get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count < context_.policy.rebuilds_per_store;
+         get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count <
+             context_.policy.rebuilds_per_store;
 }
 
 bool Placer::can_receive_copy(const Target& target, std::uint32_t slot) const {
-  return slot == wire::kWitnessSlot || target.incoming_rebuild_count < context_.policy.rebuilds_per_store;
+  return slot == wire::kWitnessSlot ||
+         target.incoming_rebuild_count < context_.policy.rebuilds_per_store;
 }
 
 StoreId Placer::count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target) {
@@ -298,38 +300,43 @@ void Placer::refuse_member(const VolumeRecord& volume, const Search& search) {
       search, [&](const Target& option) { return has_free_bytes(option, search.demand, 0); });
   if (target == nullptr) target = find_target(search, [](const Target&) { return true; });
   if (target == nullptr) {
-    refuse_volume(context_, volume,
-                  fmt::format("a stripe needs 3 failure domains with an active node that is up, and "
-                              "the cluster has {}; start or add nodes",
-                              search.excluded_domains.size()));
+    refuse_volume(
+        context_, volume,
+        fmt::format("a stripe needs 3 failure domains with an active node that is up, and "
+                    "the cluster has {}; start or add nodes",
+                    search.excluded_domains.size()));
   }
   Booking needed = target->get_booking();
   needed.add_demand(search.demand);
   refuse_booking(volume, *target->store, target->get_booking(), needed, "the best eligible one");
 }
 
-void Placer::refuse_booking(const VolumeRecord& volume, const StoreEntry& store, const Booking& current,
-                            const Booking& needed, std::string_view store_description) const {
+void Placer::refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
+                            const Booking& current, const Booking& needed,
+                            std::string_view store_description) const {
   const Policy& policy = context_.policy;
-  const std::string shard = fmt::format("shard {} of node \"{}\", {}", store.shard_index, store.node_name, store_description);
+  const std::string shard = fmt::format("shard {} of node \"{}\", {}", store.shard_index,
+                                        store.node_name, store_description);
   const double bookable_bytes = get_bookable_bytes(policy, store);
   if (needed.get_bytes() > current.get_bytes() && needed.get_bytes() > bookable_bytes) {
     using config::format_size;
-    refuse_volume(context_, volume,
-                  fmt::format("a size of {} over {} stripes would raise the booked space of {}, from "
-                              "{} to {}, above its limit of {} with space_overcommit={}; lower the "
-                              "size, delete volumes or add nodes",
-                              format_size(volume.size_bytes), volume.stripes.size(), shard,
-                              format_size(current.get_bytes()), format_size(needed.get_bytes()),
-                              format_size(bookable_bytes), policy.space_overcommit));
+    refuse_volume(
+        context_, volume,
+        fmt::format("a size of {} over {} stripes would raise the booked space of {}, from "
+                    "{} to {}, above its limit of {} with space_overcommit={}; lower the "
+                    "size, delete volumes or add nodes",
+                    format_size(volume.size_bytes), volume.stripes.size(), shard,
+                    format_size(current.get_bytes()), format_size(needed.get_bytes()),
+                    format_size(bookable_bytes), policy.space_overcommit));
   }
   const std::uint64_t recovery_iops = get_recovery_iops(policy, store);
-  refuse_volume(context_, volume,
-                fmt::format("reservation_iops={} over {} stripes would raise the booked IOPS of {}, from "
-                            "{} to {}, above its capacity of {}; lower the reservation or add nodes",
-                            volume.qos.reservation_iops, volume.stripes.size(), shard,
-                            current.get_iops() + recovery_iops, needed.get_iops() + recovery_iops,
-                            store.record.heartbeat.capacity_iops));
+  refuse_volume(
+      context_, volume,
+      fmt::format("reservation_iops={} over {} stripes would raise the booked IOPS of {}, from "
+                  "{} to {}, above its capacity of {}; lower the reservation or add nodes",
+                  volume.qos.reservation_iops, volume.stripes.size(), shard,
+                  current.get_iops() + recovery_iops, needed.get_iops() + recovery_iops,
+                  store.record.heartbeat.capacity_iops));
 }
 
 }  // namespace keel::controller

@@ -8,16 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "controller/logic/capacity.h"
 #include "controller/logic/context.h"
 
 namespace keel::controller {
-
-// Returns the IOPS that admission has booked on a store, the recovery reservation included.
-std::uint64_t get_booked_iops(const Policy& policy, const StoreEntry& store);
-
-// The limits of Booking::get_iops and Booking::get_bytes. The latter may be infinite.
-std::uint64_t get_bookable_iops(const Policy& policy, const StoreEntry& store);
-double get_bookable_bytes(const Policy& policy, const StoreEntry& store);
 
 // Chooses stores for the members of one transaction, and books each choice for the later ones.
 class Placer {
@@ -46,7 +40,9 @@ class Placer {
   std::optional<StoreId> start_move(const StripeRecord& stripe, std::uint32_t slot);
 
   // Returns the store's booking with the effect of the choices so far.
-  const Booking& get_booking(const StoreEntry& store) { return get_target(store.get_id()).get_booking(); }
+  const Booking& get_booking(const StoreEntry& store) {
+    return get_target(store.get_id()).get_booking();
+  }
 
  private:
   // A store, with the effect of this transaction's choices.

@@ -51,7 +51,8 @@ double LoadScale::get_weighted_load(const StoreEntry& store, const Booking& book
 }
 
 LoadScale::Amounts LoadScale::get_amounts(const Booking& booking) {
-  return make_amounts(booking.get_base_iops(), booking.get_bytes(), booking.get_witness_count());
+  return make_amounts(booking.get_base_iops(), booking.get_replica_bytes(),
+                      booking.get_witness_count());
 }
 
 LoadScale::Amounts LoadScale::get_loads(const StoreEntry& store, const Amounts& amounts) const {

@@ -91,7 +91,7 @@ TEST_F(RepairTest, ControlPlaneOutageReplacesNothingAndFencesNobody) {
 
 TEST_F(RepairTest, LostMemberIsReplacedAtOnceEvenOnItsOwnFullStore) {
   add_nodes(3);
-  create_volume({.name = "a", .size_bytes = 1024 * kGiB, .stripe_count = 1});
+  create_volume({.name = "a", .size_bytes = 950 * kGiB, .stripe_count = 1});
   wire::LeaseReport report = make_clean_report(attach_volume(), 1);
   report.stripes[0].lost_member_ids = {get_stripe().members[1].member_id};
   send_report(report);

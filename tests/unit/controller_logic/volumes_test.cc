@@ -89,9 +89,11 @@ TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
   Booking booking;
   booking.add_demand({.base_iops = 100, .shifted_iops = 300});
   booking.add_demand({.base_iops = 50, .shifted_iops = 700});
-  const Demand witness{.is_witness = true, .base_iops = 10, .replica_domains = {"x", "y"}};
+  const Demand witness{
+      .is_witness = true, .base_iops = 10, .replica_domains = {DomainId{1}, DomainId{2}}};
   booking.add_demand(witness);
-  booking.add_demand({.is_witness = true, .base_iops = 20, .replica_domains = {"y", "z"}});
+  booking.add_demand(
+      {.is_witness = true, .base_iops = 20, .replica_domains = {DomainId{2}, DomainId{3}}});
   EXPECT_EQ(booking.get_iops(), 150 + 700 + 30);
   booking.remove_demand(witness);
   booking.remove_demand({.base_iops = 50, .shifted_iops = 700});
@@ -112,13 +114,31 @@ TEST_F(VolumesTest, AdmissionAcceptsAboutTheReservableIops) {
 }
 
 TEST_F(VolumesTest, SpaceIsOvercommittedOnlyOnRequest) {
-  EXPECT_THAT(fill_cluster({"a", 256 * kGiB}), testing::HasSubstr("above its limit of 1 TiB"));
-  EXPECT_EQ(state.get_volumes().size(), 8);
+  // With 4 failure domains, a byte books 2 for its replicas and 2/3 for its witness.
+  EXPECT_THAT(fill_cluster({"a", 32 * kGiB}), testing::HasSubstr("above its limit of 960 GiB"));
+  EXPECT_NEAR(state.get_volumes().size(), 43, 1);
   policy.space_overcommit = 2;
-  fill_cluster({"b", 256 * kGiB});
-  EXPECT_EQ(state.get_volumes().size(), 16);
+  fill_cluster({"b", 32 * kGiB});
+  EXPECT_NEAR(state.get_volumes().size(), 87, 2);
   policy.space_overcommit = std::numeric_limits<double>::infinity();
   expect_three_domains(create_volume({"c", 16384 * kGiB}));
+}
+
+TEST_F(VolumesTest, FullClusterHasRoomForEveryWriteWithAnyOneNodeDown) {
+  fill_cluster({.name = "a", .size_bytes = 32 * kGiB, .stripe_count = 1});
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const StoreEntry& store = state.get_store(nodes[index].stores[0].store_id);
+    const std::uint64_t witness_bytes = send_heartbeat(index).stores[0].witness_space_bytes;
+    EXPECT_LT(store.booking.get_replica_count() * 32 * kGiB + witness_bytes, 960 * kGiB);
+
+    std::map<StoreId, std::uint64_t> failover_bytes;
+    for (const auto& [member_id, member] : store.members) {
+      if (member.role != store::MemberRole::kWitness) continue;
+      const StripeRecord& stripe = state.find_volume(member.volume_id)->stripes[0];
+      for (const Member& replica : std::span{stripe.members}.first(2))
+        EXPECT_LE(failover_bytes[replica.store_id] += 32 * kGiB * 63 / 64, witness_bytes);
+    }
+  }
 }
 
 TEST_F(VolumesTest, ConcurrentCreationsCannotBookTheSameCapacity) {

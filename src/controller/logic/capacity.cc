@@ -1,0 +1,37 @@
+#include "controller/logic/capacity.h"
+
+#include "node/space_limits.h"
+
+namespace keel::controller {
+namespace {
+
+double get_usable_bytes(const StoreEntry& store) {
+  const std::uint64_t capacity_bytes = store.record.heartbeat.capacity_bytes;
+  const std::uint64_t headroom_bytes = capacity_bytes / node::kHeadroomDivisor;
+  return capacity_bytes - headroom_bytes;
+}
+
+}  // namespace
+
+std::uint64_t get_recovery_iops(const Policy& policy, const StoreEntry& store) {
+  return get_recovery_budget(policy, store.record.heartbeat.capacity_iops).reservation_iops;
+}
+
+std::uint64_t get_booked_iops(const Policy& policy, const StoreEntry& store) {
+  return store.booking.get_iops() + get_recovery_iops(policy, store);
+}
+
+std::uint64_t get_bookable_iops(const Policy& policy, const StoreEntry& store) {
+  return store.record.heartbeat.capacity_iops - get_recovery_iops(policy, store);
+}
+
+double get_bookable_bytes(const Policy& policy, const StoreEntry& store) {
+  return get_usable_bytes(store) * policy.space_overcommit;
+}
+
+std::uint64_t get_witness_space_bytes(const Policy& policy, const StoreEntry& store) {
+  return std::max(
+      0.0, get_usable_bytes(store) - store.booking.get_base_bytes() / policy.space_overcommit);
+}
+
+}  // namespace keel::controller
