@@ -27,11 +27,11 @@ class PollingEngine final : public Engine {
   // on in the next poll, so with a time that was read after it, even if the process was paused.
   bool poll(TimePoint now) override {
     context_.timers.set_time(now);
-    const bool is_protecting = now < protection_end_;
-    bool has_worked = issue_slices(now, is_protecting ? qos::Phase::kShifted : qos::Phase::kWeight);
+    bool has_worked = issue_priority_slices(now);
+    if (!is_protecting()) has_worked |= issue_slices(now);
     has_worked |= run_holders();
     has_worked |= context_.connections.flush_priority(now) > 0;
-    if (is_protecting) {
+    if (is_protecting()) {
       has_worked |= run_bulk_step(now);
     } else {
       has_worked |= context_.connections.flush(now);
@@ -52,13 +52,15 @@ class PollingEngine final : public Engine {
   }
 
  private:
+  bool is_protecting() const { return context_.timers.get_time() < protection_end_; }
+
   // Output that is due goes first: a priority request would wait behind it in its connection.
   bool run_bulk_step(TimePoint now) {
     transport::ConnectionSet& connections = context_.connections;
     has_skipped_step_ = connections.has_priority_input() && !has_skipped_step_;
     if (has_skipped_step_) return false;
     const auto issue = [&] {
-      const bool has_issued = issue_slices(now, qos::Phase::kWeight);
+      const bool has_issued = issue_slices(now);
       return run_holders() || has_issued;
     };
     return connections.flush_step(now, /*is_idle=*/false) ||
@@ -66,16 +68,23 @@ class PollingEngine final : public Engine {
            connections.flush_step(now, /*is_idle=*/true);
   }
 
-  bool issue_slices(TimePoint now, qos::Phase last_phase) {
-    while (!context_.woken_pipelines.empty())
-      take_front(context_.woken_pipelines).schedule_next_slice();
+  bool issue_priority_slices(TimePoint now) {
+    bool has_issued = false;
+    while (!context_.woken_pipelines.empty()) {
+      RequestPipeline& pipeline = take_front(context_.woken_pipelines);
+      pipeline.schedule_next_slice();
+      for (; pipeline.dispatch_priority_slice(); has_issued = true) pipeline.issue_slice();
+    }
+    if (has_issued) protection_end_ = now + qos::PriorityMeter::kProtectionTime;
+    return has_issued;
+  }
+
+  bool issue_slices(TimePoint now) {
     Duration cost{};
     while (cost < kIssueCostPerPollMax) {
-      auto* const pipeline =
-          static_cast<RequestPipeline*>(context_.scheduler.dispatch(now, last_phase));
+      auto* const pipeline = static_cast<RequestPipeline*>(context_.scheduler.dispatch(now));
       if (pipeline == nullptr) break;
       cost += pipeline->cost;
-      if (pipeline->has_priority) protection_end_ = now + qos::PriorityMeter::kProtectionTime;
       pipeline->issue_slice();
     }
     return cost > Duration{};

@@ -199,6 +199,11 @@ void RequestPipeline::schedule_next_slice() {
   context_.scheduler.enqueue(flow_, *this, now);
 }
 
+bool RequestPipeline::dispatch_priority_slice() {
+  return is_scheduled_ && has_priority &&
+         context_.scheduler.dispatch_reserved(flow_, context_.timers.get_time());
+}
+
 void RequestPipeline::issue_slice() {
   is_scheduled_ = false;
   PendingRequest& pending = queued_.front();

@@ -42,6 +42,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   // Enters the scheduler if the first request can proceed.
   void schedule_next_slice();
+  // Has the scheduler dispatch the pipeline now, if its slice has priority. Returns whether it did.
+  [[nodiscard]] bool dispatch_priority_slice();
   // Called when the scheduler dispatches the pipeline.
   void issue_slice();
 

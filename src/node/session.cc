@@ -27,6 +27,7 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
     if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
+  connection->set_queue_time(times.queue_us * 1us);
   connection->send(header, body, data);
 }
 

@@ -6,9 +6,31 @@
 #include "transport/connection_pool.h"
 
 namespace keel::transport {
+namespace {
+
+// A sync or repair may take minutes, and the observer does not see the reply to a second kOpen.
+bool prevents_drain(wire::MessageType type) {
+  using enum wire::MessageType;
+  return type == kSync || type == kRepair || type == kOpen;
+}
+
+}  // namespace
+
+struct Channel::Successor final : ChannelObserver {
+  explicit Successor(Channel& predecessor) : owner(predecessor), channel(owner.pool_, *this) {}
+
+  void on_reply(const wire::Frame& /*frame*/) override { owner.move_if_drained(); }
+  void on_reset() override {}
+  void on_health_change() override {}
+
+  Channel& owner;
+  Channel channel;
+};
 
 Channel::Channel(ConnectionPool& pool, ChannelObserver& observer)
     : pool_(pool), observer_(observer), open_timer_([this] { send_open(); }) {}
+
+Channel::~Channel() { close(); }
 
 void Channel::open(const ChannelTarget& target) {
   if (connection_ != nullptr &&
@@ -19,8 +41,9 @@ void Channel::open(const ChannelTarget& target) {
   }
   if (connection_ != nullptr && target.capability == target_.capability) return;
   target_ = target;
+  cancel_move();
   if (connection_ == nullptr) {
-    connection_ = &pool_.get_connection(target.endpoint);
+    connection_ = &pool_.get_connection({target.endpoint, traffic_class_});
     connection_->add_channel(*this);
   }
   // Otherwise the reply to the kOpen that is in flight would stand for the new capability too.
@@ -65,10 +88,47 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   used_credit_ += header.credit;
   connection_->record_request(header.credit);
   connection_->send(header, body, {&data, 1});
-  if (header.has_priority != 0) connection_->prioritize_output();
+  drain_blocker_count_ += prevents_drain(header.type);
   if (header.type == wire::MessageType::kRead || header.type == wire::MessageType::kAppend) {
-    set_priority(header.has_priority != 0);
+    classify_request(header);
   }
+}
+
+void Channel::classify_request(const wire::FrameHeader& header) {
+  const VolumeId volume_id = target_.capability.volume_id;
+  set_priority(header.has_priority != 0);
+  if (has_priority_) connection_->record_priority_request(volume_id);
+  const TrafficClass next_class = classifier_.record_request(
+      has_priority_, header.credit, connection_->has_priority_neighbor(volume_id),
+      pool_.get_timers().get_time());
+  if (next_class == traffic_class_) return cancel_move();
+  if (!successor_) successor_ = std::make_unique<Successor>(*this);
+  if (successor_->channel.connection_ != nullptr) return;
+  successor_->channel.traffic_class_ = next_class;
+  successor_->channel.open(target_);
+}
+
+// Requests stay in order, because none is sent on the next connection until all are answered.
+bool Channel::is_draining() const {
+  return successor_ && successor_->channel.is_open_ && drain_blocker_count_ == 0;
+}
+
+void Channel::move_if_drained() {
+  if (used_credit_ > 0 || !is_draining()) return;
+  Channel& next = successor_->channel;
+  // The observer is not told of a move, so the health must stay the same.
+  if (next.get_health() == get_health()) {
+    std::swap(connection_, next.connection_);
+    std::swap(id_, next.id_);
+    swap_nodes(next);
+    traffic_class_ = next.traffic_class_;
+    connection_->reassign_channel(id_, *this);
+  }
+  next.close();
+}
+
+void Channel::cancel_move() {
+  if (successor_) successor_->channel.close();
 }
 
 void Channel::set_priority(bool has_priority) {
@@ -81,7 +141,9 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   if (header.credit > used_credit_) return false;
   used_credit_ -= header.credit;
   connection_->record_reply(header.credit);
+  connection_->set_queue_time(header.shard_times.queue_us * 1us);
   if (used_credit_ == 0) set_priority(false);
+  if (prevents_drain(header.type) && drain_blocker_count_ > 0) --drain_blocker_count_;
   credit_window_ = std::clamp<std::uint32_t>(header.credit_window, wire::kCreditWindowMin,
                                              wire::kCreditWindowMax);
 
@@ -95,6 +157,7 @@ bool Channel::handle_reply(const wire::Frame& frame) {
     was_open ? observer_.on_reset() : observer_.on_health_change();
     return true;
   }
+  move_if_drained();
   if (is_open_reply) {
     if (is_open_) return true;
     is_open_ = true;
@@ -113,6 +176,8 @@ void Channel::handle_disconnect() {
 }
 
 void Channel::reset() {
+  cancel_move();
+  drain_blocker_count_ = 0;
   open_timer_.cancel();
   if (id_ != 0) connection_->unregister_channel(std::exchange(id_, 0));
   connection_->record_reply(std::exchange(used_credit_, 0));

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/backoff.h"
 #include "base/timer_queue.h"
 #include "transport/connection.h"
+#include "transport/traffic_class.h"
 #include "wire/messages.h"
 
 namespace keel::transport {
@@ -42,11 +44,11 @@ enum class Health : std::uint8_t {
 };
 
 // A client's ordered, flow-controlled stream of requests to one member. From open() to close(), it
-// reconnects by itself.
+// reconnects by itself, and moves to the connection of its TrafficClass without a reset.
 class Channel : public ListNode<Channel> {
  public:
   Channel(ConnectionPool& pool, ChannelObserver& observer);
-  ~Channel() { close(); }
+  ~Channel();
 
   // Calling it again with the same endpoint and member replaces the capability without a reset.
   void open(const ChannelTarget& target);
@@ -57,7 +59,7 @@ class Channel : public ListNode<Channel> {
   std::uint32_t get_used_credit() const { return used_credit_; }
   // Returns the blocks that have recently waited in the shard's scheduler, for all its clients.
   std::uint32_t get_shard_backlog() const;
-  bool has_credit() const { return is_open_ && used_credit_ < credit_window_; }
+  bool has_credit() const { return is_open_ && used_credit_ < credit_window_ && !is_draining(); }
 
   // Requires is_open(). The caller checks has_credit() before a request that moves data.
   void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Bytes data = {});
@@ -65,12 +67,19 @@ class Channel : public ListNode<Channel> {
  private:
   friend class ShardConnection;
 
+  // Opens the channel's next connection, while the channel still uses its present one.
+  struct Successor;
+
   void send_open();
   void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data);
   bool handle_reply(const wire::Frame& frame);
   void handle_disconnect();
   void reset();
   void set_priority(bool has_priority);
+  void classify_request(const wire::FrameHeader& header);
+  bool is_draining() const;
+  void move_if_drained();
+  void cancel_move();
 
   ConnectionPool& pool_;
   ChannelObserver& observer_;
@@ -81,6 +90,10 @@ class Channel : public ListNode<Channel> {
   bool is_open_ = false;
   bool is_refused_ = false;
   bool has_priority_ = false;  // Whether the last read or write had it, until all are answered.
+  std::uint32_t drain_blocker_count_ = 0;  // Unanswered requests that I/O must not wait for.
+  TrafficClass traffic_class_ = TrafficClass::kDefault;
+  TrafficClassifier classifier_;
+  std::unique_ptr<Successor> successor_;  // Null until the first move.
   ChannelTarget target_;
   Backoff open_backoff_{10ms, 1s};
   Timer open_timer_;

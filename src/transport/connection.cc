@@ -73,7 +73,7 @@ void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> bod
   std::memcpy(&output_[frame_offset], &checksum, sizeof(checksum));
   for (const Bytes segment : data) append(output_, segment);
 
-  batch_.add_frame(set_.time_);
+  batch_.add_frame(set_.time_, queue_time_);
   if (!is_batchable(header.type)) batch_.expedite();
   set_.is_busy_ = true;
   request_flush();

@@ -29,6 +29,8 @@ class Connection : private io::SocketObserver,
   void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Segments data = {});
   // Has the frames sent so far leave with the next ConnectionSet::flush_priority.
   void prioritize_output();
+  // Sets how long the connection's last answered request waited in the shard's scheduler.
+  void set_queue_time(Duration queue_time) { queue_time_ = queue_time; }
 
  protected:
   bool has_socket() const { return socket_ != nullptr; }
@@ -68,6 +70,7 @@ class Connection : private io::SocketObserver,
   std::size_t sent_bytes_ = 0;      // The prefix of output_ that the socket has taken.
   std::size_t priority_bytes_ = 0;  // Unsent, up to the end of the last frame with priority.
   OutputBatch batch_;
+  Duration queue_time_{};
   bool is_socket_full_ = false;
   bool is_receiving_ = true;
   bool has_priority_input_ = false;

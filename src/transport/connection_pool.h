@@ -6,8 +6,8 @@
 
 namespace keel::transport {
 
-// The outgoing connections of one core: one to each shard, which batches the frames of all volumes
-// (journal/shared-connections.md). It must outlive its channels.
+// The outgoing connections of one core: one for each shard and TrafficClass, which batches the
+// frames of all its volumes (journal/shared-connections.md). It must outlive its channels.
 class ConnectionPool {
  public:
   struct Options {
@@ -24,10 +24,10 @@ class ConnectionPool {
         options_(options),
         random_(options.random_seed) {}
 
-  ShardConnection& get_connection(const Endpoint& endpoint) {
-    return connections_.try_emplace(endpoint, *this, endpoint).first->second;
+  ShardConnection& get_connection(const ConnectionKey& key) {
+    return connections_.try_emplace(key, *this, key).first->second;
   }
-  void destroy_connection(Endpoint endpoint) { connections_.erase(endpoint); }
+  void destroy_connection(ConnectionKey key) { connections_.erase(key); }
 
   void schedule_retry(Timer& timer, Backoff& backoff) {
     const Duration delay = options_.skips_backoff ? 0ns : backoff.draw_delay(random_);
@@ -46,7 +46,7 @@ class ConnectionPool {
   TimerQueue& timers_;
   const Options options_;
   RandomEngine random_;
-  std::map<Endpoint, ShardConnection> connections_;
+  std::map<ConnectionKey, ShardConnection> connections_;
 };
 
 }  // namespace keel::transport

@@ -17,10 +17,15 @@ class OutputBatch {
   static constexpr std::size_t kPacketBytes = (64 << 10) - 128;
   // Keeps the peer supplied with work when frames are small.
   static constexpr std::uint32_t kFrameCountMax = 30;
-  static constexpr Duration kDelayMax = 200us;
+  // A frame waits for a fraction of the time that requests spend in the shard's scheduler anyway.
+  static constexpr int kQueueTimeDivisor = 8;
+  static constexpr Duration kDelayMin = 200us;
+  static constexpr Duration kDelayMax = 800us;
 
-  void add_frame(TimePoint now) {
-    if (frame_count_++ == 0) deadline_ = std::min(deadline_, now + kDelayMax);
+  void add_frame(TimePoint now, Duration queue_time = {}) {
+    ++frame_count_;
+    deadline_ =
+        std::min(deadline_, now + std::clamp(queue_time / kQueueTimeDivisor, kDelayMin, kDelayMax));
   }
   void expedite() { deadline_ = kImmediately; }
 

@@ -1,5 +1,6 @@
 #include "transport/shard_connection.h"
 
+#include "qos/priority_meter.h"
 #include "transport/connection_pool.h"
 
 namespace keel::transport {
@@ -17,14 +18,14 @@ constexpr Duration kBacklogLifetime = 10ms;
 
 }  // namespace
 
-ShardConnection::ShardConnection(ConnectionPool& pool, const Endpoint& endpoint)
+ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
     : Connection(pool.get_connection_set(), SIZE_MAX),
       pool_(pool),
-      endpoint_(endpoint),
+      key_(key),
       detector_(pool.get_ping_timeout()),
       connect_timer_([this] { connect(); }),
       check_timer_([this] { check_liveness(); }),
-      release_timer_([this] { pool_.destroy_connection(endpoint_); }) {
+      release_timer_([this] { pool_.destroy_connection(key_); }) {
   connect();
 }
 
@@ -61,6 +62,16 @@ std::uint32_t ShardConnection::get_backlog() const {
 void ShardConnection::record_request(std::uint32_t credit) {
   unanswered_credit_ += credit;
   start_checks();
+}
+
+void ShardConnection::record_priority_request(VolumeId volume_id) {
+  priority_volume_id_ = volume_id;
+  protection_end_ = pool_.get_timers().get_time() + qos::PriorityMeter::kProtectionTime;
+  prioritize_output();
+}
+
+bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
+  return volume_id != priority_volume_id_ && pool_.get_timers().get_time() < protection_end_;
 }
 
 bool ShardConnection::on_frame(const wire::Frame& frame) {
@@ -110,7 +121,7 @@ void ShardConnection::on_disconnect() {
 }
 
 void ShardConnection::connect() {
-  attach_socket(pool_.get_network().connect(endpoint_));
+  attach_socket(pool_.get_network().connect(key_.endpoint));
   start_checks();
 }
 

@@ -9,11 +9,18 @@
 
 namespace keel::transport {
 
+struct ConnectionKey {
+  Endpoint endpoint;
+  TrafficClass traffic_class = TrafficClass::kDefault;
+
+  auto operator<=>(const ConnectionKey&) const = default;
+};
+
 // The client's end of a connection to a shard, shared by channels. While it has channels, it
 // reconnects with backoff and tracks the shard's health for all of them.
 class ShardConnection final : public Connection {
  public:
-  ShardConnection(ConnectionPool& pool, const Endpoint& endpoint);
+  ShardConnection(ConnectionPool& pool, const ConnectionKey& key);
 
   void add_channel(Channel& channel);
   void remove_channel(Channel& channel);
@@ -26,9 +33,15 @@ class ShardConnection final : public Connection {
   // Returns a new channel_id, whose replies go to `channel` until it is unregistered.
   std::uint32_t register_channel(Channel& channel);
   void unregister_channel(std::uint32_t channel_id);
+  void reassign_channel(std::uint32_t channel_id, Channel& channel) {
+    channels_by_id_[channel_id] = &channel;
+  }
 
   void record_request(std::uint32_t credit);
   void record_reply(std::uint32_t credit) { unanswered_credit_ -= credit; }
+  void record_priority_request(VolumeId volume_id);
+  // Whether a recent priority request was the last one, and came from another volume.
+  bool has_priority_neighbor(VolumeId volume_id) const;
   // Counts the channels that may be owed the reply to a priority request.
   void add_priority_channels(int count) { priority_channel_count_ += count; }
 
@@ -48,12 +61,14 @@ class ShardConnection final : public Connection {
   void set_health(Health health);
 
   ConnectionPool& pool_;
-  const Endpoint endpoint_;
+  const ConnectionKey key_;
   IntrusiveList<Channel, Channel> channels_;
   absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
   std::uint32_t last_channel_id_ = 0;
   std::uint64_t unanswered_credit_ = 0;
   int priority_channel_count_ = 0;
+  VolumeId priority_volume_id_{};
+  TimePoint protection_end_;
 
   bool is_established_ = false;
   wire::Challenge challenge_{};

@@ -11,9 +11,18 @@ constexpr std::size_t kPacketBytes = OutputBatch::kPacketBytes;
 TEST(OutputBatchTest, LaterFramesDoNotPostponeTheDeadline) {
   OutputBatch batch;
   batch.add_frame(kStart);
-  batch.add_frame(kStart + OutputBatch::kDelayMax - 1ns);
+  batch.add_frame(kStart + OutputBatch::kDelayMin - 1ns);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMin - 1ns), 0);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMin), 200);
+}
+
+TEST(OutputBatchTest, WaitsLongerOnlyWhileEveryFrameHasALongQueueTime) {
+  OutputBatch batch;
+  batch.add_frame(kStart, 1s);
   EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMax - 1ns), 0);
   EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMax), 200);
+  batch.add_frame(kStart);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMin), 200);
 }
 
 TEST(OutputBatchTest, IsDueAtTheFrameLimit) {
@@ -31,7 +40,7 @@ TEST(OutputBatchTest, SendsWholePacketsAndKeepsADeadlineForTheRest) {
   EXPECT_EQ(batch.get_due_bytes(2 * kPacketBytes + 100, kStart), 2 * kPacketBytes);
   batch.record_send(100, kStart);
   EXPECT_EQ(batch.get_due_bytes(100, kStart), 0);
-  EXPECT_EQ(batch.get_due_bytes(100, kStart + OutputBatch::kDelayMax), 100);
+  EXPECT_EQ(batch.get_due_bytes(100, kStart + OutputBatch::kDelayMin), 100);
 }
 
 TEST(OutputBatchTest, StaysExpeditedUntilEverythingIsSent) {

@@ -1,0 +1,116 @@
+// A well-behaved volume and a bulk writer on one client core, on simulated time.
+
+#include <gtest/gtest.h>
+
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+class IsolationTest : public testing::Test, private client::VolumeObserver {
+ protected:
+  static constexpr int kWriteCount = 200;
+
+  IsolationTest() {
+    process_.add_poller(interface_);
+    process_.add_poller(*engine_);
+  }
+
+  void attach_volumes(const qos::Settings& victim_settings) {
+    wire::Lease lease = TestCluster::make_lease(1, {.reservation_iops = 250});
+    wire::StripeGrant& grant = lease.stripes.front();
+    lease.volume_id = grant.capability.volume_id = VolumeId{2};
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      grant.capability.members[slot].member_id = MemberId{100 + slot};
+    }
+    grant.signature = wire::sign_capability(kSecret, grant.capability);
+    aggressor_ = engine_->attach(lease, {}, *this);
+    victim_ = engine_->attach(TestCluster::make_lease(1, victim_settings), {}, *this);
+    wait_for(submit(*victim_, Operation::kWrite, kBlockBytes));
+    cluster_.loop.run_for(100ms);
+  }
+
+  TestRequest& submit(client::AttachedVolume& volume, Operation operation, std::size_t length_bytes,
+                      int fill = 0) {
+    TestRequest& request = requests_.emplace_back();
+    request.loop = &cluster_.loop;
+    request.operation = operation;
+    request.length_bytes = length_bytes;
+    request.bytes.assign(length_bytes, static_cast<std::byte>(fill));
+    request.data = request.bytes.data();
+    EXPECT_TRUE(volume.submit(request).is_ok());
+    return request;
+  }
+
+  const TestRequest& wait_for(const TestRequest& request) {
+    cluster_.loop.run_until([&] { return request.code.has_value(); }, 10s);
+    EXPECT_EQ(request.code, StatusCode::kOk);
+    return request;
+  }
+
+  Duration measure_read() {
+    const TimePoint start = cluster_.loop.get_time();
+    const Duration latency =
+        wait_for(submit(*victim_, Operation::kRead, kBlockBytes)).completion_time - start;
+    cluster_.loop.run_for(200us);
+    return latency;
+  }
+
+  // Returns the victim's mean read latency while the aggressor overwrites one chunk.
+  Duration measure_reads_beside_writes() {
+    measure_read();
+    for (int fill = 1; fill <= kWriteCount; ++fill)
+      submit(*aggressor_, Operation::kWrite, kChunkBytes, fill);
+    const TestRequest& last_write = requests_.back();
+    Duration sum{};
+    int read_count = 0;
+    for (; !last_write.code; ++read_count) sum += measure_read();
+    return sum / std::max(read_count, 1);
+  }
+
+  std::uint64_t count_connections() {
+    return cluster_.get_node(0).shard->get_statistics().connection_count;
+  }
+
+  void on_activity(const client::VolumeActivity& /*activity*/) override {}
+  void on_volume_change() override {}
+
+  TestCluster cluster_;
+  simulation::Process process_{cluster_.loop};
+  simulation::NetworkInterface interface_{cluster_.network, kClientHost};
+  std::unique_ptr<client::Engine> engine_ =
+      client::create_engine(interface_, {.preallocated_bytes = 0});
+  std::deque<TestRequest> requests_;
+  std::unique_ptr<client::AttachedVolume> aggressor_;
+  std::unique_ptr<client::AttachedVolume> victim_;
+};
+
+TEST_F(IsolationTest, BulkVolumeMovesToASecondConnectionAndBackWithoutFailoverOrReordering) {
+  attach_volumes({.reservation_iops = 8000});
+  measure_reads_beside_writes();
+  EXPECT_EQ(count_connections(), 2);
+
+  for (int count = 0; count < 30; ++count) {
+    const TestRequest& read = wait_for(submit(*aggressor_, Operation::kRead, kBlockBytes));
+    EXPECT_EQ(read.bytes.front(), std::byte{kWriteCount});
+    cluster_.loop.run_for(200ms);
+  }
+  EXPECT_EQ(count_connections(), 1);
+  EXPECT_EQ(aggressor_->get_statistics().failover_count, 0);
+}
+
+TEST_F(IsolationTest, VolumeWithinItsReservationKeepsItsLatency) {
+  attach_volumes({.reservation_iops = 8000});
+  measure_read();
+  const Duration alone = measure_read();
+  EXPECT_LT(measure_reads_beside_writes() / 1us, 1.5 * alone / 1us);
+}
+
+TEST_F(IsolationTest, VolumeWithoutReservationGetsNoConnectionOfItsOwn) {
+  attach_volumes({});
+  measure_reads_beside_writes();
+  EXPECT_EQ(count_connections(), 1);
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test
