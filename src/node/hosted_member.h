@@ -49,7 +49,7 @@ class HostedMember {
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;
   std::uint64_t sync_count = 0;  // A sync ends when a newer one starts.
   CorruptBlocks corrupt_blocks;
-  std::uint64_t witness_quota_block_count = 0;
+  std::uint64_t stripe_block_count = 0;
   std::uint64_t excess_block_count = 0;  // What a witness held above its quota when last counted.
   // The holder's requests since the last MemberTable::measure_demand, and its `delta` then.
   std::uint64_t dispatched_block_count = 0;

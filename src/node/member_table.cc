@@ -55,9 +55,9 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
     scheduler_.set_algorithm(capability.qos.algorithm);
     update_policy(volume);
   }
-  member->witness_quota_block_count =
-      std::max(member->witness_quota_block_count,
-               capability.volume_block_count / capability.stripe_count / kWitnessQuotaDivisor);
+  member->stripe_block_count = std::max(
+      member->stripe_block_count, StripeLayout{capability.stripe_count}.count_stripe_blocks(
+                                      capability.stripe_index, capability.volume_block_count));
   if (!member->get_protocol().is_witness()) set_serving(*member, true);
   return member;
 }
@@ -154,9 +154,11 @@ void MemberTable::set_witness_space(std::uint64_t size_bytes) {
 
 void MemberTable::count_witness_blocks(HostedMember& member) {
   if (!member.get_protocol().is_witness()) return;
-  const std::uint64_t quota = member.witness_quota_block_count;
+  const std::uint64_t quota = member.stripe_block_count / kWitnessQuotaDivisor;
+  // The store counts an overwritten block twice until the next checkpoint.
   const std::uint64_t excess =
-      std::max(member.get_store().get_allocated_block_count(), quota) - quota;
+      std::clamp(member.get_store().get_allocated_block_count(), quota, member.stripe_block_count) -
+      quota;
   witness_block_count_ += excess - std::exchange(member.excess_block_count, excess);
 }
 
