@@ -38,8 +38,7 @@ class CApiTest : public testing::Test {
 TEST_F(CApiTest, ReportsSizeAndQos) {
   keel_volume* volume = keel_attach(context_, "data", nullptr, &error_);
   ASSERT_NE(volume, nullptr) << error_.message;
-  EXPECT_THAT(keel_get_volume_info(volume),
-              testing::FieldsAre(1 << 20, 100, 5000, 200 << 20, 7, testing::_));
+  EXPECT_THAT(keel_get_volume_info(volume), testing::FieldsAre(1 << 20, 100, 5000, 200 << 20, 7));
   EXPECT_EQ(keel_detach(volume, &error_), KEEL_OK);
 }
 
