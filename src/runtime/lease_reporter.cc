@@ -10,14 +10,11 @@
 namespace keel::runtime {
 namespace {
 
-// The period is jittered, so that holders that started together do not report together. It
-// bounds the time until a change of a volume's settings takes effect.
-constexpr Duration kPeriodMin = 550ms;
-constexpr Duration kPeriodMax = 750ms;
-// The failure of one node changes the reports of many volumes. This pause batches them.
-constexpr Duration kCallGap = 10ms;
-constexpr Duration kBackoffMin = 200ms;
-constexpr Duration kBackoffMax = 5s;
+bool requests_swap(const wire::LeaseReport& report) {
+  return std::ranges::any_of(report.stripes, [](const wire::StripeReport& stripe) {
+    return stripe.swap_membership_version.has_value();
+  });
+}
 
 }  // namespace
 
@@ -47,47 +44,48 @@ void LeaseReporter::remove_report(std::shared_ptr<LeaseListener> listener) {
 void LeaseReporter::add_change(Change change) {
   {
     const std::scoped_lock lock(mutex_);
+    if (change.report)
+      schedule_.record_change(BootClock::now(), requests_swap(change.report->report));
     changes_.push_back(std::move(change));
   }
   condition_.notify_one();
 }
 
 void LeaseReporter::run_loop() {
-  Clock::time_point earliest_time = Clock::now();
-  Clock::time_point periodic_time = earliest_time;
-  Duration backoff{};
-  while (wait_for_changes(earliest_time, periodic_time)) {
-    try {
-      const bool is_periodic = Clock::now() >= periodic_time;
-      send_reports(is_periodic);
-      if (backoff > kBackoffMin) get_logger().info("lease reports have resumed");
-      backoff = Duration::zero();
-      earliest_time = Clock::now() + kCallGap;
-      if (is_periodic) periodic_time = Clock::now() + get_random_duration(kPeriodMin, kPeriodMax);
-    } catch (const Error& error) {
-      // Logs the second failure, because a shutdown that cancels the call causes one.
-      if (backoff == kBackoffMin) {
-        get_logger().warn("cannot report {} leases; I/O continues, and the report is retried: {}",
-                          entries_.size(), error.what());
-      }
-      backoff = std::clamp(2 * backoff, kBackoffMin, kBackoffMax);
-      earliest_time = Clock::now() + get_random_duration(Duration::zero(), backoff);
-      periodic_time = earliest_time;
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_) {
+    const TimePoint now = BootClock::now();
+    if (now < schedule_.get_call_time()) {
+      condition_.wait_for(lock, schedule_.get_call_time() - now);
+      continue;
     }
+    const bool is_periodic = schedule_.start_call(now);
+    std::vector<Change> changes = std::exchange(changes_, {});
+    lock.unlock();
+    apply_changes(std::move(changes));
+    const bool is_sent = try_send_reports(is_periodic);
+    lock.lock();
+    is_sent ? schedule_.record_success(BootClock::now())
+            : schedule_.record_failure(BootClock::now());
   }
 }
 
-// Waits until `earliest_time`, then for a change or `latest_time`, and applies the changes. Returns
-// false if the reporter is stopping.
-bool LeaseReporter::wait_for_changes(Clock::time_point earliest_time,
-                                     Clock::time_point latest_time) {
-  std::unique_lock lock(mutex_);
-  condition_.wait_until(lock, earliest_time, [this] { return is_stopping_; });
-  condition_.wait_until(lock, latest_time, [this] { return is_stopping_ || !changes_.empty(); });
-  if (is_stopping_) return false;
-  std::vector<Change> changes = std::exchange(changes_, {});
-  lock.unlock();
+bool LeaseReporter::try_send_reports(bool is_periodic) {
+  try {
+    send_reports(is_periodic);
+    if (std::exchange(failure_count_, 0) > 1) get_logger().info("lease reports have resumed");
+    return true;
+  } catch (const Error& error) {
+    // Logs the second failure, because a shutdown that cancels the call causes one.
+    if (++failure_count_ == 2) {
+      get_logger().warn("cannot report {} leases; I/O continues, and the report is retried: {}",
+                        entries_.size(), error.what());
+    }
+    return false;
+  }
+}
 
+void LeaseReporter::apply_changes(std::vector<Change> changes) {
   for (Change& change : changes) {
     if (!change.report) {
       entries_.erase(change.listener);
@@ -99,7 +97,6 @@ bool LeaseReporter::wait_for_changes(Clock::time_point earliest_time,
         std::max(entry.report.grants_revision, change.report->grants_revision);
     entry.is_changed = true;
   }
-  return true;
 }
 
 void LeaseReporter::send_reports(bool is_periodic) {
@@ -143,10 +140,6 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
       listeners[index]->on_lease_update(std::move(update));
     }
   }
-}
-
-Duration LeaseReporter::get_random_duration(Duration minimum, Duration maximum) {
-  return Duration{std::uniform_int_distribution(minimum.count(), maximum.count())(random_engine_)};
 }
 
 }  // namespace keel::runtime

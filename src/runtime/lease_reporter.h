@@ -12,6 +12,7 @@
 
 #include "base/time.h"
 #include "control/control_client.h"
+#include "runtime/report_schedule.h"
 
 namespace keel::runtime {
 
@@ -26,7 +27,7 @@ class LeaseListener {
   virtual std::optional<client::VolumeActivity> take_activity() = 0;
 };
 
-// The thread that sends LeaseReports: all of them periodically, and the changed ones at once. Its
+// The thread that sends LeaseReports: all of them periodically, and the changed ones sooner. Its
 // functions are thread-safe, and only append to a queue.
 class LeaseReporter {
  public:
@@ -39,8 +40,6 @@ class LeaseReporter {
   void remove_report(std::shared_ptr<LeaseListener> listener);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Change {
     std::shared_ptr<LeaseListener> listener;
     std::optional<control::HolderReport> report;  // Absent for a removal.
@@ -52,19 +51,20 @@ class LeaseReporter {
 
   void add_change(Change change);
   void run_loop();
-  bool wait_for_changes(Clock::time_point earliest_time, Clock::time_point latest_time);
+  void apply_changes(std::vector<Change> changes);
+  bool try_send_reports(bool is_periodic);
   void send_reports(bool is_periodic);
   void send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners);
-  Duration get_random_duration(Duration minimum, Duration maximum);
 
   // Used by the thread alone.
   control::ControlClient& control_client_;
   absl::flat_hash_map<std::shared_ptr<LeaseListener>, Entry> entries_;
-  std::mt19937_64 random_engine_{std::random_device{}()};
+  std::uint64_t failure_count_ = 0;  // Of consecutive calls.
 
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<Change> changes_;
+  ReportSchedule schedule_{std::random_device{}()};
   bool is_stopping_ = false;
 
   std::thread thread_;
