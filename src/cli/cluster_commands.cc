@@ -50,10 +50,42 @@ void wait_until_healthy(Duration timeout, Format format) {
                           config::format_duration(timeout), fmt::join(status.problems, " ")));
 }
 
+void print_recovery_settings(const control::RecoverySettings& settings, Format format) {
+  if (format == Format::kJson) return print_control_json(settings);
+  print_table(
+      {{"Reservation:", fmt::format("{}% of each shard", settings.reservation_percent)},
+       {"Limit:", fmt::format("{}% of each shard, and at least {}/s", settings.limit_percent,
+                              format_size(settings.limit_min_bytes_per_second))}});
+}
+
+void add_recovery_command(CLI::App& group) {
+  const auto request = std::make_shared<control::UpdateRecoveryRequest>();
+  CLI::App& command =
+      add_command(group, "recovery", "Print or change the budget of resyncs and rebuilds",
+                  [request](Format format) {
+                    control::ControlClient client = connect_to_controllers();
+                    const bool is_update = request->reservation_percent || request->limit_percent ||
+                                           request->limit_min_bytes_per_second;
+                    print_recovery_settings(is_update ? client.update_recovery_settings(*request)
+                                                      : client.get_recovery_settings(),
+                                            format);
+                  });
+  add_integer_option(command, "--reservation-percent", request->reservation_percent, 1,
+                     control::kRecoveryReservationPercentMax,
+                     "The share of a saturated shard that recovery gets");
+  add_integer_option(command, "--limit-percent", request->limit_percent, 1, 100,
+                     "The highest share of a shard that recovery gets");
+  add_parsed_option(command, "--limit-min", request->limit_min_bytes_per_second,
+                    config::parse_bandwidth,
+                    "A floor under that limit in bytes per second, such as 200MiB")
+      ->type_name("SIZE");
+}
+
 }  // namespace
 
 void add_cluster_commands(CLI::App& app) {
-  CLI::App& group = add_group(app, "cluster", "Inspect the cluster");
+  CLI::App& group = add_group(app, "cluster", "Inspect and tune the cluster");
+  add_recovery_command(group);
   const auto timeout = std::make_shared<std::optional<Duration>>();
   CLI::App& command =
       add_command(group, "status", "Print health and capacity", [timeout](Format format) {

@@ -224,6 +224,14 @@ ClusterActivity ControlClient::get_cluster_activity(ActivityOrder order,
   return cluster;
 }
 
+RecoverySettings ControlClient::get_recovery_settings() {
+  return transport_->get_json<RecoverySettings>(kRecoveryPath);
+}
+
+RecoverySettings ControlClient::update_recovery_settings(const UpdateRecoveryRequest& request) {
+  return transport_->post_json<RecoverySettings>(kRecoveryPath, request);
+}
+
 void ControlClient::cancel_calls() { transport_->cancel_calls(); }
 
 }  // namespace keel::control

@@ -10,6 +10,7 @@
 #include "control/cluster.h"
 #include "control/heartbeat.h"
 #include "control/lease.h"
+#include "control/recovery.h"
 #include "control/volume.h"
 #include "keel/status.h"
 #include "qos/usage.h"
@@ -72,6 +73,11 @@ class ControlClient {
   NodeInfo remove_node(const std::string& name);
 
   ClusterStatus get_cluster_status();
+
+  RecoverySettings get_recovery_settings();
+  // Each node applies the result after its next heartbeat. Throws kInsufficientCapacity if
+  // admission refuses.
+  RecoverySettings update_recovery_settings(const UpdateRecoveryRequest& request);
 
   // Both ask every controller at once, and lack what was reported to those that do not answer.
   ActivityInfo get_volume_activity(const std::string& name);

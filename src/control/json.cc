@@ -71,6 +71,8 @@ KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_cou
                  moving_member_count, overloaded_shard_count, capacity_iops, reserved_iops,
                  reservable_iops, capacity_bytes, booked_bytes, used_bytes);
 
+KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
+                 limit_min_bytes_per_second);
 KEEL_JSON_FIELDS(NodeSelector, name);
 KEEL_JSON_FIELDS(ErrorBody, code, message);
 
@@ -80,6 +82,8 @@ template <>
 inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<UpdateRecoveryRequest> = true;
 
 std::string_view to_string(Health health) {
   return JsonEnumerators<Health>::kNames.at(to_integer(health));
@@ -119,6 +123,8 @@ KEEL_JSON_INSTANTIATE(qos::UsageReply);
 KEEL_JSON_INSTANTIATE(NodeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<NodeInfo>);
 KEEL_JSON_INSTANTIATE(ClusterStatus);
+KEEL_JSON_INSTANTIATE(RecoverySettings);
+KEEL_JSON_INSTANTIATE(UpdateRecoveryRequest);
 KEEL_JSON_INSTANTIATE(NodeSelector);
 KEEL_JSON_INSTANTIATE(ErrorBody);
 

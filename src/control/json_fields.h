@@ -2,6 +2,7 @@
 
 #include "control/cluster.h"
 #include "control/json_codec.h"
+#include "control/recovery.h"
 #include "control/volume.h"
 
 // The JSON form of the types that appear both in the API and in the controller's records.
@@ -16,8 +17,9 @@ KEEL_JSON_FIELDS(qos::Settings, reservation_iops, limit_iops, limit_bytes_per_se
 KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us);
 KEEL_JSON_FIELDS(RateOverrides, reservation_iops, limit_iops, limit_bytes_per_second, weight);
 KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
-KEEL_JSON_FIELDS(node::ShardStatistics, connection_count, read_count, write_count, busy_count,
-                 synced_bytes, sync_sent_bytes, forwarded_bytes, scrubbed_bytes,
+KEEL_JSON_FIELDS(RecoverySettings, reservation_percent, limit_percent, limit_min_bytes_per_second);
+KEEL_JSON_FIELDS(node::ShardStatistics, time_us, connection_count, read_count, write_count,
+                 busy_count, synced_bytes, sync_sent_bytes, forwarded_bytes, scrubbed_bytes,
                  repaired_block_count, corrupt_member_ids);
 KEEL_JSON_FIELDS(node::MemberDemand, member_id, demand_iops);
 KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_members);

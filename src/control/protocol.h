@@ -25,6 +25,7 @@ inline constexpr char kUsagePath[] = "/v1/nodes/usage";
 inline constexpr char kDrainPath[] = "/v1/nodes/drain";
 inline constexpr char kActivatePath[] = "/v1/nodes/activate";
 inline constexpr char kRemovePath[] = "/v1/nodes/remove";
+inline constexpr char kRecoveryPath[] = "/v1/recovery";
 inline constexpr char kStatusPath[] = "/v1/status";
 
 // The body of a request that changes a node's state.

@@ -8,6 +8,7 @@
 #include "control/protocol.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/nodes.h"
+#include "controller/logic/recovery.h"
 #include "controller/logic/status.h"
 #include "controller/logic/volume_update.h"
 #include "controller/logic/volumes.h"
@@ -65,6 +66,9 @@ std::vector<Route> Api::get_routes() {
       {kPost, kDrainPath, std::bind_front(&Api::change_node_state, this, kDraining)},
       {kPost, kActivatePath, std::bind_front(&Api::change_node_state, this, kActive)},
       {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
+      {kGet, kRecoveryPath,
+       [this](const ApiRequest&) { return execute_request({}, get_recovery_settings); }},
+      {kPost, kRecoveryPath, std::bind_front(&Api::update_recovery_settings, this)},
       {kGet, kStatusPath,
        [this](const ApiRequest&) { return execute_request({}, get_cluster_status); }},
   };
@@ -166,6 +170,13 @@ std::string Api::show_cluster_activity(const ApiRequest& request) {
       {}, [&](const Context& context) { cluster = activity_.describe_cluster(context); });
   control::keep_highest(cluster.volumes, order, limit);
   return control::encode_json(cluster);
+}
+
+std::string Api::update_recovery_settings(const ApiRequest& request) {
+  const auto update = decode_json<control::UpdateRecoveryRequest>(request.body);
+  return execute_request(
+      [&](const Context& context) { return plan_recovery_update(context, update); },
+      get_recovery_settings);
 }
 
 std::string Api::record_heartbeat(const ApiRequest& request) {

@@ -29,6 +29,7 @@ class Api {
   std::string detach_volume(const ApiRequest& request);
   std::string show_volume_activity(const ApiRequest& request);
   std::string show_cluster_activity(const ApiRequest& request);
+  std::string update_recovery_settings(const ApiRequest& request);
   std::string record_heartbeat(const ApiRequest& request);
   std::string audit_usage(const ApiRequest& request);
   static void log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch);

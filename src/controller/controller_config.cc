@@ -64,13 +64,14 @@ Policy read_policy(const config::Table& root) {
   read_tiers(root, policy);
   policy.space_overcommit = root.get_number(
       "space_overcommit", 0.1, std::numeric_limits<double>::infinity(), policy.space_overcommit);
-  policy.recovery_reservation_percent =
-      root.get_integer("recovery_reservation_percent", 1, 50, policy.recovery_reservation_percent);
-  policy.recovery_limit_percent = root.get_integer(
-      "recovery_limit_percent", policy.recovery_reservation_percent, 100,
-      std::max(policy.recovery_limit_percent, policy.recovery_reservation_percent));
-  policy.recovery_limit_min_bytes_per_second =
-      root.get_bandwidth("recovery_limit_min", policy.recovery_limit_min_bytes_per_second);
+  policy.recovery.reservation_percent =
+      root.get_integer("recovery_reservation_percent", 1, control::kRecoveryReservationPercentMax,
+                       policy.recovery.reservation_percent);
+  policy.recovery.limit_percent = root.get_integer(
+      "recovery_limit_percent", policy.recovery.reservation_percent, 100,
+      std::max(policy.recovery.limit_percent, policy.recovery.reservation_percent));
+  policy.recovery.limit_min_bytes_per_second =
+      root.get_bandwidth("recovery_limit_min", policy.recovery.limit_min_bytes_per_second);
   policy.node_timeout = read_interval(root, "node_timeout", policy.node_timeout);
   policy.replacement_timeout =
       read_interval(root, "replacement_timeout", policy.replacement_timeout);

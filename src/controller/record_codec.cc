@@ -31,18 +31,16 @@ KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
                  is_clean, is_available);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
-                 attach_request_ids, report_number, confirmed_revision, is_report_requested, unconfirmed_update_revision);
-KEEL_JSON_FIELDS(controller::VolumeRecord, name, volume_id, size_bytes, tier, qos,
-                 volume_key, create_request_id, overrides, update_request_ids, interim_allocation, lease, stripes);
+                 attach_request_ids, report_number, confirmed_revision, is_report_requested,
+                 unconfirmed_update_revision);
+KEEL_JSON_FIELDS(controller::VolumeRecord, name, volume_id, size_bytes, tier, qos, volume_key,
+                 create_request_id, overrides, update_request_ids, interim_allocation, lease,
+                 stripes);
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
-
-template <>
-struct JsonFields<controller::AdmissionRecord> {
-  static void visit(auto&, auto&&) {}
-};
+KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery);
 
 template <typename T>
 struct JsonFields<controller::Envelope<T>> {

@@ -35,6 +35,7 @@ struct ShardOptions {
 
 // Counters are cumulative since the shard started.
 struct ShardStatistics {
+  std::uint64_t time_us = 0;  // On the shard's clock, so that two readings give exact rates.
   std::uint64_t connection_count = 0;
   std::uint64_t read_count = 0;
   std::uint64_t write_count = 0;

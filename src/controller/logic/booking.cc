@@ -104,10 +104,4 @@ std::uint64_t Booking::get_iops(const Demand& extra) const {
          witness_iops_.get_maximum();
 }
 
-node::RecoveryBudget get_recovery_budget(const Policy& policy, std::uint64_t capacity_iops) {
-  return {divide_rounding_up(capacity_iops * policy.recovery_reservation_percent, 100),
-          std::max(divide_rounding_up(capacity_iops * policy.recovery_limit_percent, 100),
-                   policy.recovery_limit_min_bytes_per_second / kBlockBytes)};
-}
-
 }  // namespace keel::controller

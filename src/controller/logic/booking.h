@@ -83,6 +83,4 @@ class Booking {
   FailoverLoads witness_bytes_;
 };
 
-node::RecoveryBudget get_recovery_budget(const Policy& policy, std::uint64_t capacity_iops);
-
 }  // namespace keel::controller

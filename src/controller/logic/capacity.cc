@@ -1,5 +1,6 @@
 #include "controller/logic/capacity.h"
 
+#include "controller/logic/recovery.h"
 #include "node/space_limits.h"
 
 namespace keel::controller {
@@ -13,16 +14,16 @@ double get_usable_bytes(const StoreEntry& store) {
 
 }  // namespace
 
-std::uint64_t get_recovery_iops(const Policy& policy, const StoreEntry& store) {
-  return get_recovery_budget(policy, store.record.heartbeat.capacity_iops).reservation_iops;
+std::uint64_t get_recovery_iops(const Context& context, const StoreEntry& store) {
+  return get_recovery_budget(context, store.record.heartbeat.capacity_iops).reservation_iops;
 }
 
-std::uint64_t get_booked_iops(const Policy& policy, const StoreEntry& store) {
-  return store.booking.get_iops() + get_recovery_iops(policy, store);
+std::uint64_t get_booked_iops(const Context& context, const StoreEntry& store) {
+  return store.booking.get_iops() + get_recovery_iops(context, store);
 }
 
-std::uint64_t get_bookable_iops(const Policy& policy, const StoreEntry& store) {
-  return store.record.heartbeat.capacity_iops - get_recovery_iops(policy, store);
+std::uint64_t get_bookable_iops(const Context& context, const StoreEntry& store) {
+  return store.record.heartbeat.capacity_iops - get_recovery_iops(context, store);
 }
 
 double get_bookable_bytes(const Policy& policy, const StoreEntry& store) {

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "controller/logic/cluster_state.h"
+#include "controller/logic/context.h"
 
 // What admission may book on a store.
 
 namespace keel::controller {
 
-std::uint64_t get_recovery_iops(const Policy& policy, const StoreEntry& store);
+std::uint64_t get_recovery_iops(const Context& context, const StoreEntry& store);
 // Includes the recovery reservation.
-std::uint64_t get_booked_iops(const Policy& policy, const StoreEntry& store);
+std::uint64_t get_booked_iops(const Context& context, const StoreEntry& store);
 
 // The limits of Booking::get_iops and Booking::get_bytes. The latter may be infinite.
-std::uint64_t get_bookable_iops(const Policy& policy, const StoreEntry& store);
+std::uint64_t get_bookable_iops(const Context& context, const StoreEntry& store);
 double get_bookable_bytes(const Policy& policy, const StoreEntry& store);
 
 // Returns the space that neither replicas nor the quotas of witnesses have booked.

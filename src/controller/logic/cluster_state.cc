@@ -162,6 +162,8 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     apply_node(*node, revision, now);
   } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
     leader_ = *leader;
+  } else if (const auto* admission = std::get_if<AdmissionRecord>(&record)) {
+    admission_ = *admission;
   }
 }
 

@@ -91,7 +91,7 @@ class ClusterState {
   Write make_write(std::string_view key, Record record) const;
   Write make_write(VolumeRecord volume) const;
   Write make_write(NodeRecord node) const;
-  Write make_admission_write() const { return make_write(kAdmissionKey, AdmissionRecord{}); }
+  Write make_admission_write() const { return make_write(kAdmissionKey, admission_); }
   Write make_deletion(const VolumeRecord& volume) const;
 
   const VolumeMap& get_volumes() const { return volumes_; }
@@ -129,6 +129,7 @@ class ClusterState {
   }
 
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
+  const AdmissionRecord& get_admission() const { return admission_; }
 
  private:
   void apply_record(const std::string& key, Revision revision, const Record& record,
@@ -152,6 +153,7 @@ class ClusterState {
   absl::node_hash_map<StoreId, StoreEntry> stores_;
   std::vector<StoreId> store_ids_;
   std::optional<LeaderRecord> leader_;
+  AdmissionRecord admission_;
 };
 
 }  // namespace keel::controller

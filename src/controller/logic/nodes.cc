@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "controller/logic/capacity.h"
+#include "controller/logic/recovery.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -167,7 +168,7 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
   const ClusterState& state = context.state;
   control::StoreDirective directive{
       .store_id = store.store_id,
-      .recovery_budget = get_recovery_budget(context.policy, store.capacity_iops)};
+      .recovery_budget = get_recovery_budget(context, store.capacity_iops)};
   const StoreEntry* entry = state.find_store(store.store_id);
   if (entry == nullptr) return directive;
   directive.witness_space_bytes = get_witness_space_bytes(context.policy, *entry);

@@ -247,7 +247,7 @@ Placer::Target& Placer::get_target(StoreId store_id) {
 
 bool Placer::has_free_iops(const Target& target, const Demand& demand) const {
   return demand.base_iops == 0 ||
-         target.get_booking().get_iops(demand) <= get_bookable_iops(context_.policy, *target.store);
+         target.get_booking().get_iops(demand) <= get_bookable_iops(context_, *target.store);
 }
 
 bool Placer::has_free_bytes(const Target& target, const Demand& demand,
@@ -258,8 +258,7 @@ bool Placer::has_free_bytes(const Target& target, const Demand& demand,
 
 bool Placer::exceeds_iops(const Target& target) const {
   return target.get_booking().get_iops() >
-         std::max(target.store->booking.get_iops(),
-                  get_bookable_iops(context_.policy, *target.store));
+         std::max(target.store->booking.get_iops(), get_bookable_iops(context_, *target.store));
 }
 
 bool Placer::exceeds_bytes(const Target& target) const {
@@ -329,7 +328,7 @@ void Placer::refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
                     format_size(current.get_bytes()), format_size(needed.get_bytes()),
                     format_size(bookable_bytes), policy.space_overcommit));
   }
-  const std::uint64_t recovery_iops = get_recovery_iops(policy, store);
+  const std::uint64_t recovery_iops = get_recovery_iops(context_, store);
   refuse_volume(
       context_, volume,
       fmt::format("reservation_iops={} over {} stripes would raise the booked IOPS of {}, from "

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "control/recovery.h"
 #include "control/volume.h"
 
 namespace keel::controller {
@@ -23,11 +24,7 @@ struct Policy {
 
   // Admission books up to this multiple of a store's bytes. Infinity disables the check.
   double space_overcommit = 1;
-  // The recovery class of each shard, in percent of its capacity_iops.
-  std::uint64_t recovery_reservation_percent = 5;
-  std::uint64_t recovery_limit_percent = 25;
-  // A floor under that limit, for shards whose capacity_iops understates their bandwidth.
-  std::uint64_t recovery_limit_min_bytes_per_second = 0;
+  control::RecoverySettings recovery;  // Until the first update through the API.
 
   // A node is down after this long without a heartbeat,
   Duration node_timeout = 5s;

@@ -26,9 +26,9 @@ struct SampledMember {
   Demand demand;
 };
 
-bool is_overbooked(const Policy& policy, const StoreEntry& store, const Booking& booking) {
-  return booking.get_iops() > get_bookable_iops(policy, store) ||
-         booking.get_bytes() > get_bookable_bytes(policy, store);
+bool is_overbooked(const Context& context, const StoreEntry& store, const Booking& booking) {
+  return booking.get_iops() > get_bookable_iops(context, store) ||
+         booking.get_bytes() > get_bookable_bytes(context.policy, store);
 }
 
 // Omits the members that carry so much demand that they could overload their destination.
@@ -102,7 +102,7 @@ void Rebalancer::observe_store(const Context& context, const StoreEntry& store,
   };
   StoreHistory& history = histories_[store.get_id()];
   accumulate_time(history.overloaded_time, is_overloaded(store));
-  accumulate_time(history.overbooked_time, is_overbooked(context.policy, store, store.booking));
+  accumulate_time(history.overbooked_time, is_overbooked(context, store, store.booking));
   accumulate_time(history.underused_time,
                   scale.get_highest_load(store, store.booking) < kUnderusedLoad);
   history.is_filling |= history.underused_time == delay;
@@ -122,7 +122,7 @@ void Rebalancer::relieve_overloads(const Context& context, Stores stores, MoveBa
     const node::ReservedDemand& demand = source->record.heartbeat.demand;
     // The saturated source shows how much of its capacity a store delivers for this traffic.
     const double utilization_max =
-        std::min<double>(0.95 * demand.served_iops, get_bookable_iops(policy, *source)) /
+        std::min<double>(0.95 * demand.served_iops, get_bookable_iops(context, *source)) /
         source->record.heartbeat.capacity_iops;
     std::uint64_t moved_iops = 0;
     for (const node::MemberDemand& member : demand.busiest_members) {
@@ -130,7 +130,7 @@ void Rebalancer::relieve_overloads(const Context& context, Stores stores, MoveBa
         const auto is_eligible = [&](const StoreEntry& store) {
           const control::StoreHeartbeat& heartbeat = store.record.heartbeat;
           return is_settled(context, store) && !is_overloaded(store) &&
-                 !is_overbooked(policy, store, batch.get_booking(store)) &&
+                 !is_overbooked(context, store, batch.get_booking(store)) &&
                  heartbeat.demand.demand_iops + added_iops[&store] + member.demand_iops <=
                      utilization_limit * heartbeat.capacity_iops;
         };
@@ -159,7 +159,7 @@ void Rebalancer::relieve_overbookings(const Context& context, Stores stores, Mov
     for (const auto& [member_id, demand] : sample_quiet_members(context, *source)) {
       const Booking& booking = batch.get_booking(*source);
       const bool is_needed =
-          (booking.get_iops() > get_bookable_iops(policy, *source) && demand.base_iops > 0) ||
+          (booking.get_iops() > get_bookable_iops(context, *source) && demand.base_iops > 0) ||
           booking.get_bytes() > get_bookable_bytes(policy, *source);
       if (is_needed && !demand.is_witness) batch.move_member(*source, member_id, is_eligible);
     }

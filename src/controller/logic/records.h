@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/cluster.h"
+#include "control/recovery.h"
 #include "control/volume.h"
 #include "wire/lease.h"
 
@@ -162,7 +163,9 @@ struct LeaderRecord {
 
 // Every transaction that books capacity, or withdraws it, rewrites this record. Two controllers
 // therefore cannot both admit a volume into the same free capacity.
-struct AdmissionRecord {};
+struct AdmissionRecord {
+  std::optional<control::RecoverySettings> recovery;  // Its reservation is booked on every store.
+};
 
 // std::monostate deletes the key.
 using Record =

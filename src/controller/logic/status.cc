@@ -134,7 +134,7 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     status.used_bytes += heartbeat.used_bytes;
     status.booked_bytes += store.booking.get_bytes();
     free_iops += heartbeat.capacity_iops -
-                 std::min(heartbeat.capacity_iops, get_booked_iops(context.policy, store));
+                 std::min(heartbeat.capacity_iops, get_booked_iops(context, store));
     domains.insert(store.failure_domain);
   }
   // A reserved IOPS is booked on two replicas. Its witness books it too, under 2 of the D - 1 other
@@ -180,8 +180,8 @@ control::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
   for (const StoreRecord& store_record : record.stores) {
     const StoreEntry& store = context.state.get_store(store_record.heartbeat.store_id);
     info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
-                           store.booking.get_witness_count(),
-                           get_booked_iops(context.policy, store), store.booking.get_bytes()});
+                           store.booking.get_witness_count(), get_booked_iops(context, store),
+                           store.booking.get_bytes()});
   }
   return info;
 }

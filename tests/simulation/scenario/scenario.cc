@@ -35,8 +35,8 @@ void draw_nodes(Random& random, Scenario& scenario) {
   }
   policy.holder_timeout = 4s;
   policy.rebuilds_per_store = random.draw_from({1, 16});
-  policy.recovery_limit_percent = random.draw_from({1, 25});
-  policy.recovery_reservation_percent = 1;
+  policy.recovery.limit_percent = random.draw_from({1, 25});
+  policy.recovery.reservation_percent = 1;
 }
 
 void draw_clients(Random& random, ClientOptions& client) {
@@ -58,7 +58,8 @@ VolumeScenario draw_volume(Random& random, std::uint32_t window_count,
       {window_count * window_block_count, 3000, 1 << 20, kStripeBlockCountMax});
   // Such a volume grows during the run.
   if (random.draw_chance(0.15)) {
-    request.size_bytes = random.draw_between(1, block_count * kBlockBytes / control::kSectorBytes) * control::kSectorBytes;
+    request.size_bytes = random.draw_between(1, block_count * kBlockBytes / control::kSectorBytes) *
+                         control::kSectorBytes;
   }
   return {request, RegisterLayout{block_count, window_count, window_block_count, random}};
 }

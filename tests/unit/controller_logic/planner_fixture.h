@@ -38,10 +38,10 @@ class PlannerTest : public LogicTest {
     for (const auto& [name, volume] : state.get_volumes()) expect_three_domains(*volume);
   }
 
-  void expect_bookings_within_capacity() const {
+  void expect_bookings_within_capacity() {
     for (const StoreId store_id : state.get_store_ids()) {
       const StoreEntry& store = state.get_store(store_id);
-      EXPECT_LE(store.booking.get_iops(), get_bookable_iops(policy, store));
+      EXPECT_LE(store.booking.get_iops(), get_bookable_iops(get_context(), store));
       EXPECT_LE(store.booking.get_bytes(), get_bookable_bytes(policy, store));
     }
   }

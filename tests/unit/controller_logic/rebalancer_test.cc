@@ -74,7 +74,7 @@ TEST_F(RebalancerTest, FullyBookedClusterExchangesBusyMembersForQuietOnes) {
   EXPECT_EQ(run_cluster(11min), 0);
   // Members of unequal size cannot be exchanged exactly: a replica and a witness of 2,500 remain.
   for (const StoreId store_id : state.get_store_ids())
-    EXPECT_LE(get_booked_iops(policy, state.get_store(store_id)), kCapacityIops + 2 * 2500);
+    EXPECT_LE(get_booked_iops(get_context(), state.get_store(store_id)), kCapacityIops + 2 * 2500);
 }
 
 TEST_F(RebalancerTest, ShortOverloadsMoveNothing) {

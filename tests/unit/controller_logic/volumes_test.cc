@@ -76,7 +76,7 @@ TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
     const StoreEntry& store = state.get_store(store_id);
     EXPECT_EQ(store.booking.get_replica_count(), 2 * 308);
     EXPECT_NEAR(store.booking.get_witness_count(), 308, 30);
-    EXPECT_LT(get_booked_iops(policy, store), 150'000);
+    EXPECT_LT(get_booked_iops(get_context(), store), 150'000);
   }
 }
 
@@ -84,7 +84,7 @@ TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
   set_node_state(3, control::NodeState::kDraining);
   create_volume({.name = "a", .size_bytes = kGiB, .tier = "premium", .stripe_count = 1});
   for (const Member& member : get_stripe().members)
-    EXPECT_EQ(get_booked_iops(policy, state.get_store(member.store_id)), 8000 + 10'000);
+    EXPECT_EQ(get_booked_iops(get_context(), state.get_store(member.store_id)), 8000 + 10'000);
 
   Booking booking;
   booking.add_demand({.base_iops = 100, .shifted_iops = 300});
@@ -109,7 +109,7 @@ TEST_F(VolumesTest, AdmissionAcceptsAboutTheReservableIops) {
                   "reservation_iops=2000 .* from [0-9]+ to [0-9]+, above its capacity of 200000"));
   EXPECT_NEAR(get_status().reserved_iops, reservable_iops, 0.05 * reservable_iops);
   for (const StoreId store_id : state.get_store_ids())
-    EXPECT_LE(get_booked_iops(policy, state.get_store(store_id)), 200'000);
+    EXPECT_LE(get_booked_iops(get_context(), state.get_store(store_id)), 200'000);
   EXPECT_EQ(create_volume({.name = "b", .size_bytes = kGiB, .reservation_iops = 0}).name, "b");
 }
 
