@@ -129,10 +129,15 @@ class PollingShard final : public Shard, private io::SocketObserver {
     return has_worked;
   }
 
-  // Output that is due goes first: a priority reply would wait behind it in its connection.
+  // The short device queue is refilled in every other step. Output that is due goes before other
+  // work, and a long run of it stops the refills, so that the backlog stays in the scheduler.
   bool run_bulk_step(TimePoint now) {
     if (context_.store.get_status() != store::StoreStatus::kReady) return false;
-    return context_.connections.flush_step(now, /*is_idle=*/false) ||
+    has_refilled_ = !has_refilled_ && flush_step_count_ <= 1 && context_.dispatcher.run_tasks();
+    if (has_refilled_) return true;
+    const bool has_flushed = context_.connections.flush_step(now, /*is_idle=*/false);
+    flush_step_count_ = has_flushed ? flush_step_count_ + 1 : 0;
+    return has_flushed ||
            steps_.run_next_step(
                [&] { return context_.connections.receive_step(now); },
                [&] { return context_.dispatcher.run_tasks(); },
@@ -182,7 +187,9 @@ class PollingShard final : public Shard, private io::SocketObserver {
   std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;
   StepRotation steps_;
-  unsigned due_step_count_ = 0;  // Postponed by the previous iteration.
+  bool has_refilled_ = false;      // In the previous step.
+  unsigned flush_step_count_ = 0;  // Since the last step of the rotation.
+  unsigned due_step_count_ = 0;    // Postponed by the previous iteration.
   TimePoint slow_media_end_;
   Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };
