@@ -17,6 +17,8 @@ namespace keel::dev {
 namespace {
 
 constexpr std::size_t kSecretBytes = 32;
+// Four nodes then admit four premium volumes, however slow their disk is.
+constexpr std::int64_t kCapacityIopsMin = 40'000;
 constexpr Duration kNodeTimeout = 5s;
 
 std::string format_toml(const toml::table& table) {
@@ -94,6 +96,9 @@ std::string format_node_config(const Layout& layout, const Service& node) {
                                  {"cluster_secret_file", format_shared_path(kSecretFileName)},
                                  {"media", layout.settings.media},
                                  {"device_profile", layout.settings.device_profile},
+                                 {"capacity_iops_min", kCapacityIopsMin},
+                                 {"disk_shard_count", layout.count_shards()},
+                                 {"calibration_file", format_shared_path(kCalibrationFileName)},
                                  {"shard", std::move(shards)}});
 }
 

@@ -93,8 +93,8 @@ unsigned Layout::count_ports() const {
 std::vector<std::filesystem::path> Layout::list_entries() const {
   std::vector<std::filesystem::path> entries(services.size());
   std::ranges::transform(services, entries.begin(), &Service::directory);
-  for (const auto name :
-       {kClientConfigFileName, kTokenFileName, kSecretFileName, kSettingsFileName}) {
+  for (const auto name : {kClientConfigFileName, kTokenFileName, kSecretFileName,
+                          kCalibrationFileName, kSettingsFileName}) {
     entries.push_back(directory / name);
   }
   return entries;

@@ -11,6 +11,7 @@ namespace keel::dev {
 
 inline constexpr std::string_view kSettingsFileName = "dev-cluster.toml";
 inline constexpr std::string_view kClientConfigFileName = "client.toml";
+inline constexpr std::string_view kCalibrationFileName = "disk.calibration";
 inline constexpr std::string_view kTokenFileName = "admin.token";
 inline constexpr std::string_view kSecretFileName = "cluster.secret";
 
@@ -45,6 +46,9 @@ struct Layout {
   std::vector<Service> list_services(Role role) const;
   // Returns the URL of each service of `role`, at its first port.
   std::vector<std::string> list_urls(Role role) const;
+  unsigned count_shards() const {
+    return (settings.node_count + settings.added_nodes.size()) * settings.cores_per_node;
+  }
   unsigned count_ports() const;
   // Returns the cluster's entries in `directory`, which may hold other files too.
   std::vector<std::filesystem::path> list_entries() const;

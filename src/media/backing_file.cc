@@ -74,7 +74,8 @@ BackingFile open_backing_file(const DeviceOptions& options, int open_flags) {
   }
   const off_t size_bytes = lseek(file.descriptor.get(), 0, SEEK_END);
   if (size_bytes < 0) throw_system_error("get the size of", path.native());
-  sync_file_and_directories(file.descriptor, path);
+  // A file from memfd_create has no directory.
+  if (hard_link_count(path) > 0) sync_file_and_directories(file.descriptor, path);
 
   file.size_bytes = get_usable_bytes(size_bytes);
   // A block device ignores the limit: a lower one after a restart would cut off stored data.

@@ -1,8 +1,13 @@
 #include "media/calibration.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 
 #include <algorithm>
+#include <barrier>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -16,6 +21,8 @@ namespace {
 
 constexpr Duration kPhaseDuration = 60ms;
 constexpr std::uint64_t kScratchBytes = std::uint64_t{16} << 20;
+// Together they keep 512 requests in flight.
+constexpr std::size_t kScratchFileCountMax = 16;
 constexpr unsigned kSaturatingQueueDepth = 32;
 // An assumption for devices that may not be written: a durable write costs three reads.
 constexpr int kEstimatedWriteFactor = 3;
@@ -41,7 +48,8 @@ struct Probe final : io::DeviceRequest {
 // Runs closed-loop workloads at random offsets.
 class LoadGenerator {
  public:
-  LoadGenerator(io::Device& device, const PollFunction& poll) : device_(device), poll_(poll) {
+  LoadGenerator(io::Device& device, const PollFunction& poll, const std::function<void()>& on_phase)
+      : device_(device), poll_(poll), on_phase_(on_phase) {
     for (Probe& probe : probes_) {
       probe.buffer = buffer_pool_.allocate(kChunkBlockCount);
       // Random bytes, because some devices compress or deduplicate.
@@ -54,6 +62,7 @@ class LoadGenerator {
   // Returns the elapsed time divided by the number of requests.
   Duration measure_request_time(const Workload& workload) {
     const std::span probes = std::span{probes_}.first(workload.queue_depth);
+    if (on_phase_) on_phase_();
     const TimePoint start_time = poll_();
     TimePoint now = start_time;
     Duration::rep request_count = 0;
@@ -83,6 +92,7 @@ class LoadGenerator {
 
   io::Device& device_;
   const PollFunction& poll_;
+  const std::function<void()>& on_phase_;
   std::mt19937_64 random_;
   BufferPool buffer_pool_;
   std::array<Probe, kSaturatingQueueDepth> probes_;
@@ -101,7 +111,9 @@ OperationCosts measure_operation(LoadGenerator& generator, bool is_write) {
               kChunkBlockCount};
 }
 
-MediaCosts measure_file(const DeviceOptions& options, bool is_scratch) {
+MediaCosts measure_file(const DeviceOptions& options, std::barrier<>& barrier) {
+  const absl::Cleanup leave_barrier = [&] { barrier.arrive_and_drop(); };
+  const bool is_scratch = !is_block_file(options.path);
   reactor::Reactor reactor;
   const std::unique_ptr<io::Device> device = open_file_device(reactor, options);
   reactor.add_poller(*device);
@@ -115,10 +127,30 @@ MediaCosts measure_file(const DeviceOptions& options, bool is_scratch) {
                 fmt::format("cannot calibrate on {}: it needs {} bytes of space",
                             options.path.native(), kScratchBytes));
   }
-  return measure_device(*device, is_scratch, [&] {
-    reactor.run_once(1ms);
-    return BootClock::now();
-  });
+  return measure_device(
+      *device, is_scratch,
+      [&] {
+        reactor.run_once(1ms);
+        return BootClock::now();
+      },
+      [&] { barrier.arrive_and_wait(); });
+}
+
+// Runs each workload on all files at once, and adds up their rates.
+MediaCosts measure_files(std::span<const DeviceOptions> files) {
+  std::barrier<> barrier(std::ssize(files));
+  std::vector<std::future<MediaCosts>> results;
+  for (const DeviceOptions& options : files)
+    results.push_back(std::async(std::launch::async, measure_file, options, std::ref(barrier)));
+  MediaCosts total = results.front().get();
+  for (std::future<MediaCosts>& result : std::span{results}.subspan(1)) {
+    const MediaCosts costs = result.get();
+    for (Duration MediaCosts::*field : kRateFields)
+      total.*field =
+          total.*field * (costs.*field).count() / (total.*field + costs.*field + 1ns).count();
+    total.idle_latency = std::min(total.idle_latency, costs.idle_latency);
+  }
+  return total;
 }
 
 constexpr std::array<std::pair<const char*, Duration MediaCosts::*>, 5> kCacheFields{{
@@ -130,7 +162,7 @@ constexpr std::array<std::pair<const char*, Duration MediaCosts::*>, 5> kCacheFi
 }};
 
 std::optional<MediaCosts> load_costs(const std::filesystem::path& path) {
-  if (!exists(path)) return std::nullopt;
+  if (is_empty(path)) return std::nullopt;
   auto document = nlohmann::json::parse(config::read_text_file(path), nullptr, false);
   MediaCosts costs{.has_shared_sync = true};
   for (const auto& [key, field] : kCacheFields) {
@@ -152,8 +184,9 @@ void save_costs(const std::filesystem::path& path, const MediaCosts& costs) {
 
 }  // namespace
 
-MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction& poll) {
-  LoadGenerator generator(device, poll);
+MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction& poll,
+                          const std::function<void()>& on_phase) {
+  LoadGenerator generator(device, poll, on_phase);
   const OperationCosts read = measure_operation(generator, false);
   const OperationCosts write = may_write ? measure_operation(generator, true)
                                          : OperationCosts{read.idle_latency * kEstimatedWriteFactor,
@@ -167,15 +200,22 @@ MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction
           .has_shared_sync = true};
 }
 
-MediaCosts calibrate_file_media(const DeviceOptions& options) {
-  if (is_block_file(options.path)) return measure_file(options, false);
+MediaCosts calibrate_disk(std::span<const DeviceOptions> shards, std::size_t shard_count,
+                          const std::filesystem::path& cache_path) {
+  if (is_block_file(shards.front().path)) return measure_files(shards);
 
-  const std::filesystem::path cache_path = options.path.native() + ".calibration";
+  const reactor::FileDescriptor lock{
+      open(cache_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)};
+  if (!lock.is_valid() || TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0)
+    reactor::throw_system_error("lock", cache_path.native());
   if (const std::optional<MediaCosts> costs = load_costs(cache_path)) return *costs;
-  DeviceOptions scratch_options = options;
-  scratch_options.path += ".calibration-scratch";
-  scratch_options.size_limit_bytes = kScratchBytes;
-  const MediaCosts costs = measure_file(scratch_options, true);
+
+  std::vector scratch_files(std::min(shard_count, kScratchFileCountMax), shards.front());
+  for (std::size_t index = 0; index < scratch_files.size(); ++index) {
+    scratch_files[index].path += fmt::format(".calibration-scratch-{}", index);
+    scratch_files[index].size_limit_bytes = kScratchBytes;
+  }
+  const MediaCosts costs = measure_files(scratch_files);
   save_costs(cache_path, costs);
   return costs;
 }

@@ -13,12 +13,15 @@ using PollFunction = std::function<TimePoint()>;
 
 // Measures `device`, which must hold at least one chunk, in about 0.4 s. If `may_write`, it
 // overwrites the device's contents. Otherwise it estimates the costs of writes from those of reads.
-// Throws Error if a request fails.
-MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction& poll);
+// It calls `on_phase` before each workload. Throws Error if a request fails.
+MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction& poll,
+                          const std::function<void()>& on_phase = {});
 
-// Returns the costs of the file device that `options` describes, without changing its contents.
-// A block device is measured with reads, and must not be open. For a file, the result comes from
-// "<path>.calibration", or is measured on a scratch file and saved there. Throws Error.
-MediaCosts calibrate_file_media(const DeviceOptions& options);
+// Returns the costs of the whole disk that `shards` are on, with `shard_count` shards active,
+// without changing their contents. Block devices are measured with reads, and must not be open. For
+// files, the result comes from `cache_path`, or is measured on scratch files and saved there.
+// Processes that share that path measure once. Throws Error.
+MediaCosts calibrate_disk(std::span<const DeviceOptions> shards, std::size_t shard_count,
+                          const std::filesystem::path& cache_path);
 
 }  // namespace keel::media

@@ -7,9 +7,6 @@
 namespace keel::media {
 namespace {
 
-constexpr qos::CostModel::Line kCpuReadCost{.per_request = 2000ns, .per_block = 800ns};
-constexpr qos::CostModel::Line kCpuWriteCost{.per_request = 2200ns, .per_block = 1000ns};
-
 // Media without latency still completes a request only in the next iteration of the loop.
 constexpr Duration kSaturationCostMin = 50us;
 
@@ -32,6 +29,11 @@ void scale_costs(qos::CostModel& model, std::uint64_t capacity_iops) {
 
 }  // namespace
 
+MediaCosts split_costs(MediaCosts costs, std::size_t shard_count) {
+  for (Duration MediaCosts::*field : kRateFields) costs.*field *= shard_count;
+  return costs;
+}
+
 MediaCosts compute_profile_costs(const DeviceProfile& profile) {
   const Duration per_block =
       Duration{1s} * kBlockBytes / static_cast<Duration::rep>(profile.bytes_per_second);
@@ -42,10 +44,11 @@ MediaCosts compute_profile_costs(const DeviceProfile& profile) {
           .idle_latency = std::max(profile.read_latency, profile.write_latency)};
 }
 
-qos::CostModel build_cost_model(std::span<const MediaCosts> layers,
+qos::CostModel build_cost_model(const CpuCosts& cpu_costs, std::span<const MediaCosts> layers,
                                 std::optional<std::uint64_t> capacity_iops) {
-  qos::CostModel model{
-      .cpu_read = kCpuReadCost, .cpu_write = kCpuWriteCost, .saturation_cost = kSaturationCostMin};
+  qos::CostModel model{.cpu_read = cpu_costs.read,
+                       .cpu_write = cpu_costs.write,
+                       .saturation_cost = kSaturationCostMin};
   for (const MediaCosts& layer : layers) {
     model.media_read = std::max(model.media_read, layer.read);
     model.media_write = std::max(model.media_write, layer.write);

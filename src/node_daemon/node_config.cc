@@ -13,7 +13,7 @@
 namespace keel::node_daemon {
 namespace {
 
-constexpr std::uint64_t kShardBytesMin = std::uint64_t{64} << 20;
+constexpr std::uint64_t kDiskShardCountMax = 4096;
 constexpr std::uint64_t kMapCacheBytesMin = std::uint64_t{64} << 10;
 constexpr std::uint64_t kBandwidthMin = std::uint64_t{4} << 10;
 constexpr std::uint64_t kTebibyte = std::uint64_t{1} << 40;
@@ -114,6 +114,9 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   if (root.has_key("capacity_iops")) {
     node.capacity_iops = root.get_integer("capacity_iops", 1, kCapacityIopsMax);
   }
+  node.capacity_iops_min = root.get_integer("capacity_iops_min", 0, kCapacityIopsMax, 0);
+  node.disk_shard_count = root.get_integer("disk_shard_count", 1, kDiskShardCountMax, 1);
+  if (root.has_key("calibration_file")) node.calibration_file = root.get_path("calibration_file");
   node.map_cache_bytes =
       read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, node.map_cache_bytes);
   node.heartbeat_interval =

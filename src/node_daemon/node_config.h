@@ -14,6 +14,8 @@
 
 namespace keel::node_daemon {
 
+inline constexpr std::uint64_t kShardBytesMin = std::uint64_t{64} << 20;
+
 enum class MediaKind : std::uint8_t { kFile, kRam };
 
 struct ShardConfig {
@@ -34,6 +36,9 @@ struct ShardConfig {
 //   device_profile = "none"                  # or "nvme"
 //   spin = true                              # false: pinned shards too block when idle
 //   capacity_iops = 150000                   # of each shard; default: from the cost model
+//   capacity_iops_min = 0                    # admission may book this much of a slower shard
+//   disk_shard_count = 4                     # if other nodes share the disk: all shards on it
+//   calibration_file = "disk.calibration"    # then the same file for all of them
 //   map_cache = "256MiB"                     # of each shard
 //   heartbeat_interval = "1s"
 //   scrub_interval = "168h"                  # between the starts of two passes over a store
@@ -58,6 +63,12 @@ struct NodeConfig {
   std::optional<media::DeviceProfile> device_profile;
   bool is_spinning = true;
   std::optional<std::uint64_t> capacity_iops;
+  // Lets a development cluster on a slow disk admit ordinary volumes. It is zero by default,
+  // because the reservations above the measured capacity are not met. See
+  // journal/capacity-calibration.md.
+  std::uint64_t capacity_iops_min = 0;
+  std::size_t disk_shard_count = 1;
+  std::optional<std::filesystem::path> calibration_file;
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;
   Duration heartbeat_interval = 1s;
   Duration scrub_interval = node::ShardOptions{}.scrub_interval;

@@ -41,9 +41,9 @@ NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failur
   state_->config = config;
   const std::vector<unsigned> background_cpus =
       reactor::get_background_cpus(list_polling_cpus(config));
-  // The shards start together, so that those that share a disk calibrate their shares of it.
+  const std::vector<ShardResources> resources = determine_resources(config, background_cpus);
   for (std::size_t index = 0; index < config.shards.size(); ++index) {
-    state_->shards.emplace_back(state_->config, index, background_cpus, on_failure);
+    state_->shards.emplace_back(state_->config, index, resources[index], on_failure);
   }
   for (ShardThread& shard : state_->shards) shard.wait_until_open();
   spdlog::info("node {} has opened {} store(s), and serves once the controller accepts them",

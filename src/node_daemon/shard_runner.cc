@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "keel/status.h"
-#include "media/calibration.h"
 #include "media/file_device.h"
 #include "media/ram_device.h"
 #include "node_daemon/foreign_data.h"
@@ -15,25 +14,15 @@ namespace {
 
 constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
 
-qos::CostModel determine_cost_model(const NodeConfig& node, const media::DeviceOptions& options) {
-  std::vector<media::MediaCosts> layers;
-  if (node.media == MediaKind::kFile) layers.push_back(media::calibrate_file_media(options));
-  if (node.device_profile) layers.push_back(media::compute_profile_costs(*node.device_profile));
-  return media::build_cost_model(layers, node.capacity_iops);
-}
-
 }  // namespace
 
 ShardRunner::ShardRunner(reactor::Reactor& reactor, const NodeConfig& node,
-                         const ShardConfig& shard, const std::vector<unsigned>& background_cpus)
+                         const ShardConfig& shard, ShardResources resources)
     : reactor_(reactor),
       node_(node),
-      device_options_{.path = shard.path,
-                      .size_limit_bytes = shard.size_bytes,
-                      .background_cpus = background_cpus},
+      resources_(std::move(resources)),
       port_reservation_(reactor::reserve_tcp_port(shard.endpoint)),
       endpoint_{shard.endpoint.address, reactor::get_local_port(port_reservation_)},
-      cost_model_(determine_cost_model(node, device_options_)),
       buffer_pool_(kPreallocatedBufferBytes) {
   reject_foreign_data(shard.path);
   open_store(false);
@@ -85,8 +74,8 @@ bool ShardRunner::poll(TimePoint now) {
           ? "it is unchanged; check the path, or run the version of Keel that wrote it"
           : "check the device and its free space, then restart the node";
   throw Error(StatusCode::kInternal,
-              fmt::format("cannot use the store at {}: {}; {}", device_options_.path.native(),
-                          store_->get_error(), remedy));
+              fmt::format("cannot use the store at {}: {}; {}",
+                          resources_.device_options.path.native(), store_->get_error(), remedy));
 }
 
 TimePoint ShardRunner::get_next_deadline() const {
@@ -94,8 +83,9 @@ TimePoint ShardRunner::get_next_deadline() const {
 }
 
 void ShardRunner::open_store(bool is_format_forced) {
-  device_ = node_.media == MediaKind::kFile ? media::open_file_device(reactor_, device_options_)
-                                            : media::open_ram_device(reactor_, device_options_);
+  device_ = node_.media == MediaKind::kFile
+                ? media::open_file_device(reactor_, resources_.device_options)
+                : media::open_ram_device(reactor_, resources_.device_options);
   if (node_.device_profile) device_ = apply_profile(std::move(device_), *node_.device_profile);
   store_ = store::open_store(*device_, buffer_pool_,
                              {.new_store_id = generate_random<StoreId>(),
@@ -122,7 +112,7 @@ void ShardRunner::quarantine_store(std::string_view reason) {
       "the store at {} is quarantined because {}; it stays unchanged until the controller confirms "
       "that other nodes have all its data. To discard it now, stop the node and remove the file or "
       "zero the device's first 1 MiB",
-      device_options_.path.native(), reason);
+      resources_.device_options.path.native(), reason);
   close_store();
   if (report_promise_) send_report();
 }
@@ -130,7 +120,7 @@ void ShardRunner::quarantine_store(std::string_view reason) {
 void ShardRunner::format_quarantined_store() {
   if (store_ != nullptr) return;
   spdlog::warn("formatting the quarantined store at {}; its members are rebuilt from other nodes",
-               device_options_.path.native());
+               resources_.device_options.path.native());
   open_store(true);
 }
 
@@ -139,11 +129,11 @@ void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
       node::create_shard(reactor_.listen_tcp(endpoint_).listener, reactor_, *store_, buffer_pool_,
                          {.cluster_secret = node_.cluster_secret,
                           .random_seed = generate_random<wire::Digest>(),
-                          .cost_model = cost_model_,
+                          .cost_model = resources_.cost_model,
                           .recovery_budget = recovery_budget,
                           .scrub_interval = node_.scrub_interval});
   spdlog::info("serving {} on {}: store_id={:016x} generation={} capacity_iops={}",
-               device_options_.path.native(), to_string(endpoint_),
+               resources_.device_options.path.native(), to_string(endpoint_),
                to_integer(store_->get_store_id()), store_->get_generation(),
                build_report().heartbeat.capacity_iops);
 }
@@ -177,7 +167,8 @@ ShardReport ShardRunner::build_report() const {
               .store_id = store_->get_store_id(),
               .generation = store_->get_generation(),
               .endpoint = endpoint_,
-              .capacity_iops = node_.capacity_iops.value_or(cost_model_.get_capacity_iops()),
+              .capacity_iops =
+                  node_.capacity_iops.value_or(resources_.admission_model.get_capacity_iops()),
               .capacity_bytes = usage.capacity_block_count * kBlockBytes,
               .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
               .reconciled_revision = store_->get_reconciled_revision(),

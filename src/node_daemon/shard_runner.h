@@ -7,9 +7,8 @@
 #include <string>
 
 #include "control/heartbeat.h"
-#include "media/backing_file.h"
 #include "node/shard.h"
-#include "node_daemon/node_config.h"
+#include "node_daemon/shard_resources.h"
 #include "reactor/reactor.h"
 
 namespace keel::node_daemon {
@@ -34,7 +33,7 @@ class ShardRunner final : public io::Poller {
  public:
   // Registers its pollers with `reactor`. `node` and `reactor` must outlive the runner.
   ShardRunner(reactor::Reactor& reactor, const NodeConfig& node, const ShardConfig& shard,
-              const std::vector<unsigned>& background_cpus);
+              ShardResources resources);
   ~ShardRunner() override;
 
   // Raises the generation of an accepted store, and fulfills `promise` once the store is open and
@@ -61,10 +60,9 @@ class ShardRunner final : public io::Poller {
 
   reactor::Reactor& reactor_;
   const NodeConfig& node_;
-  media::DeviceOptions device_options_;
+  const ShardResources resources_;
   reactor::FileDescriptor port_reservation_;
   Endpoint endpoint_;
-  qos::CostModel cost_model_;
   BufferPool buffer_pool_;
 
   std::unique_ptr<io::Device> device_;

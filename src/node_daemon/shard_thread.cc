@@ -10,15 +10,14 @@
 namespace keel::node_daemon {
 
 ShardThread::ShardThread(const NodeConfig& node, std::size_t shard_index,
-                         const std::vector<unsigned>& background_cpus,
-                         NodeDaemon::FailureHandler on_failure)
+                         const ShardResources& resources, NodeDaemon::FailureHandler on_failure)
     : reactor_({.is_spinning = node.is_spinning && node.shards[shard_index].cpu.has_value()}),
       on_failure_(std::move(on_failure)),
       pending_report_(first_report_.get_future()),
       thread_(reactor::start_thread(fmt::format("keel-shard-{}", shard_index),
                                     node.shards[shard_index].cpu,
-                                    [this, &node, shard_index, background_cpus] {
-                                      run_shard(node, node.shards[shard_index], background_cpus);
+                                    [this, &node, shard_index, resources] {
+                                      run_shard(node, node.shards[shard_index], resources);
                                     })) {}
 
 void ShardThread::wait_until_open() { report_ = pending_report_.get(); }
@@ -83,11 +82,11 @@ void ShardThread::restrict_leases(std::vector<qos::LeaseRestriction> leases) {
 }
 
 void ShardThread::run_shard(const NodeConfig& node, const ShardConfig& shard,
-                            const std::vector<unsigned>& background_cpus) {
+                            const ShardResources& resources) {
   bool is_open = false;
   try {
     if (shard.cpu) reactor::prefault_heap();
-    runner_.emplace(reactor_, node, shard, background_cpus);
+    runner_.emplace(reactor_, node, shard, resources);
     std::promise<ShardReport> promise;
     std::future<ShardReport> report = promise.get_future();
     runner_->request_report(std::move(promise));

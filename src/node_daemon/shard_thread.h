@@ -13,8 +13,8 @@ namespace keel::node_daemon {
 class ShardThread {
  public:
   // Starts to open the store. `node` must outlive the thread.
-  ShardThread(const NodeConfig& node, std::size_t shard_index,
-              const std::vector<unsigned>& background_cpus, NodeDaemon::FailureHandler on_failure);
+  ShardThread(const NodeConfig& node, std::size_t shard_index, const ShardResources& resources,
+              NodeDaemon::FailureHandler on_failure);
   ~ShardThread() { reactor_.stop(); }
 
   // Throws what kept the store from opening. Later failures go to `on_failure`. Call it first.
@@ -33,8 +33,7 @@ class ShardThread {
   void restrict_leases(std::vector<qos::LeaseRestriction> leases);
 
  private:
-  void run_shard(const NodeConfig& node, const ShardConfig& shard,
-                 const std::vector<unsigned>& background_cpus);
+  void run_shard(const NodeConfig& node, const ShardConfig& shard, const ShardResources& resources);
 
   reactor::Reactor reactor_;
   NodeDaemon::FailureHandler on_failure_;

@@ -25,3 +25,11 @@ def test_fully_booked_space_is_writable_with_a_node_down(start_cluster):
     cluster.wait_until_healthy()
     for disk in disks:
         disk.verify_volume()
+
+
+def test_default_cluster_admits_a_few_premium_volumes(cluster):
+    for name in "abcd":
+        cluster.run_keel("volume", "create", name, "--size=50GiB", "--tier=premium")
+    disk = CheckedDisk(cluster.attach_volume(cluster.create_volume("small", "1MiB")["name"]))
+    disk.fill_volume()
+    disk.verify_volume()

@@ -12,6 +12,8 @@
 namespace keel::media {
 namespace {
 
+constexpr CpuCosts kCpuCosts{.read = {2000ns, 800ns}, .write = {2200ns, 1000ns}};
+
 // Completes requests in the next poll, without transferring bytes.
 struct InstantDevice : io::Device {
   void submit(io::DeviceRequest& request) override {
@@ -118,18 +120,20 @@ TEST_F(ProfileTest, ReadOnlyCalibrationNeverWrites) {
 }
 
 TEST(CostModelTest, NvmeProfileIsLimitedByItsReadChannels) {
-  const qos::CostModel model = build_cost_model({{compute_profile_costs(kNvmeProfile)}}, {});
+  const qos::CostModel model =
+      build_cost_model(kCpuCosts, {{compute_profile_costs(kNvmeProfile)}}, {});
   EXPECT_EQ(model.get_capacity_iops(), 200'000);
   EXPECT_EQ(model.get_write_cost(16), 32768ns);
   EXPECT_EQ(model.saturation_cost, 80us);
 }
 
 TEST(CostModelTest, WithoutMediaCostsTheCpuIsTheLimit) {
-  EXPECT_EQ(build_cost_model({}, {}).get_capacity_iops(), 312'500);
+  EXPECT_EQ(build_cost_model(kCpuCosts, {}, {}).get_capacity_iops(), 312'500);
 }
 
 TEST(CostModelTest, CapacityOverrideScalesAllCosts) {
-  const qos::CostModel model = build_cost_model({{compute_profile_costs(kNvmeProfile)}}, 50'000);
+  const qos::CostModel model =
+      build_cost_model(kCpuCosts, {{compute_profile_costs(kNvmeProfile)}}, 50'000);
   EXPECT_EQ(model.get_capacity_iops(), 50'000);
   EXPECT_EQ(model.get_write_cost(16), 4 * 32768ns);
 }
@@ -138,11 +142,12 @@ TEST(CalibrationTest, ReplacesAnInvalidCacheThenUsesItAndLeavesTheStoreAlone) {
   const test::TemporaryDirectory directory("/var/tmp");
   const DeviceOptions options{.path = directory.get_path() / "store"};
   std::ofstream{options.path} << "data";
-  std::ofstream{directory.get_path() / "store.calibration"} << R"({"read_ns": -1)";
+  const std::filesystem::path cache_path = directory.get_path() / "calibration";
+  std::ofstream{cache_path} << R"({"read_ns": -1)";
 
-  const MediaCosts costs = calibrate_file_media(options);
+  const MediaCosts costs = calibrate_disk({&options, 1}, 2, cache_path);
   EXPECT_GT(costs.write, 0ns);
-  EXPECT_EQ(calibrate_file_media(options), costs);
+  EXPECT_EQ(calibrate_disk({&options, 1}, 2, cache_path), costs);
   EXPECT_EQ(file_size(options.path), 4);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator{directory.get_path()}, {}), 2);
 }
