@@ -22,6 +22,7 @@ namespace {
 constexpr std::uint64_t kPollBytesMax = std::uint64_t{256} << 10;
 
 constexpr std::uint64_t kHugePageBytes = std::uint64_t{2} << 20;
+constexpr std::size_t kCacheLineBytes = 64;
 
 struct Unmapper {
   std::size_t length_bytes = 0;
@@ -44,17 +45,16 @@ class RamDevice final : public GrowingDevice {
 
   ~RamDevice() override { stop_growth(); }
 
-  void submit(io::DeviceRequest& request) override {
-    // Starts the page walk, so that those of a batch overlap. Prefetching more lines is slower:
-    // see journal/media-growth-and-copy.md.
-    __builtin_prefetch(mapping_ + request.offset_bytes);
-    requests_.push(request);
-  }
+  void submit(io::DeviceRequest& request) override { requests_.push(request); }
 
   bool poll(TimePoint) override {
     if (requests_.is_empty()) return false;
+    // The page walks of a batch overlap, and each copy overlaps the first cache misses of the next.
+    // journal/media-growth-and-copy.md has the gains.
+    prefetch_requests(kPollBytesMax / kBlockBytes, 2);
     for (std::uint64_t copied_bytes = 0; copied_bytes < kPollBytesMax && !requests_.is_empty();) {
       io::DeviceRequest& request = requests_.pop();
+      prefetch_requests(1, 16);
       copied_bytes += copy_segments(request);
       request.on_completion(true);
     }
@@ -116,6 +116,17 @@ class RamDevice final : public GrowingDevice {
     const volatile std::byte* start = mapping_ + offset_bytes;
     for (std::uint64_t index = 0; index < length_bytes; index += kBlockBytes) {
       [[maybe_unused]] const std::byte value = start[index];
+    }
+  }
+
+  // GCC would delete a call whose only effect is to prefetch.
+  [[gnu::always_inline]] void prefetch_requests(std::size_t request_count_max,
+                                                std::size_t line_count) const {
+    for (std::size_t index = 0; index < std::min(request_count_max, requests_.get_size());
+         ++index) {
+      for (std::size_t line = 0; line < line_count; ++line) {
+        __builtin_prefetch(mapping_ + requests_[index].offset_bytes + line * kCacheLineBytes);
+      }
     }
   }
 

@@ -10,6 +10,8 @@ namespace keel::media {
 class RequestQueue {
  public:
   bool is_empty() const { return requests_.empty(); }
+  std::size_t get_size() const { return requests_.size(); }
+  const io::DeviceRequest& operator[](std::size_t index) const { return *requests_[index]; }
 
   void push(io::DeviceRequest& request) {
     if (requests_.full()) requests_.set_capacity(2 * requests_.capacity());
