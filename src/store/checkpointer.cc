@@ -36,13 +36,22 @@ bool Checkpointer::is_space_short() const {
   return store_.allocator.get_usage().free_block_count < 2 * recoverable_count + kChunkBlockCount;
 }
 
+// The log blocks in use, and those that other volumes' commits will use while the dirty map pages
+// are written. Half a log of pages needs no allowance: that is the map of a densely written device.
+std::uint64_t Checkpointer::count_committed_log_blocks() const {
+  const LogWriter& log = store_.log_writer;
+  const std::uint64_t page_count =
+      store_.member_context.changes.dirty_leaf_count + frozen_leaf_count_;
+  return log.get_used_block_count() + page_count - std::min(page_count, log.get_block_count() / 2);
+}
+
 TimePoint Checkpointer::get_deadline() const {
   const Changes& changes = store_.member_context.changes;
   const LogWriter& log = store_.log_writer;
   const std::uint64_t update_count_max =
       kUpdateCountPerPage *
       std::min(log.get_block_count(), std::max(store_.cache.get_capacity(), kDeltaPageCountMin));
-  const bool is_due = 2 * log.get_used_block_count() >= log.get_block_count() ||
+  const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
                       changes.update_count >= update_count_max || changes.has_long_trim_list ||
                       !store_.garbage.empty() || (changes.update_count > 0 && is_space_short());
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
@@ -64,7 +73,7 @@ unsigned Checkpointer::get_pace() const {
 // The last eighth of the log is for reserved writes.
 Duration Checkpointer::get_write_delay() const {
   const LogWriter& log = store_.log_writer;
-  return compute_write_delay(16 * log.get_used_block_count(), 11 * log.get_block_count(),
+  return compute_write_delay(16 * count_committed_log_blocks(), 11 * log.get_block_count(),
                              14 * log.get_block_count());
 }
 
@@ -75,6 +84,7 @@ Task Checkpointer::write_checkpoint() {
   idle_deadline_ = garbage_deadline_ = kNever;
   const LogPosition position = store_.log_writer.seal();
   const StoreState state = store_.state;
+  frozen_leaf_count_ = store_.member_context.changes.dirty_leaf_count;
   store_.directory.start_checkpoint();
   store_.allocator.start_checkpoint();
 
@@ -82,6 +92,7 @@ Task Checkpointer::write_checkpoint() {
     if (store_.directory.get_bucket(index).flags.is_in_checkpoint) co_await write_bucket(index);
     co_await store_.runner.charge(kItemCost);
   }
+  frozen_leaf_count_ = 0;
   co_await collect_garbage();
   co_await write_bitmap();
   co_await write_root(state);

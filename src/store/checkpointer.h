@@ -29,6 +29,7 @@ class Checkpointer {
  private:
   bool needs_timer() const;
   bool is_space_short() const;
+  std::uint64_t count_committed_log_blocks() const;
 
   Task write_checkpoint();
   Task write_bucket(std::size_t bucket_index);
@@ -42,7 +43,8 @@ class Checkpointer {
 
   Components& store_;
   TreeMerger tree_merger_;
-  std::vector<std::byte> chain_bytes_;  // The input of write_chain.
+  std::vector<std::byte> chain_bytes_;   // The input of write_chain.
+  std::uint64_t frozen_leaf_count_ = 0;  // Dirty, while the running checkpoint merges them.
   bool is_scheduled_ = false;
   TimePoint idle_deadline_ = kNever;
   TimePoint garbage_deadline_ = kNever;

@@ -249,6 +249,7 @@ void Member::add_to_delta(const StoredWrite& write, bool is_repair) {
         delta.add_block(key++, {{pointer, extent.sequence}, is_repair});
     if (insertion.superseded_address != 0) context_.allocator.release(insertion.superseded_address);
     dirtied_page_count_ += insertion.is_first_in_leaf ? 1 : 0;
+    context_.changes.dirty_leaf_count += insertion.is_first_in_leaf ? 1 : 0;
   }
   context_.changes.update_count += extent.block_count;
 }

@@ -16,6 +16,7 @@ struct Changes {
   bool has_garbage = false;         // After a trim, a deletion, or a drop by a witness.
   bool has_long_trim_list = false;  // A further trim may take too long to add to a delta.
   std::uint64_t update_count = 0;   // Blocks and trims added to a delta, and blocks discarded.
+  std::uint64_t dirty_leaf_count = 0;
 };
 
 // What the members of one store share.

@@ -272,6 +272,15 @@ TEST_F(StoreTest, WritersAreDelayedBeforeTheLogIsFull) {
   EXPECT_EQ(get_store().get_write_delay(), 0ns);
 }
 
+TEST_F(StoreTest, ScatteredWritesDelayWritersLongBeforeTheyFillTheLog) {
+  open({8 * kMebibyte, 8 * kMebibyte});
+  // Together they take one of the log's 16 blocks, but each dirties a leaf.
+  for (std::uint64_t leaf = 0; leaf < 24; ++leaf) ASSERT_TRUE(write(leaf * 256));
+  EXPECT_GT(get_store().get_write_delay(), 1ms);
+  driver_->run_until_idle();
+  EXPECT_EQ(get_store().get_write_delay(), 0ns);
+}
+
 TEST_F(StoreTest, LogGrowsWithTheDeviceSoThatWritesShareALeaf) {
   open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}, .log_bytes = 128 << 10});
   const std::uint64_t capacity = get_store().get_usage().capacity_block_count;
