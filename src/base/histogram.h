@@ -16,7 +16,20 @@ namespace keel {
 // is exact.
 template <unsigned kMantissaBits, typename BucketCount>
 class LatencyHistogram {
+  static constexpr Duration kUnit = 64ns;
+  static constexpr unsigned kValueBits = 31;
+  static constexpr std::size_t kBucketCount = (kValueBits - kMantissaBits + 1) << kMantissaBits;
+
  public:
+  using BucketCounts = std::array<BucketCount, kBucketCount>;
+
+  LatencyHistogram() = default;
+  LatencyHistogram(const BucketCounts& bucket_counts, Duration maximum)
+      : sample_count_(
+            std::accumulate(bucket_counts.begin(), bucket_counts.end(), std::uint64_t{0})),
+        maximum_(maximum),
+        bucket_counts_(bucket_counts) {}
+
   void record(Duration sample) {
     ++bucket_counts_[get_bucket_index(sample)];
     ++sample_count_;
@@ -33,6 +46,7 @@ class LatencyHistogram {
 
   std::uint64_t get_sample_count() const { return sample_count_; }
   Duration get_maximum() const { return maximum_; }
+  const BucketCounts& get_bucket_counts() const { return bucket_counts_; }
 
   // Returns the smallest value that is at least `fraction` of the samples, or zero without samples.
   Duration get_quantile(double fraction) const {
@@ -52,10 +66,6 @@ class LatencyHistogram {
   }
 
  private:
-  static constexpr Duration kUnit = 64ns;
-  static constexpr unsigned kValueBits = 31;
-  static constexpr std::size_t kBucketCount = (kValueBits - kMantissaBits + 1) << kMantissaBits;
-
   static std::size_t get_bucket_index(Duration sample) {
     const std::uint64_t value = std::clamp<std::int64_t>(sample / kUnit, 0, (1L << kValueBits) - 1);
     const std::size_t shift = std::bit_width(value >> (kMantissaBits + 1));
@@ -70,7 +80,7 @@ class LatencyHistogram {
 
   std::uint64_t sample_count_ = 0;
   Duration maximum_{};
-  std::array<BucketCount, kBucketCount> bucket_counts_{};
+  BucketCounts bucket_counts_{};
 };
 
 // For the samples of a few seconds: accurate to 3.2% in 1.8 KiB.

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <random>
 
 #include "bench/multi_client_transport.h"
 #include "bench/native_transport.h"
@@ -42,7 +41,7 @@ void Backend::connect_to_cluster() {
                 "--interface nbd needs agent_socket in the client configuration");
   }
   control_ = std::make_unique<control::ControlClient>(get_control_options());
-  volumes_.emplace(*control_, fmt::format("bench.{:08x}.", std::random_device{}()));
+  volumes_.emplace(*control_, options_.volume_set);
 }
 
 control::ControlClientOptions Backend::get_control_options() const {
@@ -67,9 +66,11 @@ void Backend::create_volume(VolumePlan& volume) {
 
 std::unique_ptr<Transport> Backend::create_transport(const std::vector<const VolumePlan*>& volumes,
                                                      bool is_spinning) const {
-  if (!volumes.empty() && volumes.front()->group->has_own_client) {
+  const bool has_own_clients = !volumes.empty() && volumes.front()->group->has_own_client;
+  if (const std::size_t client_count =
+          has_own_clients ? volumes.size() : options_.worker_client_count) {
     return std::make_unique<MultiClientTransport>(get_control_options(), background_cpus_,
-                                                  is_spinning, volumes);
+                                                  is_spinning, volumes, client_count);
   }
   if (!client_) return std::make_unique<NbdTransport>(volumes, is_spinning);
   return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <random>
 #include <set>
 
 #include "agent/agent_client.h"
@@ -31,7 +32,39 @@ std::uint32_t find_stripe_on_node(const control::VolumeInfo& info, unsigned node
                           node_number, info.name, node_name));
 }
 
+control::VolumeInfo find_or_create_volume(control::ControlClient& control,
+                                          const control::CreateVolumeRequest& request) {
+  try {
+    return control.create_volume(request);
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kConflict) throw;
+  }
+  control::VolumeInfo info = control.get_volume(request.name);
+  const auto differs = [](const auto& requested, const auto& actual) {
+    return requested && *requested != actual;
+  };
+  if (request.size_bytes != info.size_bytes || differs(request.tier, info.tier) ||
+      differs(request.reservation_iops, info.qos.reservation_iops) ||
+      differs(request.limit_iops, info.qos.limit_iops) ||
+      differs(request.limit_bytes_per_second, info.qos.limit_bytes_per_second) ||
+      differs(request.weight, info.qos.weight) ||
+      differs(request.stripe_count, info.stripes.size())) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format(
+            "volume {} exists with other settings than its group has; choose another --volume-set",
+            info.name));
+  }
+  return info;
+}
+
 }  // namespace
+
+ClusterVolumes::ClusterVolumes(control::ControlClient& control, const std::string& volume_set)
+    : control_(control),
+      keeps_volumes_(!volume_set.empty()),
+      name_prefix_(keeps_volumes_ ? fmt::format("bench.{}.", volume_set)
+                                  : fmt::format("bench.{:08x}.", std::random_device{}())) {}
 
 ClusterVolumes::~ClusterVolumes() {
   try {
@@ -44,16 +77,18 @@ ClusterVolumes::~ClusterVolumes() {
 
 void ClusterVolumes::create_volume(VolumePlan& volume) {
   const Group& group = *volume.group;
-  const control::VolumeInfo info = control_.create_volume(
-      {.name = fmt::format("{}{}.{}", name_prefix_, group.name, volume.index),
-       .size_bytes = group.size_bytes,
-       .tier = group.tier,
-       .reservation_iops = group.reservation_iops,
-       .limit_iops = group.limit_iops,
-       .limit_bytes_per_second = group.limit_bytes_per_second,
-       .weight = group.weight,
-       .stripe_count = group.stripe_count});
-  created_names_.push_back(info.name);
+  const control::CreateVolumeRequest request{
+      .name = fmt::format("{}{}.{}", name_prefix_, group.name, volume.index),
+      .size_bytes = volume.get_size_bytes(),
+      .tier = group.tier,
+      .reservation_iops = group.reservation_iops,
+      .limit_iops = group.limit_iops,
+      .limit_bytes_per_second = group.limit_bytes_per_second,
+      .weight = group.weight,
+      .stripe_count = group.stripe_count};
+  const control::VolumeInfo info =
+      keeps_volumes_ ? find_or_create_volume(control_, request) : control_.create_volume(request);
+  if (!keeps_volumes_) created_names_.push_back(info.name);
   volume.cluster_name = info.name;
   volume.qos = info.qos;
   volume.p99_budget = std::chrono::microseconds{info.p99_budget_us};

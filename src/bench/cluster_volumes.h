@@ -12,13 +12,12 @@
 
 namespace keel::bench {
 
-// The volumes that one run creates in a cluster. The destructor detaches and deletes them, and
-// prints a warning for any that remain. The other methods throw Error.
+// The volumes that one run uses in a cluster. The destructor detaches them, deletes them unless
+// they belong to a volume set, and prints a warning if that fails. The other methods throw Error.
 class ClusterVolumes {
  public:
-  // `name_prefix` must be unique to the run.
-  ClusterVolumes(control::ControlClient& control, std::string name_prefix)
-      : control_(control), name_prefix_(std::move(name_prefix)) {}
+  // See RunOptions::volume_set.
+  ClusterVolumes(control::ControlClient& control, const std::string& volume_set);
   ClusterVolumes(const ClusterVolumes&) = delete;
   ClusterVolumes& operator=(const ClusterVolumes&) = delete;
   ~ClusterVolumes();
@@ -34,6 +33,7 @@ class ClusterVolumes {
   void delete_volumes();
 
   control::ControlClient& control_;
+  bool keeps_volumes_;
   std::string name_prefix_;
   std::vector<std::string> created_names_;
   // For each agent's control socket, its volumes' names and their last failover counts.

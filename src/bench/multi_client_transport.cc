@@ -4,13 +4,13 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <deque>
 #include <random>
 
 #include "bench/frame_filter.h"
 #include "bench/notifying_network.h"
 #include "keel/client.h"
 #include "reactor/thread.h"
-#include "runtime/lease_manager.h"
 
 namespace keel::bench {
 namespace {
@@ -33,25 +33,26 @@ void enlarge_futex_hash() {
 class MultiClientTransport::Host {
  public:
   Host(MultiClientTransport& owner, const control::ControlClientOptions& control_options,
-       const VolumePlan& plan)
+       const Group& group)
       : timers_(owner.timers_),
         timer_([this] { poll_engine(); }),
         network_(owner.reactor_, [this] { request_poll(); }),
-        falsifies_counters_(plan.group->falsifies_counters),
+        falsifies_counters_(group.falsifies_counters),
         filter_(network_, [this](wire::FrameHeader& header) { edit_header(header); }),
         engine_(client::create_engine(filter_, {.random_seed = std::random_device{}(),
                                                 .preallocated_bytes = 0,
-                                                .skips_backoff = plan.group->skips_backoff})),
-        control_client_(control_options),
-        volume_(lease_manager_, owner.reactor_, *engine_,
-                control_client_.attach_volume(
-                    {.volume_name = plan.cluster_name, .holder = plan.get_name()}),
-                {.skips_pacing = plan.group->skips_pacing}) {
-    request_poll();
-  }
+                                                .skips_backoff = group.skips_backoff})),
+        control_client_(control_options) {}
   ~Host() { control_client_.cancel_calls(); }
 
-  runtime::HeldVolume& get_volume() { return volume_; }
+  void attach_volume(reactor::Reactor& reactor, const VolumePlan& plan) {
+    const wire::Lease lease = control_client_.attach_volume(
+        {.volume_name = plan.cluster_name, .holder = plan.get_name()});
+    volumes_.emplace_back(lease_manager_, reactor, *engine_, lease,
+                          client::VolumeOptions{.skips_pacing = plan.group->skips_pacing});
+    request_poll();
+  }
+  std::deque<runtime::HeldVolume>& get_volumes() { return volumes_; }
   void request_poll() { timers_.schedule(timer_, timers_.get_time()); }
   void count_sent_blocks(SlidingWindow& window) { sent_half_blocks_ = &window; }
 
@@ -78,20 +79,28 @@ class MultiClientTransport::Host {
   std::unique_ptr<client::Engine> engine_;
   control::ControlClient control_client_;
   runtime::LeaseManager lease_manager_{control_client_};
-  runtime::HeldVolume volume_;
+  std::deque<runtime::HeldVolume> volumes_;
 };
 
 MultiClientTransport::MultiClientTransport(const control::ControlClientOptions& control_options,
                                            std::span<const unsigned> background_cpus,
                                            bool is_spinning,
-                                           std::span<const VolumePlan* const> volumes)
+                                           std::span<const VolumePlan* const> volumes,
+                                           std::size_t client_count)
     : reactor_({.is_spinning = is_spinning}) {
   enlarge_futex_hash();
   reactor_.add_poller(*this);
   const std::vector<unsigned> worker_cpus = reactor::get_allowed_cpus();
   reactor::set_allowed_cpus(background_cpus);  // The clients' threads inherit them.
-  for (const VolumePlan* volume : volumes) {
-    hosts_.push_back(std::make_unique<Host>(*this, control_options, *volume));
+  while (hosts_.size() < std::min(client_count, volumes.size())) {
+    const std::size_t first_index = hosts_.size();
+    Host& host = *hosts_.emplace_back(
+        std::make_unique<Host>(*this, control_options, *volumes[first_index]->group));
+    for (std::size_t index = first_index; index < volumes.size(); index += client_count) {
+      host.attach_volume(reactor_, *volumes[index]);
+      while (reactor_.run_once(0ns)) {
+      }
+    }
   }
   reactor::set_allowed_cpus(worker_cpus);
 }
@@ -99,32 +108,40 @@ MultiClientTransport::MultiClientTransport(const control::ControlClientOptions& 
 MultiClientTransport::~MultiClientTransport() {
   while (!hosts_.empty()) {
     const std::size_t batch_size = std::min(hosts_.size(), kConcurrentDetachCountMax);
-    std::size_t detached_count = 0;
+    std::size_t pending_count = 0;
+    const auto on_detached = [&](const std::optional<Error>& error) {
+      if (error) fmt::print(stderr, "warning: {}\n", error->what());
+      --pending_count;
+    };
     for (const auto& host : std::span{hosts_}.last(batch_size)) {
-      host->get_volume().start_detach(Volume::kDetachTimeout,
-                                      [&](const std::optional<Error>& error) {
-                                        if (error)
-                                          fmt::print(stderr, "warning: {}\n", error->what());
-                                        ++detached_count;
-                                      });
+      pending_count += host->get_volumes().size();
+      for (runtime::HeldVolume& volume : host->get_volumes()) {
+        volume.start_detach(Volume::kDetachTimeout, on_detached);
+      }
       host->request_poll();
     }
-    while (detached_count < batch_size) poll(kPollIntervalMax);
+    while (pending_count > 0) poll(kPollIntervalMax);
     hosts_.resize(hosts_.size() - batch_size);
   }
 }
 
 Status MultiClientTransport::submit(std::size_t volume_index, Request& request) {
-  hosts_[volume_index]->request_poll();
-  return hosts_[volume_index]->get_volume().submit(request);
+  get_host(volume_index).request_poll();
+  return get_volume(volume_index).submit(request);
 }
 
 void MultiClientTransport::count_sent_blocks(std::size_t volume_index, SlidingWindow& window) {
-  hosts_[volume_index]->count_sent_blocks(window);
+  // A frame does not name its volume.
+  if (Host& host = get_host(volume_index); host.get_volumes().size() == 1)
+    host.count_sent_blocks(window);
 }
 
 std::uint64_t MultiClientTransport::get_failover_count(std::size_t volume_index) const {
-  return hosts_[volume_index]->get_volume().get_statistics().failover_count;
+  return get_volume(volume_index).get_statistics().failover_count;
+}
+
+runtime::HeldVolume& MultiClientTransport::get_volume(std::size_t volume_index) const {
+  return get_host(volume_index).get_volumes()[volume_index / hosts_.size()];
 }
 
 bool MultiClientTransport::poll(TimePoint now) {

@@ -8,18 +8,19 @@
 #include "bench/scenario/volume_plan.h"
 #include "control/control_client.h"
 #include "reactor/reactor.h"
+#include "runtime/lease_manager.h"
 
 namespace keel::bench {
 
-// Gives each volume a whole client, as if it were on a compute host of its own: an engine with its
-// connections to the shards, and a thread with its connection to the controller. The engines share
-// only the worker's event loop.
+// Deals the volumes to whole clients, as if each were on a compute host of its own: an engine with
+// its connections to the shards, and a thread with its connection to the controller. The engines
+// share only the worker's event loop.
 class MultiClientTransport final : public Transport, private io::Poller {
  public:
   // Throws Error if a lease cannot be acquired.
   MultiClientTransport(const control::ControlClientOptions& control_options,
                        std::span<const unsigned> background_cpus, bool is_spinning,
-                       std::span<const VolumePlan* const> volumes);
+                       std::span<const VolumePlan* const> volumes, std::size_t client_count);
   ~MultiClientTransport() override;
 
   Status submit(std::size_t volume_index, Request& request) override;
@@ -33,6 +34,8 @@ class MultiClientTransport final : public Transport, private io::Poller {
  private:
   class Host;
 
+  Host& get_host(std::size_t volume_index) const { return *hosts_[volume_index % hosts_.size()]; }
+  runtime::HeldVolume& get_volume(std::size_t volume_index) const;
   bool poll(TimePoint now) override;
   TimePoint get_next_deadline() const override { return timers_.get_next_deadline(); }
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bench/backend.h"
+#include "bench/report/part_file.h"
 #include "bench/report/time_units.h"
 #include "bench/worker_pool.h"
 #include "config/units.h"
@@ -44,7 +45,7 @@ class Runner {
       : scenario_(scenario),
         options_(options),
         is_interrupted_(is_interrupted),
-        random_(options.random_seed),
+        random_(options.random_seed + options.part.value_or(Part{}).index),
         report_{.worker_cpus = assign_cpus(options.cpus, scenario.get_worker_count())},
         backend_(scenario, options) {}
 
@@ -57,6 +58,7 @@ class Runner {
   void overwrite_working_set(const Group& group);
   void run_prepared_loads();
   void run_phase(const Phase& phase);
+  Schedule wait_for_start(const Phase& phase) const;
   const ZipfDistribution* get_offsets(const Group& group);
   Duration wait_until_healthy(Duration timeout) const;
   void scale_rates(const Phase& phase);
@@ -79,20 +81,23 @@ class Runner {
   std::vector<VolumePlan> volumes_;
   std::map<const Group*, ZipfDistribution> offsets_;
   std::atomic<TimePoint> fault_time_{kNever};
+  std::optional<PartWriter> part_writer_;
   std::optional<WorkerPool> workers_;
 };
 
 Report Runner::run() {
+  if (options_.part) part_writer_.emplace(options_.part_path, scenario_, *options_.part);
   report_.interface_name = options_.interface == Interface::kNative ? "native" : "nbd";
   report_.random_seed = options_.random_seed;
   report_.storage_core_count = backend_.count_storage_cores();
   print_progress("creating volumes");
   create_volumes();
+  print_progress("attaching volumes");
   start_workers();
   print_progress(fmt::format("prefilling {}", config::format_size(report_.working_set_bytes)));
   sweep_working_set(Operation::kWrite);
   for (const Group& group : scenario_.groups) overwrite_working_set(group);
-  backend_.take_resync_bytes();  // Earlier resyncs do not count.
+  if (!scenario_.list_faults().empty()) backend_.take_resync_bytes();  // Earlier ones do not count.
   for (const Phase& phase : scenario_.phases) {
     if (report_.error_count == 0) run_phase(phase);
   }
@@ -101,12 +106,13 @@ Report Runner::run() {
     print_progress("reading the working set back");
     sweep_working_set(Operation::kRead);
   }
+  if (part_writer_) part_writer_->write_end(report_);
   print_progress("cleaning up");
   return report_;
 }
 
 void Runner::create_volumes() {
-  for (VolumePlan& volume : plan_volumes(scenario_)) {
+  for (VolumePlan& volume : plan_volumes(scenario_, options_.part.value_or(Part{}))) {
     check_interruption();
     try {
       backend_.create_volume(volume);
@@ -181,28 +187,51 @@ void Runner::run_phase(const Phase& phase) {
         return create_phase_workload(volume, phase, get_offsets(*volume.group), random_);
       },
       random_, phase.has_windows ? phase.duration : 0ns);
-  const TimePoint start = BootClock::now() + kStartDelay;
-  const TimePoint measurement_start = start + phase.warm_up;
-  const bool has_failover = !phase.faults.empty() && !phase.faults.front().restores_node();
-  const Schedule schedule{start, measurement_start, measurement_start + phase.duration,
-                          phase.faults.empty() ? nullptr : &fault_time_,
-                          has_failover ? kFailoverStall : 0ns};
+  Schedule schedule = wait_for_start(phase);
+  if (!phase.faults.empty()) {
+    schedule.fault_time = &fault_time_;
+    if (!phase.faults.front().restores_node()) schedule.failover_stall = kFailoverStall;
+  }
   fault_time_ = kNever;
   workers_->start_loads(schedule);
-  std::vector<FaultReport> faults = inject_faults(phase, measurement_start);
+  std::vector<FaultReport> faults = inject_faults(phase, schedule.measurement_start);
   const std::optional<RecoveryReport> recovery = measure_recovery(faults, schedule);
 
-  PhaseReport report =
-      summarize_phase(phase, collect_results(), report_.find_phase(phase.baseline));
+  if (phase.group_names.empty()) sleep_until(schedule.end);
+  const std::vector<VolumeResult> results = collect_results();
+  if (part_writer_) part_writer_->write_phase(report_, results);
+  PhaseReport report = summarize_phase(phase, results, report_.find_phase(phase.baseline));
   report.recovery = recovery;
   report.health_wait = health_wait;
   report.faults = std::move(faults);
   report_.phases.push_back(std::move(report));
 }
 
+// A part that is late shortens its warm-up, so that all parts measure the same interval.
+Schedule Runner::wait_for_start(const Phase& phase) const {
+  const TimePoint now = BootClock::now();
+  TimePoint start = now + kStartDelay;
+  if (options_.part) {
+    start = now + (options_.part->start_time - std::chrono::system_clock::now()) +
+            get_phase_offset(scenario_, phase);
+  }
+  const TimePoint measurement_start = start + phase.warm_up;
+  if (measurement_start < now) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("this part is {:.1f} s too late for phase {}; {}",
+                            get_seconds(now - measurement_start), phase.name,
+                            report_.phases.empty()
+                                ? "choose a later --start-at, and check the clock"
+                                : "lower the load, or raise the previous phase's drain"));
+  }
+  sleep_until(start - kStartDelay);
+  return {std::max(start, now), measurement_start, measurement_start + phase.duration};
+}
+
 void Runner::scale_rates(const Phase& phase) {
   const PhaseReport* reference = report_.find_phase(phase.load_phase);
   for (VolumePlan& volume : volumes_) {
+    volume.rate_share = phase.rate_share;
     volume.scaled_rate_iops = 0;
     if (reference == nullptr || volume.group->is_open_loop() ||
         !absl::c_linear_search(phase.group_names, volume.group->name)) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,15 @@ struct RunOptions {
   std::vector<unsigned> cpus;
   // Deals all volumes to all workers, whatever their groups say.
   bool mixes_groups = false;
+  // Deals each worker's volumes to this many native clients. With zero, all workers share one.
+  std::uint32_t worker_client_count = 0;
   std::uint64_t random_seed = 0;
+
+  // Keeps the volumes under this name, and uses those that an earlier run kept. May be empty.
+  std::string volume_set;
+  // Runs only this part of the scenario, and writes its measurements to `part_path`.
+  std::optional<Part> part;
+  std::filesystem::path part_path;
 };
 
 // Creates and prefills the volumes, runs the phases, reads everything back and deletes the volumes.

@@ -10,11 +10,12 @@ WorkerPool::WorkerPool(std::span<const VolumePlan> volumes, const Options& optio
     : worker_volumes_(options.worker_count) {
   // Tags do not follow the run's seed, so that an earlier run's data never passes for this run's.
   RandomEngine tag_random{std::random_device{}()};
+  std::map<const Group*, std::size_t> dealt_counts;
   for (const VolumePlan& volume : volumes) {
     const std::vector<unsigned>& choices = volume.group->worker_indexes;
     const std::size_t worker_index = options.mixes_groups
                                          ? assignments_.size() % options.worker_count
-                                         : choices[volume.index % choices.size()];
+                                         : choices[dealt_counts[volume.group]++ % choices.size()];
     const std::uint32_t block_bytes = volume.group->get_block_bytes();
     assignments_.push_back({.volume = &volume,
                             .worker_index = worker_index,

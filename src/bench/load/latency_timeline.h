@@ -22,6 +22,13 @@ class LatencyTimeline {
     (operation == Operation::kRead ? reads_ : writes_)[due_time / kStep].record(latency);
   }
 
+  // Throws std::out_of_range if the step is beyond the duration.
+  void merge_step(std::size_t step_index, const IntervalHistogram& reads,
+                  const IntervalHistogram& writes) {
+    reads_.at(step_index).merge(reads);
+    writes_.at(step_index).merge(writes);
+  }
+
   const std::vector<IntervalHistogram>& get_steps(Operation operation) const {
     return operation == Operation::kRead ? reads_ : writes_;
   }

@@ -12,7 +12,14 @@ namespace keel::bench {
 // memory. Times must not decrease from call to call.
 class SlidingWindow {
  public:
+  struct Extremes {
+    std::uint64_t maximum = 0;
+    std::uint64_t backlogged_maximum = 0;
+    std::optional<std::uint64_t> backlogged_minimum;
+  };
+
   explicit SlidingWindow(TimePoint start = {}) : start_(start), backlog_start_(start) {}
+  explicit SlidingWindow(const Extremes& extremes) : extremes_(extremes) {}
 
   void record_completion(TimePoint time, std::uint32_t count = 1);
   // Evaluates the windows that end at or before `time`.
@@ -21,10 +28,12 @@ class SlidingWindow {
   // already been evaluated. `time` may be in the future.
   void record_idle_until(TimePoint time);
 
-  std::uint64_t get_maximum() const { return maximum_; }
+  std::uint64_t get_maximum() const { return extremes_.maximum; }
   // Empty if the volume was never backlogged for a whole window.
-  std::optional<std::uint64_t> get_backlogged_minimum() const { return backlogged_minimum_; }
-  std::uint64_t get_backlogged_maximum() const { return backlogged_maximum_; }
+  std::optional<std::uint64_t> get_backlogged_minimum() const {
+    return extremes_.backlogged_minimum;
+  }
+  std::uint64_t get_backlogged_maximum() const { return extremes_.backlogged_maximum; }
 
  private:
   static constexpr Duration kLength = 1s;
@@ -34,9 +43,7 @@ class SlidingWindow {
   TimePoint backlog_start_;
   std::int64_t step_index_ = 0;
   std::uint64_t completion_count_ = 0;  // The sum of step_counts_.
-  std::uint64_t maximum_ = 0;
-  std::uint64_t backlogged_maximum_ = 0;
-  std::optional<std::uint64_t> backlogged_minimum_;
+  Extremes extremes_;
   std::array<std::uint32_t, kLength / kStep> step_counts_{};
 };
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "bench/report/report_format.h"
 #include "bench/report/time_units.h"
@@ -111,6 +112,36 @@ std::string format_pool_table(const PhaseReport& report) {
   return rows.size() == 1 ? "" : '\n' + align_columns(rows);
 }
 
+// Returns the p50, p90, p99 and maximum of the values that `get_value` has for the volumes.
+std::string format_distribution(const GroupReport& group, const auto& get_value) {
+  std::vector<double> values;
+  for (const LoadReport& volume : group.volumes) {
+    if (const std::optional<double> value = std::invoke(get_value, volume))
+      values.push_back(*value);
+  }
+  if (values.empty()) return "-";
+  std::ranges::sort(values);
+  const auto get_percentile = [&](std::size_t percent) {
+    return values[divide_rounding_up(values.size() * percent, 100) - 1];
+  };
+  return fmt::format("{:.2f}/{:.2f}/{:.2f}/{:.2f}", get_percentile(50), get_percentile(90),
+                     get_percentile(99), values.back());
+}
+
+std::string format_distribution_table(const PhaseReport& report) {
+  std::vector<Row> rows{{"volumes' p50/p90/p99/max", "p99 / budget", "stall ms", "IOPS / cap"}};
+  const auto get_stall = [](const LoadReport& load) {
+    return get_milliseconds(load.longest_stall);
+  };
+  for (const GroupReport& group : report.groups) {
+    if (group.volumes.size() <= kListedVolumeCountMax) continue;
+    rows.push_back({group.total.name, format_distribution(group, &LoadReport::p99_budget_ratio),
+                    format_distribution(group, get_stall),
+                    format_distribution(group, &LoadReport::iops_cap_ratio)});
+  }
+  return rows.size() == 1 ? "" : '\n' + align_columns(rows);
+}
+
 std::string format_worst_window(const std::vector<WindowReport>& windows) {
   const WindowReport worst = std::ranges::max(windows, {}, &WindowReport::p99);
   return fmt::format("{} us from {:.1f} s", format_microseconds(worst.p99),
@@ -125,7 +156,8 @@ std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_c
     text += fmt::format(", {} node {} at {:.1f} s", to_string(fault.fault.action),
                         fault.fault.node_number, get_seconds(fault.fault.time));
   }
-  text += '\n' + format_load_table(report, lists_volumes) + format_pool_table(report) + '\n';
+  text += '\n' + format_load_table(report, lists_volumes) + format_pool_table(report) +
+          format_distribution_table(report) + '\n';
   if (storage_core_count > 0) {
     text +=
         fmt::format("  IOPS per storage core: {:.0f}\n", report.total.iops / storage_core_count);

@@ -7,8 +7,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <functional>
 
+#include "base/checksum.h"
 #include "base/geometry.h"
+#include "config/files.h"
 #include "config/units.h"
 #include "keel/request.h"
 #include "qos/settings.h"
@@ -28,6 +31,7 @@ constexpr std::uint64_t kSectorBytes = 512;
 constexpr Duration kIntervalMax = 30s;
 constexpr unsigned kNodeNumberMax = 999;
 constexpr double kSkewMax = 4;
+constexpr double kRateShareMin = 0.0001;
 constexpr double kLoadShareMin = 0.01;
 constexpr double kLoadShareMax = 100;
 constexpr double kReservationShareMax = 1000;
@@ -104,6 +108,12 @@ void read_sizes(const Table& table, Group& group) {
                 kGroupBlockCountMax * group.get_block_bytes() / group.volume_count, {});
   group.size_bytes =
       read_size(table, "size", kBlockBytes, kVolumeBytesMax, group.working_set_bytes);
+  group.size_bytes_max =
+      read_size(table, "size_max", kBlockBytes, kVolumeBytesMax, group.size_bytes);
+  if (group.size_bytes_max < group.size_bytes) {
+    table.reject_value("size_max",
+                       "must be at least size=" + config::format_size(group.size_bytes));
+  }
   if (group.working_set_bytes < group.request_bytes || group.working_set_bytes > group.size_bytes) {
     table.reject_value("working_set", fmt::format("must be from request_size={} to size={}",
                                                   config::format_size(group.request_bytes),
@@ -256,7 +266,9 @@ Phase read_phase(const Table& table, const Scenario& scenario) {
   phase.health_timeout = read_duration(table, "wait_healthy", 0s, kPhaseDurationMax, 0s);
   phase.warm_up = read_duration(table, "warm_up", 0s, kPhaseDurationMax, 500ms);
   phase.duration = read_duration(table, "duration", 1ms, kPhaseDurationMax);
+  phase.drain_time = read_duration(table, "drain", 0s, kPhaseDurationMax, 1s);
   phase.read_share = table.get_number("read_share", 0, 1, 0.7);
+  phase.rate_share = table.get_number("rate_share", kRateShareMin, 1, 1);
 
   std::vector<std::string> all_names;
   for (const Group& group : scenario.groups) all_names.push_back(group.name);
@@ -327,6 +339,14 @@ Scenario read_scenario(const Table& root) {
   root.reject_unknown_keys();
   if (scenario.groups.empty()) root.reject_value("group", "a scenario needs a [[group]]");
   if (scenario.phases.empty()) root.reject_value("phase", "a scenario needs a [[phase]]");
+  return scenario;
+}
+
+Scenario load_scenario(const std::filesystem::path& path) {
+  std::string text = config::read_text_file(path);
+  Scenario scenario = read_scenario(Table::parse_text(text, path));
+  std::erase_if(text, std::not_fn(absl::ascii_isgraph));
+  scenario.checksum = compute_checksum(std::as_bytes(std::span{text}));
   return scenario;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -29,7 +30,9 @@ struct Group {
   std::uint32_t volume_count = 1;
   std::vector<unsigned> worker_indexes;  // The volumes are dealt to these in turn.
 
+  // The volumes' sizes are distributed log-uniformly between these two.
   std::uint64_t size_bytes = 0;
+  std::uint64_t size_bytes_max = 0;
   std::string tier;
   std::optional<std::uint64_t> reservation_iops;
   std::optional<std::uint64_t> limit_iops;
@@ -102,8 +105,10 @@ struct Phase {
   Duration health_timeout{};
   Duration warm_up{};
   Duration duration{};
+  Duration drain_time{};  // With several parts: from the phase's end to the next one's warm-up.
   std::vector<std::string> group_names;
   double read_share = 0;
+  double rate_share = 1;  // Of the rate that an open-loop group states.
   // Closed-loop volumes run an open loop at load_share of their rate in this earlier phase, if any.
   std::string load_phase;
   double load_share = 0;
@@ -115,13 +120,15 @@ struct Phase {
 struct Scenario {
   std::vector<Group> groups;
   std::vector<Phase> phases;
+  std::uint32_t checksum = 0;  // Of the file, without its whitespace.
 
   // Returns one more than the highest worker index.
   unsigned get_worker_count() const;
   std::vector<Fault> list_faults() const;
 };
 
-// Throws Error with kInvalidArgument.
+// Both throw Error with kInvalidArgument.
 Scenario read_scenario(const config::Table& root);
+Scenario load_scenario(const std::filesystem::path& path);
 
 }  // namespace keel::bench

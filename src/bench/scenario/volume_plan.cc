@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 #include "keel/client.h"
 
@@ -40,11 +42,20 @@ std::string VolumePlan::get_name() const {
   return group->volume_count == 1 ? group->name : fmt::format("{}-{}", group->name, index);
 }
 
+// The multiples of the golden ratio cover [0, 1) evenly, so the size is independent of the rank.
+std::uint64_t VolumePlan::get_size_bytes() const {
+  if (group->size_bytes_max <= group->size_bytes) return group->size_bytes;
+  const double ratio = static_cast<double>(group->size_bytes_max) / group->size_bytes;
+  const double size_bytes =
+      group->size_bytes * std::pow(ratio, std::fmod(index * std::numbers::phi, 1));
+  return static_cast<std::uint64_t>(size_bytes / kBlockBytes) * kBlockBytes;
+}
+
 double VolumePlan::get_rate_iops() const {
   if (!group->is_open_loop()) return scaled_rate_iops;
   const double busiest_rate_iops =
       group->rate_iops + group->reservation_share * get_reserved_request_rate();
-  return busiest_rate_iops * get_zipf_weight(index, group->volume_skew);
+  return rate_share * busiest_rate_iops * get_zipf_weight(index, group->volume_skew);
 }
 
 double VolumePlan::get_reserved_request_rate() const {
@@ -52,15 +63,23 @@ double VolumePlan::get_reserved_request_rate() const {
          group->request_bytes;
 }
 
-std::vector<VolumePlan> plan_volumes(const Scenario& scenario) {
+std::vector<VolumePlan> plan_volumes(const Scenario& scenario, const Part& part) {
   std::vector<VolumePlan> volumes;
+  std::uint64_t volume_count = 0;
   for (const Group& group : scenario.groups) {
     const qos::Settings qos{.reservation_iops = group.reservation_iops.value_or(0),
                             .limit_iops = group.limit_iops.value_or(0),
                             .limit_bytes_per_second = group.limit_bytes_per_second.value_or(0)};
     for (std::uint32_t index = 0; index < group.volume_count; ++index) {
+      if (volume_count++ % part.count != part.index) continue;
       volumes.push_back({.group = &group, .index = index, .qos = qos});
     }
+  }
+  if (volume_count < part.count) {
+    throw Error(
+        StatusCode::kInvalidArgument,
+        fmt::format("the scenario has {} volumes; expected at least one for each of the {} parts",
+                    volume_count, part.count));
   }
   return volumes;
 }
@@ -109,7 +128,7 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
           .drops_busy = is_overloaded,
           .action = group.action,
           .action_interval = group.action_interval,
-          .volume_bytes = group.size_bytes};
+          .volume_bytes = volume.get_size_bytes()};
 }
 
 Workload create_sweep_workload(const Group& group, Operation operation) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/load/volume_load.h"
+#include "bench/scenario/part.h"
 #include "bench/scenario/scenario.h"
 #include "qos/settings.h"
 
@@ -23,17 +24,20 @@ struct VolumePlan {
   std::optional<std::uint32_t> hot_stripe_index;  // For Group::hot_node_number.
   // The rate that Phase::load_share gives a closed-loop volume in the current phase, or zero.
   double scaled_rate_iops = 0;
+  double rate_share = 1;  // That of the current phase.
 
   // Returns the name in reports: "<group>-<index>", or the group's name if it has one volume.
   std::string get_name() const;
+  std::uint64_t get_size_bytes() const;
   // Returns the Poisson rate, or zero for a closed loop.
   double get_rate_iops() const;
   // Returns the reservation in requests of the group's size.
   double get_reserved_request_rate() const;
 };
 
-// Returns the volumes of all groups, with the rates that their groups override as `qos`.
-std::vector<VolumePlan> plan_volumes(const Scenario& scenario);
+// Returns the volumes of `part`, with the rates that their groups override as `qos`. The scenario's
+// volumes are dealt to the parts in turn.
+std::vector<VolumePlan> plan_volumes(const Scenario& scenario, const Part& part = {});
 
 // Throws Error with kInvalidArgument if the load contradicts the volume's role or reservation.
 void validate_load(const VolumePlan& volume);
