@@ -2,10 +2,12 @@
 
 import argparse
 import contextlib
+import ctypes
 import dataclasses
 import fcntl
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -21,6 +23,7 @@ Json = dict[str, Any]
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SCENARIO_DIRECTORY = BENCH_DIRECTORY / "scenarios"
 AGENT_START_TIMEOUT_SECONDS = 30
+CLONE_NEWNET = 0x40000000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -132,6 +135,16 @@ def exclude_other_runs() -> Iterator[None]:
             print(f"waiting for the run that has locked {lock_path}", file=sys.stderr)
             fcntl.flock(lock_file, fcntl.LOCK_EX)
         yield
+
+
+def enter_network_namespace() -> bool:
+    """Returns whether this process, and all that it starts later, now has a network of its own."""
+    if not shutil.which("ip"):
+        return False
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        return False
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    return True
 
 
 def apply_node_settings(keel: Path, directory: Path, settings: Json) -> None:
