@@ -22,6 +22,7 @@ struct StoreHeartbeat {
   std::uint64_t generation = 0;
   Endpoint endpoint;
   std::uint64_t capacity_iops = 0;
+  std::uint32_t replica_cost_percent = 100;  // See qos::CostModel.
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
   Revision reconciled_revision{};

@@ -23,7 +23,8 @@ KEEL_JSON_FIELDS(node::ShardStatistics, time_us, connection_count, read_count, w
                  repaired_block_count, corrupt_member_ids);
 KEEL_JSON_FIELDS(node::MemberDemand, member_id, demand_iops);
 KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_members);
-KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops, capacity_bytes,
-                 used_bytes, reconciled_revision, statistics, demand);
+KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
+                 replica_cost_percent, capacity_bytes, used_bytes, reconciled_revision, statistics,
+                 demand);
 
 }  // namespace keel::control

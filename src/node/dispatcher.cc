@@ -78,9 +78,10 @@ bool Dispatcher::run_tasks() {
   for (; task_count < task_count_max; ++task_count) {
     const auto last_phase = get_last_phase();
     if (!last_phase) break;
-    auto* const task = static_cast<Task*>(scheduler_.dispatch(timers_.get_time(), *last_phase));
-    if (task == nullptr) break;
-    start_task(*task, /*uses_priority_room=*/false);
+    qos::ScheduledRequest* request = scheduler_.dispatch_starved(timers_.get_time());
+    if (request == nullptr) request = scheduler_.dispatch(timers_.get_time(), *last_phase);
+    if (request == nullptr) break;
+    start_task(static_cast<Task&>(*request), /*uses_priority_room=*/false);
   }
   return task_count > 0;
 }

@@ -124,8 +124,10 @@ void MemberTable::update_policy(HostedVolume& volume) {
   // A witness gets its share before it is in a pair, for the view change that puts it there.
   const double share = static_cast<double>(std::max(volume.serving_member_count, 1U)) /
                        std::max(volume.stripe_count, 1U);
-  scheduler_.set_policy(volume.flow, qos::make_shard_policy(volume.settings, std::min(share, 1.0)),
-                        timers_.get_time());
+  scheduler_.set_policy(
+      volume.flow,
+      qos::make_shard_policy(volume.settings, std::min(share, 1.0), replica_cost_percent_),
+      timers_.get_time());
 }
 
 bool MemberTable::take_credit(HostedMember& member, std::uint32_t credit) {

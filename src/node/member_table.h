@@ -14,8 +14,12 @@ namespace keel::node {
 // The members of one shard, and what the shard grants each of them: a base share, credit and space.
 class MemberTable {
  public:
-  MemberTable(store::Store& store, qos::Scheduler& scheduler, const TimerQueue& timers)
-      : store_(store), scheduler_(scheduler), timers_(timers) {}
+  MemberTable(store::Store& store, qos::Scheduler& scheduler, const TimerQueue& timers,
+              const qos::CostModel& cost_model)
+      : store_(store),
+        scheduler_(scheduler),
+        timers_(timers),
+        replica_cost_percent_(cost_model.get_replica_cost_percent()) {}
 
   // Returns null if the store does not have the member.
   std::shared_ptr<HostedMember> find_member(MemberId member_id);
@@ -54,6 +58,7 @@ class MemberTable {
   store::Store& store_;
   qos::Scheduler& scheduler_;
   const TimerQueue& timers_;
+  const std::uint32_t replica_cost_percent_;
   std::map<MemberId, std::shared_ptr<HostedMember>> members_;
   std::map<VolumeId, std::weak_ptr<HostedVolume>> volumes_;
   IntrusiveList<HostedVolume, HostedVolume> used_volumes_;  // Since the last take_usage().

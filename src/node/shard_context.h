@@ -20,7 +20,7 @@ struct ShardContext {
         store(shard_store),
         buffer_pool(shard_buffer_pool),
         dispatcher(store, timers, options.cost_model),
-        members(store, dispatcher.get_scheduler(), timers),
+        members(store, dispatcher.get_scheduler(), timers, options.cost_model),
         peer_pool(
             network, connections, timers,
             {.random_seed = to_integer(store.get_store_id()), .ping_timeout = kPeerPingTimeout}) {}

@@ -169,6 +169,7 @@ ShardReport ShardRunner::build_report() const {
               .endpoint = endpoint_,
               .capacity_iops =
                   node_.capacity_iops.value_or(resources_.admission_model.get_capacity_iops()),
+              .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
               .capacity_bytes = usage.capacity_block_count * kBlockBytes,
               .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
               .reconciled_revision = store_->get_reconciled_revision(),

@@ -45,6 +45,12 @@ struct CostModel {
   std::uint64_t get_capacity_iops() const {
     return 1s / std::max(get_read_cost(1), get_write_cost(1));
   }
+  // What one request to a clean stripe costs each replica at most, in percent of that operation: a
+  // whole write, or half a read. The lower bound leaves slack for checkpoints and small batches:
+  // see journal/reservable-iops.md.
+  std::uint32_t get_replica_cost_percent() const {
+    return std::clamp<Duration::rep>(100 * get_write_cost(1) / get_read_cost(1), 75, 100);
+  }
 };
 
 }  // namespace keel::qos

@@ -9,9 +9,6 @@
 namespace keel::qos {
 namespace {
 
-// Reservation tags run faster than the promise, so that every window of one second meets it.
-constexpr double kReservationMargin = 1.05;
-
 // How much unused reservation or limit a flow keeps. It absorbs the bursts of Poisson arrivals
 // below the reservation, and it exceeds the bursts of both cap gates.
 constexpr Duration kCredit = 100ms;
@@ -24,6 +21,10 @@ constexpr Duration kPauseCredit = 200us;
 constexpr Duration kShiftedDebtMax = 40ms;
 constexpr Duration kLimitDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
+
+// Shifted reservations can exceed a shard's capacity. One dispatch by weight follows this many of
+// theirs, so that a volume without a reservation is slow then, and not stalled.
+constexpr std::uint32_t kShiftedRunLengthMax = 32;
 
 // The dispatches of one iteration share `now`. They get distinct times in this range before it,
 // because a heap does not keep equal tags in order.
@@ -52,11 +53,13 @@ TimePoint get_first_time(const Heap& heap) {
 
 }  // namespace
 
-FlowPolicy make_shard_policy(const Settings& settings, double share) {
+FlowPolicy make_shard_policy(const Settings& settings, double share,
+                             std::uint32_t replica_cost_percent) {
   // The gates count a request's bytes, but a shard sees whole blocks: an unaligned request has up
   // to two partial blocks, each of which may be read and then written.
   constexpr std::uint64_t kPaddingBytesMax = 4 * kBlockBytes;
   FlowPolicy policy{share * static_cast<double>(settings.reservation_iops), settings, share};
+  policy.replica_cost_percent = replica_cost_percent;
   if (settings.algorithm != Algorithm::kKeel) policy.base_iops = 0;
   if (settings.limit_bytes_per_second != 0) {
     policy.padding_bytes_per_second = settings.limit_iops * kPaddingBytesMax;
@@ -68,7 +71,7 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
   if (flow.weight_scale_ != 0 && policy == flow.policy_) return;
   const Settings& settings = policy.settings;
   flow.policy_ = policy;
-  flow.base_tag_.set_rate(kReservationMargin * policy.base_iops);
+  flow.base_tag_.set_rate(kReservationMargin * policy.base_iops * policy.replica_cost_percent);
   flow.shifted_tag_.set_rate(kReservationMargin * settings.reservation_iops);
   flow.request_limit_tag_.set_rate(settings.limit_iops);
   flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second + policy.padding_bytes_per_second);
@@ -139,8 +142,15 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
   if (get_first_time(demoted_heap_) <= now) {
     return dispatch_first_request(demoted_heap_.get_first(), Phase::kShifted, now);
   }
-  if (last_phase == Phase::kShifted) return nullptr;
+  return last_phase == Phase::kWeight ? dispatch_by_weight(now) : nullptr;
+}
 
+ScheduledRequest* Scheduler::dispatch_starved(TimePoint now) {
+  return shifted_run_length_ >= kShiftedRunLengthMax ? dispatch_by_weight(now) : nullptr;
+}
+
+ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
+  shifted_run_length_ = 0;
   while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
   if (weight_heap_.is_empty()) return nullptr;
   if (is_before(virtual_time_, weight_heap_.get_first_tag())) {
@@ -214,7 +224,9 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   const TimePoint earliest_start = now - kCredit;
 
   if (phase == Phase::kBase) {
-    flow.base_tag_.charge(block_count, earliest_start);
+    const std::uint64_t cost_percent =
+        request.is_replicated ? flow.policy_.replica_cost_percent : 100;
+    flow.base_tag_.charge(block_count * cost_percent, earliest_start);
     // The base share is part of the reservation, but is served even while the shifted tag is ahead.
     flow.shifted_tag_.cancel_debt_after(now + kShiftedDebtMax);
   }
@@ -223,6 +235,7 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
     flow.rho_.record_local_service(block_count);
   }
   if (phase == Phase::kShifted) {
+    shifted_run_length_ += algorithm_ == Algorithm::kKeel;
     flow.meter_.record_shifted_service(block_count, request.is_replicated);
   }
   if (flow.restriction_.is_confined) flow.meter_.charge_share(get_charge(request), now);

@@ -22,6 +22,8 @@ struct FlowPolicy {
   double stripe_share = 1;
   // What the limit tag allows beyond settings.limit_bytes_per_second.
   std::uint64_t padding_bytes_per_second = 0;
+  // The base share serves base_iops replicated requests, or this percentage as many of the others.
+  std::uint32_t replica_cost_percent = 100;
   // How much of an unused byte limit the flow keeps. The default exceeds both cap gates' bursts.
   Duration limit_credit = 100ms;
 
@@ -29,7 +31,8 @@ struct FlowPolicy {
 };
 
 // Returns the policy of a volume on a shard where admission booked `share` of its reservation.
-FlowPolicy make_shard_policy(const Settings& settings, double share);
+FlowPolicy make_shard_policy(const Settings& settings, double share,
+                             std::uint32_t replica_cost_percent = 100);
 
 class Flow;
 
@@ -111,6 +114,9 @@ class Scheduler {
 
   // Removes and returns the next request that is eligible in a phase up to `last_phase`, or null.
   ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
+  // Dispatches in Phase::kWeight if Phase::kShifted has long kept that from a turn. Else returns
+  // null.
+  ScheduledRequest* dispatch_starved(TimePoint now);
   // Dispatches the first request of `flow` ahead of its turn, if it is due in a reserved phase.
   [[nodiscard]] bool dispatch_reserved(Flow& flow, TimePoint now);
 
@@ -124,6 +130,7 @@ class Scheduler {
   void set_competing(Flow& flow, bool is_competing);
   std::uint64_t get_weight_credit(const Flow& flow) const;
   void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
+  ScheduledRequest* dispatch_by_weight(TimePoint now);
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
   static TimePoint get_limit_time(const Flow& flow);
   void schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now);
@@ -140,7 +147,8 @@ class Scheduler {
 
   std::uint64_t virtual_time_ = 0;  // The highest weight tag dispatched in Phase::kWeight.
   std::uint64_t backlog_block_count_ = 0;
-  TimePoint turn_time_;  // Of the last dispatch.
+  TimePoint turn_time_;                   // Of the last dispatch.
+  std::uint32_t shifted_run_length_ = 0;  // Since the last turn of Phase::kWeight.
   std::uint64_t arrival_count_ = 0;
   Algorithm algorithm_ = Algorithm::kKeel;
 };

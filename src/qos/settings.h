@@ -25,6 +25,9 @@ struct Settings {
   bool operator==(const Settings&) const = default;
 };
 
+// Reservations are served and booked above the promised rate, so that every second meets it.
+inline constexpr double kReservationMargin = 1.05;
+
 inline constexpr std::uint64_t kLimitIopsMax = 10'000'000;
 inline constexpr std::uint64_t kLimitBytesPerSecondMax = std::uint64_t{64} << 30;
 inline constexpr std::uint64_t kWeightMax = 1000;

@@ -1,17 +1,14 @@
 #include "controller/logic/booking.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "base/geometry.h"
 #include "node/space_limits.h"
 
 namespace keel::controller {
 namespace {
-
-// Subtracts `amount` from the entry of `key`, and erases it at zero.
-void subtract_from_entry(auto& map, const auto& key, std::uint64_t amount) {
-  if ((map[key] -= amount) == 0) map.erase(key);
-}
 
 // A map takes 16 bytes a block and a few interior pages, twice that while a checkpoint copies it.
 std::uint64_t add_map_bytes(std::uint64_t data_bytes) { return data_bytes + data_bytes / 125; }
@@ -36,37 +33,60 @@ Demand get_demand(const VolumeRecord& volume, std::uint32_t slot) {
           .bytes = stripe_bytes + reserved_bytes};
 }
 
-void FailoverLoads::add_load(const DomainPair& domains, std::uint64_t amount) {
-  for (const DomainId domain : domains) maximum_ = std::max(maximum_, loads_[domain] += amount);
+void FailoverLoads::set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor) {
+  factors_ = {replica_factor, witness_factor};
+  update_maximum();
 }
 
-void FailoverLoads::remove_load(const DomainPair& domains, std::uint64_t amount) {
-  const bool was_maximum = get_maximum(domains) == maximum_;
-  for (const DomainId domain : domains) subtract_from_entry(loads_, domain, amount);
-  if (!was_maximum) return;
-  maximum_ = 0;
-  for (const auto& [domain, load] : loads_) maximum_ = std::max(maximum_, load);
+void FailoverLoads::add_load(const Demand& demand, std::uint64_t amount) {
+  for (const DomainId domain : demand.replica_domains) {
+    RolePair& amounts = amounts_[domain];
+    amounts[demand.is_witness] += amount;
+    maximum_ = std::max(maximum_, get_load(amounts));
+  }
 }
 
-std::uint64_t FailoverLoads::get_maximum(const DomainPair& domains) const {
+void FailoverLoads::remove_load(const Demand& demand, std::uint64_t amount) {
+  const bool was_maximum = get_maximum(demand.replica_domains) == maximum_;
+  for (const DomainId domain : demand.replica_domains) {
+    RolePair& amounts = amounts_[domain];
+    amounts[demand.is_witness] -= amount;
+    if (amounts == RolePair{}) amounts_.erase(domain);
+  }
+  if (was_maximum) update_maximum();
+}
+
+std::uint64_t FailoverLoads::get_maximum(const DomainList& domains) const {
   std::uint64_t maximum = 0;
   for (const DomainId domain : domains)
-    if (const auto entry = loads_.find(domain); entry != loads_.end())
-      maximum = std::max(maximum, entry->second);
+    if (const auto entry = amounts_.find(domain); entry != amounts_.end())
+      maximum = std::max(maximum, get_load(entry->second));
   return maximum;
 }
 
-std::uint64_t FailoverLoads::get_maximum_with(const DomainPair& domains,
-                                              std::uint64_t amount) const {
-  return amount == 0 ? maximum_ : std::max(maximum_, get_maximum(domains) + amount);
+std::uint64_t FailoverLoads::get_maximum_with(const Demand& demand, std::uint64_t amount) const {
+  if (amount == 0) return maximum_;
+  return std::max(maximum_,
+                  get_maximum(demand.replica_domains) + amount * factors_[demand.is_witness]);
+}
+
+void FailoverLoads::update_maximum() {
+  maximum_ = 0;
+  for (const auto& [domain, amounts] : amounts_) maximum_ = std::max(maximum_, get_load(amounts));
+}
+
+void Booking::set_replica_cost_percent(std::uint64_t percent) {
+  percent = std::clamp<std::uint64_t>(percent, 50, 100);
+  if (std::exchange(replica_cost_percent_, percent) != percent)
+    failover_cost_.set_factors(100 - percent, percent);
 }
 
 void Booking::add_demand(const Demand& demand) {
   bytes_ += demand.bytes;
+  failover_cost_.add_load(demand, demand.base_iops);
   if (demand.is_witness) {
     ++witness_count_;
-    witness_iops_.add_load(demand.replica_domains, demand.base_iops);
-    witness_bytes_.add_load(demand.replica_domains, demand.failover_bytes);
+    witness_bytes_.add_load(demand, demand.failover_bytes);
     return;
   }
   ++replica_count_;
@@ -77,31 +97,37 @@ void Booking::add_demand(const Demand& demand) {
 
 void Booking::remove_demand(const Demand& demand) {
   bytes_ -= demand.bytes;
+  failover_cost_.remove_load(demand, demand.base_iops);
   if (demand.is_witness) {
     --witness_count_;
-    witness_iops_.remove_load(demand.replica_domains, demand.base_iops);
-    witness_bytes_.remove_load(demand.replica_domains, demand.failover_bytes);
+    witness_bytes_.remove_load(demand, demand.failover_bytes);
     return;
   }
   --replica_count_;
   replica_bytes_ -= demand.bytes;
   base_iops_ -= demand.base_iops;
-  subtract_from_entry(replica_counts_by_shifted_iops_, demand.shifted_iops, 1);
+  if (--replica_counts_by_shifted_iops_[demand.shifted_iops] == 0)
+    replica_counts_by_shifted_iops_.erase(demand.shifted_iops);
 }
 
 std::uint64_t Booking::get_bytes(const Demand& extra) const {
-  return bytes_ + extra.bytes +
-         witness_bytes_.get_maximum_with(extra.replica_domains, extra.failover_bytes);
+  return bytes_ + extra.bytes + witness_bytes_.get_maximum_with(extra, extra.failover_bytes);
 }
 
 std::uint64_t Booking::get_iops(const Demand& extra) const {
   const std::uint64_t shifted_iops =
       replica_counts_by_shifted_iops_.empty() ? 0 : replica_counts_by_shifted_iops_.rbegin()->first;
-  if (extra.is_witness)
-    return base_iops_ + shifted_iops +
-           witness_iops_.get_maximum_with(extra.replica_domains, extra.base_iops);
-  return base_iops_ + extra.base_iops + std::max(shifted_iops, extra.shifted_iops) +
-         witness_iops_.get_maximum();
+  const std::uint64_t cost =
+      replica_cost_percent_ * (base_iops_ + (extra.is_witness ? 0 : extra.base_iops)) +
+      100 * std::max(shifted_iops, extra.shifted_iops) +
+      failover_cost_.get_maximum_with(extra, extra.base_iops);
+  return std::llround(qos::kReservationMargin * static_cast<double>(cost) / 100);
+}
+
+// Two replicas book the base share. The loss of either adds a whole IOPS on the other and the
+// witness together, and of a store's other domains only the largest counts.
+double Booking::get_cost_per_reserved_iops(std::size_t domain_count) const {
+  return qos::kReservationMargin * (2 * replica_cost_percent_ / 100.0 + 2.0 / (domain_count - 1));
 }
 
 }  // namespace keel::controller

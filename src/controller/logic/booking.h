@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <map>
 
@@ -13,7 +14,7 @@ namespace keel::controller {
 
 // The hash of a failure domain's name. A collision would only treat two domains as one.
 enum class DomainId : std::uint64_t {};
-using DomainPair = std::array<DomainId, 2>;
+using DomainList = boost::container::static_vector<DomainId, 2>;
 
 // What one member needs from its store.
 struct Demand {
@@ -21,32 +22,46 @@ struct Demand {
   std::uint64_t base_iops = 0;     // The volume's reservation divided by its stripe count.
   std::uint64_t shifted_iops = 0;  // The rest of the reservation, which skew may bring here.
   std::uint64_t bytes = 0;         // Data, or a witness's quota, with metadata and reserves.
-  // A witness takes the stripe's writes when one of these fails, and may then need this much more.
-  DomainPair replica_domains{};
+  // Those of the stripe's other replicas. When one fails, a replica takes all the stripe's reads. A
+  // witness takes its writes, and may then need failover_bytes more.
+  DomainList replica_domains;
   std::uint64_t failover_bytes = 0;
 };
 
 // Returns the demand of the member in `slot` of any of the volume's stripes, without its domains.
 Demand get_demand(const VolumeRecord& volume, std::uint32_t slot);
 
-// What a store's witnesses need of one resource after the loss of each failure domain.
+// How much more a store's members need of one resource after the loss of each failure domain.
 class FailoverLoads {
  public:
-  void add_load(const DomainPair& domains, std::uint64_t amount);
-  void remove_load(const DomainPair& domains, std::uint64_t amount);
+  // Multiplies the amounts of all replicas and of all witnesses.
+  void set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor);
+  void add_load(const Demand& demand, std::uint64_t amount);
+  void remove_load(const Demand& demand, std::uint64_t amount);
 
-  std::uint64_t get_maximum() const { return maximum_; }
-  std::uint64_t get_maximum(const DomainPair& domains) const;
-  std::uint64_t get_maximum_with(const DomainPair& domains, std::uint64_t amount) const;
+  std::uint64_t get_maximum(const DomainList& domains) const;
+  std::uint64_t get_maximum_with(const Demand& demand, std::uint64_t amount) const;
 
  private:
-  absl::flat_hash_map<DomainId, std::uint64_t> loads_;
+  using RolePair = std::array<std::uint64_t, 2>;  // Indexed by Demand::is_witness.
+
+  std::uint64_t get_load(const RolePair& amounts) const {
+    return amounts[0] * factors_[0] + amounts[1] * factors_[1];
+  }
+  void update_maximum();
+
+  absl::flat_hash_map<DomainId, RolePair> amounts_;
+  RolePair factors_{1, 1};
   std::uint64_t maximum_ = 0;
 };
 
 // The sum of the demands on one store.
 class Booking {
  public:
+  Booking() { set_replica_cost_percent(100); }
+
+  // See qos::CostModel::get_replica_cost_percent.
+  void set_replica_cost_percent(std::uint64_t percent);
   void add_demand(const Demand& demand);
   void remove_demand(const Demand& demand);
 
@@ -59,14 +74,17 @@ class Booking {
   std::uint64_t get_base_bytes() const { return bytes_; }
   std::uint64_t get_replica_bytes() const { return replica_bytes_; }
 
-  // Returns the base shares of the replicas, plus the largest shifted reservation, plus the largest
-  // witness load that the loss of one failure domain causes; all as if `extra` were added.
+  // Returns the base shares of the replicas, plus the largest shifted reservation, plus the most
+  // that the loss of one failure domain adds; all times qos::kReservationMargin, and as if `extra`
+  // were added.
   std::uint64_t get_iops(const Demand& extra = {}) const;
   std::uint64_t get_base_iops() const { return base_iops_; }
+  // Returns what one reserved IOPS books in a cluster of such stores.
+  double get_cost_per_reserved_iops(std::size_t domain_count) const;
 
-  // Return the largest witness load among the domains of `demand` alone.
-  std::uint64_t get_witness_iops(const Demand& demand) const {
-    return witness_iops_.get_maximum(demand.replica_domains);
+  // Return the largest failover load among the domains of `demand` alone.
+  std::uint64_t get_failover_iops(const Demand& demand) const {
+    return failover_cost_.get_maximum(demand.replica_domains) / 100;
   }
   std::uint64_t get_witness_bytes(const Demand& demand) const {
     return witness_bytes_.get_maximum(demand.replica_domains);
@@ -79,7 +97,8 @@ class Booking {
   std::uint64_t bytes_ = 0;
   std::uint64_t replica_bytes_ = 0;
   std::map<std::uint64_t, std::uint64_t> replica_counts_by_shifted_iops_;
-  FailoverLoads witness_iops_;
+  std::uint64_t replica_cost_percent_ = 0;
+  FailoverLoads failover_cost_;  // In hundredths of an IOPS.
   FailoverLoads witness_bytes_;
 };
 

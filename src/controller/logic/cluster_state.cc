@@ -141,9 +141,10 @@ const StoreEntry* ClusterState::find_store(StoreId store_id) const {
 Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
                                        std::uint32_t slot) const {
   Demand demand = get_demand(volume, slot);
-  if (demand.is_witness) {
-    demand.replica_domains = {get_store(stripe.members[0].get_final_store_id()).domain_id,
-                              get_store(stripe.members[1].get_final_store_id()).domain_id};
+  for (const std::uint32_t replica_slot : {0, 1}) {
+    const StoreEntry* replica = find_store(stripe.members[replica_slot].get_final_store_id());
+    if (replica != nullptr && replica_slot != slot)
+      demand.replica_domains.push_back(replica->domain_id);
   }
   return demand;
 }
@@ -181,6 +182,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       resolve_revision(store_record.grant_revision, revision);
       StoreEntry& store = get_or_create_store(store_record.heartbeat.store_id);
       store.record = store_record;
+      store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
       store.node_name = record.name;
       store.failure_domain = record.failure_domain;
       store.domain_id = DomainId{std::hash<std::string>{}(record.failure_domain)};

@@ -21,6 +21,13 @@ double get_marginal_cost(std::uint64_t booked, std::uint64_t amount, double capa
   return (2.0 * booked + amount) * amount / (capacity * capacity);
 }
 
+// The first replica of a new stripe is chosen before the domain of the second is known.
+Demand get_first_replica_demand(const VolumeRecord& volume, const StoreEntry& second_replica) {
+  Demand demand = get_demand(volume, 0);
+  demand.replica_domains = {second_replica.domain_id};
+  return demand;
+}
+
 // Right after a controller or etcd has started, nodes that are running may not be up yet. The
 // client's retry then gets a definite answer.
 void require_known_liveness(const Context& context) {
@@ -59,7 +66,7 @@ struct Placer::Search {
     const Booking& booking = target.get_booking();
     const control::StoreHeartbeat& capacity = target.store->record.heartbeat;
     const std::uint64_t iops =
-        demand.is_witness ? booking.get_witness_iops(demand) : booking.get_base_iops();
+        demand.is_witness ? booking.get_failover_iops(demand) : booking.get_base_iops();
     const std::uint64_t bytes =
         demand.is_witness ? booking.get_witness_bytes(demand) : booking.get_replica_bytes();
     const double cost =
@@ -83,18 +90,20 @@ void Placer::place_volume(VolumeRecord& volume) {
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
       const Search search = start_search(volume, stripe, slot);
       Target* target = find_target(search, [&](const Target& option) {
-        return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
+        return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0) &&
+               (slot != 1 || has_free_iops(get_target(stripe.members[0].store_id),
+                                           get_first_replica_demand(volume, *option.store)));
       });
-      if (target == nullptr) refuse_member(volume, search);
-      target->change_booking().add_demand(search.demand);
+      if (target == nullptr) refuse_member(volume, stripe, search);
       stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
     }
+    book_stripes(volume, {&stripe, 1}, &Booking::add_demand);
   }
 }
 
 void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
-  book_volume(previous, &Booking::remove_demand);
-  book_volume(volume, &Booking::add_demand);
+  book_stripes(previous, previous.stripes, &Booking::remove_demand);
+  book_stripes(volume, volume.stripes, &Booking::add_demand);
   const auto is_exceeded = [&](const Target& target) {
     return exceeds_iops(target) || exceeds_bytes(target);
   };
@@ -131,16 +140,16 @@ const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& st
   });
   if (target == nullptr) return nullptr;
 
-  const auto get_witness_demand = [&] {
-    return context_.state.get_member_demand(volume, stripe, wire::kWitnessSlot);
+  // The other members' demands name this member's domain.
+  const auto book_final_members = [&](void (Booking::*change)(const Demand&)) {
+    for (std::uint32_t index = 0; index < wire::kMemberCount; ++index) {
+      Booking& booking = get_target(stripe.members[index].get_final_store_id()).change_booking();
+      (booking.*change)(context_.state.get_member_demand(volume, stripe, index));
+    }
   };
-  Booking& witness_booking =
-      get_target(final_stripe.members[wire::kWitnessSlot].store_id).change_booking();
-  witness_booking.remove_demand(get_witness_demand());
+  book_final_members(&Booking::remove_demand);
   stripe.members[slot].destination = target->store->get_id();
-  witness_booking.add_demand(get_witness_demand());
-  source.change_booking().remove_demand(search.demand);
-  target->change_booking().add_demand(search.demand);
+  book_final_members(&Booking::add_demand);
   return target->store;
 }
 
@@ -286,15 +295,17 @@ StoreId Placer::count_copy(const StripeRecord& stripe, std::uint32_t slot, Targe
   return target.store->get_id();
 }
 
-void Placer::book_volume(const VolumeRecord& volume, void (Booking::*change)(const Demand&)) {
-  for (const StripeRecord& stripe : volume.stripes) {
+void Placer::book_stripes(const VolumeRecord& volume, std::span<const StripeRecord> stripes,
+                          void (Booking::*change)(const Demand&)) {
+  for (const StripeRecord& stripe : stripes) {
     context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
       (get_target(store_id).change_booking().*change)(demand);
     });
   }
 }
 
-void Placer::refuse_member(const VolumeRecord& volume, const Search& search) {
+void Placer::refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
+                           const Search& search) {
   const Target* target = find_target(
       search, [&](const Target& option) { return has_free_bytes(option, search.demand, 0); });
   if (target == nullptr) target = find_target(search, [](const Target&) { return true; });
@@ -305,8 +316,13 @@ void Placer::refuse_member(const VolumeRecord& volume, const Search& search) {
                     "the cluster has {}; start or add nodes",
                     search.excluded_domains.size()));
   }
+  Demand demand = search.demand;
+  if (has_free_iops(*target, demand) && has_free_bytes(*target, demand, 0)) {
+    demand = get_first_replica_demand(volume, *target->store);
+    target = &get_target(stripe.members[0].store_id);
+  }
   Booking needed = target->get_booking();
-  needed.add_demand(search.demand);
+  needed.add_demand(demand);
   refuse_booking(volume, *target->store, target->get_booking(), needed, "the best eligible one");
 }
 

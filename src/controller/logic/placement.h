@@ -77,9 +77,11 @@ class Placer {
   bool can_send_copy(const StripeRecord& stripe, std::uint32_t slot);
   bool can_receive_copy(const Target& target, std::uint32_t slot) const;
   StoreId count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target);
-  void book_volume(const VolumeRecord& volume, void (Booking::*change)(const Demand&));
+  void book_stripes(const VolumeRecord& volume, std::span<const StripeRecord> stripes,
+                    void (Booking::*change)(const Demand&));
 
-  [[noreturn]] void refuse_member(const VolumeRecord& volume, const Search& search);
+  [[noreturn]] void refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
+                                  const Search& search);
   // Names the resource that `needed`, the booking that the store would have, exceeds.
   [[noreturn]] void refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
                                    const Booking& current, const Booking& needed,

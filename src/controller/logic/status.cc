@@ -122,7 +122,7 @@ void count_stripes(const Context& context, ClusterStatus& status) {
 }
 
 void sum_capacities(const Context& context, ClusterStatus& status) {
-  std::uint64_t free_iops = 0;
+  std::vector<const StoreEntry*> stores;
   std::set<std::string_view> domains;
   for (const StoreId store_id : context.state.get_store_ids()) {
     const StoreEntry& store = context.state.get_store(store_id);
@@ -133,15 +133,17 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     status.overloaded_shard_count += is_overloaded(store);
     status.used_bytes += heartbeat.used_bytes;
     status.booked_bytes += store.booking.get_bytes();
-    free_iops += heartbeat.capacity_iops -
-                 std::min(heartbeat.capacity_iops, get_booked_iops(context, store));
+    stores.push_back(&store);
     domains.insert(store.failure_domain);
   }
-  // A reserved IOPS is booked on two replicas. Its witness books it too, under 2 of the D - 1 other
-  // failure domains, of which only the largest counts: 2 + 2 / (D - 1) = 2 D / (D - 1) in all.
   status.reservable_iops = status.reserved_iops;
-  if (domains.size() >= wire::kMemberCount)
-    status.reservable_iops += free_iops * (domains.size() - 1) / (2 * domains.size());
+  if (domains.size() < wire::kMemberCount) return;
+  for (const StoreEntry* store : stores) {
+    const std::uint64_t capacity_iops = store->record.heartbeat.capacity_iops;
+    const std::uint64_t free_iops =
+        capacity_iops - std::min(capacity_iops, get_booked_iops(context, *store));
+    status.reservable_iops += free_iops / store->booking.get_cost_per_reserved_iops(domains.size());
+  }
 }
 
 }  // namespace

@@ -76,7 +76,7 @@ TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
     const StoreEntry& store = state.get_store(store_id);
     EXPECT_EQ(store.booking.get_replica_count(), 2 * 308);
     EXPECT_NEAR(store.booking.get_witness_count(), 308, 30);
-    EXPECT_LT(get_booked_iops(get_context(), store), 150'000);
+    EXPECT_LT(get_booked_iops(get_context(), store), 1.05 * 150'000);
   }
 }
 
@@ -84,7 +84,7 @@ TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
   set_node_state(3, control::NodeState::kDraining);
   create_volume({.name = "a", .size_bytes = kGiB, .tier = "premium", .stripe_count = 1});
   for (const Member& member : get_stripe().members)
-    EXPECT_EQ(get_booked_iops(get_context(), state.get_store(member.store_id)), 8000 + 10'000);
+    EXPECT_EQ(get_booked_iops(get_context(), state.get_store(member.store_id)), 8400 + 10'000);
 
   Booking booking;
   booking.add_demand({.base_iops = 100, .shifted_iops = 300});
@@ -94,15 +94,31 @@ TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
   booking.add_demand(witness);
   booking.add_demand(
       {.is_witness = true, .base_iops = 20, .replica_domains = {DomainId{2}, DomainId{3}}});
-  EXPECT_EQ(booking.get_iops(), 150 + 700 + 30);
+  EXPECT_EQ(booking.get_iops(), (150 + 700 + 30) * 105 / 100);
   booking.remove_demand(witness);
   booking.remove_demand({.base_iops = 50, .shifted_iops = 700});
-  EXPECT_EQ(booking.get_iops(), 100 + 300 + 20);
+  EXPECT_EQ(booking.get_iops(), (100 + 300 + 20) * 105 / 100);
+}
+
+TEST(BookingTest, AReplicaBooksAllItsReadsOnlyUnderItsPartnersDomain) {
+  Booking booking;
+  booking.add_demand({.base_iops = 2000, .replica_domains = {DomainId{1}}});
+  booking.add_demand({.base_iops = 2000, .replica_domains = {DomainId{2}}});
+  booking.set_replica_cost_percent(75);
+  EXPECT_EQ(booking.get_iops(), (2 * 1500 + 500) * 105 / 100);
+  EXPECT_EQ(booking.get_iops({.base_iops = 2000, .replica_domains = {DomainId{2}}}),
+            (3 * 1500 + 2 * 500) * 105 / 100);
+  EXPECT_EQ(
+      booking.get_iops(
+          {.is_witness = true, .base_iops = 2000, .replica_domains = {DomainId{2}, DomainId{3}}}),
+      (2 * 1500 + 500 + 1500) * 105 / 100);
 }
 
 TEST_F(VolumesTest, AdmissionAcceptsAboutTheReservableIops) {
+  for (control::Heartbeat& node : nodes) node.stores[0].replica_cost_percent = 75;
+  advance_time(1s);
   const std::uint64_t reservable_iops = get_status().reservable_iops;
-  EXPECT_EQ(reservable_iops, 4 * 190'000 * 3 / 8);
+  EXPECT_NEAR(reservable_iops, 4 * 190'000 / 1.05 / (1.5 + 2.0 / 3), 4);
   const std::string refusal = fill_cluster({"a", kGiB, "performance"});
   EXPECT_THAT(refusal,
               testing::ContainsRegex(

@@ -84,6 +84,33 @@ TEST_F(SchedulerTest, PausedFlowGetsOnlyItsReservation) {
   EXPECT_GT(serve_backlog(100ms)[&flow], 10'000);
 }
 
+TEST_F(SchedulerTest, BaseShareServesFewerReadsThanWritesWhenReadsCostMore) {
+  const FlowPolicy policy = make_shard_policy({.reservation_iops = 8000}, 0.25, 75);
+  const Flow& reader = add_backlogged_flow(policy);
+  Flow& writer = add_flow(policy);
+  enqueue_request(writer).is_replicated = true;
+  serve_backlog(1s, Phase::kBase);
+
+  auto block_counts = serve_backlog(1s, Phase::kBase);
+  EXPECT_NEAR(block_counts[&writer], 1.05 * 2000, 2);
+  EXPECT_NEAR(block_counts[&reader], 1.05 * 1500, 2);
+}
+
+TEST_F(SchedulerTest, ShiftedReservationsAboveCapacityDoNotStallOtherFlows) {
+  Flow& shifted = add_backlogged_flow({.settings = {.reservation_iops = 400'000}});
+  const Flow& unreserved = add_backlogged_flow({});
+
+  for (int index = 0; index < 32; ++index) {
+    enqueue_request(shifted);
+    ASSERT_EQ(scheduler_.dispatch_starved(now_), nullptr);
+    ASSERT_EQ(dispatch_request()->phase, Phase::kShifted);
+  }
+  const auto* const request = static_cast<TestRequest*>(scheduler_.dispatch_starved(now_));
+  ASSERT_NE(request, nullptr);
+  EXPECT_EQ(request->flow, &unreserved);
+  EXPECT_EQ(scheduler_.dispatch_starved(now_), nullptr);
+}
+
 TEST_F(SchedulerTest, FifoIgnoresReservationsAndLimits) {
   scheduler_.set_algorithm(Algorithm::kFifo);
   Flow& limited = add_flow({.settings = {.limit_iops = 1}});
