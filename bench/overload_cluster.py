@@ -34,6 +34,8 @@ class Scale:
     aggressor_worker_count: int
     client_worker_count: int = 0
     aggressor_agent_core_count: int = 0  # Without any, aggressors share the victims' agent.
+    # Few client cores saturate the shards, and not themselves, only if the devices are smaller.
+    device_channel_count: int = 16
 
     def make_tenants(self) -> list[Json]:
         """Returns victims with over 10,000 reads and writes a second, and saturating aggressors."""
@@ -109,7 +111,9 @@ def run_cluster(arguments: argparse.Namespace, scale: Scale,
         aggressor_agent_core_count=scale.aggressor_agent_core_count if is_nbd else 0)
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(harness.run_cluster(
-            arguments.keel, cpu_plan, node_settings=node_settings,
+            arguments.keel, cpu_plan,
+            node_settings={"profile": {"channels": scale.device_channel_count},
+                           **(node_settings or {})},
             up_options=[f"--qos-algorithm={arguments.qos_algorithm}"]))
         cluster = Cluster(arguments, directory, cpu_plan, ["--interface", arguments.interface])
         if not is_nbd:

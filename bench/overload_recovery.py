@@ -7,18 +7,23 @@ import dataclasses
 import functools
 import math
 import time
+import tomllib
+from pathlib import Path
 
 import overload_cluster
 from harness import Figure, Json
 from overload_cluster import Cluster, Scale
 
 BLOCK_BYTES = 4096
+MEBIBYTE = 1 << 20
+STORE_MIB = 1600
 LIMIT_RATIO_MAX = 1.05
 CHANGE_SECONDS_MAX = 1.25  # The longest time between two heartbeats, and a round trip.
 STAGE_SECONDS = 4
 # The reservation and the limit in percent. Aggressors of a high weight leave recovery only the
 # former, so the limit acts in the stages where they are equal.
 BUDGETS = [(15, 15), (5, 25), (2, 2)]
+FIXED_RATE_BUDGETS = [(15, 15), (6, 6), (2, 2)]
 # Heartbeats carry the counters, so they bound how finely the windows slide.
 FAST_HEARTBEAT_SECONDS = 0.05
 
@@ -70,6 +75,20 @@ def set_budget(cluster: Cluster, reservation_percent: int, limit_percent: int) -
                                       "limit_min_bytes_per_second": 0})
 
 
+def get_store_path(cluster: Cluster, node: str) -> Path:
+    config = tomllib.loads((cluster.directory / node / "config.toml").read_text())
+    return Path(config["shard"][0]["path"])
+
+
+def prewrite_stores(cluster: Cluster) -> None:
+    """A store would otherwise grow during the copy, and limit it to the rate of page faults."""
+    for node in cluster.get_shard_heartbeats():
+        cluster.run_dev("kill", node)
+        with get_store_path(cluster, node).open("ab") as store_file:
+            store_file.writelines([bytes(MEBIBYTE)] * STORE_MIB)
+        cluster.run_dev("start", node)
+
+
 def start_recovery(cluster: Cluster, is_rebuild: bool) -> None:
     """Has a replica of the bulk volume lose its store, or miss the prefill."""
     name, = cluster.wait_until(lambda: [
@@ -79,19 +98,21 @@ def start_recovery(cluster: Cluster, is_rebuild: bool) -> None:
     if is_rebuild:
         cluster.wait_for_first_phase()
         cluster.run_dev("kill", node)
-        cluster.run_dev("wipe", node)
+        with get_store_path(cluster, node).open("r+b") as store_file:
+            store_file.write(bytes(MEBIBYTE))
     else:
         cluster.run_dev("kill", node)
         cluster.wait_for_first_phase()
     cluster.run_dev("start", node)
 
 
-def observe_recovery(cluster: Cluster, is_rebuild: bool) -> Observation:
-    set_budget(cluster, *BUDGETS[0])
+def observe_recovery(cluster: Cluster, is_rebuild: bool,
+                     budgets: list[tuple[int, int]]) -> Observation:
+    set_budget(cluster, *budgets[0])
     start_recovery(cluster, is_rebuild)
     keys = {"source": "sync_sent_bytes", "target": "synced_bytes"}
     observation = Observation({role: collections.defaultdict(Counter) for role in keys}, [], 0)
-    for budget in BUDGETS:
+    for budget in budgets:
         observation.stage_times.append(get_time())
         set_budget(cluster, *budget)
         while get_time() < observation.stage_times[-1] + STAGE_SECONDS:
@@ -149,7 +170,8 @@ def measure_change_delay(observation: Observation) -> float:
     target = max(observation.counters["target"].values(),
                  key=lambda counter: counter.block_counts[-1:])
     delays = []
-    for request_time, (old, _), (new, _) in zip(observation.stage_times[1:], BUDGETS, BUDGETS[1:]):
+    for request_time, (old, _), (new, _) in zip(observation.stage_times[1:], FIXED_RATE_BUDGETS,
+                                                FIXED_RATE_BUDGETS[1:]):
         rate_max = (new + (old - new) / 4) / 100 * observation.capacity_iops
         delays.append(min((max(start - request_time, 0)
                            for start, end in zip(target.times, target.times[1:])
@@ -160,17 +182,22 @@ def measure_change_delay(observation: Observation) -> float:
 
 
 def run_recovery(arguments: argparse.Namespace, read_share: float, is_rebuild: bool,
-                 node_settings: Json | None) -> tuple[Json, Observation]:
-    scale = overload_cluster.choose_scale(arguments, Scale(4, 4, 0, 6), Scale(3, 2))
+                 budgets: list[tuple[int, int]], node_settings: Json) -> tuple[Json, Observation]:
+    scale = overload_cluster.choose_scale(arguments, Scale(4, 4, 0, 6), Scale(3, 2, 0, 0, 8))
     with overload_cluster.run_cluster(arguments, scale, node_settings) as cluster:
-        return cluster.run_bench(make_scenario(scale, read_share),
-                                 functools.partial(observe_recovery, cluster, is_rebuild))
+        prewrite_stores(cluster)
+        report, observation = cluster.run_bench(
+            make_scenario(scale, read_share),
+            functools.partial(observe_recovery, cluster, is_rebuild, budgets))
+    report["recovery_counters"] = {role: list(map(vars, counters.values()))
+                                   for role, counters in observation.counters.items()}
+    return report, observation
 
 
 def run_windows(arguments: argparse.Namespace, case: str, read_share: float, *,
                 is_rebuild: bool) -> overload_cluster.Result:
     report, observation = run_recovery(
-        arguments, read_share, is_rebuild,
+        arguments, read_share, is_rebuild, BUDGETS,
         {"heartbeat_interval": f"{FAST_HEARTBEAT_SECONDS * 1000:.0f}ms"})
     phase, = report["phases"]
     return [*judge_rates(case, observation, "source"), *judge_rates(case, observation, "target"),
@@ -180,7 +207,7 @@ def run_windows(arguments: argparse.Namespace, case: str, read_share: float, *,
 
 def run_budget_change(arguments: argparse.Namespace, case: str,
                       read_share: float) -> overload_cluster.Result:
-    report, observation = run_recovery(arguments, read_share, False, None)
+    report, observation = run_recovery(arguments, read_share, False, FIXED_RATE_BUDGETS, {})
     return [Figure(case, "request until the new rate, s", measure_change_delay(observation),
                    maximum=CHANGE_SECONDS_MAX)], report
 

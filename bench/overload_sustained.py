@@ -13,7 +13,6 @@ import overload_cluster
 from harness import Figure, Json
 from overload_cluster import Cluster, Scale
 
-FULL_SCALE = Scale(4, 8, 0, 8)
 OVERLOAD_FACTOR = 10
 PEAK_SECONDS = 5
 BUSY_LATENCY_US_MAX = 100
@@ -59,10 +58,9 @@ def observe_memory(cluster: Cluster, seconds: int) -> dict[str, float]:
 
 def run_overload(arguments: argparse.Namespace, case: str,
                  read_share: float) -> overload_cluster.Result:
-    scale = overload_cluster.choose_scale(arguments, FULL_SCALE, Scale(3, 2))
-    # Two client cores overload the shards, and not themselves, only if the devices are smaller.
-    node_settings = None if scale == FULL_SCALE else {"profile": {"channels": 6}}
-    with overload_cluster.run_cluster(arguments, scale, node_settings) as cluster:
+    small_scale = Scale(3, 2 if arguments.interface == "native" else 1, 0, 1, 5)
+    scale = overload_cluster.choose_scale(arguments, Scale(4, 8, 0, 8), small_scale)
+    with overload_cluster.run_cluster(arguments, scale) as cluster:
         report, memory_growth = cluster.run_bench(
             make_scenario(scale, arguments.seconds, read_share),
             functools.partial(observe_memory, cluster, arguments.seconds))

@@ -8,9 +8,13 @@ namespace {
 // Keeps a volume that suggests no delay from making the core spin on retries.
 constexpr Duration kRetryDelayMin = 50us;
 
-// Every command is charged at least one block, so the memory limits also bound their number.
+// With it, the memory limits also bound the number of commands: 512 for a connection. More would
+// only wait here, and libnbd searches all unanswered ones for each reply
+// (journal/sustained-overload.md).
+constexpr std::size_t kChargeBytesMin = 16 << 10;
+
 std::size_t get_charge_bytes(std::size_t payload_bytes) {
-  return std::bit_ceil(std::max<std::size_t>(payload_bytes, kBlockBytes));
+  return std::bit_ceil(std::max<std::size_t>(payload_bytes, kChargeBytesMin));
 }
 
 }  // namespace

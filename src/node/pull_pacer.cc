@@ -7,10 +7,15 @@ namespace {
 
 // Makes up for late timers and brief stalls of a source.
 constexpr Duration kCredit = 15ms;
+// The pulls that were outstanding when a pause began must not prolong it by seconds.
+constexpr Duration kPauseMax = 100ms;
 
 }  // namespace
 
-void PullPacer::set_rate(double blocks_per_second) { tag_.set_rate(blocks_per_second); }
+void PullPacer::pause(Duration duration) {
+  const TimePoint now = timers_.get_time();
+  pause_end_ = std::min(std::max(pause_end_, now) + duration, now + kPauseMax);
+}
 
 void PullPacer::enqueue(Pull& pull, std::uint32_t block_count) {
   pull.paced_block_count_ = block_count;
@@ -28,7 +33,7 @@ void PullPacer::release(Pull& pull) {
 void PullPacer::schedule_next_pull() {
   if (waiting_.empty() || outstanding_block_count_ >= kOutstandingBlockCountMax)
     return timer_.cancel();
-  timers_.schedule(timer_, std::max(tag_.get_time(), timers_.get_time()));
+  timers_.schedule(timer_, std::max({tag_.get_time(), pause_end_, timers_.get_time()}));
 }
 
 void PullPacer::send_next_pull() {

@@ -27,7 +27,9 @@ class PullPacer {
 
   explicit PullPacer(TimerQueue& timers) : timers_(timers) {}
 
-  void set_rate(double blocks_per_second);
+  void set_rate(double blocks_per_second) { tag_.set_rate(blocks_per_second); }
+  // Pauses add up, and run concurrently with the waits that the rate causes.
+  void pause(Duration duration);
 
   // Calls pull.send_request from a later timer.
   void enqueue(Pull& pull, std::uint32_t block_count);
@@ -41,6 +43,7 @@ class PullPacer {
   TimerQueue& timers_;
   Timer timer_{[this] { send_next_pull(); }};
   qos::RateTag tag_;
+  TimePoint pause_end_;
   IntrusiveList<Pull, Pull> waiting_;
   std::uint32_t outstanding_block_count_ = 0;
 };

@@ -185,7 +185,11 @@ void PullRequest::Transfer::run() {
   if (!request->get_member().is_deleted()) {
     request->get_context().charge_write(request->get_flow(), request->get_member(), *this);
   }
-  request->get_context().dispatcher.wait_for_commit(*this);
+  // The space and the log that a lagging store has left are for the volumes' reserved writes.
+  ShardContext& context = request->get_context();
+  if (phase != qos::Phase::kWeight)
+    context.pull_pacer.pause(block_count * context.store.get_write_delay());
+  context.dispatcher.wait_for_commit(*this);
 }
 
 void PullRequest::Transfer::on_commit() {

@@ -192,7 +192,9 @@ TEST_F(TransmissionTest, ClientThatReadsNoRepliesHoldsBoundedMemory) {
   client_.output_bytes_max = 0;
   write_reads(client_, 10'000, 4096);
   run_until_idle();
-  EXPECT_LE(volume_.submission_count * 4096, kOptions.connection_memory_bytes_max + kSliceBytes);
+  // One slice of replies has left the commands for the output buffer.
+  EXPECT_LE(volume_.submission_count,
+            kOptions.connection_memory_bytes_max / (16 << 10) + kSliceBytes / 4096);
 
   client_.output_bytes_max = 100 * kMebibyte;
   run_until_idle();
