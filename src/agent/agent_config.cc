@@ -23,6 +23,7 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   AgentConfig config;
   config.name = table.get_string("name");
   config.controller_access = config::read_controller_access(table);
+  config.ping_timeout = config::read_ping_timeout(table);
   config.state_directory = table.get_path("state_directory");
   config.socket_directory = table.get_path("socket_directory", config.state_directory);
   config.control_socket = table.get_path("control_socket", config.socket_directory / "agent.sock");

@@ -29,6 +29,7 @@ struct AgentConfig {
   // Identifies the host to operators, as part of the lease holder's name.
   std::string name;
   config::ClientConfig controller_access;  // The keys controllers, token and ca_file.
+  Duration ping_timeout = config::ClientConfig{}.ping_timeout;
 
   // Holds the list of attachments. It must survive a restart. Created if missing.
   std::filesystem::path state_directory;

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "agent/export_address.h"
 #include "reactor/thread.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr auto kAttachTimeout = 60s;
 constexpr int kResumeDelayMillisecondsMax = 1000;
+// Concurrent resumptions share the commits of etcd and of the file system.
+constexpr std::size_t kResumeThreadCount = 8;
 
 std::filesystem::path create_socket_directory(const std::filesystem::path& directory) {
   std::error_code error;
@@ -29,8 +32,8 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
   const bool is_pinned = !config.cpus.empty();
   std::vector<std::unique_ptr<Core>> cores(is_pinned ? config.cpus.size() : config.core_count);
   for (std::uint32_t index = 0; index < cores.size(); ++index) {
-    cores[index] =
-        std::make_unique<Core>(index, is_pinned ? std::optional{config.cpus[index]} : std::nullopt);
+    cores[index] = std::make_unique<Core>(
+        index, is_pinned ? std::optional{config.cpus[index]} : std::nullopt, config.ping_timeout);
   }
   reactor::set_allowed_cpus(reactor::get_background_cpus(config.cpus));
   return cores;
@@ -75,8 +78,10 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       lease_manager_(control_client_),
       attachment_counts_(cores_.size()) {
   for (const AttachmentRecord& record : state_store_.load_records()) add_attachment(record);
-  background_thread_ =
-      std::jthread([this](const std::stop_token& stop_token) { resume_attachments(stop_token); save_sizes(stop_token); });
+  background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    resume_all_attachments(stop_token);
+    save_sizes(stop_token);
+  });
 }
 
 AttachmentInfo AttachmentManager::attach_volume(const std::string& volume_name, bool force) {
@@ -224,11 +229,24 @@ std::vector<std::shared_ptr<Attachment>> AttachmentManager::get_attachments() co
   return attachments;
 }
 
-void AttachmentManager::resume_attachments(const std::stop_token& stop_token) {
+void AttachmentManager::resume_all_attachments(const std::stop_token& stop_token) {
+  std::array<std::vector<std::shared_ptr<Attachment>>, kResumeThreadCount> batches;
+  for (std::size_t count = 0; const auto& attachment : get_attachments()) {
+    batches[count++ % batches.size()].push_back(attachment);
+  }
+  std::vector<std::jthread> threads;
+  for (const auto& batch : batches) {
+    if (!batch.empty()) threads.emplace_back([&] { resume_attachments(batch, stop_token); });
+  }
+}
+
+void AttachmentManager::resume_attachments(
+    const std::vector<std::shared_ptr<Attachment>>& attachments,
+    const std::stop_token& stop_token) {
   absl::BitGen random;
   for (bool has_failed = true; has_failed && !stop_token.stop_requested();) {
     has_failed = false;
-    for (const auto& attachment : get_attachments()) {
+    for (const auto& attachment : attachments) {
       const std::string& volume_name = attachment->get_record().volume_name;
       try {
         const VolumeLock lock(*this, volume_name);

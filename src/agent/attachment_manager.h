@@ -45,7 +45,9 @@ class AttachmentManager {
   std::shared_ptr<Attachment> find_attachment(const std::string& volume_name) const;
   std::vector<std::shared_ptr<Attachment>> get_attachments() const;
 
-  void resume_attachments(const std::stop_token& stop_token);
+  void resume_all_attachments(const std::stop_token& stop_token);
+  void resume_attachments(const std::vector<std::shared_ptr<Attachment>>& attachments,
+                          const std::stop_token& stop_token);
   void resume_attachment(Attachment& attachment);
   // A restarted agent exports the recorded sizes, and a client that reconnects needs the current.
   void save_sizes(const std::stop_token& stop_token);

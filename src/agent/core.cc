@@ -8,11 +8,12 @@
 
 namespace keel::agent {
 
-Core::Core(std::uint32_t index, std::optional<unsigned> cpu)
+Core::Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeout)
     : index_(index),
       reactor_({.is_spinning = cpu.has_value()}),
-      engine_(client::create_engine(
-          reactor_, {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{})})) {
+      engine_(client::create_engine(reactor_,
+                                    {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
+                                     .ping_timeout = ping_timeout})) {
   reactor_.add_poller(*this);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
     if (cpu) reactor::prefault_heap();

@@ -16,7 +16,7 @@ namespace keel::agent {
 class Core final : private io::Poller {
  public:
   // With a `cpu`, the thread is pinned and spins. Throws Error if the CPU is not available.
-  Core(std::uint32_t index, std::optional<unsigned> cpu);
+  Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeout);
   // All volumes of the core must already be closed.
   ~Core() override;
 

@@ -69,8 +69,9 @@ std::unique_ptr<Transport> Backend::create_transport(const std::vector<const Vol
   const bool has_own_clients = !volumes.empty() && volumes.front()->group->has_own_client;
   if (const std::size_t client_count =
           has_own_clients ? volumes.size() : options_.worker_client_count) {
-    return std::make_unique<MultiClientTransport>(get_control_options(), background_cpus_,
-                                                  is_spinning, volumes, client_count);
+    return std::make_unique<MultiClientTransport>(get_control_options(), config_.ping_timeout,
+                                                  background_cpus_, is_spinning, volumes,
+                                                  client_count);
   }
   if (!client_) return std::make_unique<NbdTransport>(volumes, is_spinning);
   return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},

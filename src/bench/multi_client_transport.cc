@@ -33,7 +33,7 @@ void enlarge_futex_hash() {
 class MultiClientTransport::Host {
  public:
   Host(MultiClientTransport& owner, const control::ControlClientOptions& control_options,
-       const Group& group)
+       Duration ping_timeout, const Group& group)
       : timers_(owner.timers_),
         timer_([this] { poll_engine(); }),
         network_(owner.reactor_, [this] { request_poll(); }),
@@ -41,6 +41,7 @@ class MultiClientTransport::Host {
         filter_(network_, [this](wire::FrameHeader& header) { edit_header(header); }),
         engine_(client::create_engine(filter_, {.random_seed = std::random_device{}(),
                                                 .preallocated_bytes = 0,
+                                                .ping_timeout = ping_timeout,
                                                 .skips_backoff = group.skips_backoff})),
         control_client_(control_options) {}
   ~Host() { control_client_.cancel_calls(); }
@@ -83,6 +84,7 @@ class MultiClientTransport::Host {
 };
 
 MultiClientTransport::MultiClientTransport(const control::ControlClientOptions& control_options,
+                                           Duration ping_timeout,
                                            std::span<const unsigned> background_cpus,
                                            bool is_spinning,
                                            std::span<const VolumePlan* const> volumes,
@@ -95,7 +97,7 @@ MultiClientTransport::MultiClientTransport(const control::ControlClientOptions& 
   while (hosts_.size() < std::min(client_count, volumes.size())) {
     const std::size_t first_index = hosts_.size();
     Host& host = *hosts_.emplace_back(
-        std::make_unique<Host>(*this, control_options, *volumes[first_index]->group));
+        std::make_unique<Host>(*this, control_options, ping_timeout, *volumes[first_index]->group));
     for (std::size_t index = first_index; index < volumes.size(); index += client_count) {
       host.attach_volume(reactor_, *volumes[index]);
       while (reactor_.run_once(0ns)) {

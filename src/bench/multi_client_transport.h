@@ -18,7 +18,7 @@ namespace keel::bench {
 class MultiClientTransport final : public Transport, private io::Poller {
  public:
   // Throws Error if a lease cannot be acquired.
-  MultiClientTransport(const control::ControlClientOptions& control_options,
+  MultiClientTransport(const control::ControlClientOptions& control_options, Duration ping_timeout,
                        std::span<const unsigned> background_cpus, bool is_spinning,
                        std::span<const VolumePlan* const> volumes, std::size_t client_count);
   ~MultiClientTransport() override;

@@ -38,10 +38,17 @@ ClientConfig read_controller_access(const Table& table) {
           .ca_file = table.get_path("ca_file", "")};
 }
 
+Duration read_ping_timeout(const Table& table) {
+  const Duration timeout = table.get_duration("ping_timeout", ClientConfig{}.ping_timeout);
+  if (timeout < 10ms || timeout > 2s) table.reject_value("ping_timeout", "expected 10 ms to 2 s");
+  return timeout;
+}
+
 ClientConfig load_client_config(const std::filesystem::path& path) {
   const Table table = Table::load_file(path);
   ClientConfig config = read_controller_access(table);
   config.agent_socket = table.get_path("agent_socket", "");
+  config.ping_timeout = read_ping_timeout(table);
   table.reject_unknown_keys();
   return config;
 }

@@ -14,15 +14,18 @@ namespace keel::config {
 //   token_file = "admin.token"               # Or token = "...".
 //   ca_file = "ca.pem"                       # Optional: verifies https controllers.
 //   agent_socket = "/run/keel/agent.sock"    # Optional: the local agent's control socket.
+//   ping_timeout = "40ms"                    # Optional: see client::EngineOptions.
 struct ClientConfig {
   std::vector<std::string> controller_urls;  // Scheme, host and port, without a trailing slash.
   std::string token;
   std::filesystem::path ca_file;       // Empty for the system's certificate authorities.
   std::filesystem::path agent_socket;  // Empty if the host has no agent.
+  Duration ping_timeout = 40ms;
 };
 
-// Reads every key except agent_socket. The configurations of nodes and agents share these keys.
+// Reads the first three keys, which the configurations of nodes and agents share.
 ClientConfig read_controller_access(const Table& table);
+Duration read_ping_timeout(const Table& table);
 
 // The loaders throw Error.
 ClientConfig load_client_config(const std::filesystem::path& path);

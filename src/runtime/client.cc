@@ -35,14 +35,6 @@ Duration clamp_timeout(Timeout timeout) {
   return std::clamp<Timeout>(timeout, Timeout::zero(), kTimeoutMax);
 }
 
-control::ControlClientOptions load_control_options(const std::filesystem::path& config_path) {
-  config::ClientConfig config =
-      config_path.empty() ? config::load_client_config() : config::load_client_config(config_path);
-  return {.controller_urls = std::move(config.controller_urls),
-          .token = std::move(config.token),
-          .ca_file = std::move(config.ca_file)};
-}
-
 client::VolumeOptions to_volume_options(const AttachOptions& options) {
   if (options.request_count_max == 0 || options.request_count_max > kRequestCountMax) {
     throw Error(StatusCode::kInvalidArgument,
@@ -97,9 +89,14 @@ class LeaseAcquisition {
 }  // namespace
 
 struct Client::State {
-  explicit State(control::ControlClientOptions options) : control_client(std::move(options)) {}
+  explicit State(const config::ClientConfig& config)
+      : ping_timeout(config.ping_timeout),
+        control_client({.controller_urls = config.controller_urls,
+                        .token = config.token,
+                        .ca_file = config.ca_file}) {}
   ~State() { control_client.cancel_calls(); }
 
+  Duration ping_timeout;
   control::ControlClient control_client;
   runtime::LeaseManager lease_manager{control_client};
 };
@@ -108,7 +105,8 @@ struct IoContext::State {
   State(Client::State& client, const IoContextOptions& options)
       : client(client),
         reactor({.is_spinning = options.is_spinning}),
-        engine(client::create_engine(reactor, {.random_seed = std::random_device{}()})) {
+        engine(client::create_engine(reactor, {.random_seed = std::random_device{}(),
+                                               .ping_timeout = client.ping_timeout})) {
     reactor.add_poller(*engine);
   }
 
@@ -197,7 +195,9 @@ struct Volume::State {
 };
 
 Client::Client(const std::filesystem::path& config_path)
-    : state_(std::make_unique<State>(load_control_options(config_path))) {}
+    : state_(std::make_unique<State>(config_path.empty()
+                                         ? config::load_client_config()
+                                         : config::load_client_config(config_path))) {}
 
 Client::~Client() = default;
 

@@ -12,10 +12,12 @@ namespace keel::transport {
 // is not a failure: the shard answers pings ahead of it.
 class FailureDetector {
  public:
-  // How often check() is called while a reply is owed.
-  static constexpr Duration kCheckInterval = 5ms;
+  explicit FailureDetector(Duration ping_timeout)
+      : ping_timeout_(ping_timeout),
+        check_interval_(std::clamp<Duration>(ping_timeout / 8, 5ms, 50ms)) {}
 
-  explicit FailureDetector(Duration ping_timeout) : ping_timeout_(ping_timeout) {}
+  // Returns how often check() is called while a reply is owed.
+  Duration get_check_interval() const { return check_interval_; }
 
   void restart(TimePoint now) {
     check_time_ = now;
@@ -34,7 +36,7 @@ class FailureDetector {
   // Returns whether nothing was received since the previous check.
   bool check(TimePoint now) {
     // A late check means that this core stalled, which says nothing about the shard.
-    const Duration elapsed = std::min(now - check_time_, 2 * kCheckInterval);
+    const Duration elapsed = std::min(now - check_time_, 2 * check_interval_);
     check_time_ = now;
     silence_ = has_received_ ? Duration{} : silence_ + elapsed;
     update_slowness(elapsed);
@@ -44,7 +46,7 @@ class FailureDetector {
   Duration get_silence() const { return silence_; }
   // The first interval of a silence precedes the ping.
   bool has_timed_out() const {
-    return silence_ >= kCheckInterval + ping_timeout_ + 2 * round_trip_;
+    return silence_ >= check_interval_ + ping_timeout_ + 2 * round_trip_;
   }
   // Whether the shard keeps stalling for less than the timeout.
   bool is_stalling() const { return is_stalling_; }
@@ -52,8 +54,8 @@ class FailureDetector {
   bool has_recent_stalls() const { return stall_score_ > Duration::zero(); }
 
  private:
-  // A silence is a stall once it exceeds the connection's best round trips by this much.
-  static constexpr Duration kStallSilence = 3 * kCheckInterval;
+  // A silence is a stall once it exceeds the connection's best round trips by this many intervals.
+  static constexpr int kStallCheckCount = 3;
   // The score rises this many times faster than it falls, so it grows if stalls take over a quarter
   // of the time. The shard is stalling from when the score reaches its maximum until it is zero.
   static constexpr int kStallScoreFactor = 3;
@@ -61,13 +63,14 @@ class FailureDetector {
 
   void update_slowness(Duration elapsed) {
     if (has_timed_out()) return;  // One outage, however long, is a single stall.
-    const bool is_stalled = silence_ >= kStallSilence + 2 * round_trip_min_;
+    const bool is_stalled = silence_ >= kStallCheckCount * check_interval_ + 2 * round_trip_min_;
     stall_score_ = std::clamp(stall_score_ + (is_stalled ? kStallScoreFactor * elapsed : -elapsed),
                               Duration::zero(), kStallScoreMax);
     is_stalling_ = is_stalling_ ? has_recent_stalls() : stall_score_ == kStallScoreMax;
   }
 
   Duration ping_timeout_;
+  Duration check_interval_;
   Duration round_trip_{};
   Duration round_trip_min_{};
   Duration stall_score_{};

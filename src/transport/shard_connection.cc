@@ -129,7 +129,7 @@ void ShardConnection::start_checks() {
   if (check_timer_.is_linked()) return;
   TimerQueue& timers = pool_.get_timers();
   detector_.restart(timers.get_time());
-  timers.schedule(check_timer_, timers.get_time() + FailureDetector::kCheckInterval);
+  timers.schedule(check_timer_, timers.get_time() + detector_.get_check_interval());
 }
 
 void ShardConnection::check_liveness() {
@@ -141,7 +141,7 @@ void ShardConnection::check_liveness() {
   TimerQueue& timers = pool_.get_timers();
   if (detector_.check(timers.get_time()) && is_established_ && !ping_time_) send_ping();
   if (detector_.get_silence() >= kDisconnectSilence) return disconnect();
-  timers.schedule(check_timer_, timers.get_time() + FailureDetector::kCheckInterval);
+  timers.schedule(check_timer_, timers.get_time() + detector_.get_check_interval());
   if (detector_.has_timed_out()) set_health(Health::kSilent);
 }
 

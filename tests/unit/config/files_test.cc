@@ -52,17 +52,20 @@ TEST_F(FilesTest, ClientConfigResolvesPathsAgainstItsDirectory) {
   const ClientConfig config = load_client_config(write_file("client.toml", R"(
     controllers = ["http://a.example:7400/", "https://[::1]:7400"]
     token_file = "token"
+    ping_timeout = "250ms"
     agent_socket = "agent.sock")"));
   EXPECT_THAT(config.controller_urls, ElementsAre("http://a.example:7400", "https://[::1]:7400"));
   EXPECT_EQ(config.token, "secret");
+  EXPECT_EQ(config.ping_timeout, 250ms);
   EXPECT_EQ(config.agent_socket, directory / "agent.sock");
 }
 
 TEST_F(FilesTest, InvalidClientConfigIsRejected) {
-  for (const char* text :
-       {"token = 'a'\ncontrollers = []", "token = 'a'\ncontrollers = 'a:1'",
-        "controllers = 'http://a:1'", "token = 'a b'\ncontrollers = 'http://a:1'",
-        "token = 'a'\ntoken_file = 'b'\ncontrollers = 'http://a:1'"}) {
+  for (const char* text : {"token = 'a'\ncontrollers = []",
+                           "token = 'a'\ncontrollers = 'http://a:1'\nping_timeout = '3s'",
+                           "token = 'a'\ncontrollers = 'a:1'", "controllers = 'http://a:1'",
+                           "token = 'a b'\ncontrollers = 'http://a:1'",
+                           "token = 'a'\ntoken_file = 'b'\ncontrollers = 'http://a:1'"}) {
     EXPECT_THROW(load_client_config(write_file("client.toml", text)), Error) << text;
   }
 }

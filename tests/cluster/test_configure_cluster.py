@@ -1,0 +1,73 @@
+"""scripts/configure-cluster, with a loopback address for each machine."""
+
+import json
+import random
+import signal
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from checked_disk import BLOCK_BYTES, CheckedDisk
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_command, run_keel, wait_until
+
+SCRIPT = Path(__file__).parents[2] / "scripts/configure-cluster"
+
+SETTINGS = """
+etcd = {{ data-dir = "etcd" }}
+controller = {{ space_overcommit = inf }}
+node = {{ capacity_iops = 10000, shard = [{{ path = "0.store" }}, {{ path = "1.store" }}] }}
+agent = {{ state_directory = "state", socket_directory = "{}" }}
+client = {{ ping_timeout = "1500ms" }}
+"""
+
+
+def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack):
+    # The ports are fixed, so concurrent runs differ in their addresses.
+    prefix = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    lines = [f"control {prefix}.1", "", f"compute {prefix}.1  # The same machine."]
+    lines += [f"storage\t{prefix}.{host} rack-{host}" for host in (2, 3, 4)]
+    (tmp_path / "machines").write_text("\ufeff" + "\r\n".join(lines))
+    socket_directory = exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
+    (tmp_path / "settings").write_text(SETTINGS.format(socket_directory))
+    tokens = set()
+    for _ in range(2):
+        run_command(SCRIPT, "machines", ".", "--settings=settings", cwd=tmp_path)
+        tokens |= {path.read_text() for path in tmp_path.glob("*/token")}
+    assert len(tokens) == 1
+
+    start_process("etcd", "--config-file=etcd.yaml", cwd=tmp_path / f"{prefix}.1")
+    processes = {path.parent.name: start_process(KEEL_BINARY, role, "run", "--config", path)
+                 for role in ("controller", "node", "agent")
+                 for path in tmp_path.glob(f"*/{role}.toml")}
+
+    def run_client(*arguments):
+        return run_keel(*arguments, config_path=tmp_path / f"{prefix}.1/client.toml").stdout
+
+    run_client("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
+    wait_until(lambda: len(json.loads(run_client("node", "list", "--json"))) == 3, "nodes are up")
+    wait_until(Path(socket_directory, "agent.sock").exists, "the agent listens")
+    volume = json.loads(run_client("volume", "create", "data", "--size=1MiB", "--json"))
+    disk = CheckedDisk(run_client("volume", "attach", "data").strip())
+    disk.fill_volume()
+
+    processes[volume["stripes"][0]["members"][0]["node_name"]].send_signal(signal.SIGSTOP)
+    start_time = time.monotonic()
+    disk.write_random_blocks(len(disk.expected_data) // BLOCK_BYTES)
+    assert time.monotonic() - start_time > 1.4, "the failover came before ping_timeout"
+    disk.verify_volume()
+
+
+@pytest.mark.parametrize("text, message", [
+    ("control host.example", "machines:1: expected a numeric address"),
+    ("\nworker 192.0.2.1", "machines:2: expected `control ADDRESS`"),
+    ("storage 192.0.2.1\nstorage 192.0.2.1", "machines:2: 192.0.2.1 is listed twice"),
+    ("control 192.0.2.1\nstorage 192.0.2.2 a\nstorage 192.0.2.3 a\nstorage 192.0.2.4 b",
+     "at least 3 failure domains"),
+])
+def test_invalid_address_list_is_rejected(tmp_path, text, message):
+    (tmp_path / "machines").write_text(text)
+    result = run_command(SCRIPT, "machines", "output", cwd=tmp_path, expected_exit_code=1)
+    assert message in result.stderr
+    assert not (tmp_path / "output").exists()
