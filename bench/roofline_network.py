@@ -2,6 +2,7 @@
 
 import argparse
 import dataclasses
+import statistics
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
@@ -53,11 +54,16 @@ def measure_peak(arguments: argparse.Namespace) -> Iterator[Figure]:
 def measure_latency(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(name, share, 1) for name, share in OPERATIONS.items()]
     plan = keel_runner.plan_native_cpus(arguments.cpus, NODE_COUNT, 1)
-    probe = roofline_limits.get_probe_report(arguments)
+    # A round trip is half again as long between CPUs that share no cache.
+    cpu_pairs = [(client, server) for client in plan.workers
+                 for server in plan.cluster[-NODE_COUNT:]]
+    probes = ([roofline_limits.run_probe(*pair) for pair in cpu_pairs]
+              or [roofline_limits.get_probe_report(arguments)])
     for name, result in keel_runner.run_native_loads(arguments, plan, loads).items():
+        round_trip_us = statistics.mean(probe[name]["single"]["round_trip_us"] for probe in probes)
         yield Figure("latency", f"{name}: p50, us", result.p50_us)
         yield Figure("latency", f"{name}: p50 / bare TCP round trip",
-                     result.p50_us / probe[name]["single"]["round_trip_us"], maximum=2)
+                     result.p50_us / round_trip_us, maximum=2)
     for peer, name, result in run_peers(arguments, plan, loads):
         yield Figure("latency", f"{name}: p50 of {peer}, us", result.p50_us)
 
@@ -88,10 +94,11 @@ def measure_scaling(arguments: argparse.Namespace) -> Iterator[Figure]:
                          iops[core_count] / core_count / iops[1], minimum=0.9)
 
 
-def plan_nbd_cpus(cpus: list[int]) -> tuple[CpuPlan, CpuPlan]:
-    """Returns Keel's plan and the peers', which also get the agent's core for storage."""
-    plan = harness.plan_cpus(cpus, SMALL_NODE_COUNT, CLIENT_COUNT)
-    return plan, dataclasses.replace(plan, node_count=plan.node_count + 1, agent_core_count=0)
+def plan_nbd_cpus(cpus: list[int], agent_core_count: int = 1) -> tuple[CpuPlan, CpuPlan]:
+    """Returns Keel's plan and the peers', which also get the agent's cores for storage."""
+    plan = harness.plan_cpus(cpus, SMALL_NODE_COUNT, CLIENT_COUNT, agent_core_count)
+    return plan, dataclasses.replace(plan, node_count=plan.node_count + agent_core_count,
+                                     agent_core_count=0)
 
 
 def measure_nbd(arguments: argparse.Namespace) -> Iterator[Figure]:
@@ -112,6 +119,17 @@ def measure_nbd(arguments: argparse.Namespace) -> Iterator[Figure]:
             yield Figure("nbd", f"{name}: Keel / {peer}", keel[name].iops / result.iops, minimum=1)
 
 
+def measure_exports(arguments: argparse.Namespace) -> Iterator[Figure]:
+    """Each job has a volume, and so an agent core, of its own."""
+    loads = [Load(name, share, 64, CLIENT_COUNT) for name, share in OPERATIONS.items()]
+    plan, peer_plan = plan_nbd_cpus(arguments.cpus, CLIENT_COUNT)
+    keel = keel_runner.run_fio_loads(arguments, plan, loads, CLIENT_COUNT)
+    yield from (Figure("exports", f"{name}: IOPS", result.iops) for name, result in keel.items())
+    for peer, name, result in run_peers(arguments, peer_plan, loads, CLIENT_COUNT):
+        yield Figure("exports", f"{name}: IOPS of {peer}", result.iops)
+        yield Figure("exports", f"{name}: Keel / {peer}", keel[name].iops / result.iops, minimum=1)
+
+
 def measure_sizes(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(f"{name}-{size}", share, 64, 1, size)
              for size in (512, 4 << 10, 16 << 10, 64 << 10) for name, share in OPERATIONS.items()]
@@ -128,4 +146,4 @@ def measure_sizes(arguments: argparse.Namespace) -> Iterator[Figure]:
 CASES: dict[str, Callable[[argparse.Namespace], Iterable[Figure]]] = {
     "limits": roofline_limits.measure_limits, "peak": measure_peak, "latency": measure_latency,
     "volume": measure_volume, "scaling": measure_scaling, "nbd": measure_nbd,
-    "sizes": measure_sizes}
+    "exports": measure_exports, "sizes": measure_sizes}
