@@ -50,6 +50,14 @@ stalled for 260 s, which exceeded every timeout; the table counts what came befo
 at fault: libnbd 1.14 never frees an `nbd.Buffer`. They leaked 4 KB a request, which is roughly 70 of
 the 125 GB. With a `bytearray` they do not grow.
 
+The runs after that fix shared an 8-CPU machine with each other and with the simulator. Each reached its
+end, read everything back without each node in turn, and had no violation:
+
+| Seed | Commit | Cluster | Minutes | Faults | Acknowledged writes | Reads | Unknown outcomes | Fenced writes | Longest request |
+|---|---|---|---|---|---|---|---|---|---|
+| 11 | 43bc477 | `file`, 5 nodes | 61 | 2,004 | 1,763,483 | 1,713,644 | 7,714 | 345,113 | 9.1 s |
+| 12 | 43bc477 | `ram`, 5 nodes of 2 shards | 61 | 1,780 | 1,860,666 | 1,792,421 | 5,623 | 348,807 | 10.8 s |
+
 ## Can it fail?
 
 Five deliberate bugs, each with seed 1 on `ram` for at most 300 s:
@@ -80,6 +88,12 @@ write.
 were 13, one every 8 s in the end, each with a stall of 52 to 67 ms: outside the pair the device gets no
 reads, so the report expired. A longer report would keep stripes degraded after every hiccup of a good
 disk. Now a slow shard reads one block every 50 ms, and the same 50 s had one stall.
+
+**A throttled node stayed in the pair.** Stopped for 35 of every 45 ms, it never missed the ping timeout.
+The holder now scores the time in silences beyond 15 ms. Scoring slow pings instead was rejected on
+paper: on a saturated client link, pings wait behind data on the pair's connections and not on the
+witness's, so the pair would flap. Treating slow media as the same mild state was built first, and was
+wrong: a hung device reports just that, and must be left even for a member that needs a sync.
 
 **The scrubber could not be observed.** Its first pass started after an hour, with no setting.
 

@@ -13,7 +13,6 @@ struct Endpoint {
   std::uint16_t port = 0;
 
   bool is_ipv4() const;
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison with 0.
   auto operator<=>(const Endpoint&) const = default;
 };
 

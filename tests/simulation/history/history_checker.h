@@ -17,7 +17,6 @@ struct RequestOrder {
   LeaseEpoch lease_epoch{};
   std::uint64_t request_number = 0;
 
-  // NOLINTNEXTLINE(modernize-use-nullptr): it takes the implicit `!= 0` for a pointer.
   auto operator<=>(const RequestOrder&) const = default;
 };
 
