@@ -1,0 +1,2 @@
+keel_add_library(fleet_model keel_controller_logic)
+target_include_directories(keel_fleet_model PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,1 @@
+keel_add_test(fleet keel_fleet_model)
