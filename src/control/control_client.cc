@@ -42,8 +42,12 @@ class ControlClient::Transport {
  public:
   explicit Transport(ControlClientOptions options)
       : retry_timeout_(options.retry_timeout),
-        http_({std::move(options.controller_urls), std::move(options.token),
-               std::move(options.ca_file), options.attempt_timeout}) {}
+        http_({std::move(options.controller_urls),
+               std::move(options.token),
+               std::move(options.ca_file),
+               options.attempt_timeout,
+               {{kCallerHeader, std::move(options.caller)}},
+               kTiersPath}) {}
 
   // Returns the body of the first successful response.
   std::string send_with_retries(const HttpRequest& request) {
@@ -54,6 +58,12 @@ class ControlClient::Transport {
         HttpResponse response = http_.send_request(request);
         if (response.status == 200) return std::move(response.body);
         const Error error = decode_error(response);
+        if (error.get_code() == StatusCode::kBusy) {
+          const Duration delay =
+              decode_json<ErrorBody>(response.body).retry_delay_ms.value_or(0) * 1ms;
+          if (wait_before_retry(delay + backoff, deadline, delay)) continue;
+          throw Error(StatusCode::kUnavailable, error.what());
+        }
         if (error.get_code() != StatusCode::kUnavailable) throw Error(error);
         failures.push_back(fmt::format("{}: {}", response.url, error.what()));
       }
@@ -107,8 +117,9 @@ class ControlClient::Transport {
 
  private:
   // Returns false if the call must fail instead.
-  bool wait_before_retry(Duration backoff, TimePoint deadline) {
-    const Duration delay{absl::Uniform<Duration::rep>(absl::BitGen{}, 0, backoff.count())};
+  bool wait_before_retry(Duration backoff, TimePoint deadline, Duration delay_min = {}) {
+    const Duration delay{
+        absl::Uniform<Duration::rep>(absl::BitGen{}, delay_min.count(), backoff.count())};
     return BootClock::now() + delay < deadline &&
            !cancellation_.WaitForNotificationWithTimeout(absl::FromChrono(delay));
   }

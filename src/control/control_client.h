@@ -25,6 +25,8 @@ struct ControlClientOptions {
   // No further attempt starts this long after the call began. Zero tries each controller once.
   Duration retry_timeout = 10s;
   std::filesystem::path ca_file;  // Verifies https controllers. Empty for the system's authorities.
+  std::string
+      caller;  // Shares an overloaded controller with others. Empty for this host's address.
 };
 
 // The blocking client of the controllers' HTTP API. Any number of threads may call it at once. It

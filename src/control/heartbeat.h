@@ -43,18 +43,12 @@ struct Heartbeat {
   std::vector<Endpoint> quarantined_endpoints;
 };
 
-// All members of one store at one revision: the arguments of Shard::reconcile_members.
-struct MemberList {
-  Revision revision{};
-  std::vector<store::MemberRecord> records;
-};
-
 struct StoreDirective {
   StoreId store_id{};
   // The store must not serve. The node quarantines it. Nothing of this heartbeat was recorded.
   bool is_refused = false;
   std::string refusal_reason;
-  std::optional<MemberList> members;  // Absent if unchanged since reconciled_revision.
+  std::optional<node::MemberList> members;  // Absent if unchanged since reconciled_revision.
   node::RecoveryBudget recovery_budget;
   std::uint64_t witness_space_bytes = 0;  // For Shard::set_witness_space.
 };

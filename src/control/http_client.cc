@@ -5,12 +5,15 @@
 
 #include <csignal>
 #include <regex>
+#include <utility>
 
 #include "keel/status.h"
 
 namespace keel::control {
 namespace {
 
+// Servers that are slower than the last are tried in turn with the request itself.
+constexpr std::array<Duration, 2> kProbeTimeouts{30ms, 250ms};
 constexpr std::size_t kIdleConnectionCountMax = 64;
 
 // httplib sends without MSG_NOSIGNAL, and a library must not change its process's signal handlers.
@@ -44,6 +47,12 @@ std::string describe_failure(httplib::Error error) {
     default:
       return fmt::format("HTTP error {}", httplib::to_string(error));
   }
+}
+
+void set_timeouts(httplib::Client& connection, Duration timeout) {
+  connection.set_connection_timeout(timeout);
+  connection.set_read_timeout(timeout);
+  connection.set_write_timeout(timeout);
 }
 
 void exchange_messages(httplib::Client& connection, const HttpRequest& request,
@@ -92,6 +101,17 @@ HttpResponse HttpClient::send_request(const HttpRequest& request,
                                       std::optional<std::size_t> chosen_index) {
   const SigpipeBlocker sigpipe_blocker;
   std::unique_lock lock(mutex_);
+  if (!chosen_index && !has_answered_ && !is_cancelled_ && !options_.probe_path.empty() &&
+      get_server_count() > 1) {
+    std::size_t live_index = server_index_;
+    lock.unlock();
+    std::unique_ptr<httplib::Client> connection = find_live_server(live_index);
+    lock.lock();
+    if (connection && !std::exchange(has_answered_, true)) {
+      server_index_ = live_index;
+      idle_connections_.push_back(std::move(connection));
+    }
+  }
   const std::size_t server_index = chosen_index.value_or(server_index_);
   HttpResponse response{.url = options_.urls[server_index], .body = "the request was cancelled"};
   if (is_cancelled_) return response;
@@ -107,7 +127,8 @@ HttpResponse HttpClient::send_request(const HttpRequest& request,
 
   active_connections_.erase(connection.get());
   if (server_index != server_index_) return response;
-  if (response.is_server_failure()) {
+  has_answered_ = !response.is_server_failure();
+  if (!has_answered_) {
     server_index_ = (server_index + 1) % get_server_count();
     idle_connections_.clear();
   } else if (idle_connections_.size() < kIdleConnectionCountMax) {
@@ -126,12 +147,26 @@ std::unique_ptr<httplib::Client> HttpClient::create_connection(std::size_t serve
   auto connection = std::make_unique<httplib::Client>(options_.urls[server_index]);
   connection->set_keep_alive(true);
   connection->set_tcp_nodelay(true);
-  connection->set_connection_timeout(options_.timeout);
-  connection->set_read_timeout(options_.timeout);
-  connection->set_write_timeout(options_.timeout);
+  connection->set_default_headers({options_.headers.begin(), options_.headers.end()});
+  set_timeouts(*connection, options_.timeout);
   if (!options_.bearer_token.empty()) connection->set_bearer_token_auth(options_.bearer_token);
   if (!options_.ca_file.empty()) connection->set_ca_cert_path(options_.ca_file);
   return connection;
+}
+
+std::unique_ptr<httplib::Client> HttpClient::find_live_server(std::size_t& server_index) const {
+  for (const Duration timeout : kProbeTimeouts) {
+    for (std::size_t count = 0; count < get_server_count(); ++count) {
+      std::unique_ptr<httplib::Client> connection = create_connection(server_index);
+      set_timeouts(*connection, timeout);
+      if (connection->Get(options_.probe_path)) {
+        set_timeouts(*connection, options_.timeout);
+        return connection;
+      }
+      server_index = (server_index + 1) % get_server_count();
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace keel::control

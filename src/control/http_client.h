@@ -23,6 +23,10 @@ struct HttpClientOptions {
   std::string bearer_token;
   std::filesystem::path ca_file;
   Duration timeout{};  // For connecting, and for each read and write.
+  std::multimap<std::string, std::string> headers;
+  // If set, a server that has not answered yet is first asked for this path with a short timeout,
+  // so that a silent one costs much less than `timeout` and never receives the request.
+  std::string probe_path;
 };
 
 struct HttpRequest {
@@ -61,11 +65,16 @@ class HttpClient {
  private:
   std::unique_ptr<httplib::Client> create_connection(std::size_t server_index) const;
 
+  // Returns a connection to the first server from `server_index` on that answers a probe, and sets
+  // `server_index` to it. Returns null if none does.
+  std::unique_ptr<httplib::Client> find_live_server(std::size_t& server_index) const;
+
   const HttpClientOptions options_;
 
   std::mutex mutex_;
   bool is_cancelled_ = false;
   std::size_t server_index_ = 0;
+  bool has_answered_ = false;  // That server has, since it was chosen.
   std::vector<std::unique_ptr<httplib::Client>> idle_connections_;  // All to server_index_.
   std::set<httplib::Client*> active_connections_;
 };

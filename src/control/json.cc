@@ -57,7 +57,7 @@ KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
 KEEL_JSON_FIELDS(qos::LeaseRestriction, volume_id, lease_epoch, restriction);
 KEEL_JSON_FIELDS(qos::UsageReport, start_time_us, leases);
 KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
-KEEL_JSON_FIELDS(MemberList, revision, records);
+KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
                  witness_space_bytes);
@@ -74,7 +74,7 @@ KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_cou
 KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
                  limit_min_bytes_per_second);
 KEEL_JSON_FIELDS(NodeSelector, name);
-KEEL_JSON_FIELDS(ErrorBody, code, message);
+KEEL_JSON_FIELDS(ErrorBody, code, message, retry_delay_ms);
 
 template <>
 inline constexpr bool kRejectsUnknownKeys<UpdateVolumeRequest> = true;

@@ -90,7 +90,11 @@ concept Array = std::same_as<T, std::array<typename T::value_type, std::tuple_si
 template <typename T>
 concept ByteArray = Array<T> && std::same_as<typename T::value_type, std::uint8_t>;
 
-template <typename T>
+// A struct is an object, or an array of its fields in the order of KEEL_JSON_FIELDS, which is less
+// than half as long.
+enum class Layout : std::uint8_t { kNamed, kPositional };
+
+template <Layout kLayout = Layout::kNamed, typename T>
 Json write_value(const T& value) {
   if constexpr (std::is_integral_v<T> || std::same_as<T, std::string>) {
     return value;
@@ -106,7 +110,15 @@ Json write_value(const T& value) {
     return absl::BytesToHexString({reinterpret_cast<const char*>(value.data()), value.size()});
   } else if constexpr (Vector<T> || Array<T>) {
     Json array = Json::array();
-    for (const auto& element : value) array.push_back(write_value(element));
+    for (const auto& element : value) array.push_back(write_value<kLayout>(element));
+    return array;
+  } else if constexpr (Optional<T>) {
+    return value ? write_value<kLayout>(*value) : Json{};
+  } else if constexpr (kLayout == Layout::kPositional) {
+    Json array = Json::array();
+    JsonFields<T>::visit(value, [&](const char*, const auto& field) {
+      array.push_back(write_value<kLayout>(field));
+    });
     return array;
   } else {
     Json object = Json::object();
@@ -121,16 +133,16 @@ Json write_value(const T& value) {
   }
 }
 
-template <typename T>
+template <Layout kLayout = Layout::kNamed, typename T>
 void read_value(const Json& json, const JsonPath& path, T& value);
 
-template <typename T>
+template <Layout kLayout, typename T>
 void read_elements(const Json& json, const JsonPath& path, T& value) {
   if (!json.is_array()) path.reject_value("an array");
   if constexpr (Vector<T>) value.resize(json.size());
   if (json.size() != value.size()) path.reject_value(fmt::format("{} elements", value.size()));
   for (std::size_t index = 0; index < value.size(); ++index)
-    read_value(json[index], {&path, "[]"}, value[index]);
+    read_value<kLayout>(json[index], {&path, "[]"}, value[index]);
 }
 
 template <typename T>
@@ -151,6 +163,17 @@ void read_fields(const Json& json, const JsonPath& path, T& value) {
 }
 
 template <typename T>
+void read_positional_fields(const Json& json, const JsonPath& path, T& value) {
+  if (!json.is_array()) path.reject_value("an array");
+  auto element = json.begin();
+  JsonFields<T>::visit(value, [&](const char* key, auto& field) {
+    if (element == json.end()) path.reject_value(fmt::format("an element for {}", key));
+    read_value<Layout::kPositional>(*element++, {&path, key}, field);
+  });
+  if (element != json.end()) path.reject_value(fmt::format("{} elements", element - json.begin()));
+}
+
+template <Layout kLayout, typename T>
 void read_value(const Json& json, const JsonPath& path, T& value) {
   if constexpr (std::same_as<T, bool>) {
     if (!json.is_boolean()) path.reject_value("true or false");
@@ -172,11 +195,13 @@ void read_value(const Json& json, const JsonPath& path, T& value) {
   } else if constexpr (std::same_as<T, Endpoint>) {
     value = read_endpoint(json, path);
   } else if constexpr (Optional<T>) {
-    if (!json.is_null()) read_value(json, path, value.emplace());
+    if (!json.is_null()) read_value<kLayout>(json, path, value.emplace());
   } else if constexpr (ByteArray<T>) {
     std::memcpy(value.data(), read_hexadecimal(json, path, value.size()).data(), value.size());
   } else if constexpr (Vector<T> || Array<T>) {
-    read_elements(json, path, value);
+    read_elements<kLayout>(json, path, value);
+  } else if constexpr (kLayout == Layout::kPositional) {
+    read_positional_fields(json, path, value);
   } else {
     read_fields(json, path, value);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,9 @@ inline constexpr char kRemovePath[] = "/v1/nodes/remove";
 inline constexpr char kRecoveryPath[] = "/v1/recovery";
 inline constexpr char kStatusPath[] = "/v1/status";
 
+// Names the tenant or host that a request is for. The default is the address that it came from.
+inline constexpr char kCallerHeader[] = "Keel-Caller";
+
 // The body of a request that changes a node's state.
 struct NodeSelector {
   std::string name;
@@ -37,6 +41,7 @@ struct NodeSelector {
 struct ErrorBody {
   std::string code;  // to_string(StatusCode)
   std::string message;
+  std::optional<std::uint32_t> retry_delay_ms;  // With the code "busy".
 };
 
 }  // namespace keel::control

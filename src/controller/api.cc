@@ -19,7 +19,10 @@ namespace {
 
 using control::decode_json;
 
-constexpr Duration kCreationWaitMax = 1s;
+// Route::cost of a request that takes milliseconds of CPU time,
+constexpr unsigned kListingCost = 32;
+// and of those that nodes and holders pace themselves, whose loss would start repairs.
+constexpr unsigned kExemptCost = 0;
 constexpr char kEmptyObject[] = "{}";
 
 std::string get_parameter(const ApiRequest& request, const std::string& name,
@@ -49,20 +52,22 @@ std::vector<Route> Api::get_routes() {
   using enum control::NodeState;
   using namespace control;
   return {
-      {kGet, kTiersPath, [this](const ApiRequest&) { return encode_json(policy_.tiers); }},
+      {kGet, kTiersPath, [this](const ApiRequest&) { return encode_json(policy_.tiers); },
+       kExemptCost},
       {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this)},
-      {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this)},
+      {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this), kListingCost},
       {kGet, kVolumePath, std::bind_front(&Api::show_volume, this)},
       {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this)},
       {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this)},
       {kGet, kVolumeActivityPath, std::bind_front(&Api::show_volume_activity, this)},
-      {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this)},
+      {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this), kListingCost},
       {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this)},
-      {kPost, kReportPath, std::bind_front(&Api::report_leases, this)},
+      {kPost, kReportPath, std::bind_front(&Api::report_leases, this), kExemptCost},
       {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this)},
-      {kGet, kNodesPath, [this](const ApiRequest&) { return execute_request({}, list_nodes); }},
-      {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this)},
-      {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this)},
+      {kGet, kNodesPath, [this](const ApiRequest&) { return execute_request({}, list_nodes); },
+       kListingCost},
+      {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this), kExemptCost},
+      {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this), kExemptCost},
       {kPost, kDrainPath, std::bind_front(&Api::change_node_state, this, kDraining)},
       {kPost, kActivatePath, std::bind_front(&Api::change_node_state, this, kActive)},
       {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
@@ -70,19 +75,27 @@ std::vector<Route> Api::get_routes() {
        [this](const ApiRequest&) { return execute_request({}, get_recovery_settings); }},
       {kPost, kRecoveryPath, std::bind_front(&Api::update_recovery_settings, this)},
       {kGet, kStatusPath,
-       [this](const ApiRequest&) { return execute_request({}, get_cluster_status); }},
+       [this](const ApiRequest&) { return execute_request({}, get_cluster_status); },
+       kListingCost / 4},
   };
 }
 
 std::string Api::create_volume(const ApiRequest& request) {
-  const auto creation = decode_identified_request<control::CreateVolumeRequest>(request);
-  // GCC 12's ThreadSanitizer does not see a lock that is taken with a steady_clock deadline.
-  const std::unique_lock lock(creation_mutex_, std::chrono::system_clock::now() + kCreationWaitMax);
-  if (!lock) throw Error(StatusCode::kUnavailable, "too many volumes are being created at once");
-  return execute_request([&](const Context& context) { return plan_create(context, creation); },
-                         [&](const Context& context) {
-                           return describe_volume(context, context.state.get_volume(creation.name));
-                         });
+  Creation creation{decode_identified_request<control::CreateVolumeRequest>(request)};
+  creations_.submit_input({&creation});
+  if (creation.refusal) throw Error(*creation.refusal);
+  return control::encode_json(creation.volume);
+}
+
+void Api::run_creations(const std::vector<Creation*>& creations) {
+  database_.execute_request(
+      [&](const Context& context) { return plan_creations(context, creations); }, {});
+}
+
+bool Api::try_merge_creations(std::vector<Creation*>& batch, std::vector<Creation*>& creations) {
+  if (batch.size() + creations.size() > kTransactionVolumeCountMax) return false;
+  batch.insert(batch.end(), creations.begin(), creations.end());
+  return true;
 }
 
 std::string Api::update_volume(const ApiRequest& request) {

@@ -6,6 +6,7 @@
 #include "controller/database.h"
 #include "controller/http_server.h"
 #include "controller/logic/activity_table.h"
+#include "controller/logic/volumes.h"
 #include "qos/usage_auditor.h"
 
 namespace keel::controller {
@@ -20,6 +21,8 @@ class Api {
 
  private:
   std::string create_volume(const ApiRequest& request);
+  void run_creations(const std::vector<Creation*>& creations);
+  static bool try_merge_creations(std::vector<Creation*>& batch, std::vector<Creation*>& creations);
   std::string update_volume(const ApiRequest& request);
   std::string show_volume(const ApiRequest& request);
   std::string list_volume_page(const ApiRequest& request);
@@ -43,8 +46,10 @@ class Api {
   ActivityTable activity_;
   std::mutex auditor_mutex_;
   qos::UsageAuditor auditor_{log_confinement};
-  // Concurrent creations conflict on the admission record, so those of one controller take turns.
-  std::timed_mutex creation_mutex_;
+  // Concurrent creations conflict on the admission record, so those of one controller share a
+  // transaction.
+  Batcher<std::vector<Creation*>, void> creations_{std::bind_front(&Api::run_creations, this),
+                                                   try_merge_creations};
 };
 
 }  // namespace keel::controller

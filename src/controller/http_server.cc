@@ -1,11 +1,13 @@
 #include "controller/http_server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <httplib.h>
 #include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
 #include "control/json.h"
 #include "control/protocol.h"
+#include "controller/caller_limiter.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -14,9 +16,9 @@ namespace {
 // httplib occupies a thread with each open connection. Above kKeepAliveCountMax connections,
 // responses ask their clients to close, so that thousands of nodes and hosts share the threads.
 // Above kConnectionCountMax, new connections wait in the kernel's backlog.
-constexpr std::size_t kThreadCount = 128;
-constexpr std::size_t kKeepAliveCountMax = 64;
-constexpr std::size_t kConnectionCountMax = 512;
+constexpr std::size_t kThreadCount = 512;
+constexpr std::size_t kKeepAliveCountMax = 256;
+constexpr std::size_t kConnectionCountMax = 768;
 constexpr time_t kKeepAliveSeconds = 2;
 constexpr std::size_t kBodyBytesMax = std::size_t{32} << 20;
 
@@ -53,6 +55,8 @@ int get_http_status(StatusCode code) {
       return 409;
     case StatusCode::kInsufficientCapacity:
       return 422;
+    case StatusCode::kBusy:
+      return 429;
     case StatusCode::kUnavailable:
       return 503;
     default:
@@ -60,11 +64,12 @@ int get_http_status(StatusCode code) {
   }
 }
 
-void set_error(httplib::Response& response, StatusCode code, const std::string& message) {
+void set_error(httplib::Response& response, StatusCode code, const std::string& message,
+               std::optional<std::uint32_t> retry_delay_ms = {}) {
   response.status = get_http_status(code);
-  response.set_content(
-      control::encode_json(control::ErrorBody{std::string{to_string(code)}, message}),
-      "application/json");
+  response.set_content(control::encode_json(control::ErrorBody{std::string{to_string(code)},
+                                                               message, retry_delay_ms}),
+                       "application/json");
 }
 
 void run_route(const Route& route, const httplib::Request& request, httplib::Response& response) {
@@ -76,6 +81,24 @@ void run_route(const Route& route, const httplib::Request& request, httplib::Res
     spdlog::error("{} failed: {}", route.path, error.what());
     set_error(response, StatusCode::kInternal, error.what());
   }
+}
+
+void run_limited_route(CallerLimiter& limiter, const Route& route, const httplib::Request& request,
+                       httplib::Response& response) {
+  std::string caller = request.get_header_value(control::kCallerHeader);
+  if (caller.empty()) caller = request.remote_addr;
+  if (const std::optional<Duration> delay =
+          limiter.start_request(caller, route.cost, BootClock::now())) {
+    response.set_header("Retry-After",
+                        std::to_string(std::chrono::ceil<std::chrono::seconds>(*delay).count()));
+    return set_error(
+        response, StatusCode::kBusy,
+        fmt::format("caller \"{:.255}\" has too many requests in progress; retry after {} ms",
+                    caller, *delay / 1ms),
+        *delay / 1ms);
+  }
+  const absl::Cleanup finish = [&] { limiter.finish_request(caller, route.cost); };
+  run_route(route, request, response);
 }
 
 // Gives a body to the errors that httplib itself detects.
@@ -122,8 +145,10 @@ class HttpServer::Listener : private httplib::Server {
     set_payload_max_length(kBodyBytesMax);
     set_error_handler(Handler{describe_http_error});
     set_post_routing_handler([this](const httplib::Request&, httplib::Response& response) {
-      // A request that was refused early has left its body in the socket.
-      if (connection_count_ > kKeepAliveCountMax || response.status == 401)
+      // A request that was refused early has left its body in the socket, and a busy caller would
+      // keep its thread while it waits.
+      if (connection_count_ > kKeepAliveCountMax || response.status == 401 ||
+          response.status == 429)
         response.set_header("Connection", "close");
     });
     // The default is SO_REUSEPORT, which would let a second controller share the port.
@@ -145,7 +170,9 @@ class HttpServer::Listener : private httplib::Server {
   }
 
   void add_route(const Route& route) {
-    const Handler handler = std::bind_front(run_route, route);
+    const Handler handler =
+        route.cost == 0 ? Handler{std::bind_front(run_route, route)}
+                        : Handler{std::bind_front(run_limited_route, std::ref(limiter_), route)};
     if (route.method == Route::Method::kGet) Get(route.path, handler);
     if (route.method == Route::Method::kPost) Post(route.path, handler);
     if (route.method == Route::Method::kDelete) Delete(route.path, handler);
@@ -165,6 +192,7 @@ class HttpServer::Listener : private httplib::Server {
     ::listen(svr_sock_, SOMAXCONN);  // httplib's backlog of 5 is fixed when it is compiled.
   }
 
+  CallerLimiter limiter_;
   std::atomic<std::size_t> connection_count_{0};
   std::jthread thread_;
 };

@@ -6,22 +6,6 @@
 #include "control/json_fields.h"
 #include "keel/status.h"
 
-namespace keel::controller {
-namespace {
-
-// A controller that rewrites a record drops the fields that it does not know, so adding a field
-// that must not be lost needs a new version.
-constexpr std::uint32_t kFormatVersion = 1;
-
-template <typename T>
-struct Envelope {
-  std::uint32_t format_version = 0;
-  T record;
-};
-
-}  // namespace
-}  // namespace keel::controller
-
 namespace keel::control {
 
 KEEL_JSON_ENUMERATORS(controller::HolderKind, "none", "client", "repair");
@@ -39,21 +23,20 @@ KEEL_JSON_FIELDS(controller::VolumeRecord, name, volume_id, size_bytes, tier, qo
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores);
+KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
 KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery);
-
-template <typename T>
-struct JsonFields<controller::Envelope<T>> {
-  static void visit(auto& object, auto&& visitor) {
-    visitor("format_version", object.format_version);
-    visitor("record", object.record);
-  }
-};
 
 }  // namespace keel::control
 
 namespace keel::controller {
 namespace {
+
+using control::Json;
+using control::Layout;
+
+// Fields are stored by position, so any change of a record's fields needs a new version.
+constexpr std::uint32_t kFormatVersion = 1;
 
 void require(bool condition, std::string_view reason) {
   if (!condition) throw Error(StatusCode::kInternal, std::string{reason});
@@ -61,10 +44,12 @@ void require(bool condition, std::string_view reason) {
 
 template <typename T>
 T decode_envelope(const std::string& value) {
-  auto envelope = control::decode_json<Envelope<T>>(value);
-  require(envelope.format_version == kFormatVersion,
+  const Json envelope = control::parse_json(value);
+  require(envelope.is_array() && envelope.size() == 2 && envelope[0] == kFormatVersion,
           "its format_version is unknown; upgrade this controller");
-  return std::move(envelope.record);
+  T record;
+  control::read_value<Layout::kPositional>(envelope[1], {}, record);
+  return record;
 }
 
 bool is_valid_stripe(const StripeRecord& stripe) {
@@ -90,6 +75,7 @@ Record decode_value(std::string_view key, const std::string& value) {
     require(key.substr(kNodeKeyPrefix.size()) == node.name, "its name differs from its key");
     return node;
   }
+  if (key.starts_with(kDeletionsKeyPrefix)) return decode_envelope<DeletionsRecord>(value);
   if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
   if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);
   return std::monostate{};  // A key that this version has no use for.
@@ -103,7 +89,8 @@ std::optional<std::string> encode_record(const Record& record) {
         if constexpr (std::same_as<T, std::monostate>) {
           return std::nullopt;
         } else {
-          return control::encode_json(Envelope<T>{kFormatVersion, value});
+          return Json::array({kFormatVersion, control::write_value<Layout::kPositional>(value)})
+              .dump(-1, ' ', false, Json::error_handler_t::replace);
         }
       },
       record);

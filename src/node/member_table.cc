@@ -81,7 +81,8 @@ void MemberTable::create_if_new(MemberId member_id, const wire::Capability& capa
        .known_revision = capability.issued_revision});
 }
 
-void MemberTable::reconcile(Revision revision, std::span<const store::MemberRecord> records) {
+void MemberTable::reconcile(const MemberList& list) {
+  const auto& [revision, records, deleted_member_ids] = list;
   if (revision <= store_.get_reconciled_revision()) return;
   absl::flat_hash_set<MemberId> listed_ids;
   listed_ids.reserve(records.size());
@@ -92,10 +93,15 @@ void MemberTable::reconcile(Revision revision, std::span<const store::MemberReco
   // The revision precedes the deletions in the log. Otherwise a crash between them would let an old
   // capability create a deleted member again, without its promise.
   store_.set_reconciled_revision(revision);
-  for (const store::MemberStore* const member : store_.list_members()) {
-    const store::MemberRecord& record = member->get_record();
-    if (record.known_revision <= revision && !listed_ids.contains(record.member_id)) {
-      delete_member(record.member_id);
+  if (deleted_member_ids) {
+    for (const MemberId member_id : *deleted_member_ids)
+      if (store_.find_member(member_id) != nullptr) delete_member(member_id);
+  } else {
+    for (const store::MemberStore* const member : store_.list_members()) {
+      const store::MemberRecord& record = member->get_record();
+      if (record.known_revision <= revision && !listed_ids.contains(record.member_id)) {
+        delete_member(record.member_id);
+      }
     }
   }
   store_.request_commit();

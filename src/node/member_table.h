@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/hosted_member.h"
+#include "node/member_list.h"
 #include "node/reserved_demand.h"
 #include "wire/capability.h"
 
@@ -27,7 +28,7 @@ class MemberTable {
   // capability's QoS settings. The capability must be verified.
   std::shared_ptr<HostedMember> open_member(MemberId member_id, const wire::Capability& capability);
   // See Shard::reconcile_members.
-  void reconcile(Revision revision, std::span<const store::MemberRecord> records);
+  void reconcile(const MemberList& list);
 
   void set_serving(HostedMember& member, bool is_serving);
 

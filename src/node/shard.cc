@@ -65,9 +65,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
                      context_.dispatcher.get_next_deadline()});
   }
 
-  void reconcile_members(Revision revision, std::span<const store::MemberRecord> records) override {
-    context_.members.reconcile(revision, records);
-  }
+  void reconcile_members(const MemberList& list) override { context_.members.reconcile(list); }
 
   std::vector<qos::LeaseUsage> take_usage() override { return context_.members.take_usage(); }
   void restrict_lease(const qos::LeaseRestriction& lease) override {

@@ -7,6 +7,7 @@
 
 #include "io/network.h"
 #include "io/poller.h"
+#include "node/member_list.h"
 #include "node/reserved_demand.h"
 #include "qos/cost_model.h"
 #include "qos/usage.h"
@@ -53,10 +54,9 @@ struct ShardStatistics {
 // the shard; the shard polls the store.
 class Shard : public io::Poller {
  public:
-  // Makes the store's members those of `revision`: creates the missing ones, and deletes those
-  // that `records` lacks although they are older. Ignores a revision that is already applied.
-  virtual void reconcile_members(Revision revision,
-                                 std::span<const store::MemberRecord> records) = 0;
+  // Makes the store's members those of `list`: creates the missing ones, and deletes those that it
+  // lacks although they are older. Ignores a revision that is already applied.
+  virtual void reconcile_members(const MemberList& list) = 0;
 
   // Returns the usage since the previous call, for a qos::UsageAuditor, of each volume that has
   // enough to report.

@@ -6,10 +6,18 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "base/checksum.h"
 #include "keel/status.h"
 
 namespace keel::controller {
 namespace {
+
+// Several keys keep concurrent deletions from conflicting. Each remembers the latest few.
+std::string get_deletions_key(const std::string& request_id) {
+  constexpr std::uint32_t kKeyCount = 512;
+  return fmt::format("{}{}", kDeletionsKeyPrefix,
+                     compute_checksum(std::as_bytes(std::span{request_id})) % kKeyCount);
+}
 
 void resolve_revision(Revision& field, Revision commit_revision) {
   if (field == kCommitRevision) field = commit_revision;
@@ -61,7 +69,7 @@ void ClusterState::finish_snapshot(Revision revision, TimePoint now) {
   revision_ = revision;
   observation_start_ = now;
   // A snapshot does not tell when a member was last deleted.
-  for (auto& [store_id, store] : stores_) store.members_revision = revision;
+  for (auto& [store_id, store] : stores_) store.member_log.start_at(revision);
 }
 
 Revision ClusterState::get_key_revision(std::string_view key) const {
@@ -89,8 +97,18 @@ Write ClusterState::make_write(NodeRecord node) const {
   return make_write(key, std::move(node));
 }
 
-Write ClusterState::make_deletion(const VolumeRecord& volume) const {
-  return make_write(std::string{kVolumeKeyPrefix} + volume.name, std::monostate{});
+Transaction ClusterState::make_deletion(const VolumeRecord& volume) const {
+  const std::string key = get_deletions_key(volume.create_request_id);
+  DeletionsRecord deletions = deletions_.contains(key) ? deletions_.at(key) : DeletionsRecord{};
+  append_request_id(deletions.create_request_ids, volume.create_request_id);
+  return {make_write(std::string{kVolumeKeyPrefix} + volume.name, std::monostate{}),
+          make_write(key, std::move(deletions))};
+}
+
+bool ClusterState::is_deleted_creation(const std::string& request_id) const {
+  const auto entry = deletions_.find(get_deletions_key(request_id));
+  return entry != deletions_.end() &&
+         std::ranges::count(entry->second.create_request_ids, request_id) > 0;
 }
 
 const VolumeRecord* ClusterState::find_volume(std::string_view name) const {
@@ -161,6 +179,8 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
                  std::get_if<VolumeRecord>(&record), revision);
   } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
     apply_node(*node, revision, now);
+  } else if (const auto* deletions = std::get_if<DeletionsRecord>(&record)) {
+    deletions_[key] = *deletions;
   } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
     leader_ = *leader;
   } else if (const auto* admission = std::get_if<AdmissionRecord>(&record)) {
@@ -227,9 +247,11 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
   if (!is_added) {
     unsettled_volume_ids_.erase(volume.volume_id);
+    repair_volume_ids_.erase(volume.volume_id);
     unconfirmed_volume_ids_.erase(volume.volume_id);
     return;
   }
+  if (volume.lease.holder_kind == HolderKind::kRepair) repair_volume_ids_.insert(volume.volume_id);
   if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
   for (const StripeRecord& stripe : volume.stripes)
     for (const Member& member : stripe.members)
@@ -248,7 +270,7 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   const StripeRecord& stripe = volume.stripes[stripe_index];
   visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
     StoreEntry& store = get_or_create_store(member.store_id);
-    store.members_revision = revision_;
+    store.member_log.record_change(revision_, member.member_id);
     if (is_added) {
       const auto role =
           slot == wire::kWitnessSlot ? store::MemberRole::kWitness : store::MemberRole::kReplica;
@@ -274,7 +296,7 @@ StoreEntry& ClusterState::get_or_create_store(StoreId store_id) {
   const auto [entry, is_new] = stores_.try_emplace(store_id);
   if (is_new) {
     store_ids_.push_back(store_id);
-    entry->second.members_revision = revision_;
+    entry->second.member_log.start_at(revision_);
   }
   return entry->second;
 }

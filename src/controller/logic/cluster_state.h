@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "controller/logic/booking.h"
+#include "controller/logic/member_log.h"
 #include "controller/logic/records.h"
 
 namespace keel::controller {
@@ -30,7 +31,7 @@ struct StoreEntry {
   std::optional<TimePoint> heartbeat_time;
 
   absl::btree_map<MemberId, store::MemberRecord> members;  // Without known_revision.
-  Revision members_revision{};                             // `members` has not changed since.
+  MemberLog member_log;
   Booking booking;
   std::uint32_t arriving_member_count = 0;  // It is their destination, and has no candidate yet.
   // Replicas that are being copied to and from the store.
@@ -92,7 +93,9 @@ class ClusterState {
   Write make_write(VolumeRecord volume) const;
   Write make_write(NodeRecord node) const;
   Write make_admission_write() const { return make_write(kAdmissionKey, admission_); }
-  Write make_deletion(const VolumeRecord& volume) const;
+  Transaction make_deletion(const VolumeRecord& volume) const;
+  // Returns whether the volume that this request created has been deleted recently.
+  bool is_deleted_creation(const std::string& request_id) const;
 
   const VolumeMap& get_volumes() const { return volumes_; }
   const VolumeRecord* find_volume(std::string_view name) const;
@@ -101,6 +104,7 @@ class ClusterState {
   const VolumeRecord& get_volume(std::string_view name) const;
   // Volumes that are held for repair, or have a stripe that is not clean or is being changed.
   const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
+  const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
   // Volumes with a member for which is_unconfirmed holds.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
@@ -147,11 +151,13 @@ class ClusterState {
   VolumeMap volumes_;
   absl::flat_hash_map<VolumeId, std::shared_ptr<const VolumeRecord>> volumes_by_id_;
   std::set<VolumeId> unsettled_volume_ids_;
+  std::set<VolumeId> repair_volume_ids_;
   std::set<VolumeId> unconfirmed_volume_ids_;
   VolumeTotals volume_totals_;
   std::map<std::string, NodeEntry, std::less<>> nodes_;
   absl::node_hash_map<StoreId, StoreEntry> stores_;
   std::vector<StoreId> store_ids_;
+  absl::flat_hash_map<std::string, DeletionsRecord> deletions_;  // By key.
   std::optional<LeaderRecord> leader_;
   AdmissionRecord admission_;
 };

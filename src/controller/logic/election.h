@@ -12,7 +12,7 @@ namespace keel::controller {
 class Election {
  public:
   static constexpr Duration kRenewalInterval = 1s;
-  static constexpr Duration kLeaderTimeout = 5s;
+  static constexpr Duration kLeaderTimeout = 3s;
 
   // A controller that restarts under the same `name` continues as the leader.
   explicit Election(std::string name) : name_(std::move(name)) {}

@@ -163,6 +163,27 @@ std::vector<StoreRecord> get_former_stores(const ClusterState& state, const Node
   return stores;
 }
 
+node::MemberList build_member_list(const StoreEntry& store, Revision reconciled_revision,
+                                   Revision revision) {
+  node::MemberList list{.revision = revision};
+  const auto add_record = [&](const store::MemberRecord& record) {
+    list.records.emplace_back(record).known_revision = revision;
+  };
+  const auto changed_ids = store.member_log.list_changes(reconciled_revision);
+  // A crash may have lost the deletions of the last list, but not its revision.
+  if (!changed_ids || reconciled_revision < store.start_revision) {
+    for (const auto& [member_id, record] : store.members) add_record(record);
+    return list;
+  }
+  list.deleted_member_ids.emplace();
+  for (const MemberId member_id : *changed_ids) {
+    const auto entry = store.members.find(member_id);
+    entry == store.members.end() ? list.deleted_member_ids->push_back(member_id)
+                                 : add_record(entry->second);
+  }
+  return list;
+}
+
 control::StoreDirective build_directive(const Context& context, const StoreHeartbeat& store,
                                         bool is_recorded) {
   const ClusterState& state = context.state;
@@ -179,11 +200,9 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
     directive.refusal_reason =
         fmt::format("its generation={} is below the recorded generation={}, so it was rolled back",
                     store.generation, entry->record.heartbeat.generation);
-  } else if (store.reconciled_revision < entry->members_revision &&
-             entry->members_revision <= revision) {
-    directive.members = {.revision = revision};
-    for (const auto& [member_id, record] : entry->members)
-      directive.members->records.emplace_back(record).known_revision = revision;
+  } else if (const Revision change_revision = entry->member_log.get_last_revision();
+             store.reconciled_revision < change_revision && change_revision <= revision) {
+    directive.members = build_member_list(*entry, store.reconciled_revision, revision);
   }
   return directive;
 }

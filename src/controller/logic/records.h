@@ -167,12 +167,18 @@ struct AdmissionRecord {
   std::optional<control::RecoverySettings> recovery;  // Its reservation is booked on every store.
 };
 
+// Keeps a creation that was delayed behind its own retry from bringing a deleted volume back.
+struct DeletionsRecord {
+  std::vector<std::string> create_request_ids;
+};
+
 // std::monostate deletes the key.
-using Record =
-    std::variant<std::monostate, VolumeRecord, NodeRecord, LeaderRecord, AdmissionRecord>;
+using Record = std::variant<std::monostate, VolumeRecord, NodeRecord, LeaderRecord, AdmissionRecord,
+                            DeletionsRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
+inline constexpr std::string_view kDeletionsKeyPrefix = "deletions/";
 inline constexpr std::string_view kLeaderKey = "leader";
 inline constexpr std::string_view kAdmissionKey = "admission";
 

@@ -16,19 +16,16 @@ constexpr Duration kIdleLeaseTimeout = 3s;
 // A stopped lease that its engine has not released by then is ended without a report.
 constexpr Duration kReleaseTimeout = 15s;
 // Bounds the time of one plan after a large failure. The next plan continues behind these volumes.
-constexpr std::size_t kPlacementVolumeCountMax = 1000;
+constexpr std::size_t kVisitedVolumeCountMax = 1000;
 
 }  // namespace
 
 RepairPlan RepairPlanner::plan_repairs(const Context& context) {
   const ClusterState& state = context.state;
-  const std::set<VolumeId> volume_ids = find_affected_volumes(state, [&](const StoreEntry& store) {
-    return get_urgency(context, store) != Urgency::kNone;
-  });
-  std::erase_if(progress_, [&](const auto& entry) { return !volume_ids.contains(entry.first); });
-  std::size_t lease_count = std::count_if(volume_ids.begin(), volume_ids.end(), [&](VolumeId id) {
-    return is_own_lease(state.find_volume(id)->lease);
-  });
+  const std::set<VolumeId> volume_ids = select_volumes(context);
+  std::size_t lease_count = std::ranges::count_if(
+      state.get_repair_volume_ids(),
+      [&](VolumeId volume_id) { return is_own_lease(state.find_volume(volume_id)->lease); });
 
   RepairPlan plan;
   for (const VolumeId volume_id : volume_ids) {
@@ -46,9 +43,30 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
     if (changed && plan.transaction.size() < kTransactionVolumeCountMax)
       plan.transaction.push_back(state.make_write(std::move(*changed)));
   }
-  if (plan.transaction.empty()) plan_candidates(context, volume_ids, plan.transaction);
+  if (plan.transaction.empty()) plan_candidates(context, plan.transaction);
   if (plan.transaction.empty()) plan.transaction = rebalancer_.plan_moves(context);
   return plan;
+}
+
+std::set<VolumeId> RepairPlanner::select_volumes(const Context& context) {
+  const ClusterState& state = context.state;
+  // A pass that fits one plan always starts again at the lowest identifier. That finishes one
+  // volume before it starts the next, so that each needs a repair lease only once.
+  if (unvisited_volume_ids_.empty() || pass_volume_count_ <= kVisitedVolumeCountMax) {
+    unvisited_volume_ids_ = find_affected_volumes(state, [&](const StoreEntry& store) {
+      return get_urgency(context, store) != Urgency::kNone;
+    });
+    pass_volume_count_ = unvisited_volume_ids_.size();
+    std::erase_if(progress_,
+                  [&](const auto& entry) { return !unvisited_volume_ids_.contains(entry.first); });
+  }
+  std::set<VolumeId> volume_ids = state.get_repair_volume_ids();
+  std::copy_n(unvisited_volume_ids_.begin(),
+              std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax),
+              std::inserter(volume_ids, volume_ids.end()));
+  std::erase_if(volume_ids,
+                [&](VolumeId volume_id) { return state.find_volume(volume_id) == nullptr; });
+  return volume_ids;
 }
 
 bool RepairPlanner::is_own_lease(const LeaseRecord& lease) const {
@@ -108,21 +126,16 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
   return changed;
 }
 
-void RepairPlanner::plan_candidates(const Context& context, const std::set<VolumeId>& volume_ids,
-                                    Transaction& transaction) {
-  if (volume_ids.empty()) return;
+void RepairPlanner::plan_candidates(const Context& context, Transaction& transaction) {
+  if (unvisited_volume_ids_.empty()) return;
   Placer placer(context);
-  const std::size_t volume_count = std::min(volume_ids.size(), kPlacementVolumeCountMax);
-  // Without a limit in effect, every plan starts at the lowest identifier. That finishes one volume
-  // before it starts the next, so that each needs a repair lease only once.
-  if (volume_count == volume_ids.size()) last_visited_volume_id_ = {};
-  auto entry = volume_ids.upper_bound(last_visited_volume_id_);
-  for (std::size_t index = 0; index < volume_count; ++index, ++entry) {
-    if (entry == volume_ids.end()) entry = volume_ids.begin();
-    last_visited_volume_id_ = *entry;
-    if (auto changed = update_candidates(context, *context.state.find_volume(*entry), placer))
+  for (std::size_t count = std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax);
+       count > 0 && transaction.size() < kTransactionVolumeCountMax; --count) {
+    const VolumeRecord* volume = context.state.find_volume(
+        unvisited_volume_ids_.extract(unvisited_volume_ids_.begin()).value());
+    if (volume == nullptr) continue;
+    if (auto changed = update_candidates(context, *volume, placer))
       transaction.push_back(context.state.make_write(std::move(*changed)));
-    if (transaction.size() == kTransactionVolumeCountMax) break;
   }
   if (!transaction.empty()) transaction.push_back(context.state.make_admission_write());
 }

@@ -45,6 +45,8 @@ class RepairPlanner {
     bool is_stopped = false;  // A plan has omitted this planner's lease of observation.epoch.
   };
 
+  // Returns the volumes that are held for repair, and the next ones of the pass.
+  std::set<VolumeId> select_volumes(const Context& context);
   bool is_own_lease(const LeaseRecord& lease) const;
   Progress update_progress(const Context& context, const VolumeRecord& volume) const;
   // Each returns the changed volume, if any.
@@ -52,12 +54,13 @@ class RepairPlanner {
                                              Progress& progress) const;
   std::optional<VolumeRecord> plan_takeover(const Context& context, const VolumeRecord& volume,
                                             const Progress& progress) const;
-  void plan_candidates(const Context& context, const std::set<VolumeId>& volume_ids,
-                       Transaction& transaction);
+  void plan_candidates(const Context& context, Transaction& transaction);
 
   std::string holder_;
   std::map<VolumeId, Progress> progress_;
-  VolumeId last_visited_volume_id_{};
+  // A pass over the volumes that may need work takes several plans after a large failure.
+  std::set<VolumeId> unvisited_volume_ids_;
+  std::size_t pass_volume_count_ = 0;
   Rebalancer rebalancer_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/geometry.h"
 #include "controller/logic/placement.h"
+#include "controller/logic/status.h"
 #include "controller/logic/volume_settings.h"
 #include "keel/status.h"
 
@@ -54,25 +55,63 @@ VolumeRecord build_volume(const Context& context, const control::CreateVolumeReq
   return volume;
 }
 
-}  // namespace
-
-Transaction plan_create(const Context& context, const control::CreateVolumeRequest& request) {
-  const ClusterState& state = context.state;
+// Returns the volume that an earlier attempt of the request has created, or null.
+const VolumeRecord* find_created_volume(const ClusterState& state,
+                                        const control::CreateVolumeRequest& request) {
   control::validate_name("volume name", request.name);
   control::validate_name("request_id", request.request_id.value_or(""));
-  if (const VolumeRecord* existing = state.find_volume(request.name)) {
-    if (existing->create_request_id == request.request_id) return {};
-    throw Error(StatusCode::kConflict,
-                fmt::format("volume \"{}\" already exists; choose another name or delete it",
-                            request.name));
+  if (state.is_deleted_creation(*request.request_id)) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format(
+            "request_id \"{}\" created a volume that has since been deleted; use a new request_id",
+            *request.request_id));
   }
-  VolumeRecord volume = build_volume(context, request);
-  if (state.get_volumes().size() >= kVolumeCountMax) {
-    throw Error(StatusCode::kInsufficientCapacity,
-                fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
+  const VolumeRecord* volume = state.find_volume(request.name);
+  if (volume == nullptr || volume->create_request_id == request.request_id) return volume;
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("volume \"{}\" already exists; choose another name or delete it", request.name));
+}
+
+}  // namespace
+
+Transaction plan_creations(const Context& context, std::span<Creation* const> creations) {
+  const ClusterState& state = context.state;
+  Transaction transaction;
+  std::set<std::string_view> names;
+  std::optional<Placer> placer;
+  for (Creation* creation : creations) {
+    if (creation->refusal || names.contains(creation->request.name)) continue;
+    try {
+      if (const VolumeRecord* volume = find_created_volume(state, creation->request)) {
+        creation->volume = describe_volume(context, *volume);
+        continue;
+      }
+      VolumeRecord volume = build_volume(context, creation->request);
+      if (state.get_volumes().size() + names.size() >= kVolumeCountMax) {
+        throw Error(StatusCode::kInsufficientCapacity,
+                    fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
+      }
+      (placer ? *placer : placer.emplace(context)).place_volume(volume);
+      transaction.push_back(state.make_write(std::move(volume)));
+      names.insert(creation->request.name);
+    } catch (const Error& error) {
+      // A refusal must rest on committed bookings alone.
+      if (!transaction.empty()) break;
+      creation->refusal = error;
+      placer.reset();
+    }
   }
-  Placer(context).place_volume(volume);
-  return {state.make_write(std::move(volume)), state.make_admission_write()};
+  if (!transaction.empty()) transaction.push_back(state.make_admission_write());
+  return transaction;
+}
+
+Transaction plan_create(const Context& context, const control::CreateVolumeRequest& request) {
+  Creation creation{request};
+  Transaction transaction = plan_creations(context, std::array{&creation});
+  if (creation.refusal) throw Error(*creation.refusal);
+  return transaction;
 }
 
 Transaction plan_delete(const Context& context, VolumeId volume_id) {

@@ -1,13 +1,25 @@
 #pragma once
 
+#include <span>
+
 #include "control/volume.h"
 #include "controller/logic/context.h"
+#include "keel/status.h"
 
 namespace keel::controller {
 
 inline constexpr std::size_t kVolumeCountMax = 250'000;
 
-// `request` must have a request_id. The reply is describe_volume.
+struct Creation {
+  control::CreateVolumeRequest request;  // Must have a request_id.
+  // Once the plan is empty, one of these is the answer.
+  std::optional<Error> refusal;
+  control::VolumeInfo volume;
+};
+
+// Plans up to kTransactionVolumeCountMax creations, each of which may be refused by itself.
+Transaction plan_creations(const Context& context, std::span<Creation* const> creations);
+// Plans one creation, and throws its refusal.
 Transaction plan_create(const Context& context, const control::CreateVolumeRequest& request);
 
 // A volume that does not exist counts as deleted.

@@ -59,7 +59,8 @@ class Fleet {
                     const std::vector<std::size_t>& stripe_indexes);
 
   const FleetOptions options_;
-  const controller::Policy policy_{.space_overcommit = kSpaceOvercommit};
+  // The holders send no periodic reports.
+  const controller::Policy policy_{.space_overcommit = kSpaceOvercommit, .holder_timeout = 10'000h};
   const wire::ClusterSecret secret_{};
   std::mt19937_64 random_;
   TimePoint now_{1h};

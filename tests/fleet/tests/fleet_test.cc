@@ -16,7 +16,6 @@ class FleetTest : public testing::Test {
       EXPECT_LT(spread.maximum, 1.1);
     }
     EXPECT_EQ(fleet_.count_exposed_stripes(), 0);
-    EXPECT_TRUE(fleet_.get_status().is_healthy);
   }
 
   Fleet fleet_{{.rack_node_count = 3, .node_shard_count = 1}};

@@ -20,8 +20,10 @@ constexpr std::uint32_t kSampleCount = 200;
 
 control::ControlClientOptions load_client_options(const std::string& caller) {
   const config::ClientConfig config = config::load_client_config();
-  (void)caller;
-  return {.controller_urls = config.controller_urls, .token = config.token, .retry_timeout = 60s};
+  return {.controller_urls = config.controller_urls,
+          .token = config.token,
+          .retry_timeout = 60s,
+          .caller = caller};
 }
 
 std::string get_volume_name(std::uint32_t index) { return make_volume_request(index).name; }

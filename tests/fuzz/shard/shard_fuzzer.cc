@@ -119,7 +119,7 @@ class Program {
 
   void delete_hostile_members(std::uint32_t node_index) {
     const store::MemberRecord neighbor{.member_id = MemberId{kFirstNeighborMemberId + node_index}};
-    cluster_.get_node(node_index).shard->reconcile_members(Revision{15}, {&neighbor, 1});
+    cluster_.get_node(node_index).shard->reconcile_members({Revision{15}, {neighbor}});
   }
 
   void write_neighbor_block(std::uint64_t block_index) {

@@ -156,7 +156,7 @@ void NodeProcess::apply_directive(const control::StoreDirective& directive,
   shard_->set_recovery_budget(directive.recovery_budget);
   shard_->set_witness_space(directive.witness_space_bytes);
   if (directive.members) {
-    shard_->reconcile_members(directive.members->revision, directive.members->records);
+    shard_->reconcile_members(*directive.members);
   }
 }
 

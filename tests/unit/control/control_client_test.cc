@@ -56,6 +56,15 @@ TEST(ControlClientTest, FailoverRepeatsTheRequestIdAndStaysWithTheLiveController
             decode_json<AttachRequest>(live.get_requests().at(1)).request_id);
 }
 
+TEST(ControlClientTest, SilentControllerIsSkippedWithoutTheAttemptTimeout) {
+  httplib::Server silent;  // It never accepts a connection.
+  const int port = silent.bind_to_any_port("127.0.0.1");
+  MockController live(200, "{}");
+  ControlClient client({{"http://127.0.0.1:" + std::to_string(port), live.get_url()}, "token", 1h});
+  client.attach_volume({"a", "host"});
+  EXPECT_EQ(live.get_requests().size(), 1);
+}
+
 TEST(ControlClientTest, RefusalIsNotRetried) {
   MockController controller(409, R"({"code": "conflict", "message": "it is attached"})");
   ControlClient client({{controller.get_url()}, "token"});

@@ -39,7 +39,7 @@ TEST_F(NodesTest, MemberListIsSentOnlyWhenItChanged) {
   execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
   const auto second = send_heartbeat(0).stores[0].members;
   ASSERT_TRUE(second);
-  EXPECT_EQ(second->records.size(), 1);
+  EXPECT_EQ(second->deleted_member_ids.value().size(), 1);
 }
 
 TEST_F(NodesTest, RolledBackStoreIsRefusedWithoutAWrite) {
@@ -177,9 +177,9 @@ TEST_F(LogicTest, FollowerTakesOverOnlyFromASilentLeader) {
   };
   run_seconds({&first, &second}, 20);
   EXPECT_TRUE(first.is_leader(state));
-  run_seconds({&second}, 4);
+  run_seconds({&second}, Election::kLeaderTimeout / 1s - 1);
   state.restart_observation(now);
-  run_seconds({&second}, 4);
+  run_seconds({&second}, Election::kLeaderTimeout / 1s - 1);
   EXPECT_TRUE(first.is_leader(state));
   run_seconds({&second}, 2);
   run_seconds({&first, &second}, 20);

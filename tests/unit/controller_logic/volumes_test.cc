@@ -60,6 +60,55 @@ TEST_F(VolumesTest, OnlyTheSameRequestMayRepeatACreation) {
   EXPECT_ERROR(create_small_volume("a"), kConflict, "already exists");
 }
 
+TEST_F(VolumesTest, DelayedCreationDoesNotBringADeletedVolumeBack) {
+  const control::CreateVolumeRequest request{.name = "a", .size_bytes = kGiB, .request_id = "1"};
+  ASSERT_TRUE(commit_transaction(plan_delete(get_context(), create_volume(request).volume_id)));
+  EXPECT_ERROR(create_volume(request), kConflict, "has since been deleted");
+  EXPECT_EQ(create_small_volume("a").name, "a");
+}
+
+TEST_F(VolumesTest, EachCreationOfABatchHasItsOwnAnswer) {
+  std::vector<Creation> creations{
+      {{"a", 600 * kGiB}}, {{"a", kGiB}}, {{"b", 1000 * kGiB}}, {{"c", 0}}, {{"d", 300 * kGiB}}};
+  std::vector<Creation*> batch;
+  for (Creation& creation : creations)
+    batch.emplace_back(&creation)->request.request_id = std::to_string(random());
+  execute_plan([&](const Context& context) { return plan_creations(context, batch); });
+
+  std::vector<StatusCode> codes(creations.size());
+  std::ranges::transform(creations, codes.begin(), [](const Creation& creation) {
+    return creation.refusal ? creation.refusal->get_code() : StatusCode::kOk;
+  });
+  using enum StatusCode;
+  EXPECT_THAT(codes,
+              testing::ElementsAre(kOk, kConflict, kInsufficientCapacity, kInvalidArgument, kOk));
+  EXPECT_EQ(creations.back().volume.volume_id, state.get_volume("d").volume_id);
+}
+
+TEST_F(VolumesTest, RunningNodeReceivesOnlyTheChangesOfItsMembers) {
+  const auto reconcile = [&] {
+    node::MemberList list = send_heartbeat(0).stores[0].members.value();
+    nodes[0].stores[0].reconciled_revision = list.revision;
+    return list;
+  };
+  set_node_state(3, control::NodeState::kDraining);
+  create_small_volume("a", 5);
+  const VolumeId deleted_id = create_small_volume("b", 3).volume_id;
+  EXPECT_FALSE(reconcile().deleted_member_ids);
+
+  ASSERT_TRUE(commit_transaction(plan_delete(get_context(), deleted_id)));
+  create_small_volume("c", 2);
+  const node::MemberList changes = reconcile();
+  EXPECT_EQ(changes.records.size(), 2);
+  EXPECT_EQ(changes.deleted_member_ids.value().size(), 3);
+
+  restart_node(0);
+  create_small_volume("d");
+  EXPECT_EQ(reconcile().records.size(), 8);
+  for (int index = 0; index < 5; ++index) create_small_volume(std::to_string(index), 32);
+  EXPECT_EQ(reconcile().records.size(), 168);
+}
+
 TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
   for (int index = 0; index < 300; ++index) {
     const char* tier = index < 255 ? "standard" : index < 294 ? "performance" : "premium";

@@ -128,10 +128,10 @@ TEST_F(ShardTest, RefusesAMemberOfAnotherStore) {
 
 TEST_F(ShardTest, AnOldCapabilityDoesNotCreateADeletedMemberAgain) {
   accept_view();
-  cluster.get_node(0).shard->reconcile_members(Revision{9}, {});
+  cluster.get_node(0).shard->reconcile_members({Revision{9}});
   EXPECT_EQ(client.call({.type = MessageType::kRenew, .view_id = kView}), Result::kOk)
       << "a list that is older than the member deleted it";
-  cluster.get_node(0).shard->reconcile_members(Revision{11}, {});
+  cluster.get_node(0).shard->reconcile_members({Revision{11}});
   EXPECT_EQ(client.call({.type = MessageType::kRenew, .view_id = kView}), Result::kUnknownMember);
   EXPECT_EQ(client.open(client.make_open_request(grant), 1), Result::kUnknownMember);
 }

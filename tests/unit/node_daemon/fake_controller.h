@@ -20,7 +20,7 @@ class FakeController {
   struct State {
     bool is_available = true;
     bool may_format_quarantined = true;
-    std::optional<control::MemberList> members;  // Sent to every store.
+    std::optional<node::MemberList> members;  // Sent to every store.
     std::map<StoreId, std::uint64_t> generations;
     std::vector<control::Heartbeat> heartbeats;  // Also those that it did not answer.
   };

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "store/member_store.h"
+
+namespace keel::node {
+
+// The members of one store at one revision.
+struct MemberList {
+  Revision revision{};
+  std::vector<store::MemberRecord> records;
+  // If present, the list has only the changes since the store's reconciled revision.
+  std::optional<std::vector<MemberId>> deleted_member_ids;
+};
+
+}  // namespace keel::node
