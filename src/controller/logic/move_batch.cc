@@ -33,7 +33,9 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
   StripeRecord stripe = volume.stripes[key.stripe_index];
   key.slot =
       std::ranges::find(stripe.members, member_id, &Member::member_id) - stripe.members.begin();
-  if (!is_movable(volume, stripe) || move_times_.contains(key)) return nullptr;
+  const auto last_move = move_times_.find(key);
+  const bool has_moved = last_move != move_times_.end() && last_move->second.member_id != member_id;
+  if (has_moved || !is_movable(volume, stripe)) return nullptr;
 
   ++search_count_;
   const StoreEntry* destination = placer_.plan_move(
@@ -43,7 +45,7 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
   if (destination == nullptr) return nullptr;
   changed_volumes_.try_emplace(key.volume_id, volume).first->second.stripes[key.stripe_index] =
       stripe;
-  move_times_[key] = context_.now;
+  move_times_[key] = {context_.now, member_id};
   ++move_counts_[&source];
   ++move_counts_[destination];
   return destination;

@@ -17,7 +17,12 @@ struct SlotKey {
   auto operator<=>(const SlotKey&) const = default;
 };
 
-using MoveTimes = std::map<SlotKey, TimePoint>;
+struct PlannedMove {
+  TimePoint time;
+  MemberId member_id{};  // While it is still in the slot, the move has not happened.
+};
+
+using MoveTimes = std::map<SlotKey, PlannedMove>;
 
 // The moves of one transaction. It moves only members of intact stripes, and bounds the moves of
 // each store and its own work.

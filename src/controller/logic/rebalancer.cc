@@ -59,8 +59,9 @@ Transaction Rebalancer::plan_moves(const Context& context) {
   const Duration elapsed =
       std::min(context.now - plan_time_.value_or(context.now), kObservedIntervalMax);
   plan_time_ = context.now;
-  std::erase_if(move_times_,
-                [&](const auto& entry) { return context.now - entry.second >= kMoveIntervalMin; });
+  std::erase_if(move_times_, [&](const auto& entry) {
+    return context.now - entry.second.time >= kMoveIntervalMin;
+  });
 
   std::vector<const StoreEntry*> stores;
   for (const StoreId store_id : context.state.get_store_ids()) {
@@ -77,6 +78,16 @@ Transaction Rebalancer::plan_moves(const Context& context) {
   relieve_overloads(context, stores, batch);
   relieve_overbookings(context, stores, batch);
   fill_stores(context, stores, scale, batch);
+  // The transaction may be lost, so a store with a move keeps its times, and is planned again as
+  // soon as it has settled.
+  for (const StoreEntry* store : stores) {
+    StoreHistory& history = histories_[store->get_id()];
+    if (batch.has_moved(*store)) {
+      history.copy_time = context.now;
+      if (is_overbooked(context, *store, batch.get_booking(*store)))
+        history.overbooked_time = context.policy.rebalance_delay;
+    }
+  }
   return batch.build_transaction();
 }
 
@@ -118,7 +129,6 @@ void Rebalancer::relieve_overloads(const Context& context, Stores stores, MoveBa
   for (const StoreEntry* source : stores) {
     Duration& overloaded_time = histories_[source->get_id()].overloaded_time;
     if (overloaded_time < policy.rebalance_delay || batch.is_full()) continue;
-    overloaded_time = {};
     const node::ReservedDemand& demand = source->record.heartbeat.demand;
     // The saturated source shows how much of its capacity a store delivers for this traffic.
     const double utilization_max =
@@ -146,6 +156,7 @@ void Rebalancer::relieve_overloads(const Context& context, Stores stores, MoveBa
         moved_iops += member.demand_iops;
       if (moved_iops >= demand.unmet_iops) break;
     }
+    if (!batch.has_moved(*source)) overloaded_time = {};
   }
 }
 
@@ -155,7 +166,6 @@ void Rebalancer::relieve_overbookings(const Context& context, Stores stores, Mov
   for (const StoreEntry* source : stores) {
     Duration& overbooked_time = histories_[source->get_id()].overbooked_time;
     if (overbooked_time < policy.rebalance_delay || batch.is_full()) continue;
-    overbooked_time = {};
     for (const auto& [member_id, demand] : sample_quiet_members(context, *source)) {
       const Booking& booking = batch.get_booking(*source);
       const bool is_needed =
@@ -163,6 +173,7 @@ void Rebalancer::relieve_overbookings(const Context& context, Stores stores, Mov
           booking.get_bytes() > get_bookable_bytes(policy, *source);
       if (is_needed && !demand.is_witness) batch.move_member(*source, member_id, is_eligible);
     }
+    if (!batch.has_moved(*source)) overbooked_time = {};
   }
 }
 

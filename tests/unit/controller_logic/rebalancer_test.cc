@@ -77,6 +77,19 @@ TEST_F(RebalancerTest, FullyBookedClusterExchangesBusyMembersForQuietOnes) {
     EXPECT_LE(get_booked_iops(get_context(), state.get_store(store_id)), kCapacityIops + 2 * 2500);
 }
 
+TEST_F(RebalancerTest, MovesOfALostTransactionArePlannedAgainWithinSeconds) {
+  add_nodes(8);
+  for (int index = 0; index < 6; ++index) create_skewed_volume(std::to_string(index), 40'000);
+  update_demands();
+  Rebalancer rebalancer;
+  int plan_count = 0;
+  for (Duration elapsed{}; elapsed < policy.rebalance_delay + 30s; elapsed += 1s) {
+    advance_time(1s);
+    plan_count += !rebalancer.plan_moves(get_context()).empty();
+  }
+  EXPECT_GE(plan_count, 9);
+}
+
 TEST_F(RebalancerTest, ShortOverloadsMoveNothing) {
   add_nodes(8);
   for (int index = 0; index < 10; ++index) create_skewed_volume(std::to_string(index), 40'000);
