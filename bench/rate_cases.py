@@ -22,6 +22,9 @@ BACKLOGGED = {"role": "aggressor", "size": "1GiB", "stripes": STRIPE_COUNT, "wor
               "reservation_iops": 0, "limit_iops": 10_000_000, "limit_bandwidth": "64GiB",
               "depth": 256}
 MOVING_STRIPE = {"hot_share": HOT_SHARE, "hot_interval": "700ms"}
+NODE_FAILURE_PHASES: list[Json] = [
+    {"name": "failover", "duration": "3s", "fault": [{"at": "1s", "action": "kill", "node": 0}]},
+    {"name": "node-down"}]
 # Worker 0 serves only these, so that their latency includes no other volume's client.
 VICTIMS = {"name": "victim", "tier": "premium", "count": 2, "size": "1GiB", "stripes": STRIPE_COUNT,
            "working_set": "8MiB", "reservation_share": 0.8, "block_skew": 0.99, "workers": 0}
@@ -240,10 +243,7 @@ def measure_reservations(cluster: Cluster, hot_spot: Json) -> Iterator[Figure]:
     rivals = backlogged | {"name": "rival", "count": 2 * node_count, "weight": 1000}
     report = cluster.run_scenario([*reserved, rivals], [
         {"name": "peak", "groups": ["rival"], "duration": "2s"},
-        {"name": "healthy"},
-        {"name": "failover", "duration": "3s",
-         "fault": [{"at": "1s", "action": "kill", "node": 0}]},
-        {"name": "node-down"}])
+        {"name": "healthy"}, *NODE_FAILURE_PHASES])
     phases = report["phases"]
     peak_iops = max(phase["total"]["iops"] for phase in phases.values())
     yield Figure("", "reserved IOPS", report["reserved_iops"])
@@ -253,6 +253,21 @@ def measure_reservations(cluster: Cluster, hot_spot: Json) -> Iterator[Figure]:
     for name in ("healthy", "failover", "node-down"):
         yield Figure(name, "lowest 1 s / reservation", phases[name]["total"]["reservation_ratio"],
                      minimum=1)
+
+
+def measure_open_loop(cluster: Cluster) -> Iterator[Figure]:
+    """Books all reservable IOPS, and offers 95% of them. Such requests arrive unbatched."""
+    count = 10 * cluster.cpu_plan.node_count
+    workers = {"workers": cluster.get_workers()}
+    groups = [VICTIMS | workers | {
+                  "count": count, "reservation_share": 0.95,
+                  "reservation_iops": cluster.get_status()["reservable_iops"] // count},
+              BACKLOGGED | workers | {"name": "rival", "count": 16, "weight": 1000}]
+    phases = cluster.run_scenario(groups, [{"name": "healthy"}, *NODE_FAILURE_PHASES])["phases"]
+    for name in ("healthy", "node-down"):
+        load = get_total(phases[name], "victim")
+        yield Figure(name, "served / offered", load["iops"] / load["offered_iops"], minimum=0.99)
+        yield Figure(name, "p99, us", load["latency"]["p99_us"])
 
 
 def measure_weights(cluster: Cluster) -> Iterator[Figure]:
@@ -314,6 +329,7 @@ CASES: dict[str, Callable[[Cluster], Iterator[Figure]]] = {
     "hot-stripe": lambda cluster: measure_reservations(cluster, MOVING_STRIPE),
     "hot-block": lambda cluster: measure_reservations(
         cluster, {"hot_share": HOT_SHARE, "hot_spot": "block"}),
+    "open-loop": measure_open_loop,
     "weights": measure_weights,
     "client-core": measure_client_core,
     "hot-shard": measure_hot_shard,

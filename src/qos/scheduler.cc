@@ -18,7 +18,10 @@ constexpr Duration kPauseCredit = 200us;
 // How far service outside a phase can postpone that phase. The bounds keep a false counter from
 // overflowing a tag, and past excess from starving a volume whose load moves. The first is below
 // the margin of one second, so the window in which the load moves still meets the reservation.
+// A large reservation gets less, and so keeps most of that margin for stalls.
 constexpr Duration kShiftedDebtMax = 40ms;
+constexpr Duration kShiftedDebtMin = 5ms;
+constexpr std::uint64_t kShiftedDebtRequestCount = 64;
 constexpr Duration kLimitDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 
@@ -39,6 +42,11 @@ constexpr Duration kCreditPerWeight = 640us;
 constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
 
 std::uint64_t to_tag(TimePoint time) { return time.time_since_epoch().count(); }
+
+Duration get_shifted_debt_max(const RateTag& tag, const ScheduledRequest& request) {
+  return std::clamp(tag.get_duration(kShiftedDebtRequestCount * request.block_count),
+                    kShiftedDebtMin, kShiftedDebtMax);
+}
 
 UsageMeter::Charge get_charge(const ScheduledRequest& request) {
   return {.is_first_part = request.is_first_part,
@@ -200,7 +208,8 @@ std::uint64_t Scheduler::get_weight_credit(const Flow& flow) const {
 void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& request,
                                       TimePoint now) const {
   if (const std::uint32_t block_count = flow.rho_.advance_to(request.counters.rho)) {
-    flow.shifted_tag_.charge_until(block_count, now + kShiftedDebtMax);
+    flow.shifted_tag_.charge_until(block_count,
+                                   now + get_shifted_debt_max(flow.shifted_tag_, request));
   }
   const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta);
   // After a stall of this shard the counters jump, which would delay a client that paces.
@@ -228,7 +237,7 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
         request.is_replicated ? flow.policy_.replica_cost_percent : 100;
     flow.base_tag_.charge(block_count * cost_percent, earliest_start);
     // The base share is part of the reservation, but is served even while the shifted tag is ahead.
-    flow.shifted_tag_.cancel_debt_after(now + kShiftedDebtMax);
+    flow.shifted_tag_.cancel_debt_after(now + get_shifted_debt_max(flow.shifted_tag_, request));
   }
   if (phase != Phase::kWeight) {
     flow.shifted_tag_.charge(block_count, earliest_start);
