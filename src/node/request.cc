@@ -58,9 +58,10 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
 
 // The holder's meter sees all of the volume's requests. This one bounds what a false claim gains.
 void Request::grant_priority() {
+  const TimePoint now = get_context().timers.get_time();
   has_priority = header_.has_priority != 0 &&
-                 get_member().volume->priority_meter.record_request(block_count, enqueue_time_);
-  session_->connection->record_request(has_priority, enqueue_time_);
+                 get_member().volume->priority_meter.record_request(block_count, now);
+  session_->connection->record_request(has_priority, now);
 }
 
 void Request::record_phase() {
@@ -93,7 +94,6 @@ void Request::finish_with_status(wire::Result result) {
 void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
                      transport::Segments data) {
   session_->send_reply(header_, result, body, data, get_shard_times());
-  if (has_priority && session_->connection != nullptr) session_->connection->prioritize_output();
   release();
 }
 
@@ -104,6 +104,7 @@ wire::ShardTimes Request::get_shard_times() const {
 }
 
 void Request::release() {
+  if (has_priority && session_->connection != nullptr) session_->connection->prioritize_output();
   QueuedRequest::unlink();
   get_context().dispatcher.release(*this);
   if (credit_ > 0) get_context().members.return_credit(get_member(), credit_);

@@ -28,6 +28,8 @@ class Request : public Task, public QueuedRequest {
 
   // Returns false after finishing the request, if it is malformed or its member has no credit.
   [[nodiscard]] bool admit(bool is_valid, std::uint32_t credit);
+  // Sets has_priority if the request claims it and its volume has the credit.
+  void grant_priority();
   // Waits for the scheduler, and then calls execute() if check_member() still passes.
   void enqueue(Duration request_cost, std::uint32_t request_block_count);
   virtual void execute() {}
@@ -41,7 +43,6 @@ class Request : public Task, public QueuedRequest {
 
  private:
   void run() final;
-  void grant_priority();
   void record_phase();
   wire::ShardTimes get_shard_times() const;
   void release();

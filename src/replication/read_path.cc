@@ -80,8 +80,11 @@ bool ReadPath::has_read_lease() {
   bool is_valid = true;
   for (const std::uint32_t slot : group_.pair.get_slots()) {
     MemberLink& link = group_.get_link(slot);
-    if (now + read_lease_ / 2 >= link.read_lease_end) group_.renew(link);
-    is_valid &= now < link.read_lease_end;
+    const bool has_expired = now >= link.read_lease_end;
+    if (now + read_lease_ / 2 >= link.read_lease_end) {
+      group_.renew(link, /*flags=*/0, has_expired && queued_.front().has_priority);
+    }
+    is_valid &= !has_expired;
   }
   return is_valid;
 }

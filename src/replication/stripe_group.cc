@@ -111,12 +111,13 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const s
        write.data.get_bytes());
 }
 
-void StripeGroup::renew(MemberLink& link, std::uint8_t flags) {
+void StripeGroup::renew(MemberLink& link, std::uint8_t flags, bool has_priority) {
   if (link.is_renewing || !link.is_usable(get_time())) return;
   link.is_renewing = true;
   send(link, {.type = wire::MessageType::kRenew,
               .flags = flags,
-              .request_id = static_cast<std::uint64_t>(get_time().time_since_epoch().count())});
+              .request_id = static_cast<std::uint64_t>(get_time().time_since_epoch().count()),
+              .has_priority = has_priority});
 }
 
 }  // namespace keel::replication

@@ -78,7 +78,7 @@ class StripeGroup {
   void send_write(MemberLink& link, wire::FrameHeader header, const store::Write& write,
                   Sequence previous_sequence = {});
   // Does nothing if the link is not usable or is already renewing.
-  void renew(MemberLink& link, std::uint8_t flags = 0);
+  void renew(MemberLink& link, std::uint8_t flags = 0, bool has_priority = false);
 
   ViewId view_id;
   Pair pair;

@@ -89,7 +89,8 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   connection_->record_request(header.credit);
   connection_->send(header, body, {&data, 1});
   drain_blocker_count_ += prevents_drain(header.type);
-  if (header.type == wire::MessageType::kRead || header.type == wire::MessageType::kAppend) {
+  if (header.type == wire::MessageType::kRead || header.type == wire::MessageType::kAppend ||
+      header.has_priority != 0) {
     classify_request(header);
   }
 }
