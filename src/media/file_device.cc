@@ -25,7 +25,7 @@ constexpr unsigned kRingEntryCount = 256;  // Further requests wait in a queue.
 constexpr unsigned kBatchWriteCountMin = 3;
 
 // Larger writes prewrite faster, but requests wait behind them: journal/media-growth-and-copy.md.
-constexpr std::size_t kPrewriteBytes = std::size_t{256} << 10;
+constexpr std::size_t kPrewriteBytes = std::size_t{1} << 20;
 
 // A synchronous write to an extent that was only allocated also commits the file system's journal,
 // which makes it several times slower than one to a written extent.
