@@ -53,7 +53,8 @@ struct ShardContext {
       dispatcher.get_scheduler().add_cost(flow, page_count * options.cost_model.get_write_cost(1));
     }
     if (task.phase != qos::Phase::kWeight) return;
-    qos::Scheduler::pause(flow, task.block_count * store.get_write_delay(), timers.get_time());
+    const Duration delay = std::max(store.get_write_delay(), member.get_store().get_write_delay());
+    qos::Scheduler::pause(flow, task.block_count * delay, timers.get_time());
   }
 
   // Queues work on `member` that is not part of an application request.

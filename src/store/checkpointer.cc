@@ -45,15 +45,18 @@ std::uint64_t Checkpointer::count_committed_log_blocks() const {
   return log.get_used_block_count() + page_count - std::min(page_count, log.get_block_count() / 2);
 }
 
+std::uint64_t Checkpointer::get_update_count_target() const {
+  return kUpdateCountPerPage * std::min(store_.log_writer.get_block_count(),
+                                        std::max(store_.cache.get_capacity(), kDeltaPageCountMin));
+}
+
 TimePoint Checkpointer::get_deadline() const {
   const Changes& changes = store_.member_context.changes;
   const LogWriter& log = store_.log_writer;
-  const std::uint64_t update_count_max =
-      kUpdateCountPerPage *
-      std::min(log.get_block_count(), std::max(store_.cache.get_capacity(), kDeltaPageCountMin));
   const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
-                      changes.update_count >= update_count_max || changes.has_long_trim_list ||
-                      !store_.garbage.empty() || (changes.update_count > 0 && is_space_short());
+                      changes.update_count >= get_update_count_target() ||
+                      changes.has_long_trim_list || !store_.garbage.empty() ||
+                      (changes.update_count > 0 && is_space_short());
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
 
@@ -67,14 +70,21 @@ unsigned Checkpointer::get_pace() const {
   // One step for each used sixteenth of the log beyond nine. A checkpoint starts at eight.
   const LogWriter& log = store_.log_writer;
   const std::uint64_t sixteenth_count = 16 * log.get_used_block_count() / log.get_block_count();
-  return std::clamp<std::uint64_t>(sixteenth_count, 9, 14) - 8;
+  const std::uint64_t log_pace = std::clamp<std::uint64_t>(sixteenth_count, 9, 14) - 8;
+  // Or one for each third of the updates that start the next checkpoint.
+  const std::uint64_t third_count =
+      3 * store_.member_context.changes.update_count / get_update_count_target();
+  return std::max(log_pace, std::min<std::uint64_t>(third_count, 6));
 }
 
 // The last eighth of the log is for reserved writes.
 Duration Checkpointer::get_write_delay() const {
   const LogWriter& log = store_.log_writer;
-  return compute_write_delay(16 * count_committed_log_blocks(), 11 * log.get_block_count(),
-                             14 * log.get_block_count());
+  const std::uint64_t target = get_update_count_target();
+  return std::max(
+      compute_write_delay(store_.member_context.changes.update_count, target, 2 * target),
+      compute_write_delay(16 * count_committed_log_blocks(), 11 * log.get_block_count(),
+                          14 * log.get_block_count()));
 }
 
 // ---- How ----

@@ -22,7 +22,7 @@ class Checkpointer {
   // Starts a checkpoint if one is due and none is running.
   void poll(TimePoint now);
 
-  // Returns 1, or up to 6 as the log fills: a checkpoint that falls behind would stop all commits.
+  // Returns 1, or up to 6 as the checkpoint falls behind: a full log would stop all commits.
   unsigned get_pace() const;
   Duration get_write_delay() const;
 
@@ -30,6 +30,7 @@ class Checkpointer {
   bool needs_timer() const;
   bool is_space_short() const;
   std::uint64_t count_committed_log_blocks() const;
+  std::uint64_t get_update_count_target() const;
 
   Task write_checkpoint();
   Task write_bucket(std::size_t bucket_index);

@@ -5,6 +5,7 @@
 
 #include "base/assert.h"
 #include "store/codec.h"
+#include "store/write_delay.h"
 
 namespace keel::store {
 namespace {
@@ -39,6 +40,11 @@ Member::Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRe
 std::uint64_t Member::get_allocated_block_count() const {
   return root_.block_count + deltas_[0].get_blocks().size() + deltas_[1].get_blocks().size() +
          tail_block_count_;
+}
+
+Duration Member::get_write_delay() const {
+  return compute_write_delay(deltas_[active_index_].get_trims().size(), 2 * kDeltaTrimCountTarget,
+                             4 * kDeltaTrimCountTarget);
 }
 
 MapView Member::get_map() const {

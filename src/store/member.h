@@ -52,6 +52,7 @@ class Member final : public MemberStore {
   const MemberState& get_state() const override { return state_; }
   std::uint64_t get_allocated_block_count() const override;
   std::uint64_t take_dirtied_page_count() override { return std::exchange(dirtied_page_count_, 0); }
+  Duration get_write_delay() const override;
   std::size_t get_tail_size() const override { return tail_.size(); }
   const Extent& get_tail_extent(std::size_t index) const override { return tail_[index].extent; }
   std::uint32_t get_tail_block_count() const override { return tail_block_count_; }

@@ -7,6 +7,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace keel::store {
 
@@ -134,6 +135,8 @@ class MemberStore {
   // Estimates how many map pages checkpoints must rewrite or free because of the updates that were
   // settled or merged since the last call.
   virtual std::uint64_t take_dirtied_page_count() = 0;
+  // Like Store::get_write_delay, for the trims that this member has waiting for a checkpoint.
+  virtual Duration get_write_delay() const = 0;
 
   // The tail: unsettled writes in ascending sequence order, all above settled_through. They do not
   // affect what read() and list() return.

@@ -18,6 +18,7 @@ class ObservedMember final : public store::MemberStore {
     return member_.get_allocated_block_count();
   }
   std::uint64_t take_dirtied_page_count() override { return member_.take_dirtied_page_count(); }
+  Duration get_write_delay() const override { return member_.get_write_delay(); }
   std::size_t get_tail_size() const override { return member_.get_tail_size(); }
   const store::Extent& get_tail_extent(std::size_t index) const override {
     return member_.get_tail_extent(index);

@@ -262,10 +262,10 @@ TEST_F(StoreTest, ReportsTheMapPagesThatUpdatesDirty) {
 
 TEST_F(StoreTest, WritersAreDelayedBeforeTheLogIsFull) {
   open({8 * kMebibyte, 8 * kMebibyte});
-  // Each two chunks take one of the log's 16 blocks.
-  for (std::uint64_t chunk = 0; chunk < 28; ++chunk) {
-    EXPECT_EQ(get_store().get_write_delay() > 0ns, chunk >= 24) << "chunk=" << chunk;
-    ASSERT_TRUE(write(chunk * 16, 16));
+  // Each 168 records take one of the log's 16 blocks.
+  for (unsigned block = 0; block < 15; ++block) {
+    EXPECT_EQ(get_store().get_write_delay() > 0ns, block > 12) << "block=" << block;
+    for (unsigned count = 0; count < 168; ++count) get_store().raise_generation();
   }
   EXPECT_GT(get_store().get_write_delay(), 1ms);
   driver_->run_until_idle();
@@ -279,6 +279,23 @@ TEST_F(StoreTest, ScatteredWritesDelayWritersLongBeforeTheyFillTheLog) {
   EXPECT_GT(get_store().get_write_delay(), 1ms);
   driver_->run_until_idle();
   EXPECT_EQ(get_store().get_write_delay(), 0ns);
+}
+
+TEST_F(StoreTest, WritersAreDelayedWhenTheDeltasExceedTheirTarget) {
+  open({8 * kMebibyte, 8 * kMebibyte});
+  for (std::uint64_t chunk = 0; chunk < 16; ++chunk) {
+    EXPECT_EQ(get_store().get_write_delay() > 0ns, chunk > 8) << "chunk=" << chunk;
+    ASSERT_TRUE(write(chunk * 16, 16));
+  }
+}
+
+TEST_F(StoreTest, ManyTrimsDelayOnlyTheirMember) {
+  open({64 * kMebibyte, 64 * kMebibyte}, {.new_store_id = StoreId{1}});
+  for (std::uint64_t block = 0; block < 4096; ++block) ASSERT_TRUE(trim(block, 1));
+  EXPECT_GT(get_member().get_write_delay(), 1ms);
+  EXPECT_EQ(get_store().get_write_delay(), 0ns);
+  driver_->run_until_idle();
+  EXPECT_EQ(get_member().get_write_delay(), 0ns);
 }
 
 TEST_F(StoreTest, LogGrowsWithTheDeviceSoThatWritesShareALeaf) {
