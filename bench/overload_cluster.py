@@ -23,6 +23,7 @@ Case = Callable[[argparse.Namespace, str, float], Result]  # Also takes a name a
 T = TypeVar("T")
 
 UNCAPPED = {"role": "aggressor", "limit_iops": 10_000_000, "limit_bandwidth": "64GiB"}
+CHANNEL_BYTES_PER_SECOND = 125_000_000  # As in the nvme profile.
 FULL_SCALE_CPU_COUNT = 28
 
 
@@ -109,11 +110,12 @@ def run_cluster(arguments: argparse.Namespace, scale: Scale,
         arguments.cpus, scale.node_count,
         1 + scale.aggressor_worker_count + scale.client_worker_count,
         aggressor_agent_core_count=scale.aggressor_agent_core_count if is_nbd else 0)
+    profile = {"channels": scale.device_channel_count,
+               "bandwidth": scale.device_channel_count * CHANNEL_BYTES_PER_SECOND}
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(harness.run_cluster(
             arguments.keel, cpu_plan,
-            node_settings={"profile": {"channels": scale.device_channel_count},
-                           **(node_settings or {})},
+            node_settings={"profile": profile, **(node_settings or {})},
             up_options=[f"--qos-algorithm={arguments.qos_algorithm}"]))
         cluster = Cluster(arguments, directory, cpu_plan, ["--interface", arguments.interface])
         if not is_nbd:

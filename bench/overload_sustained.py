@@ -58,8 +58,7 @@ def observe_memory(cluster: Cluster, seconds: int) -> dict[str, float]:
 
 def run_overload(arguments: argparse.Namespace, case: str,
                  read_share: float) -> overload_cluster.Result:
-    small_scale = Scale(3, 2 if arguments.interface == "native" else 1, 0, 1, 5)
-    scale = overload_cluster.choose_scale(arguments, Scale(4, 8, 0, 8), small_scale)
+    scale = overload_cluster.choose_scale(arguments, Scale(4, 8, 0, 8), Scale(3, 2, 0, 0, 5))
     with overload_cluster.run_cluster(arguments, scale) as cluster:
         report, memory_growth = cluster.run_bench(
             make_scenario(scale, arguments.seconds, read_share),

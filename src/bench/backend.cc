@@ -56,7 +56,7 @@ void Backend::create_volume(VolumePlan& volume) {
     return;
   }
   volumes_->create_volume(volume);
-  if (options_.interface == Interface::kNbd) {
+  if (options_.interface == Interface::kNbd && !volume.group->has_own_client) {
     const bool has_own_agent =
         volume.group->role == Role::kAggressor && !options_.aggressor_agent_socket.empty();
     volumes_->attach_volume(volume,

@@ -185,10 +185,10 @@ void PullRequest::Transfer::run() {
   if (!request->get_member().is_deleted()) {
     request->get_context().charge_write(request->get_flow(), request->get_member(), *this);
   }
-  // The space and the log that a lagging store has left are for the volumes' reserved writes.
+  // While growth lags, the space that is left is for the volumes' reserved writes.
   ShardContext& context = request->get_context();
   if (phase != qos::Phase::kWeight)
-    context.pull_pacer.pause(block_count * context.store.get_write_delay());
+    context.pull_pacer.pause(block_count * context.store.get_growth_delay());
   context.dispatcher.wait_for_commit(*this);
 }
 

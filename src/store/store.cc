@@ -33,8 +33,9 @@ class DeviceStore final : public Store {
   StoreUsage get_usage() const override { return store_.allocator.get_usage(); }
   bool is_waiting_for_growth() const override { return store_.allocator.is_waiting_for_growth(); }
   Duration get_write_delay() const override {
-    return std::max(store_.allocator.get_write_delay(), checkpointer_.get_write_delay());
+    return std::max(get_growth_delay(), checkpointer_.get_write_delay());
   }
+  Duration get_growth_delay() const override { return store_.allocator.get_write_delay(); }
   DeviceLoad get_device_load() const override { return store_.io_queue.get_load(); }
   TimePoint get_oldest_request_time() const override {
     return store_.io_queue.get_oldest_request_time();

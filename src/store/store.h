@@ -72,6 +72,8 @@ class Store : public io::Poller {
   // How long a writer beyond its reservation should pause for each block. It is zero unless growth
   // or checkpoints fall behind, and rises until they keep up, so that other writers never wait.
   virtual Duration get_write_delay() const = 0;
+  // The same for growth alone.
+  virtual Duration get_growth_delay() const = 0;
   virtual DeviceLoad get_device_load() const = 0;
   // The submission time of the oldest outstanding device request, or kNever.
   virtual TimePoint get_oldest_request_time() const = 0;

@@ -23,6 +23,7 @@ class ObservedStore final : public store::Store {
   store::StoreUsage get_usage() const override { return store_->get_usage(); }
   bool is_waiting_for_growth() const override { return store_->is_waiting_for_growth(); }
   Duration get_write_delay() const override { return store_->get_write_delay(); }
+  Duration get_growth_delay() const override { return store_->get_growth_delay(); }
   store::DeviceLoad get_device_load() const override { return store_->get_device_load(); }
   TimePoint get_oldest_request_time() const override { return store_->get_oldest_request_time(); }
   void probe_device() override { store_->probe_device(); }
