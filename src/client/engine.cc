@@ -8,8 +8,10 @@
 namespace keel::client {
 namespace {
 
-// The work of one iteration, which is what another tenant's request may have to wait for.
-constexpr Duration kIssueCostPerPollMax = 20us;
+// What a priority request may have to wait for. Without such requests, a longer iteration needs
+// fewer receive calls for the same replies: see journal/batching.md.
+constexpr Duration kIssueCostPerStepMax = 20us;
+constexpr Duration kIssueCostPerPollMax = 150us;
 constexpr unsigned kHoldersPerPollMax = 128;
 constexpr unsigned kTimersPerPollMax = 32;
 
@@ -81,7 +83,7 @@ class PollingEngine final : public Engine {
 
   bool issue_slices(TimePoint now) {
     Duration cost{};
-    while (cost < kIssueCostPerPollMax) {
+    while (cost < (is_protecting() ? kIssueCostPerStepMax : kIssueCostPerPollMax)) {
       auto* const pipeline = static_cast<RequestPipeline*>(context_.scheduler.dispatch(now));
       if (pipeline == nullptr) break;
       cost += pipeline->cost;
