@@ -3,6 +3,7 @@
 #include <boost/random/discrete_distribution.hpp>
 #include <cmath>
 #include <cstdint>
+#include <optional>
 #include <random>
 
 namespace keel::bench {
@@ -20,10 +21,15 @@ class ZipfDistribution {
  public:
   ZipfDistribution(std::uint32_t index_count, double exponent, RandomEngine& random);
 
-  std::uint32_t draw_index(RandomEngine& random) const { return alias_table_(random); }
+  std::uint32_t draw_index(RandomEngine& random) const {
+    if (alias_table_) return (*alias_table_)(random);
+    return std::uniform_int_distribution<std::uint32_t>{0, index_count_ - 1}(random);
+  }
 
  private:
-  boost::random::discrete_distribution<std::uint32_t> alias_table_;
+  std::uint32_t index_count_;
+  // Absent for a uniform distribution, because each draw from it misses the cache.
+  std::optional<boost::random::discrete_distribution<std::uint32_t>> alias_table_;
 };
 
 }  // namespace keel::bench
