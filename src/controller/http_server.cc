@@ -4,44 +4,32 @@
 #include <httplib.h>
 #include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include "control/json.h"
 #include "control/protocol.h"
 #include "controller/caller_limiter.h"
+#include "controller/connection_workers.h"
 #include "keel/status.h"
 
 namespace keel::controller {
 namespace {
 
-// httplib occupies a thread with each open connection. Above kKeepAliveCountMax connections,
-// responses ask their clients to close, so that thousands of nodes and hosts share the threads.
-// Above kConnectionCountMax, new connections wait in the kernel's backlog.
 constexpr std::size_t kThreadCount = 512;
-constexpr std::size_t kKeepAliveCountMax = 256;
-constexpr std::size_t kConnectionCountMax = 768;
-constexpr time_t kKeepAliveSeconds = 2;
 constexpr std::size_t kBodyBytesMax = std::size_t{32} << 20;
 
-class ConnectionQueue final : public httplib::TaskQueue {
- public:
-  explicit ConnectionQueue(std::atomic<std::size_t>& connection_count)
-      : connection_count_(connection_count) {}
-
-  void enqueue(std::function<void()> serve_connection) override {
-    connection_count_.wait(kConnectionCountMax);
-    ++connection_count_;
-    pool_.enqueue([this, serve = std::move(serve_connection)] {
-      serve();
-      --connection_count_;
-      connection_count_.notify_one();
-    });
-  }
-  void shutdown() override { pool_.shutdown(); }
-
- private:
-  std::atomic<std::size_t>& connection_count_;
-  httplib::ThreadPool pool_{kThreadCount};
+// httplib's own pool would occupy a thread with each open connection.
+struct InlineTaskQueue final : httplib::TaskQueue {
+  void enqueue(std::function<void()> task) override { task(); }
+  void shutdown() override {}
 };
+
+// Above this many connections, responses ask their clients to close.
+std::size_t get_connection_count_max() {
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  return descriptor_limit.rlim_cur / 2;
+}
 
 int get_http_status(StatusCode code) {
   switch (code) {
@@ -137,18 +125,29 @@ class HttpServer::Listener : private httplib::Server {
   ~Listener() override { stop(); }
 
  private:
+  bool process_and_close_socket(int socket) override {
+    workers_.add_connection(reactor::FileDescriptor{socket});
+    return true;
+  }
+
+  bool serve_request(int socket) {
+    bool is_closing = false;
+    // Despite its name, this function only wraps a socket in a Stream.
+    return httplib::detail::process_client_socket(
+        socket, read_timeout_sec_, 0, write_timeout_sec_, 0, [&](httplib::Stream& stream) {
+          return process_request(stream, /*close_connection=*/false, is_closing, nullptr) &&
+                 !is_closing;
+        });
+  }
+
   void configure_connections() {
-    new_task_queue = [this] { return new ConnectionQueue(connection_count_); };
+    new_task_queue = [] { return new InlineTaskQueue; };
     set_tcp_nodelay(true);
-    set_keep_alive_max_count(std::numeric_limits<std::size_t>::max());
-    set_keep_alive_timeout(kKeepAliveSeconds);
     set_payload_max_length(kBodyBytesMax);
     set_error_handler(Handler{describe_http_error});
     set_post_routing_handler([this](const httplib::Request&, httplib::Response& response) {
-      // A request that was refused early has left its body in the socket, and a busy caller would
-      // keep its thread while it waits.
-      if (connection_count_ > kKeepAliveCountMax || response.status == 401 ||
-          response.status == 429)
+      // A request that was refused early has left its body in the socket.
+      if (workers_.get_connection_count() > connection_count_max_ || response.status == 401)
         response.set_header("Connection", "close");
     });
     // The default is SO_REUSEPORT, which would let a second controller share the port.
@@ -193,7 +192,8 @@ class HttpServer::Listener : private httplib::Server {
   }
 
   CallerLimiter limiter_;
-  std::atomic<std::size_t> connection_count_{0};
+  const std::size_t connection_count_max_ = get_connection_count_max();
+  ConnectionWorkers workers_{kThreadCount, [this](int socket) { return serve_request(socket); }};
   std::jthread thread_;
 };
 
