@@ -47,8 +47,9 @@ class MultiClientTransport::Host {
   ~Host() { control_client_.cancel_calls(); }
 
   void attach_volume(reactor::Reactor& reactor, const VolumePlan& plan) {
-    const wire::Lease lease = control_client_.attach_volume(
-        {.volume_name = plan.cluster_name, .holder = plan.get_name()});
+    if (volumes_.empty()) holder_ = plan.cluster_name;
+    const wire::Lease lease =
+        control_client_.attach_volume({.volume_name = plan.cluster_name, .holder = holder_});
     volumes_.emplace_back(lease_manager_, reactor, *engine_, lease,
                           client::VolumeOptions{.skips_pacing = plan.group->skips_pacing});
     request_poll();
@@ -71,6 +72,7 @@ class MultiClientTransport::Host {
     timers_.schedule(timer_, std::clamp(engine_->get_next_deadline(), now, now + kPollIntervalMax));
   }
 
+  std::string holder_;
   TimerQueue& timers_;
   Timer timer_;
   NotifyingNetwork network_;

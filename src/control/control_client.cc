@@ -188,6 +188,10 @@ std::vector<LeaseUpdate> ControlClient::report_leases(const std::vector<HolderRe
   return transport_->post_json<std::vector<LeaseUpdate>>(kReportPath, reports);
 }
 
+LeaseDigest ControlClient::get_lease_digest(const std::string& holder) {
+  return transport_->get_json<LeaseDigest>(kDigestPath, {{"holder", holder}});
+}
+
 void ControlClient::detach_volume(const wire::LeaseReport& report) {
   transport_->send_with_retries({"POST", kDetachPath, encode_json(report)});
 }

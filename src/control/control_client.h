@@ -56,6 +56,7 @@ class ControlClient {
   wire::Lease attach_volume(AttachRequest request);
   // Returns one update for each report, in the same order.
   std::vector<LeaseUpdate> report_leases(const std::vector<HolderReport>& reports);
+  LeaseDigest get_lease_digest(const std::string& holder);
   // Ends the lease of `report`, and succeeds if it has already ended. `report.stripes` may be
   // empty if the holder never used the lease.
   void detach_volume(const wire::LeaseReport& report);

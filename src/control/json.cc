@@ -39,7 +39,9 @@ KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stri
                  stripe_count, replaced_slot, volume_block_count, qos, members);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
                  needs_inspection, volume_size_bytes);
-KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes);
+KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
+                 holder);
+KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes);
@@ -113,6 +115,7 @@ KEEL_JSON_INSTANTIATE(ActivityInfo);
 KEEL_JSON_INSTANTIATE(ClusterActivity);
 KEEL_JSON_INSTANTIATE(AttachRequest);
 KEEL_JSON_INSTANTIATE(wire::Lease);
+KEEL_JSON_INSTANTIATE(LeaseDigest);
 KEEL_JSON_INSTANTIATE(wire::LeaseReport);
 KEEL_JSON_INSTANTIATE(std::vector<HolderReport>);
 KEEL_JSON_INSTANTIATE(std::vector<LeaseUpdate>);

@@ -45,6 +45,11 @@ struct LeaseUpdate {
   std::vector<wire::StripeGrant> grants;  // Those that changed after grants_revision.
 };
 
+// Changes whenever a lease of one holder needs a report, or would get another answer to one.
+struct LeaseDigest {
+  std::string digest;
+};
+
 // Returns the highest issued_revision in `grants`, or `previous` if that is higher. A stripe's
 // issued_revision rises exactly when its grant is reissued.
 inline Revision get_grants_revision(std::span<const wire::StripeGrant> grants,

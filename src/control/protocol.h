@@ -18,6 +18,7 @@ inline constexpr char kUpdatePath[] = "/v1/volume/update";
 inline constexpr char kVolumeActivityPath[] = "/v1/volume/activity";
 inline constexpr char kActivityPath[] = "/v1/activity";
 inline constexpr char kAttachPath[] = "/v1/leases/attach";
+inline constexpr char kDigestPath[] = "/v1/leases/digest";
 inline constexpr char kReportPath[] = "/v1/leases/report";
 inline constexpr char kDetachPath[] = "/v1/leases/detach";
 inline constexpr char kNodesPath[] = "/v1/nodes";

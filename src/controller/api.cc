@@ -63,6 +63,7 @@ std::vector<Route> Api::get_routes() {
       {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this), kListingCost},
       {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this)},
       {kPost, kReportPath, std::bind_front(&Api::report_leases, this), kExemptCost},
+      {kGet, kDigestPath, std::bind_front(&Api::show_lease_digest, this), kExemptCost},
       {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this)},
       {kGet, kNodesPath, [this](const ApiRequest&) { return execute_request({}, list_nodes); },
        kListingCost},
@@ -152,6 +153,12 @@ std::string Api::report_leases(const ApiRequest& request) {
                              updates.push_back(build_lease_update(context, report));
                            return updates;
                          });
+}
+
+std::string Api::show_lease_digest(const ApiRequest& request) {
+  return execute_request({}, [&](const Context& context) {
+    return compute_lease_digest(context.state, get_parameter(request, "holder"));
+  });
 }
 
 std::string Api::detach_volume(const ApiRequest& request) {

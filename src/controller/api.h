@@ -29,6 +29,7 @@ class Api {
   std::string delete_volume(const ApiRequest& request);
   std::string attach_volume(const ApiRequest& request);
   std::string report_leases(const ApiRequest& request);
+  std::string show_lease_digest(const ApiRequest& request);
   std::string detach_volume(const ApiRequest& request);
   std::string show_volume_activity(const ApiRequest& request);
   std::string show_cluster_activity(const ApiRequest& request);

@@ -22,8 +22,8 @@ LeaseManager::~LeaseManager() = default;
 // reactor, and then drops what it receives.
 class HeldVolume::Mailbox final : public LeaseListener {
  public:
-  Mailbox(reactor::Reactor& reactor, std::weak_ptr<Holder> holder)
-      : reactor_(&reactor), holder_(std::move(holder)) {}
+  Mailbox(reactor::Reactor& reactor, std::weak_ptr<Holder> holder, std::string holder_name)
+      : reactor_(&reactor), holder_(std::move(holder)), holder_name_(std::move(holder_name)) {}
 
   // Runs `task` on the reactor's thread, if the mailbox is still open then.
   template <typename Task>
@@ -34,6 +34,7 @@ class HeldVolume::Mailbox final : public LeaseListener {
     reactor_ = nullptr;
   }
 
+  const std::string& get_holder_name() const override { return holder_name_; }
   void on_lease_update(control::LeaseUpdate update) override;
 
   void add_activity(const client::VolumeActivity& activity) {
@@ -50,6 +51,7 @@ class HeldVolume::Mailbox final : public LeaseListener {
   std::optional<client::VolumeActivity> activity_;
   reactor::Reactor* reactor_;
   std::weak_ptr<Holder> holder_;
+  const std::string holder_name_;
 };
 
 // The state of a HeldVolume. A running task shares its ownership, because the task's callback may
@@ -64,7 +66,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
 
   void open(reactor::Reactor& reactor, client::Engine& engine, const wire::Lease& lease,
             const client::VolumeOptions& options) {
-    mailbox_ = std::make_shared<Mailbox>(reactor, weak_from_this());
+    mailbox_ = std::make_shared<Mailbox>(reactor, weak_from_this(), lease.holder);
     volume_ = engine.attach(lease, options, *this);
     on_volume_change();
   }

@@ -91,32 +91,47 @@ void LeaseReporter::apply_changes(std::vector<Change> changes) {
       entries_.erase(change.listener);
       continue;
     }
+    // A lease that starts and ends between two calls leaves no trace in the digest.
+    if (!entries_.contains(change.listener))
+      reported_digests_.erase(change.listener->get_holder_name());
     Entry& entry = entries_[change.listener];
     entry.report.report = std::move(change.report->report);
     entry.report.grants_revision =
         std::max(entry.report.grants_revision, change.report->grants_revision);
-    entry.is_changed = true;
+    entry.is_due = true;
   }
 }
 
+LeaseReporter::Digests LeaseReporter::fetch_digests() {
+  Digests digests;
+  for (const auto& [listener, entry] : entries_) digests.try_emplace(listener->get_holder_name());
+  for (auto& [holder, digest] : digests) digest = control_client_.get_lease_digest(holder).digest;
+  return digests;
+}
+
 void LeaseReporter::send_reports(bool is_periodic) {
+  Digests digests = is_periodic ? fetch_digests() : Digests{};
   std::vector<std::shared_ptr<LeaseListener>> listeners;
-  for (const auto& [listener, entry] : entries_) {
-    if (is_periodic || entry.is_changed) listeners.push_back(listener);
+  for (auto& [listener, entry] : entries_) {
+    if (is_periodic) {
+      const std::string& holder = listener->get_holder_name();
+      entry.report.activity = listener->take_activity();
+      entry.is_due |= entry.report.activity || digests[holder] != reported_digests_[holder];
+    }
+    if (entry.is_due) listeners.push_back(listener);
   }
   for (std::span remaining(listeners); !remaining.empty();) {
     const std::size_t report_count = std::min(remaining.size(), control::kBatchReportCountMax);
     send_batch(remaining.first(report_count));
     remaining = remaining.subspan(report_count);
   }
+  if (is_periodic) reported_digests_ = std::move(digests);
 }
 
 void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners) {
   std::vector<control::HolderReport> reports;
   reports.reserve(listeners.size());
-  for (const auto& listener : listeners) {
-    reports.emplace_back(entries_.at(listener).report).activity = listener->take_activity();
-  }
+  for (const auto& listener : listeners) reports.push_back(entries_.at(listener).report);
 
   std::vector<control::LeaseUpdate> updates = control_client_.report_leases(reports);
   const auto is_answer = [](const control::HolderReport& sent, const control::LeaseUpdate& update) {
@@ -132,7 +147,8 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
   for (std::size_t index = 0; index < listeners.size(); ++index) {
     control::LeaseUpdate& update = updates[index];
     Entry& entry = entries_.at(listeners[index]);
-    entry.is_changed = false;
+    entry.is_due = false;
+    entry.report.activity.reset();
     entry.report.report.stripes.clear();  // They are recorded, so repetitions omit them.
     entry.report.grants_revision =
         control::get_grants_revision(update.grants, entry.report.grants_revision);

@@ -21,13 +21,15 @@ class LeaseListener {
  public:
   virtual ~LeaseListener() = default;
 
+  virtual const std::string& get_holder_name() const = 0;
   // Called only if `update` fences the lease or has grants.
   virtual void on_lease_update(control::LeaseUpdate update) = 0;
   // Returns what the volume has done since the previous call, if anything.
   virtual std::optional<client::VolumeActivity> take_activity() = 0;
 };
 
-// The thread that sends LeaseReports: all of them periodically, and the changed ones sooner. Its
+// The thread that sends LeaseReports: soon after a change, and periodically for volumes with
+// activity. An idle volume is reported only after its holder's LeaseDigest has changed. The
 // functions are thread-safe, and only append to a queue.
 class LeaseReporter {
  public:
@@ -46,19 +48,23 @@ class LeaseReporter {
   };
   struct Entry {
     control::HolderReport report;
-    bool is_changed = false;
+    bool is_due = false;
   };
+
+  using Digests = absl::flat_hash_map<std::string, std::string>;  // By holder.
 
   void add_change(Change change);
   void run_loop();
   void apply_changes(std::vector<Change> changes);
   bool try_send_reports(bool is_periodic);
   void send_reports(bool is_periodic);
+  Digests fetch_digests();
   void send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners);
 
   // Used by the thread alone.
   control::ControlClient& control_client_;
   absl::flat_hash_map<std::shared_ptr<LeaseListener>, Entry> entries_;
+  Digests reported_digests_;  // All leases of the holder have been reported since it had this one.
   std::uint64_t failure_count_ = 0;  // Of consecutive calls.
 
   std::mutex mutex_;

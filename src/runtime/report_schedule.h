@@ -24,7 +24,7 @@ class ReportSchedule {
     if (change_time_ == kNever) change_time_ = now + draw_between(kChangeDelayMin, kChangeDelayMax);
   }
 
-  // Returns whether the call must carry all reports, and not only the changed ones.
+  // Returns whether the call is the periodic one, and not only for the changed reports.
   bool start_call(TimePoint now) {
     call_start_ = now;
     change_time_ = kNever;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/endpoint.h"
@@ -40,6 +41,7 @@ struct Lease {
   // False only for a new volume, and after a release that reported is_releasable.
   bool is_takeover = false;
   std::vector<StripeGrant> stripes;
+  std::string holder;
 };
 
 struct StripeReport {

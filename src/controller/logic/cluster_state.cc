@@ -240,6 +240,12 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
   }
 }
 
+const std::set<VolumeId>& ClusterState::get_held_volume_ids(const std::string& holder) const {
+  static const std::set<VolumeId> kNoVolumeIds;
+  const auto entry = held_volume_ids_.find(holder);
+  return entry == held_volume_ids_.end() ? kNoVolumeIds : entry->second;
+}
+
 void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   adjust_counter(volume_totals_.attached_count, volume.lease.holder_kind == HolderKind::kClient,
                  is_added);
@@ -249,8 +255,13 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
     unsettled_volume_ids_.erase(volume.volume_id);
     repair_volume_ids_.erase(volume.volume_id);
     unconfirmed_volume_ids_.erase(volume.volume_id);
+    std::set<VolumeId>& held_ids = held_volume_ids_[volume.lease.holder];
+    held_ids.erase(volume.volume_id);
+    if (held_ids.empty()) held_volume_ids_.erase(volume.lease.holder);
     return;
   }
+  if (volume.lease.holder_kind != HolderKind::kNone)
+    held_volume_ids_[volume.lease.holder].insert(volume.volume_id);
   if (volume.lease.holder_kind == HolderKind::kRepair) repair_volume_ids_.insert(volume.volume_id);
   if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
   for (const StripeRecord& stripe : volume.stripes)

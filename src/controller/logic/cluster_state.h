@@ -107,6 +107,7 @@ class ClusterState {
   const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
   // Volumes with a member for which is_unconfirmed holds.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
+  const std::set<VolumeId>& get_held_volume_ids(const std::string& holder) const;
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
 
   const std::map<std::string, NodeEntry, std::less<>>& get_nodes() const { return nodes_; }
@@ -153,6 +154,7 @@ class ClusterState {
   std::set<VolumeId> unsettled_volume_ids_;
   std::set<VolumeId> repair_volume_ids_;
   std::set<VolumeId> unconfirmed_volume_ids_;
+  absl::flat_hash_map<std::string, std::set<VolumeId>> held_volume_ids_;  // By holder.
   VolumeTotals volume_totals_;
   std::map<std::string, NodeEntry, std::less<>> nodes_;
   absl::node_hash_map<StoreId, StoreEntry> stores_;

@@ -1,6 +1,7 @@
 #include "controller/logic/leases.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 
 #include "base/geometry.h"
@@ -147,7 +148,8 @@ wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
                     .lease_epoch = volume.lease.epoch,
                     .size_bytes = volume.get_granted_allocation().size_bytes,
                     .volume_key = volume.volume_key,
-                    .is_takeover = volume.lease.is_takeover};
+                    .is_takeover = volume.lease.is_takeover,
+                    .holder = volume.lease.holder};
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
     lease.stripes.push_back(build_grant(context, volume, index));
   return lease;
@@ -199,6 +201,20 @@ control::LeaseUpdate build_lease_update(const Context& context,
     if (get_issued_revision(state, volume->stripes[index]) > report.grants_revision)
       update.grants.push_back(build_grant(context, *volume, index));
   return update;
+}
+
+// A confirmation raises confirmed_revision, so the inputs never return to earlier values.
+control::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder) {
+  std::size_t digest = 0;
+  for (const VolumeId volume_id : state.get_held_volume_ids(holder)) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    Revision grants_revision{};
+    for (const StripeRecord& stripe : volume.stripes)
+      grants_revision = std::max(grants_revision, get_issued_revision(state, stripe));
+    digest = absl::HashOf(digest, volume_id, grants_revision, volume.lease.confirmed_revision,
+                          needs_confirmation(state, volume));
+  }
+  return {fmt::format("{:016x}", digest)};
 }
 
 Transaction plan_detach(const Context& context, const wire::LeaseReport& report) {

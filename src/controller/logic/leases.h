@@ -16,6 +16,7 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
 // Never fences a current lease, even if the state is stale.
 control::LeaseUpdate build_lease_update(const Context& context,
                                         const control::HolderReport& report);
+control::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder);
 
 Transaction plan_detach(const Context& context, const wire::LeaseReport& report);
 

@@ -66,6 +66,37 @@ TEST_F(LeasesTest, OnlyANewVolumeOrAReleasableDetachAvoidsTheTakeoverWait) {
   EXPECT_TRUE(force_attach().is_takeover);
 }
 
+TEST_F(LeasesTest, DigestChangesOnlyWhenItsHolderMustReport) {
+  const wire::Lease lease = attach_volume();
+  std::string digest = compute_lease_digest(state, lease.holder).digest;
+  const auto has_changed = [&] {
+    const std::string previous =
+        std::exchange(digest, compute_lease_digest(state, lease.holder).digest);
+    return previous != digest;
+  };
+  create_small_volume("b", 2);
+  attach_volume(control::AttachRequest{.volume_name = "b", .holder = "other"});
+  EXPECT_FALSE(has_changed());
+
+  add_candidate();
+  EXPECT_TRUE(has_changed());
+
+  VolumeRecord volume = state.get_volume("a");
+  volume.lease.is_report_requested = true;
+  commit_transaction({state.make_write(volume)});
+  EXPECT_TRUE(has_changed());
+  send_report(make_clean_report(lease, 1));
+
+  NodeRecord node =
+      state.get_node(state.get_store(get_stripe().members[0].store_id).node_name).record;
+  node.start_revision = kCommitRevision;
+  commit_transaction({state.make_write(node)});
+  EXPECT_TRUE(has_changed()) << "a restarted node needs another confirmation";
+
+  force_attach();
+  EXPECT_TRUE(has_changed());
+}
+
 TEST_F(LeasesTest, ForceFencesThePreviousHolder) {
   const wire::Lease first = attach_volume();
   EXPECT_ERROR(attach_volume(), kConflict, "--force");

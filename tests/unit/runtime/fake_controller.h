@@ -21,6 +21,7 @@ class FakeController {
     std::vector<wire::StripeGrant> grants;
 
     unsigned refused_call_count = 0;
+    unsigned digest_call_count = 0;
     std::vector<std::vector<control::HolderReport>> batches;
     std::vector<wire::LeaseReport> releases;
   };
@@ -31,6 +32,13 @@ class FakeController {
     add_route(control::kDetachPath, [this](const std::string& body) {
       state_.releases.push_back(control::decode_json<wire::LeaseReport>(body));
       return "{}";
+    });
+    server_.Get(control::kDigestPath, [this](const httplib::Request&, httplib::Response& response) {
+      const std::scoped_lock lock(mutex_);
+      ++state_.digest_call_count;
+      const control::LeaseDigest digest{state_.is_fenced ? "fenced"
+                                                         : std::to_string(state_.grants.size())};
+      response.set_content(control::encode_json(digest), "application/json");
     });
     port_ = server_.bind_to_any_port("127.0.0.1");
     thread_ = std::jthread([this] { server_.listen_after_bind(); });

@@ -107,7 +107,20 @@ TEST_F(LeaseManagerTest, ReportsAllLeasesInOneBatchUntilTheyAreDestroyed) {
 
   volumes.resize(7);
   controller_.set_field(&ControllerState::batches, {});
+  controller_.set_field(&ControllerState::grants, {make_grant(6, 2000)});
   wait_for_batch([](const auto& batch) { return batch.size() == 7; });
+}
+
+TEST_F(LeaseManagerTest, IdleVolumeIsNotReportedUntilTheDigestChanges) {
+  const auto volume = hold_volume();
+  wait_until([&] { return controller_.get_state().digest_call_count >= 2; });
+  controller_.set_field(&ControllerState::batches, {});
+  controller_.set_field(&ControllerState::digest_call_count, 0U);
+  wait_until([&] { return controller_.get_state().digest_call_count >= 2; });
+  EXPECT_TRUE(controller_.get_state().batches.empty());
+
+  controller_.set_field(&ControllerState::is_fenced, true);
+  wait_until([&] { return volume->get_state() == VolumeState::kFenced; });
 }
 
 TEST_F(LeaseManagerTest, DeliversEachGrantOnce) {
