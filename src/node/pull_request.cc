@@ -150,7 +150,6 @@ void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
     transfer.cost += cost_model.get_write_cost(end - first);
   }
   reply_.pulled_block_count += count;
-  get_context().statistics.synced_bytes += frame.data.size();
   transfer.state = Transfer::State::kStoring;
   transfer.block_count = count;
   get_context().enqueue_background(get_member(), get_flow(), transfer);
@@ -179,6 +178,7 @@ store::Write PullRequest::make_write(std::uint64_t first_block,
 void PullRequest::Transfer::run() {
   for (store::Write& write : writes) {
     if (request->get_member().is_deleted()) break;
+    request->get_context().statistics.synced_bytes += write.data.get_bytes().size();
     if (!request->store_write(std::move(write))) request->set_result(Result::kNoSpace);
   }
   writes.clear();

@@ -72,7 +72,9 @@ std::uint32_t VolumeLoad::run_slice(TimePoint now) {
        get_request_deadline() <= now;
        ++submission_count) {
     const std::uint32_t block_count_max = kSliceBlockCount - block_count;
-    if (!unchecked_slots_.empty()) {
+    // Checking a batch of reads first would count as the latency of refusals.
+    const bool prefers_arrival = workload_.drops_busy && get_submission_deadline() <= now;
+    if (!unchecked_slots_.empty() && !prefers_arrival) {
       block_count += check_blocks(unchecked_slots_.front(), block_count_max, now);
       continue;
     }
@@ -88,7 +90,10 @@ TimePoint VolumeLoad::get_next_deadline() const {
 }
 
 TimePoint VolumeLoad::get_request_deadline() const {
-  if (!unchecked_slots_.empty()) return kImmediately;
+  return unchecked_slots_.empty() ? get_submission_deadline() : kImmediately;
+}
+
+TimePoint VolumeLoad::get_submission_deadline() const {
   if (pending_slot_ != nullptr) return retry_time_;
   return free_slots_.empty() || is_draining_ ? kNever : next_arrival_;
 }

@@ -147,6 +147,7 @@ class VolumeLoad : public ListNode<> {
   void schedule_arrival(TimePoint previous_arrival);
   MutableBytes get_block(const Slot& slot, std::uint32_t index) const;
   TimePoint get_request_deadline() const;
+  TimePoint get_submission_deadline() const;
   TimePoint get_action_deadline() const;
   void run_action(TimePoint now);
   Slot& take_pending_slot(TimePoint now);

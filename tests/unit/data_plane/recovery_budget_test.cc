@@ -32,12 +32,15 @@ class RecoveryBudgetTest : public testing::Test {
 
   node::Shard& get_shard(std::uint32_t index) { return *cluster.get_node(index).shard; }
 
-  // Observes a counter from its next change on, while `depth` reads of 64 KiB are outstanding.
-  RateRange measure_rates(std::uint32_t index, std::uint64_t node::ShardStatistics::*counter,
-                          std::size_t depth = 0) {
+  // Observes the sum of all shards' counters from its next change on, while `depth` reads of 64 KiB
+  // are outstanding.
+  RateRange measure_rates(std::uint64_t node::ShardStatistics::*counter, std::size_t depth = 0) {
     constexpr std::size_t kWindowStepCount = 1000;
     const auto count_blocks = [&] {
-      return get_shard(index).get_statistics().*counter / kBlockBytes;
+      std::uint64_t bytes = 0;
+      for (std::uint32_t index = 0; index < 3; ++index)
+        bytes += get_shard(index).get_statistics().*counter;
+      return bytes / kBlockBytes;
     };
     std::vector<std::uint64_t> counts{count_blocks()};
     for (int step = 0; step < 5000 && counts.size() < kWindowStepCount * 5 / 4; ++step) {
@@ -64,19 +67,20 @@ class RecoveryBudgetTest : public testing::Test {
 
 TEST_F(RecoveryBudgetTest, ASourceKeepsBothBoundsFromItsFirstSecondAndAfterAChange) {
   start_resync(1, {4000, 4000}, {1000, 100'000});
-  RateRange range = measure_rates(0, &node::ShardStatistics::sync_sent_bytes);
+  RateRange range = measure_rates(&node::ShardStatistics::sync_sent_bytes);
   EXPECT_GE(range.minimum, 4000);
   EXPECT_LE(range.maximum, 4200);
 
   get_shard(0).set_recovery_budget({2000, 2000});
-  range = measure_rates(0, &node::ShardStatistics::sync_sent_bytes);
+  range = measure_rates(&node::ShardStatistics::sync_sent_bytes);
   EXPECT_GE(range.minimum, 2000);
   EXPECT_LE(range.maximum, 2100);
 }
 
 TEST_F(RecoveryBudgetTest, ATargetReceivesOnlyItsLimitFromManyFasterSyncs) {
   start_resync(kStripeCountMax, {1000, 100'000}, {4000, 4000});
-  const RateRange range = measure_rates(kTargetIndex, &node::ShardStatistics::synced_bytes);
+  EXPECT_LE(measure_rates(&node::ShardStatistics::sync_sent_bytes).maximum, 4200);
+  const RateRange range = measure_rates(&node::ShardStatistics::synced_bytes);
   EXPECT_GE(range.minimum, 4000);
   EXPECT_LE(range.maximum, 4200);
   client->wait_until_clean();
@@ -86,7 +90,7 @@ TEST_F(RecoveryBudgetTest, ASaturatedSourceGivesTheReservationAndLittleMore) {
   start_resync(1, {4000, 50'000}, {1000, 100'000});
   // One credit window saturates a device this slow.
   cluster.get_node(0).device.set_options({.latency = {.minimum = 2ms, .maximum = 3ms}});
-  const RateRange range = measure_rates(0, &node::ShardStatistics::sync_sent_bytes, 64);
+  const RateRange range = measure_rates(&node::ShardStatistics::sync_sent_bytes, 64);
   EXPECT_GE(range.minimum, 4000);
   EXPECT_LE(range.maximum, 6000);
 }
