@@ -20,10 +20,16 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   header.credit_window = context.members.get_credit_window();
   header.backlog_block_count = std::min<std::uint64_t>(
       context.dispatcher.get_scheduler().get_backlog_block_count(), UINT16_MAX);
-  header.flags &= wire::kRequestFlags;
+  header.flags &= wire::kFlagCommit;
   if (context.is_media_slow) header.flags |= wire::kFlagSlowMedia;
   if (has_member()) {
-    if (context.members.is_full(*member)) header.flags |= wire::kFlagFull;
+    if (context.members.is_full(*member)) {
+      header.flags |= wire::kFlagFull;
+      // A witness can be full by its quota while other members keep writing.
+      if (!member->get_protocol().is_witness() && context.store.reclaim_space()) {
+        header.flags |= wire::kFlagReclaiming;
+      }
+    }
     if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;

@@ -38,6 +38,7 @@ void MemberLink::on_reset() {
 
 void MemberLink::record_flags(std::uint8_t flags) {
   reply_time = timers_.get_time();
+  is_reclaiming = (flags & wire::kFlagReclaiming) != 0;
   const bool reports_full = (flags & wire::kFlagFull) != 0;
   if (std::exchange(is_full, reports_full) != reports_full) observer_.on_link_change();
   const bool reports_corrupt_blocks = (flags & wire::kFlagCorruptBlocks) != 0;

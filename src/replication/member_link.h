@@ -53,6 +53,7 @@ class MemberLink final : private transport::ChannelObserver {
 
   // From the member's last reply.
   bool is_full = false;
+  bool is_reclaiming = false;
   bool has_corrupt_blocks = false;
   TimePoint reply_time;
 

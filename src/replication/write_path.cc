@@ -85,7 +85,7 @@ bool WritePath::handle_full(MemberLink& link) {
     return false;
   }
   // A full witness empties when the stale replica rejoins, so the write waits.
-  if (link.slot == wire::kWitnessSlot ||
+  if (link.slot == wire::kWitnessSlot || link.is_reclaiming ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
     group_.step_at(expiry_time);
     return promote_trim();

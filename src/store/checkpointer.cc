@@ -60,6 +60,13 @@ TimePoint Checkpointer::get_deadline() const {
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
 
+bool Checkpointer::reclaim_space() {
+  const Changes& changes = store_.member_context.changes;
+  const bool has_changes = changes.update_count > 0 || changes.has_garbage;
+  if (has_changes) garbage_deadline_ = kImmediately;
+  return has_changes || !store_.garbage.empty() || !store_.runner.is_idle();
+}
+
 void Checkpointer::poll(TimePoint now) {
   if (std::exchange(is_scheduled_, false)) idle_deadline_ = now + kCheckpointDelay;
   if (needs_timer()) garbage_deadline_ = now + kCheckpointDelay;
@@ -218,9 +225,10 @@ Task Checkpointer::write_chain(Chain& chain) {
 Task Checkpointer::advance_log(LogPosition position) {
   Superblock& superblock = store_.superblock;
   const std::span segments{superblock.log_segments.data(), superblock.log_segment_count};
-  std::ranges::rotate(
-      segments,
-      segments.begin() + std::min(superblock.get_log_segment_index(position), segments.size()));
+  std::rotate(
+      segments.begin(),
+      segments.begin() + std::min(superblock.get_log_segment_index(position), segments.size()),
+      segments.end());
   superblock.checkpoint_position = position;
   while (const Address address = store_.allocator.allocate_log_segment()) {
     superblock.log_segments[superblock.log_segment_count++] = address;

@@ -16,6 +16,7 @@ class Checkpointer {
   // Has a checkpoint start a second after the last call, so that an idle store frees its replaced
   // blocks, and so that recovery can tell corruption of the last commit from a torn write.
   void schedule() { is_scheduled_ = true; }
+  bool reclaim_space();
 
   // Returns when the next checkpoint is due, provided that none is running.
   TimePoint get_deadline() const;

@@ -31,6 +31,7 @@ class DeviceStore final : public Store {
 
   StoreId get_store_id() const override { return store_.superblock.store_id; }
   StoreUsage get_usage() const override { return store_.allocator.get_usage(); }
+  bool reclaim_space() override { return checkpointer_.reclaim_space(); }
   bool is_waiting_for_growth() const override { return store_.allocator.is_waiting_for_growth(); }
   Duration get_write_delay() const override {
     return std::max(get_growth_delay(), checkpointer_.get_write_delay());

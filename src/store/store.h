@@ -67,6 +67,8 @@ class Store : public io::Poller {
 
   virtual StoreId get_store_id() const = 0;
   virtual StoreUsage get_usage() const = 0;
+  // Has a checkpoint free the replaced, trimmed and deleted blocks now. Returns false once it has.
+  virtual bool reclaim_space() = 0;
   // Whether the next writes might be refused only because the device has yet to grow.
   virtual bool is_waiting_for_growth() const = 0;
   // How long a writer beyond its reservation should pause for each block. It is zero unless growth

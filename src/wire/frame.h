@@ -56,17 +56,16 @@ enum class Result : std::uint8_t {
 // The first two say what the caps count, and are absent when a request is sent again.
 inline constexpr std::uint8_t kFlagFirstPart = 1U << 0;    // Starts an application request.
 inline constexpr std::uint8_t kFlagWholeBlocks = 1U << 7;  // The application transfers every byte.
-inline constexpr std::uint8_t kFlagUrgent = 1U
-                                            << 1;  // A sync that I/O waits for: the volume's class.
+// A sync that I/O waits for, and that runs in the volume's class.
+inline constexpr std::uint8_t kFlagUrgent = 1U << 1;
 inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member's state durable.
 // kRenew to a witness: both replicas have accepted this view, so its tail is obsolete.
 inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
-inline constexpr std::uint8_t kRequestFlags =
-    kFlagFirstPart | kFlagWholeBlocks | kFlagUrgent | kFlagCommit | kFlagCleanView;
-// Flags of replies.
+// Flags of replies, which also repeat kFlagCommit.
 inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
 inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.
 inline constexpr std::uint8_t kFlagCorruptBlocks = 1U << 5;
+inline constexpr std::uint8_t kFlagReclaiming = 1U << 7;  // With kFlagFull: space may return soon.
 
 // Credit is counted in blocks, and a request without data costs one. A channel sends requests while
 // its unanswered credit is below the window that the shard last granted.

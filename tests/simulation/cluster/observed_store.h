@@ -26,6 +26,7 @@ class ObservedStore final : public store::Store {
   Duration get_growth_delay() const override { return store_->get_growth_delay(); }
   store::DeviceLoad get_device_load() const override { return store_->get_device_load(); }
   TimePoint get_oldest_request_time() const override { return store_->get_oldest_request_time(); }
+  bool reclaim_space() override { return store_->reclaim_space(); }
   void probe_device() override { store_->probe_device(); }
   std::uint64_t get_generation() const override { return store_->get_generation(); }
   void raise_generation() override { store_->raise_generation(); }

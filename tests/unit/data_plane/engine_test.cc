@@ -213,6 +213,22 @@ TEST(EngineTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
 
+TEST(EngineTest, OverwritesOfANearlyFullStoreWaitForReplacedBlocks) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(3)};
+  std::uint64_t offset = 0;
+  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
+    offset += kChunkBytes;
+  }
+  offset -= 12 * kChunkBytes;
+  ASSERT_EQ(client.run(Operation::kTrim, offset, 12 * kChunkBytes).code, StatusCode::kOk);
+  cluster.loop.run_for(5s);
+  while (offset > 0) {
+    offset -= kChunkBytes;
+    ASSERT_EQ(client.run(Operation::kWrite, offset, kChunkBytes, 2).code, StatusCode::kOk);
+  }
+}
+
 TEST(EngineTest, ReadsBehindWritesOfOneBlockTakeTheirDataWithoutARoundTrip) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
