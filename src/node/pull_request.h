@@ -71,7 +71,7 @@ class PullRequest : public Request, private transport::ChannelObserver {
 
   transport::Channel channel_;
   TimePoint open_deadline_;
-  std::array<Transfer, 4> transfers_;
+  std::array<Transfer, 8> transfers_;
   std::optional<wire::Result> result_;
 };
 
