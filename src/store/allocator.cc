@@ -206,9 +206,8 @@ std::uint64_t Allocator::count_usable_blocks(std::uint64_t device_block_count) c
 
 std::uint64_t Allocator::count_free_blocks(std::uint64_t device_block_count) const {
   // The checkpoint of an empty store has one page.
-  return subtract_saturating(
-      count_usable_blocks(device_block_count),
-      std::max(get_committed_count() + page_demand_, get_overhead_count() + 1));
+  return subtract_saturating(count_usable_blocks(device_block_count),
+                             std::max(get_demand(), get_overhead_count() + 1));
 }
 
 StoreUsage Allocator::get_usage() const {
@@ -234,14 +233,14 @@ std::uint64_t Allocator::get_headroom() const {
 }
 
 std::uint64_t Allocator::get_target_block_count() const {
-  std::uint64_t target = get_committed_count() + page_demand_ + get_headroom();
+  std::uint64_t target = get_demand() + get_headroom();
   target += count_missing_log_blocks(target);
   target += target / 63;  // The fixed reserve.
   return std::min(divide_rounding_up(target, kGrowthStepBlockCount) * kGrowthStepBlockCount,
                   io_queue_.get_block_count_limit());
 }
 
-bool Allocator::needs_growth() const { return get_target_block_count() > requested_block_count_; }
+bool Allocator::has_new_demand() const { return get_demand() != planned_demand_; }
 
 bool Allocator::is_waiting_for_growth() const {
   const std::uint64_t block_count = io_queue_.get_block_count();
@@ -261,8 +260,9 @@ Duration Allocator::get_write_delay() const {
 }
 
 void Allocator::grow_device() {
-  if (needs_growth()) {
-    requested_block_count_ = get_target_block_count();
+  planned_demand_ = get_demand();
+  if (const std::uint64_t target = get_target_block_count(); target > requested_block_count_) {
+    requested_block_count_ = target;
     if (requested_block_count_ > io_queue_.get_block_count()) {
       io_queue_.request_block_count(requested_block_count_);
     }

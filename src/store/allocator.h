@@ -76,7 +76,7 @@ class Allocator {
   // Keeps the device larger than the used space. Throws a Failure if an allocated address lies
   // beyond the device's size limit.
   void grow_device();
-  bool needs_growth() const;
+  bool has_new_demand() const;  // Since the last grow_device().
   bool is_waiting_for_growth() const;
   Duration get_write_delay() const;
 
@@ -88,6 +88,7 @@ class Allocator {
   std::uint64_t get_committed_count() const {
     return get_used_count() + reserved_count_ + map_page_count_ + page_demand_;
   }
+  std::uint64_t get_demand() const { return get_committed_count() + page_demand_; }
   std::uint64_t get_overhead_count() const { return kLogAddress + log_block_count_; }
   std::uint64_t count_missing_log_blocks(std::uint64_t device_block_count) const;
   std::uint64_t count_usable_blocks(std::uint64_t device_block_count) const;
@@ -110,6 +111,7 @@ class Allocator {
   std::uint64_t page_demand_ = 0;
   std::uint64_t map_page_count_ = 0;
   std::uint64_t requested_block_count_ = 0;
+  std::uint64_t planned_demand_ = 0;
   // Next-fit positions. Single blocks fill the holes that a search for a run passes over.
   std::uint64_t block_word_index_ = 0;
   std::uint64_t run_word_index_ = 0;

@@ -94,7 +94,7 @@ class DeviceStore final : public Store {
         store_.log_writer.has_work()) {
       return kImmediately;
     }
-    if (is_open_ && store_.allocator.needs_growth()) return kImmediately;
+    if (is_open_ && store_.allocator.has_new_demand()) return kImmediately;
     return store_.runner.is_idle() ? checkpointer_.get_deadline() : kNever;
   }
 
@@ -138,7 +138,9 @@ class DeviceStore final : public Store {
     if (has_failed()) return true;
 
     if (includes_background) has_worked |= poll_background(now);
-    if (is_open_) store_.allocator.grow_device();
+    if (is_open_ && (is_resized || store_.allocator.has_new_demand())) {
+      store_.allocator.grow_device();
+    }
     return has_worked;
   }
 
