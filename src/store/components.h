@@ -28,7 +28,8 @@ struct Components {
   // Abseil's B-tree frees its nodes partly poisoned, so a pool cannot reuse them.
   std::pmr::memory_resource& memory = *std::pmr::new_delete_resource();
 #else
-  std::pmr::unsynchronized_pool_resource memory;
+  std::pmr::unsynchronized_pool_resource memory{
+      {.largest_required_pool_block = kLeafEntryCount * sizeof(Version)}};
 #endif
   MemberContext member_context{allocator, log_writer, reader, &memory};
   Directory directory{member_context};

@@ -7,31 +7,27 @@
 namespace keel::store {
 namespace {
 
-template <typename Map>
-std::size_t remove_prefix(Map& map, std::size_t count_max) {
-  const std::size_t count = std::min(map.size(), count_max);
-  if (count == map.size()) {
-    map.clear();
-  } else {
-    map.erase(map.begin(), std::next(map.begin(), count));
-  }
-  return count;
+Key get_leaf_key(Key key) { return key - key % kLeafEntryCount; }
+
+Version select_version(const Version& newer, const Version& older) {
+  return newer.supersedes(older.entry) ? newer : older;
 }
 
 }  // namespace
 
 Delta::Insertion Delta::add_block(Key key, const Version& version) {
-  const auto [position, is_new] = blocks_.try_emplace(key, version);
-  if (is_new) {
-    const auto is_in_leaf = [key](auto neighbor) {
-      return (neighbor->first ^ key) < kLeafEntryCount;
-    };
-    const auto next = std::next(position);
-    return {.is_first_in_leaf = (next == blocks_.end() || !is_in_leaf(next)) &&
-                                (position == blocks_.begin() || !is_in_leaf(std::prev(position)))};
+  const auto [position, is_new_leaf] = leaves_.try_emplace(get_leaf_key(key));
+  auto allocator = leaves_.get_allocator();
+  if (is_new_leaf) position->second = allocator.new_object<LeafUpdates>(allocator.resource());
+  LeafUpdates& leaf = *position->second;
+  if (!leaf.contains(key)) {
+    leaf.insert(key, version);
+    ++block_count_;
+    return {.is_first_in_leaf = is_new_leaf};
   }
-  if (!version.supersedes(position->second.entry)) return {version.entry.pointer.address};
-  return {std::exchange(position->second, version).entry.pointer.address};
+  Version& present = leaf.get_version(key);
+  if (!version.supersedes(present.entry)) return {version.entry.pointer.address};
+  return {std::exchange(present, version).entry.pointer.address};
 }
 
 void Delta::add_trim(Key first_key, Key end_key, Sequence sequence) {
@@ -64,44 +60,73 @@ void Delta::add_trim(Key first_key, Key end_key, Sequence sequence) {
   trims_.insert(pieces.begin(), pieces.end());
 }
 
+LeafUpdates* Delta::find_leaf(Key key) const {
+  const auto found = leaves_.find(get_leaf_key(key));
+  return found == leaves_.end() ? nullptr : found->second;
+}
+
+Version Delta::find_version(Key key) const {
+  Version version;
+  if (is_empty()) return version;
+  if (const auto trim = trims_.upper_bound(key);
+      trim != trims_.end() && trim->second.first_key <= key) {
+    version.entry.sequence = trim->second.sequence;
+  }
+  LeafUpdates* const leaf = find_leaf(key);
+  if (leaf == nullptr || !leaf->contains(key)) return version;
+  return select_version(leaf->get_version(key), version);
+}
+
 Run Delta::find_run(Key key) const {
-  Run run;
-  if (is_empty()) return run;
+  Run run{find_version(key), std::max(find_next_block_key(key), key + 1)};
   if (const auto trim = trims_.upper_bound(key); trim != trims_.end()) {
     const bool is_trimmed = trim->second.first_key <= key;
-    run.end_key = is_trimmed ? trim->first : trim->second.first_key;
-    if (is_trimmed) run.version.entry.sequence = trim->second.sequence;
-  }
-  if (const auto block = blocks_.lower_bound(key); block != blocks_.end()) {
-    run.end_key = std::min(run.end_key, std::max(block->first, key + 1));
-    if (block->first == key && block->second.supersedes(run.version.entry)) {
-      run.version = block->second;
-    }
+    run.end_key = std::min(run.end_key, is_trimmed ? trim->first : trim->second.first_key);
   }
   return run;
 }
 
+Key Delta::find_next_block_key(Key key) const {
+  for (auto leaf = leaves_.lower_bound(get_leaf_key(key)); leaf != leaves_.end(); ++leaf) {
+    const Key next_key = leaf->second->find_next_key(std::max(key, leaf->first));
+    if (next_key != kKeyEnd) return next_key;
+  }
+  return kKeyEnd;
+}
+
 Key Delta::find_next_key(Key key) const {
-  const auto block = blocks_.lower_bound(key);
   const auto trim = trims_.upper_bound(key);
-  return std::min(block == blocks_.end() ? kKeyEnd : block->first,
+  return std::min(find_next_block_key(key),
                   trim == trims_.end() ? kKeyEnd : std::max(trim->second.first_key, key));
 }
 
 Key Delta::get_last_key() const {
-  return std::max(blocks_.empty() ? 0 : blocks_.rbegin()->first,
+  return std::max(leaves_.empty() ? 0 : leaves_.rbegin()->first,
                   trims_.empty() ? 0 : trims_.rbegin()->first - 1);
 }
 
 std::size_t Delta::remove_some(std::size_t count_max) {
-  return remove_prefix(blocks_, count_max) + remove_prefix(trims_, count_max);
+  const std::size_t leaf_count = std::min(leaves_.size(), count_max);
+  auto leaf = leaves_.begin();
+  for (std::size_t count = 0; count < leaf_count; ++count, ++leaf) {
+    block_count_ -= leaf->second->get_versions().size();
+    leaves_.get_allocator().delete_object(leaf->second);
+  }
+  leaves_.erase(leaves_.begin(), leaf);
+
+  const std::size_t trim_count = std::min(trims_.size(), count_max);
+  trims_.erase(trims_.begin(), std::next(trims_.begin(), trim_count));
+  return leaf_count + trim_count;
+}
+
+Version MapView::find_delta_version(Key key) const {
+  return select_version(active_delta.find_version(key), frozen_delta.find_version(key));
 }
 
 Run MapView::find_delta_run(Key key) const {
   const Run active = active_delta.find_run(key);
   const Run frozen = frozen_delta.find_run(key);
-  return {active.version.supersedes(frozen.version.entry) ? active.version : frozen.version,
-          std::min(active.end_key, frozen.end_key)};
+  return {select_version(active.version, frozen.version), std::min(active.end_key, frozen.end_key)};
 }
 
 }  // namespace keel::store

@@ -4,22 +4,9 @@
 
 #include <memory_resource>
 
-#include "store/format.h"
+#include "store/leaf_updates.h"
 
 namespace keel::store {
-
-// The data or the trim that one update gave a block.
-struct Version {
-  MapEntry entry;
-  bool is_repair = false;
-
-  // Whether this version replaces `older`, which was applied before it. The higher sequence wins.
-  // Among equal sequences, data wins over a trim, and a repair over earlier data.
-  bool supersedes(const MapEntry& older) const {
-    if (entry.sequence != older.sequence) return entry.sequence > older.sequence;
-    return entry.has_address() && (is_repair || !older.has_address());
-  }
-};
 
 // A version that holds from some key up to `end_key`.
 struct Run {
@@ -43,34 +30,44 @@ class Delta {
   using Map = absl::btree_map<Key, Value, std::less<Key>,
                               std::pmr::polymorphic_allocator<std::pair<const Key, Value>>>;
 
-  explicit Delta(std::pmr::memory_resource* memory) : blocks_(memory), trims_(memory) {}
+  explicit Delta(std::pmr::memory_resource* memory) : leaves_(memory), trims_(memory) {}
+  Delta(const Delta&) = delete;
+  Delta& operator=(const Delta&) = delete;
+  ~Delta() { remove_some(SIZE_MAX); }
 
   Insertion add_block(Key key, const Version& version);
   void add_trim(Key first_key, Key end_key, Sequence sequence);
 
   // A key without an update has the default Version.
+  Version find_version(Key key) const;
   Run find_run(Key key) const;
   // Returns the lowest updated key that is at least `key`, or kKeyEnd.
   Key find_next_key(Key key) const;
-  // Returns zero if there is no update.
+  // Returns a key in the last updated leaf, or zero if there is no update.
   Key get_last_key() const;
 
-  const Map<Version>& get_blocks() const { return blocks_; }
-  // Disjoint ranges by their end key. They do not remove entries of get_blocks().
+  std::size_t get_block_count() const { return block_count_; }
+  // Like find_next_key, but ignores trims.
+  Key find_next_block_key(Key key) const;
+  // Returns null if no block in the leaf of `key` has an update.
+  LeafUpdates* find_leaf(Key key) const;
+  // Disjoint ranges by their end key. They do not remove blocks.
   const Map<Trim>& get_trims() const { return trims_; }
-  bool is_empty() const { return blocks_.empty() && trims_.empty(); }
+  bool is_empty() const { return leaves_.empty() && trims_.empty(); }
 
-  // Removes up to `count_max` blocks and as many trims. Returns how many it removed.
+  // Removes up to `count_max` leaves and as many trims. Returns how many it removed.
   std::size_t remove_some(std::size_t count_max);
 
  private:
-  Map<Version> blocks_;
+  Map<LeafUpdates*> leaves_;  // Owned, not empty, and by their first key.
+  std::size_t block_count_ = 0;
   Map<Trim> trims_;
 };
 
 // A member's settled blocks. It is valid until the next mutation or poll.
 struct MapView {
-  // Returns what both deltas together hold at `key`.
+  // Each returns what both deltas together hold at `key`.
+  Version find_delta_version(Key key) const;
   Run find_delta_run(Key key) const;
 
   const Delta& active_delta;

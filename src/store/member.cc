@@ -38,7 +38,7 @@ Member::Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRe
       creation_checkpoint_count_(context.checkpoint_count) {}
 
 std::uint64_t Member::get_allocated_block_count() const {
-  return root_.block_count + deltas_[0].get_blocks().size() + deltas_[1].get_blocks().size() +
+  return root_.block_count + deltas_[0].get_block_count() + deltas_[1].get_block_count() +
          tail_block_count_;
 }
 

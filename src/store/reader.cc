@@ -46,7 +46,7 @@ void Reader::read(const MapView& map, ReadOperation& operation) {
   for (std::uint32_t index = 0; index < operation.block_count; ++index) {
     KEEL_ASSERT(operation.block_indexes[index] < kStripeBlockCountMax);
     const Key key = make_key(operation.layer, operation.block_indexes[index]);
-    job.versions.push_back(map.find_delta_run(key).version);
+    job.versions.push_back(map.find_delta_version(key));
   }
   resolve_blocks(job);
 }

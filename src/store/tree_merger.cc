@@ -7,7 +7,7 @@
 namespace keel::store {
 namespace {
 
-constexpr std::size_t kRemovalBatchSize = 64;
+constexpr std::size_t kRemovalBatchSize = 16;
 
 template <typename Page>
 Page& get_page(const Buffer& buffer) {
@@ -47,8 +47,7 @@ Task TreeMerger::merge_member(Bucket& bucket, std::size_t member_index) {
 
   // Lookups may still see the rest of the delta: each of its versions is in the tree or loses.
   while (!delta.is_empty()) {
-    const std::size_t removed_count = delta.remove_some(kRemovalBatchSize);
-    co_await store_.runner.charge(2 * removed_count * kItemCost);
+    co_await store_.runner.charge(8 * delta.remove_some(kRemovalBatchSize) * kItemCost);
   }
 }
 
@@ -84,8 +83,7 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
       has_trim = !is_dropped && subtree.entry.has_address();
     }
   }
-  const auto block = delta_->get_blocks().lower_bound(first_key);
-  const bool has_block = block != delta_->get_blocks().end() && block->first < end_key;
+  const bool has_block = delta_->find_next_block_key(first_key) < end_key;
   return has_block || has_trim || (snapshot_->has_new_drop && subtree.entry.has_address());
 }
 
@@ -156,11 +154,13 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
     }
   }
 
-  const auto& blocks = delta_->get_blocks();
-  for (auto block = blocks.lower_bound(first_key); block != blocks.end() && block->first < end_key;
-       ++block, item_count += 2) {
-    const Version& version = block->second;
-    MapEntry& entry = page.entries[block->first - first_key];
+  const LeafUpdates* const leaf = delta_->find_leaf(first_key);
+  if (leaf == nullptr) return item_count * kItemCost;
+  Key key = first_key;
+  for (const Version& version : leaf->get_versions()) {
+    key = leaf->find_next_key(key);
+    MapEntry& entry = page.entries[key++ - first_key];
+    item_count += 2;
     if (version.entry.sequence > dropped_through && version.supersedes(entry)) {
       replace_block(entry, version.entry);
     } else {
