@@ -29,6 +29,9 @@ class PollingEngine final : public Engine {
   // on in the next poll, so with a time that was read after it, even if the process was paused.
   bool poll(TimePoint now) override {
     context_.timers.set_time(now);
+    // The application cannot submit, and so learn of a refusal, while its thread is in here.
+    if (std::exchange(context_.has_refused_request, false))
+      protection_end_ = now + qos::PriorityMeter::kProtectionTime;
     bool has_worked = issue_priority_slices(now);
     if (!is_protecting()) has_worked |= issue_slices(now);
     has_worked |= run_holders();

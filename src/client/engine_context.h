@@ -31,6 +31,7 @@ struct EngineContext {
   qos::Scheduler scheduler;
   // Pipelines that may have a piece to schedule. A submission does not know the time.
   IntrusiveList<RequestPipeline, RequestPipeline> woken_pipelines;
+  bool has_refused_request = false;  // With kBusy, since the last poll.
   ObjectPool<PendingRequest> requests;
   ObjectPool<Piece> pieces;
 };

@@ -111,6 +111,7 @@ Status RequestPipeline::submit(Request& request) {
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
   if (const Status status = check_backlog(); !status.is_ok()) {
     accounting_.record_busy();
+    context_.has_refused_request = true;
     return status;
   }
   PendingRequest& pending = context_.requests.create(request);
