@@ -33,6 +33,12 @@ void print_status(const control::ClusterStatus& status, Format format) {
       {"Space:",
        fmt::format("{} used, {} booked; capacity {}", format_size(status.used_bytes),
                    format_size(status.booked_bytes), format_size(status.capacity_bytes))}};
+  if (status.overcommitted_iops > 0) {
+    rows.push_back(
+        {"Warning:", fmt::format("the measured capacity is only {} IOPS, so not all that is "
+                                 "reservable can be served at once",
+                                 format_count(status.capacity_iops - status.overcommitted_iops))});
+  }
   for (const std::string& problem : status.problems) rows.push_back({"Problem:", problem});
   print_table(rows);
 }

@@ -62,7 +62,8 @@ struct ClusterStatus {
 
   // Capacities are sums over the active nodes that are up.
   std::uint64_t capacity_iops = 0;
-  std::uint64_t reserved_iops = 0;  // The sum of all volumes' reservations.
+  std::uint64_t overcommitted_iops = 0;  // The part of it that comes from capacity_iops_min.
+  std::uint64_t reserved_iops = 0;       // The sum of all volumes' reservations.
   // reserved_iops plus what admission would still accept in evenly spread volumes.
   std::uint64_t reservable_iops = 0;
   std::uint64_t capacity_bytes = 0;

@@ -27,7 +27,8 @@ struct StoreHeartbeat {
   std::uint64_t used_bytes = 0;
   Revision reconciled_revision{};
   node::ShardStatistics statistics;
-  node::ReservedDemand demand;  // Since the previous heartbeat.
+  node::ReservedDemand demand;           // Since the previous heartbeat.
+  std::uint64_t overcommitted_iops = 0;  // The part of capacity_iops that the shard does not have.
 };
 
 struct Heartbeat {

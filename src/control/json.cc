@@ -70,8 +70,8 @@ KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, memb
 KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_count, up_node_count,
                  volume_count, attached_volume_count, stripe_count, unconfirmed_stripe_count,
                  degraded_stripe_count, unavailable_stripe_count, replacement_count,
-                 moving_member_count, overloaded_shard_count, capacity_iops, reserved_iops,
-                 reservable_iops, capacity_bytes, booked_bytes, used_bytes);
+                 moving_member_count, overloaded_shard_count, capacity_iops, overcommitted_iops,
+                 reserved_iops, reservable_iops, capacity_bytes, booked_bytes, used_bytes);
 
 KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
                  limit_min_bytes_per_second);

@@ -25,6 +25,6 @@ KEEL_JSON_FIELDS(node::MemberDemand, member_id, demand_iops);
 KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_members);
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  replica_cost_percent, capacity_bytes, used_bytes, reconciled_revision, statistics,
-                 demand);
+                 demand, overcommitted_iops);
 
 }  // namespace keel::control

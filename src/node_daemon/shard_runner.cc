@@ -174,6 +174,8 @@ ShardReport ShardRunner::build_report() const {
               .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
               .reconciled_revision = store_->get_reconciled_revision(),
               .statistics = shard_ != nullptr ? shard_->get_statistics() : node::ShardStatistics{},
+              .overcommitted_iops = resources_.admission_model.get_capacity_iops() -
+                                    resources_.cost_model.get_capacity_iops(),
           },
       .is_serving = shard_ != nullptr};
 }

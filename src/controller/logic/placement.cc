@@ -11,9 +11,11 @@
 namespace keel::controller {
 namespace {
 
-// A search takes the best of this many eligible stores in a random order, so its cost does not grow
-// with the fleet. It visits all stores before it gives up.
-constexpr std::size_t kSampleStoreCount = 128;
+// A search compares all stores of a small cluster. In a larger one it takes the best of the next
+// few eligible stores in a random order, so its cost does not grow with the fleet, and visits all
+// of them before it gives up. See journal/controller-scale.md.
+constexpr std::size_t kSmallClusterStoreCount = 128;
+constexpr std::size_t kSampleStoreCount = 16;
 
 // Returns how much adding `amount` raises the square of a resource's utilization. Minimizing the
 // sum over IOPS and bytes balances both, and weights each by how much of it the member needs.
@@ -215,8 +217,13 @@ Placer::Target* Placer::find_target(const Search& search,
   std::size_t eligible_count = 0;
   std::size_t tie_count = 0;
   decltype(search.get_rank(*best, context_.policy)) best_rank;
-  for (std::size_t index = 0; eligible_count < kSampleStoreCount; ++index) {
-    Target* target = draw_target(index);
+  const std::size_t store_count = context_.state.get_store_ids().size();
+  const std::size_t sample_count =
+      store_count <= kSmallClusterStoreCount ? store_count : kSampleStoreCount;
+  for (std::size_t count = 0;
+       eligible_count < sample_count && count < drawn_targets_.size() + undrawn_store_ids_.size();
+       ++count) {
+    Target* target = draw_target();
     if (target == nullptr) break;
     const auto& domains = search.excluded_domains;
     if (std::count(domains.begin(), domains.end(), target->store->domain_id) > 0) continue;
@@ -233,15 +240,15 @@ Placer::Target* Placer::find_target(const Search& search,
   return best;
 }
 
-Placer::Target* Placer::draw_target(std::size_t index) {
-  while (index >= drawn_targets_.size() && !undrawn_store_ids_.empty()) {
+Placer::Target* Placer::draw_target() {
+  while (next_index_ >= drawn_targets_.size() && !undrawn_store_ids_.empty()) {
     std::swap(undrawn_store_ids_[random_() % undrawn_store_ids_.size()], undrawn_store_ids_.back());
     const StoreEntry& store = context_.state.get_store(undrawn_store_ids_.back());
     undrawn_store_ids_.pop_back();
     if (context_.is_up(store) && store.node_state == control::NodeState::kActive)
       drawn_targets_.push_back(&get_target(store.get_id()));
   }
-  return index < drawn_targets_.size() ? drawn_targets_[index] : nullptr;
+  return drawn_targets_.empty() ? nullptr : drawn_targets_[next_index_++ % drawn_targets_.size()];
 }
 
 Placer::Target& Placer::get_target(StoreId store_id) {

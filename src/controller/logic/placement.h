@@ -65,8 +65,8 @@ class Placer {
                       std::uint32_t slot) const;
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
   Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);
-  // Returns the target at `index` of a random order of the active ones, or null past the last.
-  Target* draw_target(std::size_t index);
+  // Returns the next active store in a random, cyclic order, or null if there is none.
+  Target* draw_target();
   Target& get_target(StoreId store_id);
   bool has_free_iops(const Target& target, const Demand& demand) const;
   bool has_free_bytes(const Target& target, const Demand& demand, std::uint64_t freed_bytes) const;
@@ -92,6 +92,7 @@ class Placer {
   absl::node_hash_map<StoreId, Target> targets_;
   std::vector<StoreId> undrawn_store_ids_;
   std::vector<Target*> drawn_targets_;
+  std::size_t next_index_ = 0;
 };
 
 }  // namespace keel::controller

@@ -129,6 +129,7 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     if (!context.is_up(store) || store.node_state != NodeState::kActive) continue;
     const control::StoreHeartbeat& heartbeat = store.record.heartbeat;
     status.capacity_iops += heartbeat.capacity_iops;
+    status.overcommitted_iops += heartbeat.overcommitted_iops;
     status.capacity_bytes += heartbeat.capacity_bytes;
     status.overloaded_shard_count += is_overloaded(store);
     status.used_bytes += heartbeat.used_bytes;
