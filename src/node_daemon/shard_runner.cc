@@ -89,6 +89,7 @@ void ShardRunner::open_store(bool is_format_forced) {
   if (node_.device_profile) device_ = apply_profile(std::move(device_), *node_.device_profile);
   store_ = store::open_store(*device_, buffer_pool_,
                              {.new_store_id = generate_random<StoreId>(),
+                              .new_log_salt = generate_random<std::uint64_t>(),
                               .is_format_forced = is_format_forced,
                               .map_cache_bytes = node_.map_cache_bytes});
   is_formatting_ = is_format_forced;
