@@ -147,8 +147,10 @@ void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
       continue;
     }
     transfer.writes.push_back(make_write(transfer.blocks[first], {&blocks[first], end - first}));
-    transfer.cost += cost_model.get_write_cost(end - first);
+    transfer.cost += cost_model.cpu_write.get_cost(end - first);
   }
+  // The store gives the blocks consecutive addresses, so they share a device request.
+  transfer.cost = std::max(transfer.cost, cost_model.get_write_cost(count));
   reply_.pulled_block_count += count;
   transfer.state = Transfer::State::kStoring;
   transfer.block_count = count;
