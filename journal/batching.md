@@ -67,7 +67,7 @@ The fourth row shows that the rest of the delay is not in the shard's socket. It
 which receives the aggressors' replies in larger bursts; that was not traced. The smaller credit window was
 not adopted, because its cost on slower media and networks is unmeasured.
 
-## Where a shard's time goes now
+## Where a shard's time went after that
 
 | Share | |
 |---|---|
@@ -76,5 +76,57 @@ not adopted, because its cost on slower media and networks is unmeasured.
 | 15% | The C library, nearly all `memmove`: into a buffer, to and from the `ram` device, into the output |
 | 11% | CRC32C: once for a read, twice for a write (on arrival, and again for the log's torn-write check) |
 
-Not tried yet: deriving the log's checksum from the verified block checksums, and sending read data from its
-buffer with `sendmsg` instead of copying it.
+## Batching by packets, on both ends
+
+The interval above applied only to shards. With four volumes at depth 128 the kernel still took 60% of a
+shard and 66% of a client, and one volume reached 240,000 reads a second. `socket-copies.md` then showed
+that a packet costs about 7 µs whether it carries 1 block or 8. The client issued 20 µs of work per
+iteration and flushed every connection, so its packets carried two or three requests.
+
+All figures are kIOPS on 9 CPUs of a guest whose other 23 were busy, so runs differ by 15%. Variants ran
+alternately. "Peak" is four volumes at depth 128 on four shards; "one" is one volume at depth 256.
+
+| When a held frame is sent (single runs, 70% reads) | Peak | One | One, `nvme`, depth 4 |
+|---|---|---|---|
+| In every iteration, as before | 619 to 714 | 154 to 157 | 39 |
+| As in Nagle's algorithm: once as much is held as is in flight | 1,046 | 179 | |
+| At a full packet or after 200 µs | 1,082, 1,094 | 342 | 13 |
+| **The same, or in the first iteration without work (chosen)** | 971, 983 | 402 | 39 |
+
+Nagle's rule was the first guess, and fails exactly when the client is the bottleneck: the queue is then in
+the client, little is in flight, and so nothing is held. A timer alone triples the latency of shallow queues.
+Holding only while the core is busy needs no threshold on the depth, because an idle core loses nothing by
+sending. A first test seemed to show that flushing when idle removes the whole gain. It had defined idle as
+3 µs without a frame, measured from the previous flush, which nearly every iteration exceeded.
+
+Each change by itself, three runs:
+
+| | Peak: reads | 70% reads | writes | One: reads | 70% reads | writes |
+|---|---|---|---|---|---|---|
+| Before | 870, 897, 1,044 | 699, 756, 790 | 529, 530, 566 | 233, 245, 258 | 152, 194, 210 | 123, 134, 138 |
+| Held while busy | 1,427, 1,560, 1,588 | 1,217, 1,270, 1,367 | 710, 748, 799 | 354, 425, 524 | 371, 433, 453 | 277, 282, 288 |
+| And cut at whole packets (chosen) | 1,222, 1,533, 1,654 | 1,086, 1,218, 1,370 | 646, 665, 874 | 368, 429, 576 | 316, 432, 461 | 188, 263, 302 |
+
+The cut is within the noise. It stays on the evidence of the microbenchmark: a 64 KiB chunk and its header
+are just over one packet. Depth 1 did not change measurably (p50 18.6 to 20.6 µs).
+
+The main job, with four client cores and a small working set, went from 84,000 and 85,000 IOPS per storage
+core at the tag `baseline` to 110,000 and 130,000. The worst p99 was 457 and 766 µs before, and 528 and 465
+after. That pair also spans some changes to the store and to read steering.
+
+### The client's work per iteration
+
+Shards that are not saturated reply in small packets, and the client reads every ready socket in each
+iteration. On `nvme`, `recv` took 16% of its core against 8% without a profile. While no volume on the core
+has priority, it now issues 150 µs of work per iteration instead of 20. Medians, with the range:
+
+| | 20 µs | 150 µs |
+|---|---|---|
+| One, `nvme`, 70% reads (6 runs) | 345 (296 to 405) | 439 (330 to 507) |
+| Peak, 70% reads (3 runs) | 1,331 (1,243 to 1,349) | 1,502 (1,416 to 1,558) |
+| NBD, four jobs, reads (9 runs) | 263 (194 to 299) | 254 (218 to 328) |
+
+### What gained nothing
+
+With eight connections to each shard at depth 64 each, medians of six runs: a limit of 100, 200, 400 and
+800 µs gave 935, 1,026, 1,049 and 1,036. Waiting for 20 µs of idleness before an idle flush gave 854.

@@ -34,7 +34,7 @@ worse of two runs.
 | Prefetch at submission | Read, batch of 1 / 8 | Write, batch of 1 / 8 |
 |---|---|---|
 | None | 1,509 / 1,093 | 1,060 / 784 |
-| First cache line (chosen) | 1,530 / 757 | 1,038 / 499 |
+| First cache line (chosen at first) | 1,530 / 757 | 1,038 / 499 |
 | 8 lines | 1,503 / 809 | 1,078 / 541 |
 | All 64 lines | 1,051 / 927 | 1,045 / 823 |
 | None, non-temporal stores | | 612 / 542 |
@@ -45,6 +45,18 @@ save 0.4 µs on a lone write and nothing in a batch, and need code for each arch
 Through the reactor at depth 32, the device takes 0.80 to 0.85 µs for a read and 0.51 to 0.62 µs for a
 write. A profile adds 0.15 to 0.34 µs. With `nvme` it delivers 199,808 reads/s of the model's 200,000,
 and 480,000 writes/s of 488,000.
+
+In a whole shard, that choice was not the best. The prefetch instruction itself took 4 to 6% of the
+core: submissions are too far apart for their page walks to overlap, unlike in the test loop. The
+device now prefetches when it is polled. kIOPS of four shards at their peak, the median and range of
+five alternating runs on a busy machine:
+
+| Lines of each queued request; of the next request before each copy | Reads | Writes |
+|---|---|---|
+| One at submission | 1,385 (1,343 to 1,511) | 700 (618 to 719) |
+| 1; 0 | 1,421 (1,369 to 1,675) | 704 (566 to 754) |
+| 1; 64 | 1,445 (1,320 to 1,843) | 753 (656 to 812) |
+| 2; 16 (chosen) | 1,539 (1,360 to 1,590) | 790 (717 to 927) |
 
 ## `file`: prewriting
 

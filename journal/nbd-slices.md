@@ -56,3 +56,25 @@ A 64 GiB image with 48 MiB of data took `nbdcopy` 0.15 to 0.21 s to write and 0.
 requests before a disconnect always ran. On a throttled volume that interleaves a killed client's
 writes with its successor's, and an old write can replace a newer, acknowledged one. A failed send
 now drops the unread input.
+
+**Batching replies.** Once TCP packets were batched (`batching.md`), 22% of the agent's core went
+into `sock_def_readable` for reads: each send woke a fio job on a halted virtual CPU. A connection
+with at least 16 incomplete commands now holds its replies while the core is busy, unless its export
+has priority. Four jobs at depth 64, pinned, alternating runs, in kIOPS:
+
+| | Reads | Writes |
+|---|---|---|
+| Before | 179, 210, 225, 269 | 95, 107, 111, 129 |
+| Held until fewer than 16 are incomplete (chosen) | 247, 274, 277, 301 | 113, 142, 143, 150 |
+| The same, with `SO_SNDBUF` of 1 MiB | 215, 229, 278, 284 | 103, 110, 114, 135 |
+| An earlier series: before | 124, 190, 196 | 83, 106, 114 |
+| Held until half are complete | 178, 202, 205 | 96, 96, 107 |
+| `nbdkit memory` on the same four CPUs | 247, 257, 289 | 326, 355, 411 |
+
+**Why one export's deep writes stay behind nbdkit.** Receiving from the Unix socket takes 39% of the
+core, about 3 µs a write, because libnbd sends the header and the payload as two buffers that the
+kernel frees on another CPU. That alone limits a core to nbdkit's rate, and nbdkit spreads it over
+four. Encrypting and sending two copies takes another 3 µs. Moving the Unix sockets to other cores
+could therefore reach at most the native rate of one volume, about 300,000, with more cores than
+nbdkit has and with queues that cores share. It was not built. Four exports on four agent cores reach
+0.93 to 0.97 of four nbdkit processes on the same seven CPUs.

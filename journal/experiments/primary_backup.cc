@@ -157,8 +157,8 @@ int main(int, char** arguments) {
   }
   auto& latencies = clients[0].latencies;
   std::ranges::sort(latencies);
-  fmt::print("{} clients={} depth={} kiops={:.0f} p50_us={:.1f} storage_us={:.2f} client_us={:.2f}\n",
-             arguments[1], arguments[2], arguments[3], write_count / 2e3,
-             latencies[latencies.size() / 2] / 1.0us, storage_us / write_count,
-             client_us / write_count);
+  fmt::print(
+      "{} clients={} depth={} kiops={:.0f} p50_us={:.1f} storage_us={:.2f} client_us={:.2f}\n",
+      arguments[1], arguments[2], arguments[3], write_count / 2e3,
+      latencies[latencies.size() / 2] / 1.0us, storage_us / write_count, client_us / write_count);
 }
