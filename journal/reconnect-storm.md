@@ -1,0 +1,43 @@
+# A node restarts under 2,000 clients
+
+## The load generator
+
+2,000 `IoContext`s would preallocate 16 GiB, and one thread would need a system call for each in
+every iteration. `own_client` volumes instead have an engine and a lease reporter each, on one event
+loop that polls only the engines with work. Connections, leases and HTTP calls are real.
+
+Two errors of the generator looked like faults of the product, with client latencies of seconds. The
+reporting threads inherited the worker's pinned CPU. And Linux 6.16 gives a process so few futex hash
+buckets that `futex_wake` was the top function of the control CPUs.
+
+## The damage
+
+The guess was that handshakes would be the cost: an accept and five HMACs for each client. They did
+not appear in the profile, and neither accepts nor handshakes needed a change.
+
+**Level-triggered epoll.** The restarted shard spent two thirds of its time in `sock_poll`,
+`ep_try_send_events` and the dispatch of events. It reads a few bulk sockets in each iteration, and
+epoll reported 256 of the waiting ones again each time. The longer the queue, the slower it drained,
+and a victim's socket was seen once per rotation of the ready list. Sockets are now edge-triggered,
+and repeat the event themselves after a receive that may have left bytes.
+
+**Lease reports.** Every holder reported every step of its view changes, each a write to etcd. A node
+serves only once its first heartbeat is answered, and that waited in the same queue: the restarted
+shard's CPU was idle, and calls to the API took seconds. Holders now collect changes for 50 to 150 ms,
+unless one asks for a swap, and wait 3 to 6 times as long as their last call took. In the model of
+`report_schedule_test.cc`, that takes the queue of a controller at a third of the offered rate from
+1.35 s to at most 0.53 s.
+
+`bench/overload --case storm --read-percent 70` on an 8-vCPU EPYC guest: 3 nodes, one core for all
+2,000 clients, and two for etcd, the controller and 2,000 reporting threads. The victims' budget is
+1 ms. The first two rows alternated for their last two runs; the third ran after them.
+
+| | Victims' worst 1 s p99, ms | Clients' worst 1 s p99, s | Start until clean, s |
+|---|---|---|---|
+| Level-triggered | 107, 17, 35, 3.3 | 1.1, 1.7, 1.4, 3.3 | over 11, over 11, 7.8, over 11 |
+| Edge-triggered | 1.5, 9.2, 0.34 | 0.28, 0.49, 0.34 | 6.1, 6.8, 4.2 |
+| And coalesced reports | 1.5, 0.30, 0.32 | 0.46, 0.24, 0.19 | 4.4, 4.3, 3.8 |
+
+The larger futex hash came with the second row, and has a part in its time until clean. The clients'
+own p99 is that of one core doing the failovers of 2,000 hosts. This guest also stalls for
+milliseconds on first-touch page faults, with or without a storm.

@@ -1,0 +1,33 @@
+# Holding recovery between its reservation and its limit
+
+Recovery was one scheduler flow on each shard, with the tags of a volume. Writing a test for every
+sliding second showed three ways to leave the bounds. The first two follow from the constants.
+
+| Problem | Size | Change |
+|---|---|---|
+| The limit tag kept 100 ms of credit | 1.10 × the limit in the first second | 15 ms for this flow |
+| A target schedules blocks once they have arrived, and every sync requests 64 ahead | 2,000 syncs bring 500 MiB at the sum of all sources' budgets | `PullPacer`: requests leave at the limit, with 8 MiB outstanding |
+| With the limit equal to the reservation, any delay is a shortfall | | The limit is at least 1.02 × the reservation |
+
+A small window for the whole shard, instead of a rate, was rejected on paper: one saturated source
+would fill it and stop the copies from all others.
+
+## On a real cluster
+
+`bench/overload --case resync --case rebuild`, 3 nodes on an 8-vCPU EPYC guest. The highest second
+was 1.02 to 1.035 × the limit in every run. The target's lowest second took four attempts:
+
+| State | Lowest second ÷ reservation | Victims' worst p99 | What it showed |
+|---|---|---|---|
+| The above | 0.20, 0.84, 0.16 | up to 720 ms | The target's tmpfs file grew at 12 MB/s, because this guest's page faults are slow. Recovery used up the headroom, and then all tasks waited |
+| Pulls pause by the store's write delay; the benchmark writes its stores first | 1.00, 1.00 at 70% reads; 0.94, 0.94 at 30% | 0.3 to 3.3 ms | That delay includes lagging checkpoints, which the aggressors cause |
+| Only by the delay for growth | 0.97, 0.97 at 30% | 0.3 to 0.5 ms | The dip came when the small syncs ended, and had the size of their queued transfers. The counter counted arrivals, while the target kept storing at its rate |
+| The counter counts what is stored | [docs/qos.md](../docs/qos.md#p5-overload-and-recovery) | | |
+
+The second row changed two things at once, so the gain of the pause by itself is not measured.
+
+## Changing the budget
+
+The settings are a field of the admission record. Every transaction that books capacity already
+rewrites that record, so a higher reservation and a new volume cannot both take the same capacity.
+Heartbeat replies already carried the budget.
