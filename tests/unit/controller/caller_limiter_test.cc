@@ -30,6 +30,14 @@ TEST(CallerLimiterTest, CallerAboveItsShareIsRefusedWithRisingDelays) {
   EXPECT_EQ(start_until_refused(limiter, "second"), 1);
 }
 
+TEST(CallerLimiterTest, CostlyRequestStartsWheneverACheapOneWould) {
+  CallerLimiter limiter;
+  start_until_refused(limiter, "first");
+  limiter.finish_request("first", 1);
+  EXPECT_FALSE(limiter.start_request("first", 32, {}).has_value());
+  EXPECT_TRUE(limiter.start_request("first", 1, {}).has_value());
+}
+
 TEST(CallerLimiterTest, ServerRefusesOnlyTheBusyCallerWhichThenRetries) {
   std::latch started{1};
   std::latch released{1};
