@@ -66,7 +66,8 @@ def make_peak(node_count: int, workers: str, _: Sequence[int], seconds: int) -> 
     return {"group": [THIN_VOLUME | {"name": "uncapped", "role": "aggressor", "workers": workers,
                                      "count": 8 * node_count, "depth": 8, "limit_iops": 1_000_000,
                                      "limit_bandwidth": "4GiB/s"}],
-            "phase": [{"name": "peak", "warm_up": "3s", "duration": f"{seconds}s"}]}
+            "phase": [{"name": f"peak-{number}", "warm_up": "3s", "duration": f"{seconds}s"}
+                      for number in (1, 2, 3)]}
 
 
 SCENARIOS = {"ramp": make_ramp, "faults": make_faults, "peak": make_peak}

@@ -25,6 +25,8 @@ constexpr Duration kStartDelay = 20ms;
 constexpr Duration kHeartbeatDelayMax = 1300ms;
 // The longest that a failover should take.
 constexpr Duration kFailoverStall = 100ms;
+// A part sweeps this many volumes at a time. Hundreds would overflow the queues of its network.
+constexpr std::size_t kPartSweepVolumeCount = 16;
 
 // Returns a CPU for each worker, or none if `cpus` are too few. Sets the affinity that the threads
 // started later inherit, so that none of them preempts a pinned worker.
@@ -149,13 +151,17 @@ void Runner::start_workers() {
 }
 
 void Runner::sweep_working_set(Operation operation) {
-  workers_->prepare_loads(
-      [&](const VolumePlan& volume) -> std::optional<Workload> {
-        if (operation == Operation::kWrite && !volume.group->is_prefilled) return std::nullopt;
-        return create_sweep_workload(*volume.group, operation);
-      },
-      random_);
-  run_prepared_loads();
+  const std::size_t batch_size = options_.part ? kPartSweepVolumeCount : volumes_.size();
+  for (std::size_t batch_index = 0; batch_index * batch_size < volumes_.size(); ++batch_index) {
+    workers_->prepare_loads(
+        [&](const VolumePlan& volume) -> std::optional<Workload> {
+          if ((&volume - volumes_.data()) / batch_size != batch_index) return std::nullopt;
+          if (operation == Operation::kWrite && !volume.group->is_prefilled) return std::nullopt;
+          return create_sweep_workload(*volume.group, operation);
+        },
+        random_);
+    run_prepared_loads();
+  }
 }
 
 void Runner::overwrite_working_set(const Group& group) {
