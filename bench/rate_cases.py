@@ -117,6 +117,14 @@ def build_victims(cluster: Cluster) -> Json:
     return VICTIMS | {"reservation_iops": cluster.scale_iops(8000)}
 
 
+def run_without_and_with_victims(cluster: Cluster, groups: list[Json]) -> Json:
+    """Returns both phases. Beside well-behaved volumes, cores do their other work in steps."""
+    phases: Json = cluster.run_scenario([build_victims(cluster), *groups], [
+        {"name": "backlogged", "groups": [group["name"] for group in groups]},
+        {"name": "with-victims"}])["phases"]
+    return phases
+
+
 def list_stall_faults(cluster: Cluster) -> list[Json]:
     """Pauses all nodes but one for 300 ms, so that no stripe can fail over."""
     return [{"at": time, "action": action, "node": node}
@@ -241,7 +249,7 @@ def measure_reservations(cluster: Cluster, hot_spot: Json) -> Iterator[Figure]:
                       "reservation_iops": cluster.scale_iops(250),
                       "depth": 16, "working_set": "1MiB"}]
     rivals = backlogged | {"name": "rival", "count": 2 * node_count, "weight": 1000}
-    report = cluster.run_scenario([*reserved, rivals], [
+    report = cluster.run_scenario([build_victims(cluster), *reserved, rivals], [
         {"name": "peak", "groups": ["rival"], "duration": "2s"},
         {"name": "healthy"}, *NODE_FAILURE_PHASES])
     phases = report["phases"]
@@ -278,8 +286,8 @@ def measure_weights(cluster: Cluster) -> Iterator[Figure]:
                             "reservation_iops": cluster.scale_iops(250), "depth": 512,
                             "workers": cluster.get_workers()}
               for weight in weights]
-    phase = cluster.run_scenario(groups, [{"name": "weights"}])["phases"]["weights"]
-    yield from get_weight_figures("", phase, groups)
+    for name, phase in run_without_and_with_victims(cluster, groups).items():
+        yield from get_weight_figures(name, phase, groups)
 
 
 def measure_client_core(cluster: Cluster) -> Iterator[Figure]:
@@ -288,10 +296,7 @@ def measure_client_core(cluster: Cluster) -> Iterator[Figure]:
     rivals = [BACKLOGGED | {"name": f"weight-{weight}", "weight": weight, "count": 4,
                             "workers": workers} for weight in (100, 300)]
     reserved = BACKLOGGED | {"name": "reserved", "reservation_iops": cluster.scale_iops(50_000)}
-    phases = cluster.run_scenario([build_victims(cluster), reserved, *rivals], [
-        {"name": "backlogged", "groups": [group["name"] for group in (reserved, *rivals)]},
-        {"name": "with-victims"}])["phases"]
-    for name, phase in phases.items():
+    for name, phase in run_without_and_with_victims(cluster, [reserved, *rivals]).items():
         yield Figure(name, "lowest 1 s / reservation",
                      get_total(phase, "reserved")["reservation_ratio"], minimum=1)
         yield from get_weight_figures(name, phase, rivals)

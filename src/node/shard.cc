@@ -11,6 +11,8 @@ namespace keel::node {
 namespace {
 
 constexpr unsigned kAcceptsPerPollMax = 2;
+// A client that never stops sending must not close the weight phase.
+constexpr Duration kDrainTimeMax = 1ms;
 constexpr unsigned kTimersPerPollMax = 16;
 // Bulk work gets a further step for each this many system calls with priority, so it cannot starve.
 constexpr unsigned kPriorityCallsPerStep = 3;
@@ -131,14 +133,21 @@ class PollingShard final : public Shard, private io::SocketObserver {
   // work, and a long run of it stops the refills, so that the backlog stays in the scheduler.
   bool run_bulk_step(TimePoint now) {
     if (context_.store.get_status() != store::StoreStatus::kReady) return false;
-    has_refilled_ = !has_refilled_ && flush_step_count_ <= 1 && context_.dispatcher.run_tasks();
+    // A step reads less than it dispatches. Spare capacity waits until the sockets are drained, or
+    // the queue would stand there, in arrival order. See journal/reservable-iops.md.
+    const auto run_tasks = [&] {
+      const bool is_draining = context_.connections.has_input_backlog() && now < drain_end_;
+      if (!is_draining) drain_end_ = now + kDrainTimeMax;
+      return context_.dispatcher.run_tasks(is_draining ? qos::Phase::kShifted
+                                                       : qos::Phase::kWeight);
+    };
+    has_refilled_ = !has_refilled_ && flush_step_count_ <= 1 && run_tasks();
     if (has_refilled_) return true;
     const bool has_flushed = context_.connections.flush_step(now, /*is_idle=*/false);
     flush_step_count_ = has_flushed ? flush_step_count_ + 1 : 0;
     return has_flushed ||
            steps_.run_next_step(
-               [&] { return context_.connections.receive_step(now); },
-               [&] { return context_.dispatcher.run_tasks(); },
+               [&] { return context_.connections.receive_step(now); }, run_tasks,
                [&] { return context_.store.poll(now); }, [&] { return accept_connections(); },
                [&] { return context_.timers.run_due_timers(kTimersPerPollMax); }) ||
            context_.connections.flush_step(now, /*is_idle=*/true);
@@ -185,6 +194,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;
   StepRotation steps_;
+  TimePoint drain_end_;
   bool has_refilled_ = false;      // In the previous step.
   unsigned flush_step_count_ = 0;  // Since the last step of the rotation.
   unsigned due_step_count_ = 0;    // Postponed by the previous iteration.

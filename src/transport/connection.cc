@@ -17,6 +17,9 @@ constexpr unsigned kConnectionsPerCallMax = 16;
 constexpr std::size_t kStepReceiveBytes = 68 << 10;
 constexpr std::size_t kReceiveCostBytes = 24 << 10;
 
+// A socket has a backlog once this much has been read without reaching its end.
+constexpr std::size_t kBacklogBytesMin = 256 << 10;
+
 constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
 
 std::uint32_t compute_frame_checksum(Bytes header_and_body) {
@@ -45,6 +48,7 @@ void Connection::attach_socket(std::unique_ptr<io::Socket> socket) {
 
 void Connection::disconnect() {
   socket_.reset();
+  set_backlog_bytes(0);
   ListNode<ReadableTag>::unlink();
   ListNode<UnflushedTag>::unlink();
   partial_frame_.clear();
@@ -110,6 +114,8 @@ std::size_t Connection::receive(std::size_t byte_count_max) {
   const MutableBytes scratch{set_.scratch_.get(), kScratchBytes};
   const std::size_t partial_bytes = partial_frame_.size();
   io::TransferResult result = socket_->receive(scratch.subspan(partial_bytes, byte_count_max));
+  set_backlog_bytes(
+      result.byte_count == byte_count_max && is_receiving_ ? backlog_bytes_ + byte_count_max : 0);
   if (result.byte_count > 0) {
     on_receive();
     std::ranges::copy(partial_frame_, scratch.begin());
@@ -119,6 +125,12 @@ std::size_t Connection::receive(std::size_t byte_count_max) {
   }
   if (result.is_closed) disconnect();
   return result.byte_count;
+}
+
+void Connection::set_backlog_bytes(std::size_t byte_count) {
+  backlog_bytes_ = byte_count;
+  backlog_entry_.unlink();
+  if (byte_count > kBacklogBytesMin) set_.backlogged_.push_back(backlog_entry_);
 }
 
 bool Connection::handle_frames(Bytes& input) {
@@ -166,6 +178,7 @@ void Connection::update_read_interest() {
   const bool should_receive = get_unsent_bytes() <= unsent_bytes_max_;
   if (should_receive == is_receiving_) return;
   is_receiving_ = should_receive;
+  set_backlog_bytes(0);
   socket_->set_read_interest(should_receive);
 }
 
