@@ -41,9 +41,10 @@ Request decode_identified_request(const ApiRequest& request) {
 
 }  // namespace
 
-std::string Api::execute_request(const Database::Planner& plan, const auto& build_reply) {
+std::string Api::execute_request(const Database::Planner& plan, const auto& build_reply,
+                                 decltype(&Database::execute_request) execute) {
   std::invoke_result_t<decltype(build_reply), const Context&> reply;
-  database_.execute_request(plan, [&](const Context& context) { reply = build_reply(context); });
+  (database_.*execute)(plan, [&](const Context& context) { reply = build_reply(context); });
   return control::encode_json(reply);
 }
 
@@ -139,7 +140,8 @@ std::string Api::attach_volume(const ApiRequest& request) {
                          [&](const Context& context) {
                            return build_lease(context,
                                               context.state.get_volume(attach.volume_name));
-                         });
+                         },
+                         &Database::execute_write);
 }
 
 std::string Api::report_leases(const ApiRequest& request) {
@@ -203,7 +205,8 @@ std::string Api::record_heartbeat(const ApiRequest& request) {
   const auto heartbeat = decode_json<control::Heartbeat>(request.body);
   return execute_request(
       [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
-      [&](const Context& context) { return build_heartbeat_reply(context, heartbeat); });
+      [&](const Context& context) { return build_heartbeat_reply(context, heartbeat); },
+      &Database::execute_write);
 }
 
 // It does not use the database, so it is fast, and works while etcd is down.

@@ -40,7 +40,9 @@ class Api {
   std::string change_node_state(control::NodeState state, const ApiRequest& request);
 
   // Returns the JSON form of build_reply(context), after `plan` has nothing left to commit.
-  std::string execute_request(const Database::Planner& plan, const auto& build_reply);
+  std::string execute_request(
+      const Database::Planner& plan, const auto& build_reply,
+      decltype(&Database::execute_request) execute = &Database::execute_request);
 
   Database& database_;
   const Policy& policy_;

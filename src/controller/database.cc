@@ -16,6 +16,7 @@ constexpr Duration kRequestTimeout = 2500ms;
 // The leader loop synchronizes several times a second. A longer gap means that this controller was
 // paused or without etcd, and may have missed heartbeats and reports.
 constexpr Duration kObservationGapMax = 2s;
+constexpr Duration kRecentCacheAge = 250ms;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr std::uint32_t kPageKeyCount = 1000;
 // Below etcd's limits of 128 operations and 1.5 MiB.
@@ -72,6 +73,25 @@ void Database::cancel_calls() {
 void Database::execute_request(const Planner& plan, const Reader& read) {
   const TimePoint deadline = BootClock::now() + kRequestTimeout;
   synchronize_cache(deadline);
+  run_plan(plan, read, deadline);
+}
+
+void Database::execute_write(const Planner& plan, const Reader& read) {
+  const TimePoint now = BootClock::now();
+  Transaction transaction;
+  try {
+    const std::shared_lock lock(mutex_);
+    if (now - last_synchronization_time_.load() < kRecentCacheAge)
+      transaction = plan(get_context());
+  } catch (const Error&) {
+    // Only an up-to-date state can refuse a request.
+  }
+  if (transaction.empty()) return execute_request(plan, read);
+  commit_and_synchronize(transaction, now + kRequestTimeout);
+  run_plan(plan, read, now + kRequestTimeout);
+}
+
+void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadline) {
   while (true) {
     std::shared_lock lock(mutex_);
     const Context context = get_context();
@@ -82,11 +102,15 @@ void Database::execute_request(const Planner& plan, const Reader& read) {
     if (context.now > deadline)
       throw Error(StatusCode::kUnavailable,
                   "etcd is slow, or other requests change the same records");
-    if (const std::optional<Revision> revision = commit_transaction(transaction)) {
-      wait_for_revision(*revision, deadline);
-    } else {
-      synchronize_cache(deadline);
-    }
+    commit_and_synchronize(transaction, deadline);
+  }
+}
+
+void Database::commit_and_synchronize(const Transaction& transaction, TimePoint deadline) {
+  if (const std::optional<Revision> revision = commit_transaction(transaction)) {
+    wait_for_revision(*revision, deadline);
+  } else {
+    synchronize_cache(deadline);
   }
 }
 

@@ -31,6 +31,11 @@ class Database {
   // Either may throw, and may be empty.
   void execute_request(const Planner& plan, const Reader& read);
 
+  // The same for a request that nearly always writes, and whose `plan` has no side effects. A
+  // commit orders it after all earlier ones, which saves the round trip that brings the cache up to
+  // date.
+  void execute_write(const Planner& plan, const Reader& read);
+
   // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
   bool execute_step(const Planner& plan);
 
@@ -40,6 +45,9 @@ class Database {
   void cancel_calls();
 
  private:
+  // Requires a cache that includes every transaction from before the request.
+  void run_plan(const Planner& plan, const Reader& read, TimePoint deadline);
+  void commit_and_synchronize(const Transaction& transaction, TimePoint deadline);
   // Returns once the cache includes every transaction that was committed before the call.
   void synchronize_cache(TimePoint deadline);
   void wait_for_revision(Revision revision, TimePoint deadline);

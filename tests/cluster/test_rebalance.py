@@ -46,12 +46,12 @@ def test_reservation_that_fits_only_on_new_nodes_is_granted_there(start_cluster)
     for number in range(3):
         cluster.reconfigure_process(f"node-{number}", "capacity_iops = 1000")
     disk = create_filled_volume(cluster, size="1MiB")
-    arguments = ["volume", "update", "data", "--reservation-iops=1000", "--wait=150"]
+    arguments = ["volume", "update", "data", "--reservation-iops=5000", "--wait=150"]
     assert "above its capacity of 1000" in cluster.run_keel(*arguments, expected_exit_code=1).stderr
 
     for _ in range(3):
         cluster.run_dev("add-node")
-    assert cluster.query_json(*arguments)["qos"]["reservation_iops"] == 1000
+    assert cluster.query_json(*arguments)["qos"]["reservation_iops"] == 5000
     assert set(cluster.get_stripe_nodes("data")) == {"node-3", "node-4", "node-5"}
     disk.verify_volume()
 

@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
-#include <map>
 
 #include "controller/logic/policy.h"
 #include "controller/logic/records.h"
@@ -96,7 +96,8 @@ class Booking {
   std::uint64_t base_iops_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t replica_bytes_ = 0;
-  std::map<std::uint64_t, std::uint64_t> replica_counts_by_shifted_iops_;
+  // Contiguous, because a Placer copies the booking of each store that it chooses.
+  boost::container::flat_map<std::uint64_t, std::uint64_t> replica_counts_by_shifted_iops_;
   std::uint64_t replica_cost_percent_ = 0;
   FailoverLoads failover_cost_;  // In hundredths of an IOPS.
   FailoverLoads witness_bytes_;
