@@ -25,7 +25,8 @@ const Member* find_conflicting_member(const ClusterState& state, const StripeRec
   const Member& member = stripe.members[slot];
   const std::string& domain = state.get_store(member.get_final_store_id()).failure_domain;
   for (const Member& other : stripe.members)
-    if (&other != &member && state.get_store(other.store_id).failure_domain == domain) return &other;
+    if (&other != &member && state.get_store(other.store_id).failure_domain == domain)
+      return &other;
   return nullptr;
 }
 
@@ -35,12 +36,19 @@ bool is_unsuitable(const Context& context, const StoreEntry& store) {
          context.get_observed_time(store.heartbeat_time) >= context.policy.holder_timeout;
 }
 
-bool is_destination_obsolete(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
+bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
+                             std::uint32_t slot) {
   const std::optional<StoreId> destination = stripe.members[slot].destination;
   if (!destination) return false;
-  const Member* conflicting = find_conflicting_member(context.state, stripe, slot);
-  return is_unsuitable(context, context.state.get_store(*destination)) ||
-         (conflicting != nullptr && !conflicting->destination);
+  if (is_unsuitable(context, context.state.get_store(*destination))) return true;
+  // The moves that this one waits for must lead to a free failure domain, and not form a cycle.
+  for (std::uint32_t count = 0; count < wire::kMemberCount; ++count) {
+    const Member* conflicting = find_conflicting_member(context.state, stripe, slot);
+    if (conflicting == nullptr) return false;
+    if (!conflicting->destination) break;
+    slot = conflicting - stripe.members.data();
+  }
+  return true;
 }
 
 // Returns the slot of the member that most urgently needs a replacement, and can have one.
@@ -65,7 +73,8 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
 // A candidate keeps its progress through a short outage of any store.
 bool is_candidate_obsolete(const Context& context, const StripeRecord& stripe) {
   const auto& [member, replaced_slot] = *stripe.candidate;
-  if (member.is_lost || is_unsuitable(context, context.state.get_store(member.store_id))) return true;
+  if (member.is_lost || is_unsuitable(context, context.state.get_store(member.store_id)))
+    return true;
   const Member& replaced = stripe.members[replaced_slot];
   const Urgency urgency = get_member_urgency(context, replaced);
   // After a controller's restart, a silent node's replacement_timeout starts again.
