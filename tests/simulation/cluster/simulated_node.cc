@@ -66,7 +66,10 @@ void SimulatedNode::on_store_failure() {
   context_.loop.schedule({}, [this, start_number = start_count_] {
     if (!is_running() || start_count_ != start_number) return;
     crash(CrashKind::kKill);
-    if (image_.has_unreadable_blocks()) wipe_disk();
+    if (image_.has_unreadable_blocks()) {
+      has_repeated_loss_ |= !lost_images_.empty();
+      wipe_disk();
+    }
     start();
   });
 }

@@ -39,6 +39,8 @@ class SimulatedNode final : private NodeProcess::Observer {
   // Both require that the node is not running.
   void replace_disk(DiskImage image);
   void wipe_disk();
+  // Unreadable blocks outlive a format, so they can cost the node its next store too.
+  bool can_repeat_loss() const { return has_repeated_loss_ || image_.has_unreadable_blocks(); }
   // Without bit rot or a replaced disk, it is a violation if the node discards its store.
   void record_bit_rot() { has_bit_rot_ = true; }
   bool has_bit_rot() const { return has_bit_rot_; }
@@ -60,6 +62,7 @@ class SimulatedNode final : private NodeProcess::Observer {
   DiskImage image_;
   std::vector<DiskImage> lost_images_;
   bool has_bit_rot_ = false;
+  bool has_repeated_loss_ = false;
   std::uint64_t start_count_ = 0;
   std::unique_ptr<NodeProcess> process_;
 };

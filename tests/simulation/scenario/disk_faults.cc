@@ -8,7 +8,9 @@ bool DiskFaults::can_lose(const SimulatedNode& node) const {
   const controller::ClusterState& state = cluster_.get_control_plane().get_state();
   return std::ranges::all_of(affected_stores_, [&](const auto& affected) {
     const controller::StoreEntry& store = state.get_store(affected.first);
-    return affected.second == node.get_host() || (!store.is_current && store.members.empty());
+    const SimulatedNode& affected_node = cluster_.get_nodes()[to_integer(affected.second)];
+    return affected.second == node.get_host() ||
+           (!store.is_current && store.members.empty() && !affected_node.can_repeat_loss());
   });
 }
 
