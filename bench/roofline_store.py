@@ -33,9 +33,10 @@ def make_group(working_set_bytes: int, **keys: object) -> Json:
 
 
 def run_group(arguments: argparse.Namespace, directory: Path, group: Json,
-              phase_names: Iterable[str] = tuple(READ_SHARES)) -> dict[str, Json]:
-    """Returns the total load of each phase. There is no warm-up, so every write is reported."""
-    phases = [{"name": name, "read_share": READ_SHARES[name], "warm_up": "0s",
+              phase_names: Iterable[str] = tuple(READ_SHARES),
+              warm_up: str = "2s") -> dict[str, Json]:
+    """Returns the total load of each phase."""
+    phases = [{"name": name, "read_share": READ_SHARES[name], "warm_up": warm_up,
                "duration": f"{arguments.seconds}s"} for name in phase_names]
     scenario = directory / "scenario.toml"
     scenario.write_text(harness.format_toml({"group": [group], "phase": phases}))
@@ -64,7 +65,7 @@ def measure_disk(arguments: argparse.Namespace) -> dict[str, fio_runner.Result]:
     loads = [Load(f"{name}-{depth}", READ_SHARES[name], depth, job_count)
              for name in ("read", "write") for depth, job_count in ((1, 1), (128, VOLUME_COUNT))]
     with harness.exclude_other_runs(), tempfile.TemporaryDirectory() as directory:
-        files = [f"ioengine=io_uring sync=dsync filename={directory}/{index}"
+        files = [f"ioengine=io_uring sync=dsync size=1G filename={directory}/{index}"
                  for index in range(VOLUME_COUNT)]
         fio_runner.prefill_volumes(files, arguments.cpus)
         return {load.name: fio_runner.run_load(load, files, arguments.cpus, arguments.seconds)
@@ -76,8 +77,9 @@ def measure_file(arguments: argparse.Namespace) -> Iterator[Figure]:
     disk = measure_disk(arguments)
     with harness.run_cluster(arguments.keel, plan_cpus(arguments), media="file",
                              profile="none") as directory:
+        # Without a warm-up, the report covers every write.
         deep = run_group(arguments, directory, make_group(working_set_bytes, overwrites=1),
-                         ["read", "write"])
+                         ["read", "write"], warm_up="0s")
         # Growth writes each byte of a file once.
         device_bytes = (sum(read_node_counters(arguments, directory, "io", "write_bytes"))
                         - sum(path.stat().st_size for path in directory.glob("*/*/*.store")))
@@ -110,7 +112,8 @@ def measure_map_cache(arguments: argparse.Namespace) -> Iterator[Figure]:
                        shutil.disk_usage("/dev/shm").free // 3 // VOLUME_COUNT)
     data_bytes = VOLUME_COUNT * volume_bytes
     cache_bytes = 2 * data_bytes // SHARD_COUNT // DATA_BYTES_PER_MAP_BYTE // 100
-    group = make_group(volume_bytes, size="2TB", stripes=30)
+    # Stores grow during the first overwrite, which would slow the reference.
+    group = make_group(volume_bytes, size="2TB", stripes=30, overwrites=1)
     cached = run_on_ram(arguments, group)
     with harness.run_cluster(arguments.keel, plan_cpus(arguments), profile="none",
                              node_settings={"map_cache": f"{cache_bytes}B"}) as directory:
@@ -130,7 +133,7 @@ def measure_map_cache(arguments: argparse.Namespace) -> Iterator[Figure]:
 def measure_full_store(arguments: argparse.Namespace) -> Iterator[Figure]:
     # A store of 2 GiB has a capacity of 2,000 MiB.
     volume_bytes = 1800 * MIB * SHARD_COUNT // (2 * VOLUME_COUNT)
-    fresh = run_on_ram(arguments, make_group(volume_bytes))
+    fresh = run_on_ram(arguments, make_group(volume_bytes, overwrites=1))
     aged = run_on_ram(arguments, make_group(volume_bytes, overwrites=10),
                       {"shard": {"size": "2GiB"}})
     for name, load in aged.items():
