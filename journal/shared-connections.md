@@ -41,6 +41,9 @@ In this scenario victims and aggressors run on different client cores, as differ
 a victim shares its connection only with other victims. With `--mix` it shares it with aggressors too; a
 connection for each volume was no better there either (`batching.md`).
 
+That conclusion did not hold for bursts and large writes. Bulk volumes now move to a second connection
+([priority-path.md](priority-path.md)).
+
 ## What it costs
 
 TCP retransmission after a lost packet now delays every volume of that core on that shard. Loopback loses no
