@@ -50,6 +50,7 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   is_first_part = (header_.flags & wire::kFlagFirstPart) != 0;
   has_whole_blocks = (header_.flags & wire::kFlagWholeBlocks) != 0;
   is_replicated = header_.type == MessageType::kAppend;
+  is_view_change = header_.type == MessageType::kStage || header_.type == MessageType::kAccept;
   enqueue_time_ = get_context().timers.get_time();
   get_member().queued_requests.push_back(*this);
   if (header_.type == MessageType::kRead || header_.type == MessageType::kAppend) grant_priority();

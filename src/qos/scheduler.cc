@@ -29,6 +29,11 @@ constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 // theirs, so that a volume without a reservation is slow then, and not stalled.
 constexpr std::uint32_t kShiftedRunLengthMax = 32;
 
+// A view change repeats a stripe's writes in flight. At a low reservation that alone would take
+// most of a second, so this much of it is not charged to the reservation.
+constexpr double kViewChangeBlocksPerSecond = 128;
+constexpr Duration kViewChangeCredit = 4s;
+
 // The dispatches of one iteration share `now`. They get distinct times in this range before it,
 // because a heap does not keep equal tags in order.
 constexpr Duration kTurnTimeRange = 1us;
@@ -81,6 +86,7 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
   flow.policy_ = policy;
   flow.base_tag_.set_rate(kReservationMargin * policy.base_iops * policy.replica_cost_percent);
   flow.shifted_tag_.set_rate(kReservationMargin * settings.reservation_iops);
+  flow.view_change_tag_.set_rate(kViewChangeBlocksPerSecond);
   flow.request_limit_tag_.set_rate(settings.limit_iops);
   flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second + policy.padding_bytes_per_second);
   flow.meter_.set_settings(settings, policy.stripe_share, now);
@@ -232,14 +238,16 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   const std::uint32_t block_count = request.block_count;
   const TimePoint earliest_start = now - kCredit;
 
-  if (phase == Phase::kBase) {
+  const bool is_exempt = request.is_view_change && flow.view_change_tag_.get_time() <= now;
+  if (is_exempt) flow.view_change_tag_.charge(block_count, now - kViewChangeCredit);
+  if (phase == Phase::kBase && !is_exempt) {
     const std::uint64_t cost_percent =
         request.is_replicated ? flow.policy_.replica_cost_percent : 100;
     flow.base_tag_.charge(block_count * cost_percent, earliest_start);
     // The base share is part of the reservation, but is served even while the shifted tag is ahead.
     flow.shifted_tag_.cancel_debt_after(now + get_shifted_debt_max(flow.shifted_tag_, request));
   }
-  if (phase != Phase::kWeight) {
+  if (phase != Phase::kWeight && !is_exempt) {
     flow.shifted_tag_.charge(block_count, earliest_start);
     flow.rho_.record_local_service(block_count);
   }

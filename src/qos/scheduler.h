@@ -44,6 +44,7 @@ struct ScheduledRequest : ListNode<Flow> {
   bool is_first_part = true;
   bool has_whole_blocks = false;  // Whether limit_bytes_per_second counts all of block_count.
   bool is_replicated = false;     // Whether a second shard serves the same request.
+  bool is_view_change = false;    // Whether all I/O of a stripe waits for it.
   bool has_priority = false;      // See PriorityMeter.
   // The volume's counters at submission. A flow that this scheduler alone serves leaves them zero.
   ServiceCounters counters;
@@ -74,6 +75,7 @@ class Flow {
   // large one never has to accumulate credit.
   RateTag base_tag_;
   RateTag shifted_tag_;
+  RateTag view_change_tag_;
   RateTag request_limit_tag_;
   RateTag byte_limit_tag_;
   std::uint64_t weight_tag_ = 0;    // In the scheduler's virtual time.

@@ -111,6 +111,15 @@ TEST_F(SchedulerTest, ShiftedReservationsAboveCapacityDoNotStallOtherFlows) {
   EXPECT_EQ(scheduler_.dispatch_starved(now_), nullptr);
 }
 
+TEST_F(SchedulerTest, ABoundedViewChangeDoesNotWaitForTheReservation) {
+  Flow& flow = add_flow(make_shard_policy({.reservation_iops = 100}, 1));
+  for (int index = 0; index < 1000; ++index) enqueue_request(flow).is_view_change = true;
+
+  int dispatch_count = 0;
+  while (dispatch_request(Phase::kShifted) != nullptr) ++dispatch_count;
+  EXPECT_NEAR(dispatch_count, 512 + 10, 3);
+}
+
 TEST_F(SchedulerTest, FifoIgnoresReservationsAndLimits) {
   scheduler_.set_algorithm(Algorithm::kFifo);
   Flow& limited = add_flow({.settings = {.limit_iops = 1}});
