@@ -15,7 +15,7 @@ namespace keel::fleet {
 namespace {
 
 constexpr std::uint32_t kHeartbeatThreadCount = 100;
-constexpr std::uint32_t kCallerThreadCount = 64;
+constexpr std::uint32_t kCallerThreadCount = 256;
 constexpr std::uint32_t kSampleCount = 200;
 
 control::ControlClientOptions load_client_options(const std::string& caller) {
@@ -24,6 +24,14 @@ control::ControlClientOptions load_client_options(const std::string& caller) {
           .token = config.token,
           .retry_timeout = 60s,
           .caller = caller};
+}
+
+// Each thread stands for one host or tenant.
+control::ControlClient& get_client() {
+  static std::atomic<std::uint32_t> client_count = 0;
+  thread_local control::ControlClient client{
+      load_client_options(fmt::format("caller-{}", ++client_count))};
+  return client;
 }
 
 std::string get_volume_name(std::uint32_t index) { return make_volume_request(index).name; }
@@ -70,26 +78,27 @@ class ControlLoad {
       return get_volume_name(index * 7919 % volume_count);
     };
     const auto attach_volume = [&](std::uint32_t index) {
-      client_.attach_volume({get_volume_name(index % volume_count), "host", true});
+      get_client().attach_volume({get_volume_name(index % volume_count), "host", true});
     };
     if (name == "create") {
       measure_calls(volume_count, kCallerThreadCount, [&](std::uint32_t index) {
-        client_.create_volume(make_volume_request(index));
+        get_client().create_volume(make_volume_request(index));
       });
     } else if (name == "attach") {
       measure_calls(volume_count * 3 / 10, kCallerThreadCount, attach_volume);
     } else if (name == "show") {
       measure_calls(kSampleCount, 1,
-                    [&](std::uint32_t index) { client_.get_volume(get_sample_name(index)); });
+                    [&](std::uint32_t index) { get_client().get_volume(get_sample_name(index)); });
     } else if (name == "list") {
-      measure_calls(kSampleCount, 1,
-                    [&](std::uint32_t index) { client_.list_volume_page(get_sample_name(index)); });
+      measure_calls(kSampleCount, 1, [&](std::uint32_t index) {
+        get_client().list_volume_page(get_sample_name(index));
+      });
     } else if (name == "attach_alone") {
       measure_calls(kSampleCount, 1, attach_volume);
     } else if (name == "attach_beside_flood") {
       control::ControlClient flood_client{load_client_options("flood")};
       std::vector<std::jthread> flood;
-      while (flood.size() < std::size_t{4} * kCallerThreadCount)
+      while (flood.size() < kCallerThreadCount)
         flood.emplace_back(list_until_cancelled, std::ref(flood_client));
       std::this_thread::sleep_for(1s);
       measure_calls(kSampleCount, 1, attach_volume);
@@ -134,7 +143,6 @@ class ControlLoad {
 
   const FleetOptions options_;
   control::ControlClient node_client_{load_client_options("nodes")};
-  control::ControlClient client_{load_client_options("tenant")};
   std::vector<std::jthread> threads_;
 };
 
