@@ -1,8 +1,9 @@
 """The C and C++ APIs of libkeel, and their examples."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import KEEL_BINARY, run_command
+from harness import KEEL_BINARY, run_command, wait_until
 
 
 def run_program(cluster, relative_path, *arguments, **options):
@@ -16,9 +17,15 @@ def test_api_test_program_passes(shared_cluster):
     shared_cluster.create_volume(
         "data", "1MiB", stripes=4, reservation_iops=100, limit_iops=5000,
         limit_bandwidth="200MiB", weight=7)
-    for name in ["takeover", *(f"batch-{index}" for index in range(20))]:
+    for name in ["changed", "takeover", *(f"batch-{index}" for index in range(20))]:
         shared_cluster.create_volume(name, "1MiB", stripes=2)
-    run_program(shared_cluster, "test_bin/native_api_test")
+    with ThreadPoolExecutor() as executor:
+        program = executor.submit(run_program, shared_cluster, "test_bin/native_api_test")
+        wait_until(lambda: program.done() or "holder" in shared_cluster.query_json(
+            "volume", "show", "changed"), "the program has attached the volume")
+        shared_cluster.run_keel("volume", "update", "changed", "--limit-iops=100")
+        shared_cluster.run_keel("volume", "resize", "changed", "--size=2MiB")
+        program.result()
 
 
 def test_cpp_example_sees_the_write_of_the_c_example(shared_cluster):

@@ -81,6 +81,19 @@ TEST_F(CppApiTest, UnalignedWriteAcrossStripesSurvivesReattach) {
             StatusCode::kInvalidArgument);
 }
 
+// test_native_api.py changes the cap and then the size, once the volume is attached.
+TEST_F(CppApiTest, AttachedVolumeFollowsAnUpdateAndAResize) {
+  Volume volume = context_.attach("changed");
+  while (volume.get_size_bytes() < (2 << 20)) context_.wait(10ms);
+  EXPECT_EQ(volume.get_qos().limit_iops, 100);
+
+  const auto start_time = std::chrono::steady_clock::now();
+  ASSERT_EQ(write_text(context_, volume, "added", 1 << 20), StatusCode::kOk);
+  for (int count = 0; count < 105; ++count)
+    EXPECT_EQ(read_text(context_, volume, 5, 1 << 20), "added");
+  EXPECT_GT(std::chrono::steady_clock::now() - start_time, 1s);
+}
+
 TEST_F(CppApiTest, ForcedTakeoverFencesTheFirstHolder) {
   Volume first = context_.attach("takeover");
   ASSERT_EQ(write_text(context_, first, "first"), StatusCode::kOk);
