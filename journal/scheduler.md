@@ -5,6 +5,9 @@ the choices that its remedies left open. Each variant is a one-line change to th
 run in the model of `tests/unit/qos/cluster_model.h`: 4 shards of 200,000 reads a second, a loop
 iteration every 20 to 40 µs, no CPU cost. `experiments/scheduler/` has the programs.
 
+[confinement.md](confinement.md) and [reservable-iops.md](reservable-iops.md) later revised the limit
+tags and the bound on debt.
+
 ## Which reserved request goes first
 
 Eight standard victims offer 80% of their reservation, Poisson and Zipf-skewed over 4 stripes. The
