@@ -17,6 +17,7 @@ constexpr Duration kRequestTimeout = 2500ms;
 // paused or without etcd, and may have missed heartbeats and reports.
 constexpr Duration kObservationGapMax = 2s;
 constexpr Duration kRecentCacheAge = 250ms;
+constexpr Duration kReadLagMax = 1s;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr std::uint32_t kPageKeyCount = 1000;
 // Below etcd's limits of 128 operations and 1.5 MiB.
@@ -112,6 +113,13 @@ void Database::commit_and_synchronize(const Transaction& transaction, TimePoint 
   } else {
     synchronize_cache(deadline);
   }
+}
+
+void Database::read_recent_state(const Reader& read) {
+  if (BootClock::now() - last_synchronization_time_.load() > kReadLagMax)
+    return execute_request({}, read);
+  const std::shared_lock lock(mutex_);
+  read(get_context());
 }
 
 bool Database::execute_step(const Planner& plan) {

@@ -30,6 +30,8 @@ class Database {
   // Commits what `plan` returns until it returns nothing, then calls `read` on the same state.
   // Either may throw, and may be empty.
   void execute_request(const Planner& plan, const Reader& read);
+  // Reads a cache that may lag etcd by a second, and usually without any call to etcd.
+  void read_recent_state(const Reader& read);
 
   // The same for a request that nearly always writes, and whose `plan` has no side effects. A
   // commit orders it after all earlier ones, which saves the round trip that brings the cache up to

@@ -26,7 +26,7 @@ namespace keel::runtime {
 class LeaseReleaser;
 class LeaseReporter;
 
-// Reports all leases of a process from its own thread, in batches: more than once a second, sooner
+// Checks all leases of a process from its own thread, in batches: more than once a second, sooner
 // when a report changes, and with exponential backoff and full jitter while no controller answers.
 // It returns grants and fencing through Reactor::post. A reactor thread shares only constant-time
 // critical sections with it, and none on the I/O path.
