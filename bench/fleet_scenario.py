@@ -64,7 +64,7 @@ def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds
 
 def make_peak(node_count: int, workers: str, _: Sequence[int], seconds: int) -> Json:
     return {"group": [THIN_VOLUME | {"name": "uncapped", "role": "aggressor", "workers": workers,
-                                     "count": 8 * node_count, "depth": 8, "limit_iops": 1_000_000,
+                                     "count": 8 * node_count, "depth": 32, "limit_iops": 1_000_000,
                                      "limit_bandwidth": "4GiB/s"}],
             "phase": [{"name": f"peak-{number}", "warm_up": "3s", "duration": f"{seconds}s"}
                       for number in (1, 2, 3)]}
