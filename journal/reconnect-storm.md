@@ -13,7 +13,7 @@ buckets that `futex_wake` was the top function of the control CPUs.
 ## The damage
 
 The guess was that handshakes would be the cost: an accept and five HMACs for each client. They did
-not appear in the profile, and neither accepts nor handshakes needed a change.
+not appear near the top of the profile, and neither accepts nor handshakes needed a change.
 
 **Level-triggered epoll.** The restarted shard spent two thirds of its time in `sock_poll`,
 `ep_try_send_events` and the dispatch of events. It reads a few bulk sockets in each iteration, and

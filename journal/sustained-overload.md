@@ -25,7 +25,7 @@ case also uses smaller devices, so that it overloads the shards.
 
 ## Goodput on NBD
 
-Goodput fell to half, and the profile showed two list searches in libnbd, which walks its unanswered
+Goodput fell to half, and the top of the profile was two loops in libnbd, which walks its unanswered
 commands for each reply. The agent accepted 2,048 small commands from a connection, far more than
 the volume's credit windows can use.
 
