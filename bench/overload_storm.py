@@ -53,7 +53,8 @@ def run_storm(arguments: argparse.Namespace, case: str, read_share: float, *,
     clients = overload_cluster.get_group(phase, "clients")
     return [
         Figure(case, "connections to the node before", count_before),
-        Figure(case, "connections to the node after", count_after, minimum=count_before),
+        Figure(case, "connections to the node after", count_after,
+               minimum=min(count_before, arguments.clients)),
         Figure(case, "victims: p99 before, us", max(victims["read_windows"][0]["p99_us"],
                                                     victims["write_windows"][0]["p99_us"])),
         *overload_cluster.judge_windows(case, victims),

@@ -1,12 +1,13 @@
 # Holding recovery between its reservation and its limit
 
 Recovery was one scheduler flow on each shard, with the tags of a volume. Writing a test for every
-sliding second showed three ways to leave the bounds. The first two follow from the constants.
+sliding second showed three ways to leave the bounds. The sizes are from `recovery_budget_test.cc` with
+the first two changes undone.
 
 | Problem | Size | Change |
 |---|---|---|
-| The limit tag kept 100 ms of credit | 1.10 × the limit in the first second | 15 ms for this flow |
-| A target schedules blocks once they have arrived, and every sync requests 64 ahead | 2,000 syncs bring 500 MiB at the sum of all sources' budgets | `PullPacer`: requests leave at the limit, with 8 MiB outstanding |
+| The limit tag kept 100 ms of credit | 1.12 × the limit in the first second | 15 ms for this flow |
+| A target schedules blocks once they have arrived, and every sync requests 64 ahead | 1.78 × the limit with 22 syncs. 2,000 would request 500 MiB | `PullPacer`: requests leave at the limit, with 8 MiB outstanding |
 | With the limit equal to the reservation, any delay is a shortfall | | The limit is at least 1.02 × the reservation |
 
 A small window for the whole shard, instead of a rate, was rejected on paper: one saturated source
