@@ -110,14 +110,19 @@ LeaseReporter::Digests LeaseReporter::fetch_digests() {
 }
 
 void LeaseReporter::send_reports(bool is_periodic) {
-  Digests digests = is_periodic ? fetch_digests() : Digests{};
+  bool needs_digests = false;  // They only tell whether the reports that are not due must be sent.
+  if (is_periodic) {
+    for (auto& [listener, entry] : entries_) {
+      entry.report.activity = listener->take_activity();
+      entry.is_due |= entry.report.activity.has_value();
+      needs_digests |= !entry.is_due;
+    }
+  }
+  Digests digests = needs_digests ? fetch_digests() : Digests{};
   std::vector<std::shared_ptr<LeaseListener>> listeners;
   for (auto& [listener, entry] : entries_) {
-    if (is_periodic) {
-      const std::string& holder = listener->get_holder_name();
-      entry.report.activity = listener->take_activity();
-      entry.is_due |= entry.report.activity || digests[holder] != reported_digests_[holder];
-    }
+    const std::string& holder = listener->get_holder_name();
+    entry.is_due |= needs_digests && digests[holder] != reported_digests_[holder];
     if (entry.is_due) listeners.push_back(listener);
   }
   for (std::span remaining(listeners); !remaining.empty();) {
@@ -125,7 +130,7 @@ void LeaseReporter::send_reports(bool is_periodic) {
     send_batch(remaining.first(report_count));
     remaining = remaining.subspan(report_count);
   }
-  if (is_periodic) reported_digests_ = std::move(digests);
+  if (needs_digests) reported_digests_ = std::move(digests);
 }
 
 void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners) {
