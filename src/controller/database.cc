@@ -209,18 +209,23 @@ void Database::follow_etcd(const std::stop_token& stop) {
 void Database::load_snapshot() {
   static_assert(kNodeKeyPrefix < kVolumeKeyPrefix);
   ClusterState state;
-  Revision revision{};
   head_version_ = 0;
-  for (std::string key = config_.etcd_prefix;;) {
-    const EtcdRange page = etcd_.read_range(key, end_key_, kPageKeyCount, revision);
-    if (revision == Revision{}) revision = page.revision;
+  EtcdRange page = etcd_.read_range(config_.etcd_prefix, end_key_, kPageKeyCount);
+  const Revision revision = page.revision;
+  while (true) {
+    // etcd prepares the next page while this one is decoded.
+    std::future<EtcdRange> next_page;
+    if (page.has_more && !page.entries.empty()) {
+      next_page = std::async(std::launch::async, &EtcdClient::read_range, &etcd_,
+                             page.entries.back().key + '\0', end_key_, kPageKeyCount, revision);
+    }
     for (const EtcdEntry& entry : page.entries) {
       if (entry.key == head_key_) head_version_ = entry.version;
       const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
       state.load_record(record_key, entry.revision, decode_record(record_key, entry.value));
     }
-    if (!page.has_more || page.entries.empty()) break;
-    key = page.entries.back().key + '\0';
+    if (!next_page.valid()) break;
+    page = next_page.get();
   }
   state.finish_snapshot(revision, BootClock::now());
   spdlog::info("loaded {} nodes and {} volumes at revision {}", state.get_nodes().size(),
