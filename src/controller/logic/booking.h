@@ -1,9 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
-#include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 
@@ -96,8 +96,8 @@ class Booking {
   std::uint64_t base_iops_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t replica_bytes_ = 0;
-  // Contiguous, because a Placer copies the booking of each store that it chooses.
-  boost::container::flat_map<std::uint64_t, std::uint64_t> replica_counts_by_shifted_iops_;
+  // Few allocations, because a Placer copies the booking of each store that it chooses.
+  absl::btree_map<std::uint64_t, std::uint64_t> replica_counts_by_shifted_iops_;
   std::uint64_t replica_cost_percent_ = 0;
   FailoverLoads failover_cost_;  // In hundredths of an IOPS.
   FailoverLoads witness_bytes_;
