@@ -34,7 +34,7 @@ empty member list would otherwise erase a node that was pointed at the wrong etc
 
 ## Leader election
 
-The leader rewrites a key every second, and others take over after 5 s without a change on their own
+The leader rewrites a key every second, and others take over after 3 s without a change on their own
 clocks. An etcd lease would add an API, and a stalled etcd leader can revoke all leases at once.
 Every repair is a conditional write, so two leaders only waste work.
 

@@ -1,0 +1,52 @@
+# The controller with 100,000 volumes
+
+`bench/control-plane --case fleet` on an 8-vCPU guest that also runs three etcd members and the load
+generator. A run takes 7 to 12 minutes, so each row is one run, and differences below 20% mean little.
+From the third row on, a simulation used one of the CPUs for part or all of the run.
+
+| Version | Creations a second | Attaches a second | Attach alone, median | Restart and 30,000 attaches |
+|---|---|---|---|---|
+| At first | 10,000 volumes not done in 150 s | | | |
+| Batched creations, member lists as changes, positional records | 405 | 908 | 21.5 ms | 64 s |
+| 16 fresh stores for each member | 345 | 847 | 17.5 ms | 73 s |
+| No read before an attach or a heartbeat; cheaper copies of bookings | 415 | 1,112 | 12.4 ms | 63 s |
+
+The first three changes came from arithmetic, and were not measured one by one:
+
+- **Batches.** Every creation rewrites the admission record, so each took two round trips to etcd by
+  itself. Up to 50 now share them. A refusal ends its batch, because it must not rest on bookings that
+  may never commit.
+- **Member lists.** A creation changes 27 stores, and each then got its whole list of 660 members: at
+  1,000 creations a second, 320 MB/s of JSON. Each store's last 128 changes are now kept in memory.
+- **Records.** Field names were half of a stripe's 360 bytes. With arrays, etcd has 430 MiB.
+
+## Sampling
+
+A search compared the first 128 stores of its transaction's random order. With batches, 1,300 members
+went to the same 130 stores, which was uneven enough that the rebalancer moved 481 members of a fleet
+that was still being filled. Each search now takes the next 16. I expected that to be faster too. It
+was slower, because a batch now touches 1,000 stores, and the placer copies the booking of each.
+
+## What still limits it
+
+A batch of creations is a chain: read, plan, encode, commit, watch, decode, apply. About 32 volumes take
+75 ms, while the controller uses less than two CPUs. The next batch could be planned on the
+uncommitted result of the last, which is not built. During attaches, half of the controller's samples
+are in the kernel's wake-ups and context switches: each request has a thread, and every revision wakes
+all that wait.
+
+## A silent first controller
+
+The CLI is a new process each time, so it waited the whole attempt timeout: 3,037 ms. Sending the request
+to a second controller after a delay would have duplicated every slow mutation. It now sends a probe with
+a timeout of 30 ms, then 250 ms, and keeps that connection for the request: 63 ms in all.
+
+The paused controller used to run its copy of the request when it resumed, which brought back a volume
+that had been deleted since. The probe makes that rare, and the `deletions/` records refuse it.
+
+## Overload
+
+There is one token, so a caller is a header or an address. The limit is on cost in progress, not on a
+rate, because the right rate depends on the machine. Refused requests are told to return 5 ms apart:
+with one fixed delay, 256 threads would spend the controller's time on refusals. The version without
+the limit was not measured.
