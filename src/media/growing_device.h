@@ -33,6 +33,8 @@ class GrowingDevice : public io::Device {
   int get_descriptor() const { return file_.descriptor.get(); }
   // The size limit never exceeds this.
   std::uint64_t get_size_bytes_max() const { return file_.size_bytes_max; }
+  // Must precede start_growth().
+  void set_initial_size(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
   // Returns zero or an errno value.
   int allocate_range(std::uint64_t offset_bytes, std::uint64_t length_bytes) const;
 

@@ -33,13 +33,11 @@ class RamDevice final : public GrowingDevice {
  public:
   RamDevice(reactor::Reactor& reactor, const DeviceOptions& options) : GrowingDevice(options, 0) {
     require_tmpfs(options.path);
+    fill_holes(options.path);
     map_file(options.path);
     fault_in(0, get_size_bytes());
     start_growth(reactor, [this](std::uint64_t offset_bytes, std::uint64_t length_bytes) {
-      request_huge_pages(offset_bytes, length_bytes);
-      const int error_number = allocate_range(offset_bytes, length_bytes);
-      if (error_number == 0) fault_in(offset_bytes, length_bytes);
-      return error_number;
+      return prepare_range(offset_bytes, length_bytes);
     });
   }
 
@@ -78,12 +76,37 @@ class RamDevice final : public GrowingDevice {
     }
   }
 
+  // Huge pages need the file to be extended before it is allocated. Meanwhile its size exceeds the
+  // range's end by one byte for each block of the range, which tells fill_holes what is unused.
+  int prepare_range(std::uint64_t offset_bytes, std::uint64_t length_bytes) const {
+    const std::uint64_t end_bytes = offset_bytes + length_bytes;
+    KEEL_ASSERT(length_bytes / kBlockBytes < kBlockBytes);
+    if (ftruncate(get_descriptor(), end_bytes + length_bytes / kBlockBytes) != 0) return errno;
+    request_huge_pages(offset_bytes, length_bytes);
+    if (const int error_number = allocate_range(offset_bytes, length_bytes)) return error_number;
+    if (ftruncate(get_descriptor(), end_bytes) != 0) return errno;
+    fault_in(offset_bytes, length_bytes);
+    return 0;
+  }
+
+  // A hole, as in a sparse copy of the file, would raise SIGBUS on a full file system. If there is
+  // no space for a range that a killed process was preparing, that range is dropped.
+  void fill_holes(const std::filesystem::path& path) {
+    const auto allocate_file = [this] {
+      return get_size_bytes() == 0 ? 0 : allocate_range(0, get_size_bytes());
+    };
+    if (allocate_file() != 0) {
+      const std::uint64_t unused_bytes = file_size(path) % kBlockBytes * kBlockBytes;
+      set_initial_size(get_size_bytes() - std::min(get_size_bytes(), unused_bytes));
+      if (const int error_number = allocate_file()) {
+        reactor::throw_system_error("allocate", path.native(), error_number);
+      }
+    }
+    resize_file(path, get_size_bytes());
+  }
+
   // Maps up to the largest size at once, so that growth never takes the address space's write lock.
   void map_file(const std::filesystem::path& path) {
-    // A hole, as in a sparse copy of the file, would raise SIGBUS on a full file system.
-    if (get_size_bytes() > 0 && fallocate(get_descriptor(), 0, 0, get_size_bytes()) != 0) {
-      reactor::throw_system_error("allocate", path.native());
-    }
     // Huge pages need an aligned address, so the file is mapped inside a larger reservation.
     const std::size_t length_bytes = std::max<std::size_t>(get_size_bytes_max(), kBlockBytes);
     std::size_t reserved_bytes = length_bytes + kHugePageBytes;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/mount.h>
 
 #include <csignal>
 #include <deque>
@@ -186,6 +187,27 @@ class RamOnlyTest : public DeviceTest {
   }
 };
 INSTANTIATE_TEST_SUITE_P(Media, RamOnlyTest, testing::Values(kRamCase));
+
+TEST_P(RamOnlyTest, OpensOnAFullFileSystemAfterAKillDuringGrowth) {
+  reactor.remove_poller(*device);
+  device.reset();
+  const std::filesystem::path mount_point = directory.get_path();
+  if (unshare(CLONE_NEWNS) != 0 ||
+      mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      mount("tmpfs", mount_point.c_str(), "tmpfs", 0, "size=4m") != 0) {
+    GTEST_SKIP() << "a small tmpfs needs the permission to mount";
+  }
+  reopen_device();
+  grow_device(kMebibyte);
+  EXPECT_TRUE(wait_for_result(submit_request(true, 255, 1)));
+  // The size that a step of 2,048 blocks has until it is allocated.
+  resize_file(options.path, 9 * kMebibyte + 2048);
+  reopen_device();
+  EXPECT_EQ(device->get_size_bytes(), kMebibyte);
+  EXPECT_EQ(file_size(options.path), kMebibyte);
+  expect_written(255, 1);
+  umount2(mount_point.c_str(), MNT_DETACH);
+}
 
 TEST_P(RamOnlyTest, WritesCauseNoPageFaults) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
