@@ -4,24 +4,16 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "bench/forwarding_socket.h"
 
 namespace keel::bench {
 namespace {
 
 // Accepts every byte at once. The credit windows bound its buffer.
-class FilteredSocket final : public io::Socket, private io::SocketObserver {
+class FilteredSocket final : public ForwardingSocket {
  public:
   FilteredSocket(std::unique_ptr<io::Socket> socket, const FrameFilter::HeaderEditor& edit_header)
-      : socket_(std::move(socket)), edit_header_(edit_header) {}
-
-  void set_observer(io::SocketObserver& observer) override {
-    observer_ = &observer;
-    socket_->set_observer(*this);
-  }
-  void set_read_interest(bool is_enabled) override { socket_->set_read_interest(is_enabled); }
-  io::TransferResult receive(MutableBytes destination) override {
-    return socket_->receive(destination);
-  }
+      : ForwardingSocket(std::move(socket)), edit_header_(edit_header) {}
 
   io::TransferResult send(Bytes source) override {
     output_.insert(output_.end(), source.begin(), source.end());
@@ -31,7 +23,6 @@ class FilteredSocket final : public io::Socket, private io::SocketObserver {
   }
 
  private:
-  void on_readable() override { observer_->on_readable(); }
   void on_writable() override { send_edited_frames(); }
 
   bool edit_next_frame() {
@@ -53,15 +44,13 @@ class FilteredSocket final : public io::Socket, private io::SocketObserver {
 
   io::TransferResult send_edited_frames() {
     if (edited_bytes_ == 0) return {};
-    const io::TransferResult result = socket_->send(Bytes{output_}.first(edited_bytes_));
+    const io::TransferResult result = ForwardingSocket::send(Bytes{output_}.first(edited_bytes_));
     output_.erase(output_.begin(), output_.begin() + result.byte_count);
     edited_bytes_ -= result.byte_count;
     return result;
   }
 
-  std::unique_ptr<io::Socket> socket_;
   const FrameFilter::HeaderEditor& edit_header_;
-  io::SocketObserver* observer_ = nullptr;
   std::vector<std::byte> output_;
   std::size_t edited_bytes_ = 0;  // The prefix of output_ that may be sent.
 };

@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "io/network.h"
+#include "bench/forwarding_socket.h"
 
 namespace keel::bench {
 
@@ -19,34 +19,22 @@ class NotifyingNetwork final : public io::Network {
   }
 
  private:
-  class NotifyingSocket final : public io::Socket, private io::SocketObserver {
+  class NotifyingSocket final : public ForwardingSocket {
    public:
     NotifyingSocket(std::unique_ptr<io::Socket> socket, const std::function<void()>& on_event)
-        : socket_(std::move(socket)), on_event_(on_event) {}
-
-    void set_observer(io::SocketObserver& observer) override {
-      observer_ = &observer;
-      socket_->set_observer(*this);
-    }
-    void set_read_interest(bool is_enabled) override { socket_->set_read_interest(is_enabled); }
-    io::TransferResult receive(MutableBytes destination) override {
-      return socket_->receive(destination);
-    }
-    io::TransferResult send(Bytes source) override { return socket_->send(source); }
+        : ForwardingSocket(std::move(socket)), on_event_(on_event) {}
 
    private:
     void on_readable() override {
-      observer_->on_readable();
+      ForwardingSocket::on_readable();
       on_event_();
     }
     void on_writable() override {
-      observer_->on_writable();
+      ForwardingSocket::on_writable();
       on_event_();
     }
 
-    std::unique_ptr<io::Socket> socket_;
     const std::function<void()>& on_event_;
-    io::SocketObserver* observer_ = nullptr;
   };
 
   io::Network& network_;
