@@ -20,6 +20,7 @@ class FailureDetector {
   Duration get_check_interval() const { return check_interval_; }
 
   void restart(TimePoint now) {
+    stall_score_ = std::max(stall_score_ - (now - check_time_), Duration::zero());
     check_time_ = now;
     silence_ = {};
   }
@@ -51,7 +52,8 @@ class FailureDetector {
   // Whether the shard keeps stalling for less than the timeout.
   bool is_stalling() const { return is_stalling_; }
   // Whether checks must continue while no reply is owed, to find out if the stalls persist.
-  bool has_recent_stalls() const { return stall_score_ > Duration::zero(); }
+  // One stall is not enough: the pings of all the shard's clients would cause the next one.
+  bool has_recent_stalls() const { return is_stalling_ || stall_score_ > kStallScoreMax / 4; }
 
  private:
   // A silence is a stall once it exceeds the connection's best round trips by this many intervals.
@@ -66,7 +68,7 @@ class FailureDetector {
     const bool is_stalled = silence_ >= kStallCheckCount * check_interval_ + 2 * round_trip_min_;
     stall_score_ = std::clamp(stall_score_ + (is_stalled ? kStallScoreFactor * elapsed : -elapsed),
                               Duration::zero(), kStallScoreMax);
-    is_stalling_ = is_stalling_ ? has_recent_stalls() : stall_score_ == kStallScoreMax;
+    is_stalling_ = is_stalling_ ? stall_score_ > Duration::zero() : stall_score_ == kStallScoreMax;
   }
 
   Duration ping_timeout_;
