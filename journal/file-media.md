@@ -6,7 +6,8 @@ The disk's own tail varies from minute to minute (fio saw 44 ms), so only large 
 
 ## Problem
 
-Reads were at the disk's rate from the start. Random overwrites reached 33,000 replica writes/s, and
+Reads were near the disk's rate from the start: 0.75 to 1.05 of fio's, which itself varied from 111,000
+to 181,000. Random overwrites reached 33,000 replica writes/s, and
 wrote 1.46 device bytes for each data byte. The disk's counters showed two causes:
 
 - Once free space is fragmented, each block of a group is a request, and each had `RWF_DSYNC`. fio
@@ -75,3 +76,5 @@ spinning core. It is the same with `--polling block` (1.2 to 2.5 ms).
 
 A rebuild ran at 174 MB/s, and at 197 MB/s on `ram`, under a limit of 200 MiB/s. A development
 cluster's limit of 256 MiB/s gave 204 MB/s, and eight outstanding pulls instead of four 239 MB/s.
+A resync of scattered blocks stayed at 178 MB/s, because each pull was charged as 16 device writes. As
+one write, it runs at 206 to 210 MB/s.

@@ -75,4 +75,4 @@ reports a full file system before anything is written. A crash between the alloc
 prewrite leaves at most one 8 MiB step that is correct but slower on its first write.
 
 Growth is not scheduled against tenants' requests: while a file grows, their p99 is above 1 ms on this
-disk. A block device never grows.
+disk. A block device never grows. `file-media.md` later raised the write size to 1 MiB.

@@ -39,7 +39,10 @@ core at about 1.8 GB/s.
 
 2 GB/s needs a second client core, or a network card that takes the packets' cost.
 
-## A trap
+## Two traps
+
+The first full-store and small-cache ratios were 1.1 to 1.4, because the reference's stores were still
+growing. It is now overwritten once before it is measured.
 
 A phase that follows the release of much memory sometimes ran at half its rate, with 53% of a node's
 time in `post_alloc_hook`. That fits socket buffers on pages that the guest has returned to the
