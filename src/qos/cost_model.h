@@ -46,10 +46,11 @@ struct CostModel {
     return 1s / std::max(get_read_cost(1), get_write_cost(1));
   }
   // What one request to a clean stripe costs each replica at most, in percent of that operation: a
-  // whole write, or half a read. The lower bound leaves slack for checkpoints and small batches:
-  // see journal/reservable-iops.md.
+  // whole write, or half a read. A write that is alone in its packet takes 2.5 times cpu_write, and
+  // the lower bound leaves slack for checkpoints. See journal/reservable-iops.md.
   std::uint32_t get_replica_cost_percent() const {
-    return std::clamp<Duration::rep>(100 * get_write_cost(1) / get_read_cost(1), 75, 100);
+    const Duration write_cost = std::max(get_write_cost(1), cpu_write.get_cost(1) * 5 / 2);
+    return std::clamp<Duration::rep>(100 * write_cost / get_read_cost(1), 75, 100);
   }
 };
 
