@@ -10,8 +10,12 @@ From the third row on, a simulation used one of the CPUs for part or all of the 
 | Batched creations, member lists as changes, positional records | 405 | 908 | 21.5 ms | 64 s |
 | 16 fresh stores for each member | 345 | 847 | 17.5 ms | 73 s |
 | No read before an attach or a heartbeat; cheaper copies of bookings | 415 | 1,112 | 12.4 ms | 63 s |
+| Load from 256 callers instead of 64 threads of one; the next page of a snapshot is read ahead | 315 | 1,739 | 10.2 ms | 43 s |
 
-The first three changes came from arithmetic, and were not measured one by one:
+The last row's rates differ because of the load, not the product. Without its attaches, the restart
+fell from 36 s to 25 s.
+
+The changes of the second row came from arithmetic, and were not measured one by one:
 
 - **Batches.** Every creation rewrites the admission record, so each took two round trips to etcd by
   itself. Up to 50 now share them. A refusal ends its batch, because it must not rest on bookings that
