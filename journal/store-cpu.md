@@ -37,7 +37,8 @@ core at about 1.8 GB/s.
 | Delayed acknowledgements, in the bare program | 5.10, 5.14, 5.14 GB/s: half as many, but the sender processes them |
 | `vmsplice`, in the bare program | 7.3 against 5.5 GB/s. That would give a volume about 1.75 GB/s, and a buffer could not be reused until the peer has read it |
 
-2 GB/s needs a second client core, or a network card that takes the packets' cost.
+2 GB/s needs a second client core, or a network card that takes the packets' cost. On a 32-vCPU guest
+beside two other busy clusters, reads reached only 2.0 to 2.6 GB/s, and writes 0.8 to 1.3.
 
 ## Two traps
 
