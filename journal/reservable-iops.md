@@ -59,7 +59,7 @@ In the second of the kill, the largest reservations still fall short in this set
 | 40 ms of shifted debt used most of the 5% margin whenever the hot stripe moved (100% reads) | 64 requests of debt, within 5 to 40 ms | 1.008, 1.009, 1.013 | 1.044 three times |
 | A view change restaged the writes in flight at the volume's reserved rate (31 IOPS, depth 16; six cases) | 128 blocks a second of it are free | 0.29 to 0.97 | 1.00 in each |
 | An overloaded shifted phase gave unreserved volumes nothing | One dispatch in 33 goes by weight | 0 and 190 IOPS | 6,500 and 11,400, on shards twice as fast |
-| The rebalancer never moved anything. A plan that the leader dropped still blocked its members for ten minutes | A member counts as moved only once it has been replaced | No move in 50 s | Overload gone after about 35 s |
+| The rebalancer never moved anything. A plan that the leader dropped still blocked its members for ten minutes | A member counts as moved only once it has been replaced | No move in 50 s | Unmet demand gone after about 35 s; worst second 0.57 and 0.90, with 8 nodes sharing 8 CPUs |
 
 At full size the hot shard was *not* relieved within 45 s (0.39 before and after), with the overbooking
 above. That run kept no logs, so it is not known whether any member moved.
