@@ -42,6 +42,10 @@ Steps were expected to cost throughput, and the first version did: 76 to 85% of 
 while the core sent and received. With a refill in every other step, the short queue carries more than
 the long one did.
 
+Against FIFO, 24 volumes at depth 256 get 0.89 to 0.98 at 70% reads. At 30% reads, two runs gave 0.93 and
+six later ones 0.73 to 0.82, with either binary, so the target of 0.85 is missed there. The likely cause
+is that each priority write has two packets and a log block of its own on two shards, which FIFO batches.
+
 The last row is unresolved. Before the refill change, a longer wait gained 15% (486 to 559 kIOPS, and
 539 to 590 with FIFO). Afterwards its gain is lost in the noise.
 
