@@ -41,3 +41,23 @@ unless one asks for a swap, and wait 3 to 6 times as long as their last call too
 The larger futex hash came with the second row, and has a part in its time until clean. The clients'
 own p99 is that of one core doing the failovers of 2,000 hosts. This guest also stalls for
 milliseconds on first-touch page faults, with or without a storm.
+
+## A storm of pings
+
+Later runs did not recover at all: the clients' p99 stayed at 100 to 450 ms, even before the kill,
+and stripes stayed degraded. After one reply of over 15 ms, the failure detector kept pinging the idle
+connection, to see whether the stalls recur. On 6,000 connections, those pings are the next stall, and
+a replica on a stalling shard does not rejoin. An idle connection now pings only after several stalls
+in a row. In one run of each, the clients' p99 in the last second went from 132 ms to 0.45 ms, and
+the time until clean from over 11 s to 3.0 s.
+
+## What remains
+
+The time until `cluster status` is healthy varies from 3 s to over 11 s, although the clients'
+latency is normal again 2 to 3 s after the start in the native runs. In two slow runs, single status
+calls took 3 to 7 s, so the controller is at least part of it. Moving etcd to tmpfs did not help. The
+controller's HTTP server and its limits for each caller changed after the table above, and all
+2,000 clients share one token; neither is confirmed as the cause.
+
+The only run on 32 CPUs preceded the change of the pings. It had 160,000 IOPS, a victim's window of
+30 ms, and was not healthy after 11 s.

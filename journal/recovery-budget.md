@@ -16,14 +16,19 @@ would fill it and stop the copies from all others.
 ## On a real cluster
 
 `bench/overload --case resync --case rebuild`, 3 nodes on an 8-vCPU EPYC guest. The highest second
-was 1.02 to 1.035 × the limit in every run. The target's lowest second took four attempts:
+was 1.02 to 1.035 × the limit in every run. The target's lowest second resisted five attempts:
 
 | State | Lowest second ÷ reservation | Victims' worst p99 | What it showed |
 |---|---|---|---|
 | The above | 0.20, 0.84, 0.16 | up to 720 ms | The target's tmpfs file grew at 12 MB/s, because this guest's page faults are slow. Recovery used up the headroom, and then all tasks waited |
-| Pulls pause by the store's write delay; the benchmark writes its stores first | 1.00, 1.00 at 70% reads; 0.94, 0.94 at 30% | 0.3 to 3.3 ms | That delay includes lagging checkpoints, which the aggressors cause |
-| Only by the delay for growth | 0.97, 0.97 at 30% | 0.3 to 0.5 ms | The dip came when the small syncs ended, and had the size of their queued transfers. The counter counted arrivals, while the target kept storing at its rate |
-| The counter counts what is stored | [docs/qos.md](../docs/qos.md#p5-overload-and-recovery) | | |
+| Pulls pause by the store's write delay; the benchmark writes its stores first | 1.00, 1.00 at 70% reads; 0.94, 0.94 at 30% | 0.3 to 3.3 ms | Suspect: that delay includes lagging checkpoints, which the aggressors cause |
+| Only by the delay for growth | 0.97, 0.97 at 30% | 0.3 to 0.5 ms | The dip came when the small syncs ended, and had the size of their queued transfers. The counter counted arrivals, so it could dip while the target stored at its rate |
+| The counter counts what is stored | 1.00, 1.00 at 70%; 0.96, 0.97 at 30% | 0.3 ms | That was a wrong guess |
+| The next listing starts 2,048 blocks ahead, not 128 | 0.96, 0.97 at 30% | 0.4 ms | Another one, and reverted |
+
+The remaining dip is a steady 96% for 0.9 s at both ends, while the small stripes repeat short syncs.
+Each listing is charged as one block of the budget and moves no data, which probably is the missing
+part. Listings were not counted, so this is not confirmed.
 
 The second row changed two things at once, so the gain of the pause by itself is not measured.
 

@@ -34,5 +34,6 @@ the volume's credit windows can use.
 | 2,048 | 0.54, 0.49, 0.47 |
 | 512 | 0.92, 0.79, 0.79 |
 
-A lower bound would cut into depth 256. Where the client core is not the bottleneck, nothing is lost:
-see [docs/qos.md](../docs/qos.md#p5-overload-and-recovery).
+A lower bound would cut into depth 256. Where the agent is the bottleneck, nothing is lost:
+see [docs/qos.md](../docs/qos.md#p5-overload-and-recovery). On 32 CPUs, goodput was 0.40 and 0.43 with
+2,048 commands, and has not been measured with 512.
