@@ -56,9 +56,9 @@ the time until clean from over 11 s to 3.0 s.
 The time until `cluster status` is healthy varies from 3 s to over 11 s, although the clients'
 latency is normal again 2 to 3 s after the start in the native runs. In two slow runs, single status
 calls took 3 to 7 s, so the controller is at least part of it. Moving etcd to tmpfs did not help. The
-controller's limit for each caller is newer than the table above. A caller without a name is its
-address, which here all 2,000 clients and the status calls share, and refused requests return 5 ms
-apart. That is the main suspect, and is not confirmed: the next step is a caller name for each client.
+controller's HTTP server and the lease digests are newer than the table above, whose last row took
+about 4 s in each run. The limit for each caller exempts lease reports. The cause is not found; the
+next step is to bisect those changes.
 
 The only run on 32 CPUs preceded the change of the pings. It had 160,000 IOPS, a victim's window of
 30 ms, and was not healthy after 11 s.
