@@ -37,8 +37,8 @@ def make_tenants(node_count: int, workers: str) -> list[Json]:
 def make_aggressors(node_count: int, workers: str) -> list[Json]:
     """Closed loops that only the caps of the standard tier hold back."""
     aggressor = THIN_VOLUME | {"role": "aggressor", "workers": workers}
-    return [aggressor | {"name": "random", "count": -(-node_count // 4), "depth": 64},
-            aggressor | {"name": "bulk", "count": -(-node_count // 16), "depth": 4,
+    return [aggressor | {"name": "random", "count": -(-node_count // 8), "depth": 64},
+            aggressor | {"name": "bulk", "count": -(-node_count // 32), "depth": 4,
                          "request_size": "1MiB", "read_share": 0, "sequential": True,
                          "limit_bandwidth": "32MiB/s"}]
 
@@ -48,26 +48,27 @@ def make_load_phase(name: str, node_iops: float, seconds: int, **keys: object) -
             "duration": f"{seconds}s"} | keys
 
 
-def make_ramp(node_count: int, workers: str, node_iops: Sequence[int], seconds: int) -> Json:
-    return {"group": make_tenants(node_count, workers),
-            "phase": [make_load_phase(f"load-{iops}", iops, seconds) for iops in node_iops]}
-
-
 def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds: int) -> Json:
-    """The operator causes each fault during the phase of its name."""
-    alone = make_load_phase("alone", node_iops[-1], seconds, groups=list(TIERS))
+    """The operator causes each fault during the phase of its name. Those phases run at the first of
+    `node_iops`. The others follow, because an overload ends the run."""
+    def make_phase(name: str, iops: int, duration_seconds: int, **keys: object) -> Json:
+        return make_load_phase(name, iops, duration_seconds, warm_up="5s", drain="4s", **keys)
+
+    alone = make_phase("alone", node_iops[0], seconds, groups=list(TIERS)) | {"warm_up": "30s"}
+    faults = [make_phase(name, node_iops[0], seconds, baseline="alone", windows=True)
+              for name in ("contended", "node-restart", "leader-kill", "rack-loss")]
+    ramp = [make_phase(f"load-{iops}", iops, seconds // 2, groups=list(TIERS))
+            for iops in node_iops[1:]]
     return {"group": make_tenants(node_count, workers) + make_aggressors(node_count, workers),
-            "phase": [alone] + [
-                make_load_phase(name, node_iops[-1], seconds, baseline="alone", windows=True)
-                for name in ("contended", "node-restart", "leader-kill", "rack-loss")]}
+            "phase": [alone, *faults, *ramp]}
 
 
 def make_peak(node_count: int, workers: str, _: Sequence[int], seconds: int) -> Json:
     return {"group": [THIN_VOLUME | {"name": "uncapped", "role": "aggressor", "workers": workers,
                                      "count": 8 * node_count, "depth": 32, "limit_iops": 1_000_000,
                                      "limit_bandwidth": "4GiB/s"}],
-            "phase": [{"name": f"peak-{number}", "warm_up": "3s", "duration": f"{seconds}s"}
+            "phase": [{"name": f"peak-{number}", "warm_up": "5s", "duration": f"{seconds}s"}
                       for number in (1, 2, 3)]}
 
 
-SCENARIOS = {"ramp": make_ramp, "faults": make_faults, "peak": make_peak}
+SCENARIOS = {"faults": make_faults, "peak": make_peak}
