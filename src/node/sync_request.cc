@@ -25,8 +25,7 @@ void SyncRequest::advance() {
   pull_missing_blocks();
   if (is_source_listing_ || has_local_listing_ || missing_blocks_.size() > kMissingBlockCountLow)
     return;
-  if (!source_extents_.empty() || listed_end_ < kStripeBlockCountMax)
-    return start_next_listing();
+  if (!source_extents_.empty() || listed_end_ < kStripeBlockCountMax) return start_next_listing();
   if (is_pulling()) return;
 
   get_member().get_store().advance(complete_through_);

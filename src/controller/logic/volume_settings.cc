@@ -31,9 +31,10 @@ const control::Tier& get_tier(const Policy& policy, const std::string& name) {
 void validate_size(std::uint64_t size_bytes) {
   validate_range("size_bytes", size_bytes, control::kSectorBytes, kVolumeBytesMax);
   if (size_bytes % control::kSectorBytes == 0) return;
-  throw Error(StatusCode::kInvalidArgument,
-              fmt::format("size_bytes={} is not a multiple of {}; the next valid size is {}",
-                          size_bytes, control::kSectorBytes, (size_bytes | (control::kSectorBytes - 1)) + 1));
+  throw Error(
+      StatusCode::kInvalidArgument,
+      fmt::format("size_bytes={} is not a multiple of {}; the next valid size is {}", size_bytes,
+                  control::kSectorBytes, (size_bytes | (control::kSectorBytes - 1)) + 1));
 }
 
 void validate_qos(const qos::Settings& qos) {
@@ -60,7 +61,8 @@ void validate_qos(const qos::Settings& qos) {
 
 qos::Settings apply_overrides(qos::Settings qos, const control::RateOverrides& overrides) {
   qos.limit_iops = overrides.limit_iops.value_or(qos.limit_iops);
-  qos.limit_bytes_per_second = overrides.limit_bytes_per_second.value_or(qos.limit_bytes_per_second);
+  qos.limit_bytes_per_second =
+      overrides.limit_bytes_per_second.value_or(qos.limit_bytes_per_second);
   qos.weight = overrides.weight.value_or(qos.weight);
   qos.reservation_iops = overrides.reservation_iops.value_or(
       std::min({qos.reservation_iops, qos.limit_iops, qos.limit_bytes_per_second / kBlockBytes}));

@@ -24,15 +24,17 @@ void update_overrides(const UpdateVolumeRequest& request, control::RateOverrides
                                    std::optional<std::uint64_t>& field) {
     const bool is_reset = absl::c_linear_search(request.reset_rates, rate);
     if (is_reset && value) {
-      throw Error(StatusCode::kInvalidArgument,
-                  fmt::format("{} has a value and is in reset_rates; omit one of them", to_string(rate)));
+      throw Error(
+          StatusCode::kInvalidArgument,
+          fmt::format("{} has a value and is in reset_rates; omit one of them", to_string(rate)));
     }
     if (is_reset || value) field = value;
   };
   using enum control::Rate;
   update_override(kReservationIops, request.reservation_iops, overrides.reservation_iops);
   update_override(kLimitIops, request.limit_iops, overrides.limit_iops);
-  update_override(kLimitBytesPerSecond, request.limit_bytes_per_second, overrides.limit_bytes_per_second);
+  update_override(kLimitBytesPerSecond, request.limit_bytes_per_second,
+                  overrides.limit_bytes_per_second);
   update_override(kWeight, request.weight, overrides.weight);
 }
 
@@ -41,10 +43,11 @@ void apply_request(const Policy& policy, const UpdateVolumeRequest& request, Vol
     validate_size(*request.size_bytes);
     const std::uint64_t granted_bytes = volume.get_granted_allocation().size_bytes;
     if (*request.size_bytes < granted_bytes) {
-      throw Error(StatusCode::kInvalidArgument,
-                  fmt::format("cannot shrink volume \"{}\" from {} to {} bytes, which would discard "
-                              "data; create a smaller volume and copy the data to it",
-                              volume.name, granted_bytes, *request.size_bytes));
+      throw Error(
+          StatusCode::kInvalidArgument,
+          fmt::format("cannot shrink volume \"{}\" from {} to {} bytes, which would discard "
+                      "data; create a smaller volume and copy the data to it",
+                      volume.name, granted_bytes, *request.size_bytes));
     }
     volume.size_bytes = *request.size_bytes;
   }
@@ -55,10 +58,11 @@ void apply_request(const Policy& policy, const UpdateVolumeRequest& request, Vol
 
 void admit_increase(const Context& context, const VolumeRecord& previous, VolumeRecord& volume) {
   if (const auto& interim = previous.interim_allocation) {
-    throw Error(StatusCode::kConflict,
-                fmt::format("volume \"{}\" is still moving for its previous increase; wait for it, or "
-                            "cancel it by returning to size_bytes={} and reservation_iops={}",
-                            volume.name, interim->size_bytes, interim->reservation_iops));
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("volume \"{}\" is still moving for its previous increase; wait for it, or "
+                    "cancel it by returning to size_bytes={} and reservation_iops={}",
+                    volume.name, interim->size_bytes, interim->reservation_iops));
   }
   cancel_moves(context, volume);
   Placer(context).refit_volume(previous, volume);

@@ -87,9 +87,11 @@ void Cluster::update_volume(const TrackedVolume& volume, control::UpdateVolumeRe
   request.name = volume.name;
   request.request_id = std::to_string(context_.random.draw());
   try {
-    control_plane_.execute([&](const auto& logic) { return controller::plan_update(logic, request); });
+    control_plane_.execute(
+        [&](const auto& logic) { return controller::plan_update(logic, request); });
     const auto [size_bytes, reservation_iops] = get_record(volume).get_booked_allocation();
-    context_.trace("{}: updated to size_bytes={} reservation_iops={}", volume.name, size_bytes, reservation_iops);
+    context_.trace("{}: updated to size_bytes={} reservation_iops={}", volume.name, size_bytes,
+                   reservation_iops);
   } catch (const Error& error) {
     context_.trace("{}: update refused: {}", volume.name, error.what());
   }

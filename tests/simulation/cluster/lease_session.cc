@@ -149,7 +149,8 @@ void LeaseSession::check_outcome(const RequestSpecification& specification, Stat
   } else if (code == StatusCode::kBusy) {
     context_.record_probe(Probe::kBusy, get_host());
   } else if (code == StatusCode::kInvalidArgument &&
-             volume_.layout.get_end_bytes(specification.range.end - 1) > attached_->get_size_bytes()) {
+             volume_.layout.get_end_bytes(specification.range.end - 1) >
+                 attached_->get_size_bytes()) {
     // The volume has yet to grow to its layout.
   } else if (code == StatusCode::kNoSpace && is_mutation && volume_.may_run_out_of_space) {
     context_.record_probe(Probe::kNoSpace, get_host());

@@ -41,9 +41,9 @@ namespace keel::simulation {
   X(kCandidateChosen, "candidate chosen")                                          \
   X(kSwapRequested, "swap requested")                                              \
   X(kSwapApplied, "swap applied")                                                  \
-  X(kMemberMoved, "member moved to its destination") \
-  X(kVolumeGrown, "volume grown") \
-  X(kIncreaseAfterMoves, "increase granted after moves") \
+  X(kMemberMoved, "member moved to its destination")                               \
+  X(kVolumeGrown, "volume grown")                                                  \
+  X(kIncreaseAfterMoves, "increase granted after moves")                           \
   X(kTransactionConflict, "control transaction conflicted")                        \
   /* Holders */                                                                    \
   X(kMemberReportedLost, "holder reported a lost member")                          \

@@ -13,7 +13,7 @@ constexpr std::array kTriggerProbes{
     Probe::kWitnessListed,   Probe::kReplicaMerge,     Probe::kSyncCompleted, Probe::kDeltaDropped,
     Probe::kBlockRepaired,   Probe::kStoreOpening,     Probe::kShardStarted,  Probe::kAttached,
     Probe::kCandidateChosen, Probe::kSwapRequested,    Probe::kSwapApplied,   Probe::kFailover,
-    Probe::kMemberCreated,   Probe::kReleased,         Probe::kRepairLease, Probe::kVolumeGrown};
+    Probe::kMemberCreated,   Probe::kReleased,         Probe::kRepairLease,   Probe::kVolumeGrown};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 
@@ -44,7 +44,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::roll_back_disk,     &Self::drain_node,
                               &Self::stop_controller,    &Self::pause_client,
                               &Self::crash_client,       &Self::detach_volume,
-                              &Self::force_takeover,     &Self::force_partitioned_takeover, &Self::move_member, &Self::change_rates}) {
+                              &Self::force_takeover,     &Self::force_partitioned_takeover,
+                              &Self::move_member,        &Self::change_rates}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }
@@ -81,7 +82,8 @@ void FaultInjector::stop() {
   for (const auto& [number, undo] : std::exchange(pending_undos_, {})) undo();
   for (const TrackedVolume& volume : cluster_.get_volumes()) {
     const std::uint64_t size_bytes = volume.layout.get_volume_bytes();
-    if (cluster_.get_record(volume).size_bytes < size_bytes) cluster_.update_volume(volume, {.size_bytes = size_bytes});
+    if (cluster_.get_record(volume).size_bytes < size_bytes)
+      cluster_.update_volume(volume, {.size_bytes = size_bytes});
   }
 }
 

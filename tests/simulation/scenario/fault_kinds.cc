@@ -157,10 +157,11 @@ void FaultInjector::move_member() {
 void FaultInjector::change_rates() {
   for (const TrackedVolume& volume : cluster_.get_volumes()) {
     const std::uint64_t reservation_iops = random_.draw_from({0, 300, 110'000, 110'000});
-    cluster_.update_volume(volume, {.reservation_iops = reservation_iops,
-                                    .limit_iops = reservation_iops + random_.draw_from({3000, 1'000'000}),
-                                    .limit_bytes_per_second = std::uint64_t{1} << 34,
-                                    .weight = random_.draw_from({1, 1000})});
+    cluster_.update_volume(volume,
+                           {.reservation_iops = reservation_iops,
+                            .limit_iops = reservation_iops + random_.draw_from({3000, 1'000'000}),
+                            .limit_bytes_per_second = std::uint64_t{1} << 34,
+                            .weight = random_.draw_from({1, 1000})});
     // A drain waits for capacity.
     schedule_undo([this, &volume] { cluster_.update_volume(volume, {.reservation_iops = 0}); });
   }
@@ -171,7 +172,9 @@ void FaultInjector::grow_volume() {
   const std::uint64_t final_sector_count = volume.layout.get_volume_bytes() / control::kSectorBytes;
   const std::uint64_t sector_count = random_.draw_between(
       cluster_.get_record(volume).size_bytes / control::kSectorBytes, final_sector_count);
-  cluster_.update_volume(volume, {.size_bytes = random_.draw_from({sector_count, final_sector_count}) * control::kSectorBytes});
+  cluster_.update_volume(
+      volume, {.size_bytes =
+                   random_.draw_from({sector_count, final_sector_count}) * control::kSectorBytes});
 }
 
 void FaultInjector::stop_controller() {

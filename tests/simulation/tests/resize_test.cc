@@ -15,7 +15,8 @@ class ResizeTest : public ScriptFixture {
 };
 
 TEST_F(ResizeTest, AddedBlockIsUsableOnlyAfterTheGrant) {
-  EXPECT_EQ(wait_for_outcome(start_request(holder_, Operation::kWrite, kAdded)).code, StatusCode::kInvalidArgument);
+  EXPECT_EQ(wait_for_outcome(start_request(holder_, Operation::kWrite, kAdded)).code,
+            StatusCode::kInvalidArgument);
   grow_volume();
   EXPECT_EQ(read(holder_, kAdded), ContentId::kZeros);
   const ContentId content_id = write(holder_, kAdded);
