@@ -136,6 +136,7 @@ void Holder::step() {
   // The witness learns from any message of a clean view that it may drop its blocks.
   MemberLink& witness = group_.get_link(wire::kWitnessSlot);
   if (is_serving() && group_.pair.is_clean() && witness.committed_view_id != group_.view_id) {
+    witness.clean_view_id = group_.view_id;
     group_.renew(witness, wire::kFlagCommit | wire::kFlagCleanView);
   }
   const bool is_witness_full = !group_.pair.is_clean() && witness.is_full;

@@ -71,10 +71,12 @@ void MemberLink::record_confirmation(const wire::Frame& frame) {
 
 bool MemberLink::has_rolled_back(const wire::FrameHeader& header,
                                  const wire::MemberStatus& status) const {
+  const Sequence last_sequence =
+      confirmed_.accepted_view_id < clean_view_id ? Sequence{} : confirmed_.last_sequence;
   return status.promised_view_id < confirmed_.promised_view_id ||
          header.settled_through < confirmed_settled_through_ ||
          std::pair{status.accepted_view_id, status.last_sequence} <
-             std::pair{confirmed_.accepted_view_id, confirmed_.last_sequence};
+             std::pair{confirmed_.accepted_view_id, last_sequence};
 }
 
 }  // namespace keel::replication

@@ -63,6 +63,8 @@ class MemberLink final : private transport::ChannelObserver {
   // The view and the member's settled_through at its last renewal with kFlagCommit.
   ViewId committed_view_id{};
   Sequence committed_through{};
+  // The last view in which a witness was told to discard its tail, which may hold withdrawn writes.
+  ViewId clean_view_id{};
 
  private:
   void on_reply(const wire::Frame& frame) override;
