@@ -2,6 +2,9 @@
 
 #include <httplib.h>
 
+#include <array>
+#include <atomic>
+#include <functional>
 #include <future>
 
 #include "control/json.h"
@@ -10,16 +13,20 @@
 namespace keel::control {
 namespace {
 
-// Answers every POST with a fixed response, and records the request bodies.
+// Answers every POST as `write_response` decides, and records the request bodies.
 class MockController {
  public:
-  MockController(int status, const std::string& body) {
+  MockController(int status, const std::string& body)
+      : MockController([=](httplib::Response& response) {
+          response.status = status;
+          response.body = body;
+        }) {}
+  explicit MockController(const std::function<void(httplib::Response&)>& write_response) {
     server_.set_keep_alive_max_count(1);
     server_.Post(".*", [=, this](const httplib::Request& request, httplib::Response& response) {
       const std::lock_guard lock(mutex_);
       requests_.push_back(request.body);
-      response.status = status;
-      response.body = body;
+      write_response(response);
     });
     url_ = "http://127.0.0.1:" + std::to_string(server_.bind_to_any_port("127.0.0.1"));
     thread_ = std::jthread([this] { server_.listen_after_bind(); });
@@ -44,10 +51,20 @@ class MockController {
 constexpr char kUnavailableBody[] = R"({"code": "unavailable", "message": "etcd is down"})";
 
 TEST(ControlClientTest, FailoverRepeatsTheRequestIdAndStaysWithTheLiveController) {
-  MockController failing(503, kUnavailableBody);
-  MockController live(200, "{}");
-  ControlClient client({{failing.get_url(), live.get_url()}, "token"});
+  // The client starts with whichever controller answers its probe in time, and that one fails.
+  std::atomic<int> failing_index = -1;
+  const auto make_controller = [&](int index) {
+    return MockController([&failing_index, index](httplib::Response& response) {
+      if (failing_index < 0) failing_index = index;
+      response.status = failing_index == index ? 503 : 200;
+      response.body = failing_index == index ? kUnavailableBody : "{}";
+    });
+  };
+  std::array controllers{make_controller(0), make_controller(1)};
+  ControlClient client({{controllers[0].get_url(), controllers[1].get_url()}, "token"});
   client.attach_volume({"a", "host"});
+  MockController& failing = controllers.at(failing_index);
+  MockController& live = controllers.at(1 - failing_index);
   EXPECT_EQ(failing.get_requests(), live.get_requests());
 
   client.attach_volume({"a", "host"});
