@@ -172,18 +172,22 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   const auto is_booked = [&](const Target& option) {
     return option.store->get_id() == stripe.members[slot].destination;
   };
-  const auto has_space = [&](const Target& option) {
-    return is_booked(option) ||
-           has_free_bytes(option, search.demand,
-                          option.store == replaced_store ? search.demand.bytes : 0);
+  const auto get_freed_bytes = [&](const Target& option) {
+    return option.store == replaced_store ? search.demand.bytes : 0;
   };
   const auto is_admitted = [&](const Target& option) {
-    return is_booked(option) || (has_space(option) && has_free_iops(option, search.demand));
+    return is_booked(option) || (has_free_bytes(option, search.demand, get_freed_bytes(option)) &&
+                                 has_free_iops(option, search.demand));
   };
-  const bool may_exceed_iops = is_urgent && find_target(search, is_admitted) == nullptr;
+  // A second copy matters more than the space that is booked for the witnesses of another outage.
+  const auto has_space = [&](const Target& option) {
+    return option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) <=
+           get_bookable_bytes(context_.policy, *option.store);
+  };
+  const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
   Target* target = find_target(search, [&](const Target& option) {
     return can_receive_copy(option, slot) &&
-           (may_exceed_iops ? has_space(option) : is_admitted(option));
+           (may_overbook ? has_space(option) : is_admitted(option));
   });
   if (target == nullptr) return std::nullopt;
   if (!is_booked(*target)) target->change_booking().add_demand(search.demand);

@@ -1,3 +1,4 @@
+#include "controller/logic/capacity.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -99,6 +100,20 @@ TEST_F(RepairTest, LostMemberIsReplacedAtOnceEvenOnItsOwnFullStore) {
   ASSERT_TRUE(get_stripe().candidate);
   EXPECT_EQ(get_stripe().candidate->replaced_slot, 1);
   EXPECT_EQ(get_stripe().candidate->member.store_id, get_stripe().members[1].store_id);
+}
+
+TEST_F(RepairTest, LossInAFullyBookedClusterUsesTheSpaceBookedForWitnesses) {
+  add_nodes(4);
+  fill_cluster({.size_bytes = 40 * kGiB, .stripe_count = 1});
+  silent_nodes.insert(0);
+  advance_time(policy.replacement_timeout);
+  repair_until([&] {
+    return std::ranges::any_of(state.get_store_ids(), [&](StoreId store_id) {
+      const StoreEntry& store = state.get_store(store_id);
+      EXPECT_LE(store.booking.get_base_bytes(), get_bookable_bytes(policy, store));
+      return store.booking.get_base_bytes() + 100 * kGiB > get_bookable_bytes(policy, store);
+    });
+  });
 }
 
 TEST_F(RepairTest, CandidateOnADeadStoreMovesElsewhere) {
