@@ -104,7 +104,7 @@ TEST_F(RepairTest, LostMemberIsReplacedAtOnceEvenOnItsOwnFullStore) {
 
 TEST_F(RepairTest, LossInAFullyBookedClusterUsesTheSpaceBookedForWitnesses) {
   add_nodes(4);
-  fill_cluster({.size_bytes = 40 * kGiB, .stripe_count = 1});
+  fill_cluster({.name = "v", .size_bytes = 40 * kGiB, .stripe_count = 1});
   silent_nodes.insert(0);
   advance_time(policy.replacement_timeout);
   repair_until([&] {
