@@ -84,3 +84,21 @@ for their own limit, so that a confined volume or a resync does not divert reads
 **Weight credit.** Under start-time fair queueing, a volume at 84% of its share is an M/D/1 queue at
 84%, however small its share of the shard. A bounded credit lets its bursts pass. It grows with the
 weight only up to 4, or a volume of weight 1,000 would hold its equals to their reservations for 640 ms.
+
+## What remains
+
+The 100 ms target is still missed in most phases (`docs/bench.md`): 46 to 234 ms in two runs, and 354 to
+1,121 ms in a third. Well-behaved volumes with no replica on the node stay within 21% of their p99.
+
+The survivors are close to saturation. Their load is 85% of the peak on paper, and about 90% in requests
+at the shards, because the closed loop has more reads that take a write's data. One shard's peak varied
+between 110,000 and 180,000 requests a second within a run. When the rate stayed where the peak was
+measured, the longest request was 7 ms for a kill and 10 ms for its rejoin. When it fell, all five
+backlogs rose together, and fair queueing put the delay on the few volumes with the highest load for
+their weight.
+
+Twelve nodes leave more room, but need 29 of 32 vCPUs. One such run had 4 ms for the kill and 37 ms for
+the rejoin; two others had stalls of 125 and 177 ms before any fault, so they show nothing.
+
+Untried: a smaller credit window. With 2,200 blocks queued, the shards served about 100,000 requests a
+second, which suggests that a long queue costs throughput.

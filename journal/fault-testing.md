@@ -57,6 +57,8 @@ end, read everything back without each node in turn, and had no violation:
 |---|---|---|---|---|---|---|---|---|---|
 | 11 | 43bc477 | `file`, 5 nodes | 61 | 2,004 | 1,763,483 | 1,713,644 | 7,714 | 345,113 | 9.1 s |
 | 12 | 43bc477 | `ram`, 5 nodes of 2 shards | 61 | 1,780 | 1,860,666 | 1,792,421 | 5,623 | 348,807 | 10.8 s |
+| 21 | 51b80c2 | `file`, 5 nodes | 50 | 1,505 | 1,540,340 | 1,489,426 | 4,619 | 284,122 | 8.2 s |
+| 22 | 51b80c2 | `ram`, 5 nodes of 2 shards, 1,000 requests a second | 50 | 1,542 | 3,612,740 | 3,403,771 | 8,655 | 393,480 | 9.2 s |
 
 ## Can it fail?
 
@@ -100,6 +102,22 @@ wrong: a hung device reports just that, and must be left even for a member that 
 Suspicions that were wrong: TCP's backoff does not delay recovery after a long partition. After 70 s of
 five kinds of partition, I/O resumed within 1.3 s and the cluster was healthy within 2 s. A file system
 that fills up under a growing store gives `ENOSPC`, and a trim recovers.
+
+## What a second recorder and checker found
+
+A recorder and checker that share no code with these drove the C API, libnbd, qemu-io and fio. At commit
+1dc60bd, 16.7 million requests and about 640 faults had no wrong read, lost write or accepted stale
+write, and the checker rejected 11 doctored histories. Nearly all its findings were in fully booked
+clusters, which `run_faults.py` never creates:
+
+| Finding | Fix |
+|---|---|
+| A witness took a neighbor's booked space | Admission books witnesses, and shards hold them to it |
+| The largest admitted volume could not be filled | Admission books the members' reserves |
+| A delayed create brought back a deleted volume | Late creates are recognized |
+| Writes within a volume's size failed for a second during a drain | They wait while the shard reclaims blocks |
+| A `ram` node killed during a failed growth did not start again | The store opens despite the hole |
+| A lost replica was not rebuilt, with the stores half empty | It may use the space booked for witnesses. Only a unit test confirms this one |
 
 ## Left as it is
 

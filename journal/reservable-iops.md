@@ -63,3 +63,20 @@ In the second of the kill, the largest reservations still fall short in this set
 
 At full size the hot shard was *not* relieved within 45 s (0.39 before and after), with the overbooking
 above. That run kept no logs, so it is not known whether any member moved.
+
+## Booking the unbatched cost was not enough
+
+`bench/rates --interfaces native --cases hot-stripe --duration 3s` at commit 2cb0337, once, on an idle
+32-vCPU guest. The lowest second ÷ the reservation:
+
+| Nodes | Reads | Reservable ÷ peak | Healthy | Around the kill | Node down |
+|---|---|---|---|---|---|
+| 4 | 70% | 0.33 | 1.32 | 1.03 | 1.05 |
+| 4 | 30% | 0.42 | 0.89 | 0.47 | 0.41 |
+| 8 | 70% | 0.62 | 0.56 | 0.67 | 0.84 |
+| 8 | 30% | 0.72 | 0.25 | 0.15 | 0.18 |
+
+The promise held only where a third of the peak was sold. Eight nodes had 1.2 to 1.4 times the peak of
+four, while admission sold 2.3 times as much: a shard calibrates on an idle machine, and its capacity
+falls when the machine is busy and its packets are emptier. Untried: admission by the capacity that a
+shard observes while it is saturated.
