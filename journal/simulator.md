@@ -70,3 +70,18 @@ view that leaves a write out drops it exactly as a takeover does, provided that 
 sequenced again only after both members have accepted. Adopted writes may have been acknowledged and
 cannot be withdrawn. So a stripe still stops if its adopted tail, or the sync that a view needs, fits on
 no two members; adding space ends that.
+
+## Failures after moves were added
+
+Nine of 200,000 seeds at commit 51b80c2 made no progress.
+
+- In eight, two members had each other's failure domain as their destination, and each waited for the
+  other. The controller now gives up such a cycle.
+- In seed 188,014 the simulator itself was wrong. A rolled-back image with unreadable blocks cost its node
+  a second store, which the budget of one disk loss at a time did not count, and a stripe lost two
+  members. The budget now counts it. No checker changed, and a second disk loss occurs in 432 of 10,000
+  seeds, against 428 before.
+
+A million seeds at 4d90c1a then found a witness that was taken for rolled back, because a clean view had
+discarded withdrawn writes from its tail. The holder no longer expects that tail. Only that seed confirms
+the fix; it has no scripted schedule.
