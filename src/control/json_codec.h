@@ -16,10 +16,12 @@
 #include "base/endpoint.h"
 #include "base/ids.h"
 #include "control/json.h"
+#include "control/json_schema.h"
 
-// Derives both directions of a struct's JSON form from one list of its fields. Unlike nlohmann's
-// own macros, it checks integer ranges, supports optional fields, and names the field in errors.
-// It is slow to compile: include it only where encode_json and decode_json are instantiated.
+// Derives a struct's JSON encoder, decoder and schema from one list of its fields. Unlike
+// nlohmann's own macros, it checks integer ranges, supports optional fields, and names the field in
+// errors. It is slow to compile: include it only where encode_json and decode_json are
+// instantiated.
 
 #define KEEL_JSON_VISIT_FIELD(unused, object, field) \
   visitor(BOOST_PP_STRINGIZE(field), (object).field);
@@ -28,6 +30,7 @@
 #define KEEL_JSON_FIELDS(Type, ...)                                                               \
   template <>                                                                                     \
   struct JsonFields<Type> {                                                                       \
+    static constexpr char kTypeName[] = #Type;                                                    \
     static void visit(auto& object, auto&& visitor) {                                             \
       BOOST_PP_SEQ_FOR_EACH(KEEL_JSON_VISIT_FIELD, object, BOOST_PP_VARIADIC_TO_SEQ(__VA_ARGS__)) \
     }                                                                                             \
@@ -41,6 +44,7 @@
   }
 
 #define KEEL_JSON_INSTANTIATE(Type)                   \
+  template Json describe_json<Type>(Json&);           \
   template std::string encode_json(const Type&, int); \
   template Type decode_json(std::string_view)
 
@@ -204,6 +208,42 @@ void read_value(const Json& json, const JsonPath& path, T& value) {
     read_positional_fields(json, path, value);
   } else {
     read_fields(json, path, value);
+  }
+}
+
+template <typename T>
+Json describe_fields(Json& schemas) {
+  std::vector<FieldSchema> fields;
+  const T value{};
+  JsonFields<T>::visit(value, [&]<typename Field>(const char* key, const Field&) {
+    // The requests that users write may omit flags and lists.
+    constexpr bool kHasDefault =
+        kRejectsUnknownKeys<T> && (std::same_as<Field, bool> || Vector<Field>);
+    fields.push_back({key, describe_json<Field>, !Optional<Field> && !kHasDefault});
+  });
+  return describe_object(schemas, JsonFields<T>::kTypeName, fields, kRejectsUnknownKeys<T>);
+}
+
+template <typename T>
+Json describe_json(Json& schemas) {
+  if constexpr (std::same_as<T, bool>) {
+    return describe_boolean();
+  } else if constexpr (std::is_integral_v<T>) {
+    return describe_integer(std::numeric_limits<T>::max());
+  } else if constexpr (std::same_as<T, std::string> || std::same_as<T, Endpoint>) {
+    return describe_string();
+  } else if constexpr (Identifier<T> || ByteArray<T>) {
+    return describe_hexadecimal(sizeof(T));
+  } else if constexpr (NamedEnumeration<T>) {
+    return describe_enumeration(JsonEnumerators<T>::kNames);
+  } else if constexpr (std::is_enum_v<T>) {
+    return describe_json<std::underlying_type_t<T>>(schemas);
+  } else if constexpr (Optional<T>) {
+    return describe_json<typename T::value_type>(schemas);
+  } else if constexpr (Vector<T> || Array<T>) {
+    return describe_array(describe_json<typename T::value_type>(schemas));
+  } else {
+    return describe_fields<T>(schemas);
   }
 }
 

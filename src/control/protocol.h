@@ -29,6 +29,8 @@ inline constexpr char kActivatePath[] = "/v1/nodes/activate";
 inline constexpr char kRemovePath[] = "/v1/nodes/remove";
 inline constexpr char kRecoveryPath[] = "/v1/recovery";
 inline constexpr char kStatusPath[] = "/v1/status";
+inline constexpr char kRoutesPath[] = "/v1/routes";
+inline constexpr char kOpenApiPath[] = "/v1/openapi";
 
 // Names the tenant or host that a request is for. The default is the address that it came from.
 inline constexpr char kCallerHeader[] = "Keel-Caller";

@@ -7,6 +7,7 @@
 
 #include "controller/api.h"
 #include "controller/database.h"
+#include "controller/description_routes.h"
 #include "controller/http_server.h"
 #include "controller/leader_loop.h"
 #include "controller/repair_runner.h"
@@ -36,7 +37,7 @@ struct ControllerDaemon::Components {
   const ControllerConfig config;
   Database database{config};
   Api api{database, config.policy};
-  HttpServer server{config.listen, config.token, api.get_routes()};
+  HttpServer server{config.listen, config.token, add_description_routes(api.get_routes())};
   RepairRunner repair_runner{{.controller_urls = {server.get_url()}, .token = config.token}};
   LeaderLoop leader_loop{
       database, config.name.empty() ? get_default_name(server.get_url()) : config.name,

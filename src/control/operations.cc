@@ -1,0 +1,125 @@
+#include "control/operations.h"
+
+#include "control/control_client.h"
+#include "control/protocol.h"
+
+namespace keel::control {
+namespace {
+
+constexpr QueryParameter kVolumeName{"name", "The volume's name", /*is_required=*/true};
+
+std::vector<Operation> list_volume_operations() {
+  return {
+      {"get", kTiersPath, "list_tiers", "List the tiers", nullptr,
+       describe_json<std::vector<Tier>>},
+      {"post", kVolumesPath, "create_volume", "Admit and place a volume",
+       describe_json<CreateVolumeRequest>, describe_json<VolumeInfo>},
+      {"get",
+       kVolumesPath,
+       "list_volumes",
+       "List volumes in the byte order of their names",
+       nullptr,
+       describe_json<VolumePage>,
+       {{"start_after", "The previous page's next_start_after"},
+        {"limit", "From 1 to 1000, which is the default", /*is_required=*/false, "integer"}}},
+      {"get",
+       kVolumePath,
+       "get_volume",
+       "Show a volume and its stripes",
+       nullptr,
+       describe_json<VolumeInfo>,
+       {kVolumeName}},
+      {"post", kUpdatePath, "update_volume", "Change a volume's size, tier or rates",
+       describe_json<UpdateVolumeRequest>, describe_json<VolumeInfo>},
+      {"delete",
+       kVolumePath,
+       "delete_volume",
+       "Delete a volume, unless it is already deleted",
+       nullptr,
+       nullptr,
+       {{"volume_id", "16 hexadecimal digits", /*is_required=*/true}}},
+      {"get",
+       kVolumeActivityPath,
+       "get_volume_activity",
+       "Show a volume's rates and latencies, if its holder reports to this controller",
+       nullptr,
+       describe_json<ActivityInfo>,
+       {kVolumeName}},
+      {"get",
+       kActivityPath,
+       "get_cluster_activity",
+       "List the busiest volumes whose holders report to this controller",
+       nullptr,
+       describe_json<ClusterActivity>,
+       {{"sort", "iops, which is the default, bandwidth or p99"},
+        {"limit", "The default is 100", /*is_required=*/false, "integer"}}},
+  };
+}
+
+std::vector<Operation> list_lease_operations() {
+  return {
+      {"post", kAttachPath, "attach_volume", "Acquire a volume's lease",
+       describe_json<AttachRequest>, describe_json<wire::Lease>},
+      {"post", kReportPath, "report_leases", "Report on leases, and receive their reissued grants",
+       describe_json<std::vector<HolderReport>>, describe_json<std::vector<LeaseUpdate>>},
+      {"get",
+       kDigestPath,
+       "get_lease_digest",
+       "Get a value that changes within a second when one of a holder's leases needs a report",
+       nullptr,
+       describe_json<LeaseDigest>,
+       {{"holder", "The holder's name", /*is_required=*/true}}},
+      {"post", kDetachPath, "detach_volume", "Release a lease, unless it has already ended",
+       describe_json<wire::LeaseReport>, nullptr},
+  };
+}
+
+std::vector<Operation> list_node_operations() {
+  return {
+      {"get", kNodesPath, "list_nodes", "List the nodes and their stores", nullptr,
+       describe_json<std::vector<NodeInfo>>},
+      {"post", kHeartbeatPath, "send_heartbeat",
+       "Report a node's stores, and receive their members", describe_json<Heartbeat>,
+       describe_json<HeartbeatReply>},
+      {"post", kUsagePath, "report_usage",
+       "Report what leases use of their caps, and receive their restrictions",
+       describe_json<qos::UsageReport>, describe_json<qos::UsageReply>},
+      {"post", kDrainPath, "drain_node", "Move a node's members to other nodes",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
+      {"post", kActivatePath, "activate_node", "Let a node receive members again",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
+      {"post", kRemovePath, "remove_node",
+       "Replace a node's members, and exclude it from the cluster's health",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
+  };
+}
+
+std::vector<Operation> list_cluster_operations() {
+  return {
+      {"get", kStatusPath, "get_cluster_status", "Show the cluster's health and capacity", nullptr,
+       describe_json<ClusterStatus>},
+      {"get", kRecoveryPath, "get_recovery_settings", "Show the recovery budget", nullptr,
+       describe_json<RecoverySettings>},
+      {"post", kRecoveryPath, "update_recovery_settings", "Change the recovery budget",
+       describe_json<UpdateRecoveryRequest>, describe_json<RecoverySettings>},
+      {"get", kRoutesPath, "list_routes",
+       "Map each path that this controller serves to its methods"},
+      {"get", kOpenApiPath, "get_openapi_document", "Get this document"},
+  };
+}
+
+}  // namespace
+
+std::vector<Operation> list_operations() {
+  std::vector<Operation> operations;
+  for (const std::vector<Operation>& group : {
+           list_volume_operations(),
+           list_lease_operations(),
+           list_node_operations(),
+           list_cluster_operations(),
+       })
+    operations.insert(operations.end(), group.begin(), group.end());
+  return operations;
+}
+
+}  // namespace keel::control

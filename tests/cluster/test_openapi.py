@@ -1,0 +1,164 @@
+"""Compares the OpenAPI document with a running controller.
+
+An operation needs a successful call in one of the `call_*` functions, unless it is a GET without
+required parameters.
+"""
+
+import json
+import tomllib
+import urllib.error
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+import jsonschema
+import pytest
+
+from harness import GIB, MIB, TIMEOUT_SECONDS
+
+OPENAPI_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
+
+
+class ValidatingClient:
+    """Knows the API only from the document, and validates each request and response."""
+
+    def __init__(self, cluster):
+        self.config = tomllib.loads(cluster.config_path.read_text())
+        _, self.document = self.send_request("get", "/v1/openapi")
+        self.operations = {
+            operation["operationId"]: {"method": method, "path": path, **operation}
+            for path, methods in self.document["paths"].items()
+            for method, operation in methods.items()}
+        self.succeeded_operations = set()
+        # Clients must tolerate unknown keys, but this controller must not send any.
+        for schema in self.document["components"]["schemas"].values():
+            schema["additionalProperties"] = False
+
+    def send_request(self, method, target, body=None):
+        """Returns the HTTP status and the decoded body."""
+        request = urllib.request.Request(
+            self.config["controllers"][0] + target, method=method.upper(),
+            data=None if body is None else json.dumps(body).encode(),
+            headers={"Authorization": f"Bearer {self.config['token']}",
+                     "Content-Type": "application/json"})
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            response = opener.open(request, timeout=TIMEOUT_SECONDS)
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            assert response.headers.get_content_type() == "application/json"
+            return response.status, json.load(response)
+
+    def validate_body(self, body, description):
+        resolver = jsonschema.RefResolver.from_schema(self.document)
+        if "$ref" in description:
+            _, description = resolver.resolve(description["$ref"])
+        schema = description["content"]["application/json"]["schema"]
+        jsonschema.Draft4Validator(schema, resolver=resolver).validate(body)
+
+    def call_operation(self, operation_id, body=None, expected_status=200, **query):
+        operation = self.operations[operation_id]
+        parameters = {entry["name"]: entry["schema"] for entry in operation.get("parameters", [])}
+        jsonschema.validate(query, {"properties": parameters, "additionalProperties": False,
+                                    "required": list_required_parameters(operation)})
+        if body is not None or "requestBody" in operation:
+            self.validate_body(body, operation["requestBody"])
+        status, result = self.send_request(
+            operation["method"], f"{operation['path']}?{urllib.parse.urlencode(query)}", body)
+        assert status == expected_status, (operation_id, result)
+        responses = operation["responses"]
+        self.validate_body(result, responses.get(str(status), responses["default"]))
+        if status == 200:
+            self.succeeded_operations.add(operation_id)
+        return result
+
+
+def list_required_parameters(operation):
+    return [entry["name"] for entry in operation.get("parameters", []) if entry["required"]]
+
+
+@pytest.fixture
+def client(shared_cluster):
+    return ValidatingClient(shared_cluster)
+
+
+def call_volume_operations(call):
+    volume = call("create_volume", {"name": "orders/ü", "size_bytes": MIB, "limit_iops": 500})
+    call("update_volume", {"name": volume["name"], "weight": 2, "reset_rates": ["limit_iops"]})
+    call("get_volume", name=volume["name"])
+    call("get_volume_activity", name=volume["name"])
+    call("get_cluster_activity", sort="p99", limit=1)
+    assert len(call("list_volumes", start_after="a", limit=1)["volumes"]) == 1
+    call("delete_volume", volume_id=volume["volume_id"])
+
+
+def call_lease_operations(call):
+    call("create_volume", {"name": "leased", "size_bytes": MIB, "stripe_count": 1})
+    lease = call("attach_volume", {"volume_name": "leased", "holder": "test"})
+    report = {
+        "volume_id": lease["volume_id"], "lease_epoch": lease["lease_epoch"], "report_number": 1,
+        "is_releasable": False,
+        "stripes": [{"is_clean": True, "is_available": True, "lost_member_ids": []}]}
+    update, = call("report_leases", [{"report": report, "grants_revision": 0}])
+    assert update["grants"]
+    call("get_lease_digest", holder="test")
+    call("detach_volume", {**report, "report_number": 2, "is_releasable": True})
+
+
+def call_node_operations(call):
+    call("send_heartbeat", {"node_name": "empty", "failure_domain": "", "instance_id": 1,
+                            "heartbeat_number": 1, "stores": [], "quarantined_endpoints": []})
+    call("report_usage", {"start_time_us": 0, "leases": []})
+    for operation_id in "drain_node", "activate_node", "remove_node":
+        call(operation_id, {"name": "empty"})
+
+
+def call_cluster_operations(call):
+    call("update_recovery_settings", {"limit_percent": 30})
+
+
+def test_document_is_valid_openapi(client):
+    jsonschema.validate(client.document, json.loads(OPENAPI_SCHEMA_PATH.read_text()))
+    assert len(client.operations) == sum(map(len, client.document["paths"].values())), (
+        "two operations have the same name")
+
+
+def test_described_routes_are_the_served_routes(client):
+    described, served = (
+        {(method, path) for path, methods in paths.items() for method in methods}
+        for paths in (client.document["paths"], client.call_operation("list_routes")))
+    assert described == served, "update src/control/operations.cc"
+
+
+def test_every_operation_has_a_valid_response(client):
+    for name, function in globals().items():
+        if name.startswith("call_"):
+            function(client.call_operation)
+    for operation_id, operation in client.operations.items():
+        if operation["method"] == "get" and not list_required_parameters(operation):
+            client.call_operation(operation_id)
+    assert client.succeeded_operations == set(client.operations)
+
+
+def test_errors_are_valid_responses(client):
+    request = {"name": "duplicate", "size_bytes": MIB}
+    client.call_operation("create_volume", request)
+    client.call_operation("create_volume", request, expected_status=409)
+    client.call_operation("create_volume", {"name": "odd", "size_bytes": 1}, expected_status=400)
+    rates = {"reservation_iops": 10**7, "limit_iops": 10**7, "limit_bytes_per_second": 64 * GIB}
+    client.call_operation("create_volume", request | rates | {"name": "fast"}, expected_status=422)
+    client.call_operation("get_volume", name="absent", expected_status=404)
+    client.config["token"] = "wrong"
+    client.call_operation("list_tiers", expected_status=401)
+
+
+@pytest.mark.parametrize("alter_schema", [
+    lambda schema: schema["properties"].pop("p99_budget_us"),
+    lambda schema: schema["properties"]["name"].update(type="integer"),
+    lambda schema: schema["required"].append("absent"),
+])
+def test_validation_detects_a_wrong_schema(client, alter_schema):
+    alter_schema(client.document["components"]["schemas"]["Tier"])
+    with pytest.raises(jsonschema.ValidationError):
+        client.call_operation("list_tiers")
