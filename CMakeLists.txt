@@ -8,6 +8,7 @@ include(cmake/targets.cmake)
 keel_add_subdirectories(src)
 add_subdirectory(examples)
 keel_add_subdirectories(bench)
+include(cmake/install.cmake)
 if(BUILD_TESTING)
   if(KEEL_FUZZ)
     # Coverage of the simulated world would slow the fuzzers down and reward irrelevant inputs.

@@ -8,6 +8,8 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 
 sanitizers=${KEEL_SANITIZERS:-}
 build_directory=build${sanitizers:+-${sanitizers//,/-}}
+# Lets scripts/build-package reuse objects that were compiled in another directory.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
 
 # Prints the job count. A compiler or clang-tidy process takes up to 1.5 GiB.
 get_job_count() {

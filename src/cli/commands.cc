@@ -47,6 +47,7 @@ void add_commands(CLI::App& app) {
   add_daemon_commands(node, controller, agent);
   add_dev_commands(app);
   bench::add_bench_command(app);
+  add_generate_commands(app);
 }
 
 int report_usage_error(const CLI::App& app, const CLI::ParseError& error) {

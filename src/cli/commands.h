@@ -18,6 +18,7 @@ void add_top_command(CLI::App& app);
 void add_node_commands(CLI::App& node);
 void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent);
 void add_dev_commands(CLI::App& app);
+void add_generate_commands(CLI::App& app);
 
 enum class Format;
 // Prints where the volume's requests spend their time.

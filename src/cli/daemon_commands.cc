@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -57,6 +58,7 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
       node_daemon::defer_address_space_teardown();
     }
     const Daemon daemon{config};
+    sd_notify(/*unset_environment=*/0, "READY=1");
     wait_for_stop_signal(signals);
   });
 }
