@@ -7,9 +7,11 @@
 #include <mutex>
 #include <thread>
 
+#include "base/geometry.h"
 #include "config/client_config.h"
 #include "control/control_client.h"
 #include "fleet/tool/commands.h"
+#include "support/control_messages.h"
 
 namespace keel::fleet {
 namespace {
@@ -17,6 +19,8 @@ namespace {
 constexpr std::uint32_t kHeartbeatThreadCount = 100;
 constexpr std::uint32_t kCallerThreadCount = 256;
 constexpr std::uint32_t kSampleCount = 200;
+constexpr std::uint32_t kHostVolumeCount = 200;
+constexpr std::uint32_t kReportRoundCount = 4;
 
 control::ControlClientOptions load_client_options(const std::string& caller) {
   const config::ClientConfig config = config::load_client_config();
@@ -64,7 +68,8 @@ void measure_calls(std::uint32_t call_count, std::uint32_t thread_count,
 
 class ControlLoad {
  public:
-  explicit ControlLoad(const FleetOptions& options) : options_(options) {
+  explicit ControlLoad(const FleetOptions& options)
+      : options_(options), leases_(divide_rounding_up(3 * options.volume_count, 10)) {
     for (std::uint32_t index = 0; index < std::min(kHeartbeatThreadCount, options.node_count);
          ++index)
       threads_.emplace_back(
@@ -78,14 +83,20 @@ class ControlLoad {
       return get_volume_name(index * 7919 % volume_count);
     };
     const auto attach_volume = [&](std::uint32_t index) {
-      get_client().attach_volume({get_volume_name(index % volume_count), "host", true});
+      index %= leases_.size();
+      const wire::Lease lease = get_client().attach_volume({get_volume_name(index), "host", true});
+      leases_[index] = {test::make_clean_report(lease, 0),
+                        control::get_grants_revision(lease.stripes)};
     };
     if (name == "create") {
       measure_calls(volume_count, kCallerThreadCount, [&](std::uint32_t index) {
         get_client().create_volume(make_volume_request(index));
       });
     } else if (name == "attach") {
-      measure_calls(volume_count * 3 / 10, kCallerThreadCount, attach_volume);
+      measure_calls(leases_.size(), kCallerThreadCount, attach_volume);
+    } else if (name == "report") {
+      measure_calls(kReportRoundCount * get_host_count(), get_host_count(),
+                    [&](std::uint32_t index) { report_changes(index); });
     } else if (name == "show") {
       measure_calls(kSampleCount, 1,
                     [&](std::uint32_t index) { get_client().get_volume(get_sample_name(index)); });
@@ -109,6 +120,23 @@ class ControlLoad {
   }
 
  private:
+  std::uint32_t get_host_count() const {
+    return divide_rounding_up(leases_.size(), kHostVolumeCount);
+  }
+
+  // In each round, all stripes of each host fail over, or all are clean again.
+  void report_changes(std::uint32_t call_index) const {
+    const std::uint32_t round = call_index / get_host_count();
+    std::vector<control::HolderReport> reports;
+    for (std::size_t index = call_index % get_host_count(); index < leases_.size();
+         index += get_host_count()) {
+      wire::LeaseReport& report = reports.emplace_back(leases_[index]).report;
+      report.report_number = round + 1;
+      for (wire::StripeReport& stripe : report.stripes) stripe.is_clean = round % 2 == 1;
+    }
+    get_client().report_leases(reports);
+  }
+
   static void list_until_cancelled(control::ControlClient& client) {
     try {
       while (true) client.list_volume_page("");
@@ -142,6 +170,7 @@ class ControlLoad {
   }
 
   const FleetOptions options_;
+  std::vector<control::HolderReport> leases_;  // Of the 30% of the volumes that get attached.
   control::ControlClient node_client_{load_client_options("nodes")};
   std::vector<std::jthread> threads_;
 };
