@@ -12,6 +12,11 @@ void add_wrapping(Duration& total, Duration time) {
   total = Duration{static_cast<std::uint64_t>(total.count()) + time.count()};
 }
 
+std::uint64_t count_slow_requests(const IntervalHistogram& histogram, Duration budget) {
+  if (histogram.get_maximum() <= budget) return 0;
+  return histogram.get_sample_count() - histogram.count_samples_below(budget);
+}
+
 std::uint64_t take_p99_us(IntervalHistogram& histogram) {
   if (histogram.get_sample_count() == 0) return 0;
   return std::exchange(histogram, {}).get_quantile(0.99) / 1us;
@@ -103,6 +108,8 @@ void VolumeAccounting::finish_interval() {
             (start.times.*part).count()) /
            1000;
   };
+  const std::uint64_t slow_request_count = count_slow_requests(read_latency_, p99_budget_) +
+                                           count_slow_requests(write_latency_, p99_budget_);
   observer_.on_activity(
       {.duration_us = static_cast<std::uint64_t>((timers_.get_time() - interval_start_) / 1us),
        .request_count = totals_.request_count - start.request_count,
@@ -117,7 +124,8 @@ void VolumeAccounting::finish_interval() {
                  .network_us = get_us(&RequestTimes::network),
                  .shard_queue_us = get_us(&RequestTimes::shard_queue),
                  .media_us = get_us(&RequestTimes::media),
-                 .failover_us = get_us(&RequestTimes::failover)}});
+                 .failover_us = get_us(&RequestTimes::failover)},
+       .slow_request_count = slow_request_count});
   start_interval();
 }
 

@@ -27,6 +27,8 @@ class VolumeAccounting {
   // `observer` receives the activity of each interval.
   VolumeAccounting(TimerQueue& timers, VolumeObserver& observer, VolumeId volume_id);
 
+  void set_p99_budget(Duration budget) { p99_budget_ = budget; }
+
   // Whether the submission gate holds back the first queued request, and with it all the others.
   void set_gate_closed(bool is_closed);
 
@@ -68,6 +70,7 @@ class VolumeAccounting {
   Timer interval_timer_{[this] { finish_interval(); }};
   TimePoint interval_start_;
   VolumeStatistics interval_start_totals_;
+  Duration p99_budget_{};
   IntervalHistogram read_latency_;
   IntervalHistogram write_latency_;
 };

@@ -30,7 +30,8 @@ struct VolumeActivity {
   // Each is zero without a request of its operation.
   std::uint64_t read_p99_us = 0;
   std::uint64_t write_p99_us = 0;
-  StageTimes times;  // The sums over the completed requests.
+  StageTimes times;                      // The sums over the completed requests.
+  std::uint64_t slow_request_count = 0;  // Reads and writes that took longer than the p99 budget.
 
   // Extends the interval by the one that follows it. Each p99 becomes the higher of the two.
   void append(const VolumeActivity& next) {
@@ -38,6 +39,7 @@ struct VolumeActivity {
     request_count += next.request_count;
     transferred_bytes += next.transferred_bytes;
     busy_count += next.busy_count;
+    slow_request_count += next.slow_request_count;
     pending_request_count = next.pending_request_count;
     read_p99_us = std::max(read_p99_us, next.read_p99_us);
     write_p99_us = std::max(write_p99_us, next.write_p99_us);

@@ -211,6 +211,17 @@ std::vector<MemberId> MemberTable::list_corrupt_members() const {
   return member_ids;
 }
 
+MemberSizes MemberTable::sum_member_sizes() const {
+  MemberSizes sizes;
+  for (const store::MemberStore* const member : store_.list_members()) {
+    const bool is_witness = member->get_record().role == store::MemberRole::kWitness;
+    (is_witness ? sizes.witness_bytes : sizes.replica_bytes) +=
+        member->get_allocated_block_count() * kBlockBytes;
+  }
+  for (const auto& [member_id, member] : members_) sizes.syncing_bytes += member->syncing_bytes;
+  return sizes;
+}
+
 ReservedDemand MemberTable::measure_demand() {
   std::vector<MemberActivity> activities;
   for (const auto& [member_id, member] : members_) {

@@ -7,6 +7,7 @@
 
 #include "node/hosted_member.h"
 #include "node/member_list.h"
+#include "node/member_sizes.h"
 #include "node/reserved_demand.h"
 #include "wire/capability.h"
 
@@ -47,6 +48,7 @@ class MemberTable {
   void restrict_lease(const qos::LeaseRestriction& lease);
 
   std::vector<MemberId> list_corrupt_members() const;
+  MemberSizes sum_member_sizes() const;
   // See Shard::measure_demand.
   ReservedDemand measure_demand();
 

@@ -8,6 +8,7 @@
 #include "io/network.h"
 #include "io/poller.h"
 #include "node/member_list.h"
+#include "node/member_sizes.h"
 #include "node/reserved_demand.h"
 #include "qos/cost_model.h"
 #include "qos/usage.h"
@@ -47,6 +48,7 @@ struct ShardStatistics {
   std::uint64_t scrubbed_bytes = 0;
   std::uint64_t repaired_block_count = 0;
   std::vector<MemberId> corrupt_member_ids;  // Members with corrupt blocks that await repair.
+  MemberSizes member_sizes;
 };
 
 // The server side of the data plane on one core: connections, scheduler and members. Performs I/O

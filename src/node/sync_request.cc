@@ -29,6 +29,7 @@ void SyncRequest::advance() {
   if (is_pulling()) return;
 
   get_member().get_store().advance(complete_through_);
+  get_member().syncing_bytes = 0;
   reply_state_ = get_member().get_protocol().get_state();
   get_context().dispatcher.wait_for_commit(*this);
 }
@@ -112,6 +113,7 @@ bool SyncRequest::handle_corrupt_source(std::uint64_t block, wire::CorruptionId 
 }
 
 bool SyncRequest::store_write(store::Write write) {
+  get_member().syncing_bytes += write.data.get_bytes().size();
   const bool may_use_reserve =
       (header_.flags & wire::kFlagUrgent) != 0 || write.extent.kind == store::ExtentKind::kTrim;
   return (may_use_reserve || !get_context().members.is_full(get_member())) &&

@@ -83,9 +83,11 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
     repair_.abandon_attempt();
     if (!view_change_) recovery_.restart();
   }
+  // An idle stripe changes its pair too, or its next request would wait for a stopped node.
+  const bool must_change_pair = grant.avoided_slot && group_.pair.contains(*grant.avoided_slot);
   group_.set_grant(grant);
-  needs_connection_ =
-      !group_.is_connected() && (needs_connection_ || grant.needs_inspection || has_new_membership);
+  needs_connection_ = !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
+                                                 has_new_membership || must_change_pair);
   request_step();
 }
 
@@ -253,7 +255,8 @@ bool Holder::flush_members() {
 
 void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving(),
-                            .swap_membership_version = recovery_.get_requested_swap()};
+                            .swap_membership_version = recovery_.get_requested_swap(),
+                            .excluded_slot = group_.pair.excluded_slot};
   report.is_clean = is_serving() && group_.pair.is_clean() &&
                     group_.get_link(wire::kWitnessSlot).committed_view_id == group_.view_id;
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {

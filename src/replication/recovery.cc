@@ -32,17 +32,31 @@ std::optional<Pair> Recovery::step() {
 
   const wire::Capability& capability = group_.get_grant().capability;
   const Pair pair = group_.pair;
+  const std::optional<std::uint32_t> avoided_slot = group_.get_grant().avoided_slot;
   if (capability.has_candidate() && can_catch_up(group_, group_.get_link(wire::kCandidateSlot))) {
     // Only the member outside the pair is replaced, so that the pair is a majority of the old and
     // of the new membership.
     if (capability.replaced_slot == wire::kWitnessSlot) {
       if (pair.is_clean()) requested_swap_ = group_.get_grant().membership_version;
-    } else if (pair.is_clean() || pair.excluded_slot == capability.replaced_slot) {
+    } else if ((pair.is_clean() && !avoided_slot) ||
+               pair.excluded_slot == capability.replaced_slot) {
       return replace_replica(capability.replaced_slot);
     }
   }
-  if (pair.is_clean()) return std::nullopt;
+  if (pair.is_clean()) return avoided_slot ? leave_out_member(*avoided_slot) : std::nullopt;
+  // Writes wait for a full witness, which only a rejoin empties.
+  if (pair.excluded_slot == avoided_slot && !group_.get_link(wire::kWitnessSlot).is_full) {
+    if (target_ != nullptr) restart();
+    return std::nullopt;
+  }
   return rejoin(group_.get_link(pair.excluded_slot));
+}
+
+std::optional<Pair> Recovery::leave_out_member(std::uint32_t slot) const {
+  const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
+  if (slot == wire::kWitnessSlot || !can_catch_up(group_, witness) || witness.is_full)
+    return std::nullopt;
+  return Pair{slot};
 }
 
 std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {

@@ -35,6 +35,8 @@ class Recovery {
   void end_swap() { requested_swap_.reset(); }
 
  private:
+  // Returns the pair without `slot`, if the witness can take its writes.
+  std::optional<Pair> leave_out_member(std::uint32_t slot) const;
   std::optional<Pair> replace_replica(std::uint32_t replaced_slot);
   std::optional<Pair> rejoin(MemberLink& replica);
   // Keeps a sync of `target` running. Returns false until it has completed one.

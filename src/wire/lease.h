@@ -25,6 +25,9 @@ struct StripeGrant {
   bool needs_inspection = false;
   // It never decreases. The holder may use it once the grants of all stripes have it.
   std::uint64_t volume_size_bytes = 0;
+  // The member whose node is in maintenance. The holder leaves it out of the pair while it can.
+  std::optional<std::uint32_t> avoided_slot;
+  std::uint64_t p99_budget_us = 0;  // The holder counts the requests that take longer.
 
   bool operator==(const StripeGrant&) const = default;
 };
@@ -54,6 +57,7 @@ struct StripeReport {
   // Asks to swap the candidate in, if and only if the lease epoch and this membership_version are
   // still current. The holder repeats it until it receives a grant with a higher version.
   std::optional<std::uint64_t> swap_membership_version;
+  std::uint32_t excluded_slot = kWitnessSlot;  // The member that the pair leaves out.
 
   bool operator==(const StripeReport&) const = default;
 };

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace keel::node {
+
+// Sums over the members of one shard, from which the controller estimates what recovery must copy.
+struct MemberSizes {
+  std::uint64_t replica_bytes = 0;
+  std::uint64_t witness_bytes = 0;  // What their stripes' stale replicas have missed.
+  std::uint64_t syncing_bytes = 0;  // What the syncs in progress have pulled so far.
+};
+
+}  // namespace keel::node
