@@ -1,0 +1,3 @@
+keel_add_library(metrics keel_config keel_logging keel_reactor PkgConfig::httplib
+                 PkgConfig::prometheus)
+target_compile_definitions(keel_metrics PRIVATE KEEL_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "config/table.h"
+#include "metrics/metric_set.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace keel::metrics {
+
+// Reads the key metrics_listen, which every daemon has.
+std::optional<Endpoint> read_metrics_endpoint(const config::Table& table);
+
+// Answers GET /metrics from construction to destruction.
+class MetricsServer {
+ public:
+  // Several of the server's threads may call it at once.
+  using Collector = std::function<void(MetricSet&)>;
+
+  // Does nothing without an `endpoint`. Its threads run on `cpus`, or on the caller's if that is
+  // empty. Throws Error if it cannot listen.
+  MetricsServer(const std::optional<Endpoint>& endpoint, Collector collect_metrics,
+                const std::vector<unsigned>& cpus = {});
+  ~MetricsServer();
+
+ private:
+  std::unique_ptr<httplib::Server> server_;
+  std::jthread thread_;
+};
+
+}  // namespace keel::metrics
