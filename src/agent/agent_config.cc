@@ -2,6 +2,7 @@
 
 #include "agent/agent_daemon.h"
 #include "config/table.h"
+#include "metrics/metrics_server.h"
 
 namespace keel::agent {
 namespace {
@@ -29,6 +30,7 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   config.control_socket = table.get_path("control_socket", config.socket_directory / "agent.sock");
   config.cpus = table.get_cpu_list("cpus", config.cpus);
   config.core_count = table.get_integer("core_count", 1, kCoreCountMax, config.core_count);
+  config.metrics_listen = metrics::read_metrics_endpoint(table);
 
   check_length(table, "name", config.name, kAgentNameBytesMax);
   check_length(table, "socket_directory", config.socket_directory, kSocketDirectoryBytesMax);

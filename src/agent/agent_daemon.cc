@@ -1,23 +1,30 @@
 #include "agent/agent_daemon.h"
 
-#include <spdlog/spdlog.h>
-
+#include "agent/agent_metrics.h"
 #include "agent/attachment_manager.h"
 #include "agent/control_server.h"
+#include "logging/log.h"
+#include "metrics/metrics_server.h"
 
 namespace keel::agent {
 
 struct AgentDaemon::Components {
   explicit Components(const AgentConfig& config)
-      : manager(config), control_server(config.control_socket, manager) {}
+      : manager(config),
+        control_server(config.control_socket, manager),
+        metrics_server(config.metrics_listen, [this](metrics::MetricSet& metrics) {
+          add_agent_metrics(metrics, manager.sample_volumes());
+        }) {}
 
   AttachmentManager manager;
   ControlServer control_server;
+  metrics::MetricsServer metrics_server;
 };
 
 AgentDaemon::AgentDaemon(const AgentConfig& config)
     : components_(std::make_unique<Components>(config)) {
-  spdlog::info("agent \"{}\" listens on {}", config.name, config.control_socket.native());
+  logging::log_info("the agent is ready",
+                    {{"agent", config.name}, {"control_socket", config.control_socket.native()}});
 }
 
 // The manager stops first, because the control server waits for the attaches in progress.

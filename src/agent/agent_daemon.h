@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include <optional>
+#include "base/endpoint.h"
 #include "config/client_config.h"
 
 namespace keel::agent {
@@ -25,6 +27,7 @@ inline constexpr std::size_t kCoreCountMax = 256;
 //   socket_directory = "/run/keel"           # default: state_directory
 //   control_socket = "/run/keel/agent.sock"  # default: agent.sock in socket_directory
 //   cpus = "2-3"                             # or: core_count = 2
+//   metrics_listen = "127.0.0.1:7403"        # default: no metrics
 struct AgentConfig {
   // Identifies the host to operators, as part of the lease holder's name.
   std::string name;
@@ -42,6 +45,8 @@ struct AgentConfig {
   // are not pinned and that block when idle.
   std::vector<unsigned> cpus;
   std::size_t core_count = 1;
+
+  std::optional<Endpoint> metrics_listen;
 };
 
 // Throws Error with kInvalidArgument.

@@ -50,6 +50,11 @@ void Attachment::close() {
   core_.run([this] { volume_.reset(); });
 }
 
+std::optional<VolumeSample> Attachment::get_sample() const {
+  return core_.run(
+      [this] { return volume_ ? std::optional{volume_->get_sample()} : std::nullopt; });
+}
+
 std::optional<AttachmentInfo> Attachment::get_info() const {
   return core_.run([this] { return volume_ ? std::optional{volume_->get_info()} : std::nullopt; });
 }

@@ -33,7 +33,8 @@ class Attachment {
   // Stops serving the volume at once, and keeps the lease.
   void close();
 
-  // Returns nothing after close().
+  // Both return nothing after close().
+  std::optional<VolumeSample> get_sample() const;
   std::optional<AttachmentInfo> get_info() const;
   // Waits until the state is not kAttaching, the attachment is closed, or `timeout` has passed.
   void wait_until_attached(Duration timeout) const { attach_completion_.wait_for(timeout); }

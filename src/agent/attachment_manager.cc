@@ -2,12 +2,12 @@
 
 #include <absl/random/random.h>
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 
 #include "agent/export_address.h"
+#include "logging/log.h"
 #include "reactor/thread.h"
 
 namespace keel::agent {
@@ -125,7 +125,7 @@ void AttachmentManager::detach_volume(const std::string& volume_name) {
                             "detach it again: {}",
                             volume_name, error->what()));
   }
-  spdlog::info("detached volume \"{}\"", volume_name);
+  logging::log_info("detached a volume", {{"volume", volume_name}});
 }
 
 std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
@@ -134,6 +134,14 @@ std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
     if (auto info = attachment->get_info()) infos.push_back(std::move(*info));
   }
   return infos;
+}
+
+std::vector<VolumeSample> AttachmentManager::sample_volumes() const {
+  std::vector<VolumeSample> samples;
+  for (const auto& attachment : get_attachments()) {
+    if (auto sample = attachment->get_sample()) samples.push_back(std::move(*sample));
+  }
+  return samples;
 }
 
 void AttachmentManager::stop() {
@@ -191,8 +199,8 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const std::string& v
     throw;
   }
   attachment->hold_lease(lease_manager_, lease);
-  spdlog::info("attached volume \"{}\" with lease_epoch={}", volume_name,
-               to_integer(lease.lease_epoch));
+  logging::log_info("attached a volume",
+                    {{"volume", volume_name}, {"lease_epoch", lease.lease_epoch}});
   return attachment;
 }
 
@@ -253,7 +261,8 @@ void AttachmentManager::resume_attachments(
         if (attachment->needs_lease()) resume_attachment(*attachment);
       } catch (const Error& error) {
         if (stop_token.stop_requested()) return;
-        spdlog::warn("cannot resume volume \"{}\" yet: {}", volume_name, error.what());
+        logging::log_warning("cannot resume a volume yet",
+                             {{"volume", volume_name}, {"error", error.what()}});
         has_failed = true;
         const std::chrono::milliseconds delay{
             absl::Uniform(random, 0, kResumeDelayMillisecondsMax)};
@@ -268,14 +277,14 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
   const AttachmentRecord& record = attachment.get_record();
   const std::optional<wire::Lease> lease = lease_client_.resume_lease(record);
   if (!lease) {
-    spdlog::warn("volume \"{}\" was deleted or has moved to another holder; it stays fenced",
-                 record.volume_name);
+    logging::log_warning("the volume was deleted or has moved to another holder; it stays fenced",
+                         {{"volume", record.volume_name}});
     return attachment.fence();
   }
   state_store_.save_record(make_record(record.volume_name, *lease));
   attachment.hold_lease(lease_manager_, *lease);
-  spdlog::info("resumed volume \"{}\" with lease_epoch={}", record.volume_name,
-               to_integer(lease->lease_epoch));
+  logging::log_info("resumed a volume",
+                    {{"volume", record.volume_name}, {"lease_epoch", lease->lease_epoch}});
 }
 
 void AttachmentManager::save_sizes(const std::stop_token& stop_token) {
@@ -287,7 +296,8 @@ void AttachmentManager::save_sizes(const std::stop_token& stop_token) {
         const VolumeLock lock(*this, volume_name);
         if (find_attachment(volume_name) == attachment) attachment->save_size(state_store_);
       } catch (const Error& error) {
-        spdlog::warn("cannot record the size of volume \"{}\": {}", volume_name, error.what());
+        logging::log_warning("cannot record the size of a volume",
+                             {{"volume", volume_name}, {"error", error.what()}});
       }
     }
     std::unique_lock lock(mutex_);

@@ -29,6 +29,7 @@ class AttachmentManager {
   AttachmentInfo attach_volume(const std::string& volume_name, bool force);
   void detach_volume(const std::string& volume_name);
   std::vector<AttachmentInfo> list_attachments() const;
+  std::vector<VolumeSample> sample_volumes() const;
 
   // Closes every export, keeping its record and its lease, and makes calls in progress end soon.
   void stop();

@@ -47,6 +47,12 @@ AttachmentInfo ExportedVolume::get_info() const {
   return info;
 }
 
+VolumeSample ExportedVolume::get_sample() const {
+  if (!held_volume_) return {info_};
+  return {info_, held_volume_->get_qos(), held_volume_->get_statistics(),
+          held_volume_->get_activity_history()};
+}
+
 Status ExportedVolume::submit(Request& request) {
   if (held_volume_) return held_volume_->submit(request);
   return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};

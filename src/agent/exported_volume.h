@@ -8,6 +8,7 @@
 #include "agent/agent_client.h"
 #include "agent/core.h"
 #include "agent/state_store.h"
+#include "agent/volume_sample.h"
 #include "nbd/export.h"
 #include "runtime/lease_manager.h"
 
@@ -29,6 +30,7 @@ class ExportedVolume final : private nbd::Volume {
   void start_detach(runtime::HeldVolume::DetachCallback on_detached);
 
   AttachmentInfo get_info() const;
+  VolumeSample get_sample() const;
 
   // Becomes ready when the state leaves kAttaching, or this object is destroyed.
   std::shared_future<void> get_attach_completion() const { return attach_completion_; }

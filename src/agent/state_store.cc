@@ -3,7 +3,6 @@
 #include <absl/random/random.h>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <nlohmann/json.hpp>
@@ -11,6 +10,7 @@
 #include "config/files.h"
 #include "control/volume.h"
 #include "keel/status.h"
+#include "logging/log.h"
 
 namespace keel::agent {
 
@@ -58,8 +58,8 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       control::validate_name("volume_name", record.volume_name);
       records.push_back(std::move(record));
     } catch (const std::exception& error) {
-      spdlog::error("{} is damaged; attach its volume again: {}", entry.path().native(),
-                    error.what());
+      logging::log_error("the record is damaged; attach its volume again",
+                         {{"path", entry.path().native()}, {"error", error.what()}});
     }
   }
   return records;

@@ -1,2 +1,2 @@
 keel_add_library(media keel_config keel_qos keel_reactor nlohmann_json::nlohmann_json
-                 PkgConfig::uring spdlog::spdlog)
+                 PkgConfig::uring keel_logging)

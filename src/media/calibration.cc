@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -14,6 +14,7 @@
 #include "base/buffer_pool.h"
 #include "config/files.h"
 #include "keel/status.h"
+#include "logging/log.h"
 #include "media/file_device.h"
 
 namespace keel::media {
@@ -168,7 +169,8 @@ std::optional<MediaCosts> load_costs(const std::filesystem::path& path) {
   for (const auto& [key, field] : kCacheFields) {
     if (!document.is_object() || !document[key].is_number_unsigned() ||
         document[key] > Duration{1s}.count()) {
-      spdlog::warn("{} has no valid \"{}\"; calibrating again", path.native(), key);
+      logging::log_warning("the calibration file lacks a valid value; calibrating again",
+                           {{"path", path.native()}, {"key", key}});
       return std::nullopt;
     }
     costs.*field = Duration{document[key].get<Duration::rep>()};

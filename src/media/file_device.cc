@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <liburing.h>
-#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -13,6 +12,7 @@
 #include "base/geometry.h"
 #include "base/intrusive_list.h"
 #include "base/object_pool.h"
+#include "logging/log.h"
 #include "media/growing_device.h"
 #include "media/request_queue.h"
 #include "reactor/thread.h"
@@ -243,10 +243,12 @@ class FileDevice final : public GrowingDevice {
   // Logs failures 1, 2, 4, 8 and so on, so that a dead disk does not flood the log.
   void log_failure(const io::DeviceRequest& request, int result) {
     if (!std::has_single_bit(++failure_count_)) return;
-    spdlog::error("cannot {} {} at offset_bytes={}: {} (failure_count={})",
-                  request.is_write ? "write" : "read", path_.native(), request.offset_bytes,
-                  result == 0 ? "end of file" : std::generic_category().message(-result),
-                  failure_count_);
+    logging::log_error(
+        request.is_write ? "a device write failed" : "a device read failed",
+        {{"path", path_.native()},
+         {"offset_bytes", request.offset_bytes},
+         {"error", result == 0 ? "end of file" : std::generic_category().message(-result)},
+         {"failure_count", failure_count_}});
   }
 
   std::filesystem::path path_;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include <tuple>
 
 #include "base/geometry.h"
+#include "logging/log.h"
 #include "reactor/thread.h"
 
 namespace keel::media {
@@ -78,7 +78,7 @@ void GrowingDevice::grow_on_request(reactor::Reactor& reactor, const Preparer& p
       has_grown = extend_file(new_size_bytes, prepare);
     } else {
       if (std::exchange(is_file_system_full_, false)) {
-        spdlog::info("{} can grow again", options_.path.native());
+        logging::log_info("the store can grow again", {{"path", options_.path.native()}});
       }
       raise_size_limit();
     }
@@ -99,9 +99,11 @@ bool GrowingDevice::extend_file(std::uint64_t new_size_bytes, const Preparer& pr
   // The next start would take a partly allocated range for part of the device.
   std::ignore = ftruncate(get_descriptor(), old_size_bytes);
   if (!std::exchange(is_file_system_full_, true)) {
-    spdlog::error("cannot grow {} from {} to {} bytes: {}; it keeps its size until space is freed",
-                  options_.path.native(), old_size_bytes, new_size_bytes,
-                  std::generic_category().message(error_number));
+    logging::log_error("cannot grow the store; it keeps its size until space is freed",
+                       {{"path", options_.path.native()},
+                        {"size_bytes", old_size_bytes},
+                        {"new_size_bytes", new_size_bytes},
+                        {"error", std::generic_category().message(error_number)}});
   }
   return false;
 }

@@ -1,10 +1,9 @@
 #include "node_daemon/heartbeat_thread.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <random>
 
+#include "logging/log.h"
 #include "node_daemon/random.h"
 #include "reactor/thread.h"
 
@@ -37,6 +36,11 @@ HeartbeatThread::~HeartbeatThread() {
   client_.cancel_calls();
 }
 
+NodeReport HeartbeatThread::get_node_report() const {
+  const std::scoped_lock lock(report_mutex_);
+  return node_report_;
+}
+
 void HeartbeatThread::send_heartbeats() {
   std::minstd_rand random(heartbeat_.instance_id);
   std::uniform_real_distribution jitter(0.8, 1.2);
@@ -57,8 +61,9 @@ bool HeartbeatThread::collect_reports() {
   bool is_serving = true;
   heartbeat_.stores.clear();
   heartbeat_.quarantined_endpoints.clear();
+  std::vector<ShardReport> reports;
   for (ShardThread& shard : shards_) {
-    const ShardReport& report = shard.wait_for_report(deadline);
+    const ShardReport& report = reports.emplace_back(shard.wait_for_report(deadline));
     if (report.is_quarantined) {
       heartbeat_.quarantined_endpoints.push_back(report.heartbeat.endpoint);
     } else {
@@ -66,6 +71,8 @@ bool HeartbeatThread::collect_reports() {
     }
     is_serving &= report.is_serving;
   }
+  const std::scoped_lock lock(report_mutex_);
+  node_report_.shards = std::move(reports);
   return is_serving;
 }
 
@@ -74,16 +81,18 @@ bool HeartbeatThread::exchange_heartbeat() {
   try {
     const control::HeartbeatReply reply = client_.send_heartbeat(heartbeat_);
     for (ShardThread& shard : shards_) shard.apply_reply(reply);
+    const std::scoped_lock lock(report_mutex_);
+    node_report_.heartbeat_time = BootClock::now();
   } catch (const Error& error) {
     const bool is_stopping = stop_signal_.wait_for(0s) == std::future_status::ready;
     if (last_error_ != error.what() && !is_stopping) {
-      spdlog::warn("heartbeat failed, retrying: {}", error.what());
+      logging::log_warning("the heartbeat failed, and is retried", {{"error", error.what()}});
     }
     last_error_ = error.what();
     return false;
   }
   if (last_error_.empty()) return false;
-  spdlog::info("the controller accepts heartbeats again");
+  logging::log_info("the controller accepts heartbeats again");
   last_error_.clear();
   return true;
 }

@@ -5,10 +5,16 @@
 #include <string>
 #include <thread>
 
+#include <mutex>
 #include "control/control_client.h"
 #include "node_daemon/shard_thread.h"
 
 namespace keel::node_daemon {
+
+struct NodeReport {
+  std::vector<ShardReport> shards;
+  TimePoint heartbeat_time = BootClock::now();  // Of the last answered heartbeat, or of the start.
+};
 
 // Sends the shards' reports to the controller, and passes its directives to them. It retries for as
 // long as no controller answers.
@@ -18,6 +24,9 @@ class HeartbeatThread {
   HeartbeatThread(const NodeConfig& node, std::deque<ShardThread>& shards,
                   const std::vector<unsigned>& cpus);
   ~HeartbeatThread();
+
+  // Any thread may call it. It does not involve the shards.
+  NodeReport get_node_report() const;
 
  private:
   void send_heartbeats();
@@ -31,6 +40,8 @@ class HeartbeatThread {
   control::ControlClient client_;
   control::Heartbeat heartbeat_;
   std::string last_error_;
+  mutable std::mutex report_mutex_;
+  NodeReport node_report_;
   std::promise<void> stop_request_;
   std::future<void> stop_signal_;
   std::jthread thread_;

@@ -8,6 +8,7 @@
 #include "control/heartbeat.h"
 #include "control/volume.h"
 #include "media/backing_file.h"
+#include "metrics/metrics_server.h"
 #include "wire/cluster_secret.h"
 
 namespace keel::node_daemon {
@@ -123,6 +124,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
       read_duration(root, "heartbeat_interval", 10ms, 1min, node.heartbeat_interval);
   node.scrub_interval = read_duration(root, "scrub_interval", 1s, 8760h, node.scrub_interval);
   node.shards = read_shards(root);
+  node.metrics_listen = metrics::read_metrics_endpoint(root);
   root.reject_unknown_keys();
   return node;
 }

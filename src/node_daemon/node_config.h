@@ -42,6 +42,7 @@ struct ShardConfig {
 //   map_cache = "256MiB"                     # of each shard
 //   heartbeat_interval = "1s"
 //   scrub_interval = "168h"                  # between the starts of two passes over a store
+//   metrics_listen = "127.0.0.1:7402"        # default: no metrics
 //
 //   [profile]                                # optional: replaces values of the nvme profile
 //   read_latency = "80us"
@@ -72,6 +73,7 @@ struct NodeConfig {
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;
   Duration heartbeat_interval = 1s;
   Duration scrub_interval = node::ShardOptions{}.scrub_interval;
+  std::optional<Endpoint> metrics_listen;
   std::vector<ShardConfig> shards;
 };
 

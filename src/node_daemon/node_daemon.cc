@@ -1,11 +1,12 @@
 #include "node_daemon/node_daemon.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cstdlib>
 #include <deque>
 
+#include "logging/log.h"
+#include "metrics/metrics_server.h"
 #include "node_daemon/heartbeat_thread.h"
+#include "node_daemon/node_metrics.h"
 #include "node_daemon/shard_thread.h"
 #include "node_daemon/usage_thread.h"
 #include "reactor/thread.h"
@@ -24,8 +25,7 @@ std::vector<unsigned> list_polling_cpus(const NodeConfig& config) {
 }  // namespace
 
 void exit_after_failure(const std::string& message) {
-  spdlog::critical("{}", message);
-  spdlog::default_logger()->flush();
+  logging::log_error("the node cannot continue", {{"error", message}});
   std::_Exit(EXIT_FAILURE);
 }
 
@@ -34,6 +34,7 @@ struct NodeDaemon::State {
   std::deque<ShardThread> shards;
   std::optional<HeartbeatThread> heartbeat;
   std::optional<UsageThread> usage;
+  std::optional<metrics::MetricsServer> metrics;
 };
 
 NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failure)
@@ -46,10 +47,16 @@ NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failur
     state_->shards.emplace_back(state_->config, index, resources[index], on_failure);
   }
   for (ShardThread& shard : state_->shards) shard.wait_until_open();
-  spdlog::info("node {} has opened {} store(s), and serves once the controller accepts them",
-               config.name, config.shards.size());
+  logging::log_info("opened the stores, which serve once the controller accepts them",
+                    {{"node", config.name}, {"store_count", config.shards.size()}});
   state_->heartbeat.emplace(state_->config, state_->shards, background_cpus);
   state_->usage.emplace(state_->config, state_->shards, background_cpus);
+  state_->metrics.emplace(
+      config.metrics_listen,
+      [state = state_.get()](metrics::MetricSet& metrics) {
+        add_node_metrics(metrics, state->config.name, state->heartbeat->get_node_report());
+      },
+      background_cpus);
 }
 
 NodeDaemon::~NodeDaemon() = default;

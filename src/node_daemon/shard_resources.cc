@@ -1,11 +1,12 @@
 #include "node_daemon/shard_resources.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <map>
 
+#include "logging/log.h"
 #include "media/calibration.h"
 #include "node_daemon/cpu_calibration.h"
 
@@ -63,9 +64,11 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
 std::vector<ShardResources> determine_resources(const NodeConfig& node,
                                                 const std::vector<unsigned>& background_cpus) {
   const media::CpuCosts cpu_costs = measure_cpu_costs();
-  spdlog::info("CPU time of a read: {} ns + {} ns a block; of a write: {} ns + {} ns a block",
-               cpu_costs.read.per_request.count(), cpu_costs.read.per_block.count(),
-               cpu_costs.write.per_request.count(), cpu_costs.write.per_block.count());
+  logging::log_info("measured the CPU time of requests",
+                    {{"read_ns", cpu_costs.read.per_request.count()},
+                     {"read_block_ns", cpu_costs.read.per_block.count()},
+                     {"write_ns", cpu_costs.write.per_request.count()},
+                     {"write_block_ns", cpu_costs.write.per_block.count()}});
 
   std::map<std::string, std::vector<std::size_t>> shard_indexes_by_disk;
   for (std::size_t index = 0; index < node.shards.size(); ++index)

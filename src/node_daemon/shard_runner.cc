@@ -1,8 +1,9 @@
 #include "node_daemon/shard_runner.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include "keel/status.h"
+#include "logging/log.h"
 #include "media/file_device.h"
 #include "media/ram_device.h"
 #include "node_daemon/foreign_data.h"
@@ -51,6 +52,7 @@ void ShardRunner::apply_directive(const control::StoreDirective& directive,
 
   if (shard_ == nullptr) start_serving(directive.recovery_budget);
   shard_->set_recovery_budget(directive.recovery_budget);
+  recovery_budget_ = directive.recovery_budget;
   shard_->set_witness_space(directive.witness_space_bytes);
   if (directive.members) {
     shard_->reconcile_members(*directive.members);
@@ -109,19 +111,19 @@ void ShardRunner::close_store() {
 }
 
 void ShardRunner::quarantine_store(std::string_view reason) {
-  spdlog::error(
-      "the store at {} is quarantined because {}; it stays unchanged until the controller confirms "
-      "that other nodes have all its data. To discard it now, stop the node and remove the file or "
-      "zero the device's first 1 MiB",
-      resources_.device_options.path.native(), reason);
+  logging::log_error(
+      "the store is quarantined: it stays unchanged until the controller confirms that other nodes "
+      "have all its data. To discard it now, stop the node and remove the file or zero the "
+      "device's first 1 MiB",
+      {{"path", resources_.device_options.path.native()}, {"reason", reason}});
   close_store();
   if (report_promise_) send_report();
 }
 
 void ShardRunner::format_quarantined_store() {
   if (store_ != nullptr) return;
-  spdlog::warn("formatting the quarantined store at {}; its members are rebuilt from other nodes",
-               resources_.device_options.path.native());
+  logging::log_warning("formatting the quarantined store; its members are rebuilt from other nodes",
+                       {{"path", resources_.device_options.path.native()}});
   open_store(true);
 }
 
@@ -133,10 +135,11 @@ void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
                           .cost_model = resources_.cost_model,
                           .recovery_budget = recovery_budget,
                           .scrub_interval = node_.scrub_interval});
-  spdlog::info("serving {} on {}: store_id={:016x} generation={} capacity_iops={}",
-               resources_.device_options.path.native(), to_string(endpoint_),
-               to_integer(store_->get_store_id()), store_->get_generation(),
-               build_report().heartbeat.capacity_iops);
+  logging::log_info("serving a store", {{"path", resources_.device_options.path.native()},
+                                        {"endpoint", to_string(endpoint_)},
+                                        {"store_id", store_->get_store_id()},
+                                        {"generation", store_->get_generation()},
+                                        {"capacity_iops", build_report().heartbeat.capacity_iops}});
 }
 
 bool ShardRunner::advance_report() {
@@ -178,7 +181,8 @@ ShardReport ShardRunner::build_report() const {
               .overcommitted_iops = resources_.admission_model.get_capacity_iops() -
                                     resources_.cost_model.get_capacity_iops(),
           },
-      .is_serving = shard_ != nullptr};
+      .is_serving = shard_ != nullptr,
+      .recovery_budget = recovery_budget_};
 }
 
 }  // namespace keel::node_daemon

@@ -17,6 +17,8 @@ struct ShardReport {
   control::StoreHeartbeat heartbeat;
   bool is_serving = false;
   bool is_quarantined = false;  // Then only the endpoint of `heartbeat` is meaningful.
+  node::RecoveryBudget recovery_budget;
+  TimePoint time = BootClock::now();
 };
 
 // The life cycle of one shard, on the thread of its reactor: it opens the store, serves once the
@@ -69,6 +71,7 @@ class ShardRunner final : public io::Poller {
   std::unique_ptr<store::Store> store_;  // Null in quarantine.
   std::unique_ptr<node::Shard> shard_;   // Null until the store is accepted.
   bool is_formatting_ = false;
+  node::RecoveryBudget recovery_budget_;
   std::optional<std::uint64_t> first_accepted_generation_;
 
   std::optional<std::promise<ShardReport>> report_promise_;

@@ -79,6 +79,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
 
   client::AttachedVolume& get_volume() const { return *volume_; }
   const qos::Settings& get_qos() const { return qos_; }
+  const ActivityHistory& get_activity_history() const { return activity_history_; }
 
   void start_detach(Duration timeout, DetachCallback on_detached) {
     KEEL_ASSERT(!is_detach_requested_);
@@ -100,6 +101,8 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   }
 
   void on_activity(const client::VolumeActivity& activity) override {
+    activity_history_.total.append(activity);
+    activity_history_.latest = activity;
     mailbox_->add_activity(activity);
   }
 
@@ -147,6 +150,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
 
   LeaseManager& manager_;
   qos::Settings qos_;
+  ActivityHistory activity_history_;
   Revision grants_revision_{};
   std::function<void()> on_change_;
   DetachCallback on_detached_;
@@ -185,6 +189,10 @@ VolumeState HeldVolume::get_state() const { return holder_->get_volume().get_sta
 
 VolumeStatistics HeldVolume::get_statistics() const {
   return holder_->get_volume().get_statistics();
+}
+
+const ActivityHistory& HeldVolume::get_activity_history() const {
+  return holder_->get_activity_history();
 }
 
 wire::LeaseReport HeldVolume::get_report() const { return holder_->get_volume().get_report(); }

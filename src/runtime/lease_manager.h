@@ -45,6 +45,11 @@ class LeaseManager {
   std::unique_ptr<LeaseReleaser> releaser_;
 };
 
+struct ActivityHistory {
+  client::VolumeActivity total;  // Of all intervals since the attach.
+  client::VolumeActivity latest;
+};
+
 // An attached volume whose lease a LeaseManager reports. Only the thread that polls `engine` may
 // construct, use and destroy it. Callbacks run on that thread as functions posted to the reactor,
 // never inside Engine::poll or a call to this object, so they may destroy the HeldVolume. None runs
@@ -68,6 +73,7 @@ class HeldVolume {
   Status submit(Request& request);
   client::VolumeState get_state() const;
   VolumeStatistics get_statistics() const;
+  const ActivityHistory& get_activity_history() const;
   wire::LeaseReport get_report() const;
 
   std::uint64_t get_size_bytes() const;
