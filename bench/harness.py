@@ -199,7 +199,7 @@ def run_process(command: Sequence[str | Path], cpus: Sequence[int],
 def run_aggressor_agent(keel: Path, directory: Path, cpu_plan: CpuPlan) -> Iterator[Path]:
     """Yields the agent's control socket."""
     client_config = tomllib.loads((directory / "client.toml").read_text())
-    config = {key: client_config[key] for key in ("controllers", "token")}
+    config = {key: client_config[key] for key in ("controllers", "ca_file", "token")}
     config |= {"name": "aggressor-host", "state_directory": "aggressor-agent"}
     if cpu_plan.aggressor_agent:
         config["cpus"] = format_cpu_list(cpu_plan.aggressor_agent)

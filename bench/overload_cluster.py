@@ -6,6 +6,7 @@ import contextlib
 import dataclasses
 import json
 import os
+import ssl
 import subprocess
 import sys
 import threading
@@ -61,7 +62,10 @@ class Cluster:
         request = urllib.request.Request(
             config["controllers"][0] + path, None if body is None else json.dumps(body).encode(),
             {"Authorization": f"Bearer {config['token']}", "Content-Type": "application/json"})
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        context = ssl.create_default_context(cafile=config["ca_file"])
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        with opener.open(request) as response:
             return json.load(response)
 
     def get_shard_heartbeats(self) -> dict[str, Json]:

@@ -36,6 +36,11 @@ bool Endpoint::is_ipv4() const {
   return std::equal(kIpv4MappedPrefix.begin(), kIpv4MappedPrefix.end(), address.begin());
 }
 
+bool Endpoint::is_loopback() const {
+  return is_ipv4() ? address[kIpv4MappedPrefix.size()] == IN_LOOPBACKNET
+                   : std::ranges::equal(address, in6addr_loopback.s6_addr);
+}
+
 Endpoint parse_endpoint(std::string_view text) {
   Endpoint endpoint;
   const std::size_t colon = text.rfind(':');
@@ -49,14 +54,17 @@ Endpoint parse_endpoint(std::string_view text) {
   return endpoint;
 }
 
-std::string to_string(const Endpoint& endpoint) {
+std::string format_address(const Endpoint& endpoint) {
   std::array<char, INET6_ADDRSTRLEN> host{};
-  if (endpoint.is_ipv4()) {
-    inet_ntop(AF_INET, &endpoint.address[kIpv4MappedPrefix.size()], host.data(), host.size());
-    return fmt::format("{}:{}", host.data(), endpoint.port);
-  }
-  inet_ntop(AF_INET6, endpoint.address.data(), host.data(), host.size());
-  return fmt::format("[{}]:{}", host.data(), endpoint.port);
+  return endpoint.is_ipv4()
+             ? inet_ntop(AF_INET, &endpoint.address[kIpv4MappedPrefix.size()], host.data(),
+                         host.size())
+             : inet_ntop(AF_INET6, endpoint.address.data(), host.data(), host.size());
+}
+
+std::string to_string(const Endpoint& endpoint) {
+  return endpoint.is_ipv4() ? fmt::format("{}:{}", format_address(endpoint), endpoint.port)
+                            : fmt::format("[{}]:{}", format_address(endpoint), endpoint.port);
 }
 
 }  // namespace keel

@@ -13,12 +13,15 @@ struct Endpoint {
   std::uint16_t port = 0;
 
   bool is_ipv4() const;
+  bool is_loopback() const;
   auto operator<=>(const Endpoint&) const = default;
 };
 
 // Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Throws Error with kInvalidArgument.
 Endpoint parse_endpoint(std::string_view text);
 
+// Returns the address without the port, and without brackets.
+std::string format_address(const Endpoint& endpoint);
 std::string to_string(const Endpoint& endpoint);
 
 }  // namespace keel

@@ -45,9 +45,7 @@ void Backend::connect_to_cluster() {
 }
 
 control::ControlClientOptions Backend::get_control_options() const {
-  return {.controller_urls = config_.controller_urls,
-          .token = config_.token,
-          .ca_file = config_.ca_file};
+  return control::make_client_options(config_);
 }
 
 void Backend::create_volume(VolumePlan& volume) {

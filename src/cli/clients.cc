@@ -10,9 +10,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 
 control::ControlClientOptions load_control_options() {
-  const config::ClientConfig config = config::load_client_config();
-  return {
-      .controller_urls = config.controller_urls, .token = config.token, .ca_file = config.ca_file};
+  return control::make_client_options(config::load_client_config());
 }
 
 }  // namespace

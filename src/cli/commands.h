@@ -14,6 +14,8 @@ int run_command_line(int argument_count, char** arguments);
 // Each function adds subcommands whose callbacks do the work, and throw if they fail.
 void add_volume_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
+void add_setup_commands(CLI::App& cluster);
+void add_access_commands(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_node_commands(CLI::App& node);
 void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent);

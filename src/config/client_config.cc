@@ -49,6 +49,9 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   ClientConfig config = read_controller_access(table);
   config.agent_socket = table.get_path("agent_socket", "");
   config.ping_timeout = read_ping_timeout(table);
+  config.tenant = table.get_string("tenant", "");
+  if (const char* tenant = std::getenv("KEEL_TENANT"); tenant != nullptr && *tenant != '\0')
+    config.tenant = tenant;
   table.reject_unknown_keys();
   return config;
 }

@@ -48,7 +48,7 @@ std::string read_text_file(const std::filesystem::path& path) {
                               kTextFileBytesMax >> 20));
     }
   }
-  return contents;
+  return std::string{absl::StripPrefix(contents, "\xEF\xBB\xBF")};
 }
 
 bool is_valid_secret(std::string_view secret) {
@@ -56,8 +56,7 @@ bool is_valid_secret(std::string_view secret) {
 }
 
 std::string read_secret_file(const std::filesystem::path& path) {
-  const std::string contents = read_text_file(path);
-  std::string secret{absl::StripAsciiWhitespace(absl::StripPrefix(contents, "\xEF\xBB\xBF"))};
+  std::string secret{absl::StripAsciiWhitespace(read_text_file(path))};
   if (!is_valid_secret(secret)) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("{} must hold one word of printable ASCII; generate one with "

@@ -10,14 +10,13 @@ namespace keel::config {
 
 inline constexpr std::size_t kTextFileBytesMax = std::size_t{16} << 20;
 
-// Returns the contents of a file of at most kTextFileBytesMax.
+// Returns the contents of a file of at most kTextFileBytesMax, without a byte order mark.
 std::string read_text_file(const std::filesystem::path& path);
 
 // A token or key is one word of printable ASCII.
 bool is_valid_secret(std::string_view secret);
 
-// Returns the file's secret, without a byte order mark or surrounding whitespace. Errors never
-// quote the contents.
+// Returns the file's secret, without surrounding whitespace. Errors never quote the contents.
 std::string read_secret_file(const std::filesystem::path& path);
 
 // Replaces the file atomically and durably. Only its owner may read it.

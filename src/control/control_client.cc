@@ -42,20 +42,24 @@ class ControlClient::Transport {
  public:
   explicit Transport(ControlClientOptions options)
       : retry_timeout_(options.retry_timeout),
-        http_({std::move(options.controller_urls),
-               std::move(options.token),
-               std::move(options.ca_file),
-               options.attempt_timeout,
-               {{kCallerHeader, std::move(options.caller)}},
-               kTiersPath}) {}
+        tenant_(std::move(options.tenant)),
+        shared_(new SharedState{HttpClient{{std::move(options.controller_urls),
+                                            std::move(options.token),
+                                            std::move(options.ca_file),
+                                            options.attempt_timeout,
+                                            {{kCallerHeader, std::move(options.caller)}},
+                                            kTiersPath}}}) {}
+  Transport(const Transport& other, std::string tenant)
+      : retry_timeout_(other.retry_timeout_), tenant_(std::move(tenant)), shared_(other.shared_) {}
 
   // Returns the body of the first successful response.
-  std::string send_with_retries(const HttpRequest& request) {
+  std::string send_with_retries(HttpRequest request) {
+    request.query = add_tenant(std::move(request.query));
     const TimePoint deadline = BootClock::now() + retry_timeout_;
     for (Duration backoff = kBackoffMin;; backoff = std::min(2 * backoff, kBackoffMax)) {
       std::vector<std::string> failures;
-      while (failures.size() < http_.get_server_count()) {
-        HttpResponse response = http_.send_request(request);
+      while (failures.size() < shared_->http.get_server_count()) {
+        HttpResponse response = shared_->http.send_request(request);
         if (response.status == 200) return std::move(response.body);
         const Error error = decode_error(response);
         if (error.get_code() == StatusCode::kBusy) {
@@ -86,9 +90,9 @@ class ControlClient::Transport {
   std::vector<Result> get_json_from_all(const char* path,
                                         const std::multimap<std::string, std::string>& query) {
     std::vector<std::future<HttpResponse>> calls;
-    for (std::size_t index = 0; index < http_.get_server_count(); ++index) {
+    for (std::size_t index = 0; index < shared_->http.get_server_count(); ++index) {
       calls.push_back(std::async(std::launch::async, [&, index] {
-        return http_.send_request({"GET", path, "", query}, index);
+        return shared_->http.send_request({"GET", path, "", add_tenant(query)}, index);
       }));
     }
     std::vector<Result> results;
@@ -110,30 +114,99 @@ class ControlClient::Transport {
     return post_json<NodeInfo>(path, NodeSelector{name});
   }
 
+  TenantInfo change_tenant(const char* path, TenantRequest request) {
+    validate_name("tenant name", request.name);
+    if (!request.request_id) request.request_id = generate_request_id();
+    return post_json<TenantInfo>(path, request);
+  }
+
   void cancel_calls() {
-    std::call_once(cancel_once_, [&] { cancellation_.Notify(); });
-    http_.cancel_requests();
+    std::call_once(shared_->cancel_once, [&] { shared_->cancellation.Notify(); });
+    shared_->http.cancel_requests();
   }
 
  private:
+  struct SharedState {
+    HttpClient http;
+    std::once_flag cancel_once;
+    absl::Notification cancellation;
+  };
+
+  std::multimap<std::string, std::string> add_tenant(
+      std::multimap<std::string, std::string> query) const {
+    if (!tenant_.empty()) query.emplace(kTenantParameter, tenant_);
+    return query;
+  }
+
   // Returns false if the call must fail instead.
   bool wait_before_retry(Duration backoff, TimePoint deadline, Duration delay_min = {}) {
     const Duration delay{
         absl::Uniform<Duration::rep>(absl::BitGen{}, delay_min.count(), backoff.count())};
     return BootClock::now() + delay < deadline &&
-           !cancellation_.WaitForNotificationWithTimeout(absl::FromChrono(delay));
+           !shared_->cancellation.WaitForNotificationWithTimeout(absl::FromChrono(delay));
   }
 
   const Duration retry_timeout_;
-  HttpClient http_;
-  std::once_flag cancel_once_;
-  absl::Notification cancellation_;
+  const std::string tenant_;
+  const std::shared_ptr<SharedState> shared_;
 };
+
+ControlClientOptions make_client_options(const config::ClientConfig& config) {
+  return {.controller_urls = config.controller_urls,
+          .token = config.token,
+          .ca_file = config.ca_file,
+          .tenant = config.tenant};
+}
+
+ControlClient::ControlClient(std::unique_ptr<Transport> transport)
+    : transport_(std::move(transport)) {}
 
 ControlClient::ControlClient(ControlClientOptions options)
     : transport_(std::make_unique<Transport>(std::move(options))) {}
 
 ControlClient::~ControlClient() = default;
+
+ControlClient ControlClient::with_tenant(std::string tenant) const {
+  return ControlClient{std::make_unique<Transport>(*transport_, std::move(tenant))};
+}
+
+void ControlClient::create_token(const TokenInfo& token) {
+  validate_token(token);
+  transport_->send_with_retries({"POST", kTokensPath, encode_json(token)});
+}
+
+std::vector<TokenInfo> ControlClient::list_tokens() {
+  return transport_->get_json<std::vector<TokenInfo>>(kTokensPath);
+}
+
+TokenInfo ControlClient::get_own_token() { return transport_->get_json<TokenInfo>(kTokenPath); }
+
+void ControlClient::revoke_token(const security::Sha256& sha256) {
+  transport_->send_with_retries({"POST", kRevokePath, encode_json(TokenSelector{sha256})});
+}
+
+TenantInfo ControlClient::create_tenant(TenantRequest request) {
+  return transport_->change_tenant(kTenantsPath, std::move(request));
+}
+
+TenantInfo ControlClient::update_tenant(TenantRequest request) {
+  return transport_->change_tenant(kTenantUpdatePath, std::move(request));
+}
+
+TenantInfo ControlClient::get_tenant() { return transport_->get_json<TenantInfo>(kTenantPath); }
+
+std::vector<TenantInfo> ControlClient::list_tenants() {
+  return transport_->get_json<std::vector<TenantInfo>>(kTenantsPath);
+}
+
+void ControlClient::delete_tenant(const std::string& name) {
+  with_tenant(name).get_tenant();  // The deletion itself succeeds for a mistyped name.
+  Transport{*transport_, ""}.send_with_retries({"DELETE", kTenantPath, "", {{"name", name}}});
+}
+
+KeyRotation ControlClient::rotate_cluster_key() {
+  return decode_json<KeyRotation>(transport_->send_with_retries({"POST", kRotateKeyPath}));
+}
 
 std::vector<Tier> ControlClient::list_tiers() {
   return transport_->get_json<std::vector<Tier>>(kTiersPath);

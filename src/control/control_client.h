@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/time.h"
+#include "config/client_config.h"
+#include "control/access.h"
 #include "control/activity.h"
 #include "control/cluster.h"
 #include "control/heartbeat.h"
@@ -18,7 +20,7 @@
 namespace keel::control {
 
 struct ControlClientOptions {
-  std::vector<std::string> controller_urls;  // Such as "http://192.0.2.1:7400".
+  std::vector<std::string> controller_urls;  // Such as "https://192.0.2.1:7400".
   std::string token;
   // How long one controller may take before the next is tried.
   Duration attempt_timeout = 3s;
@@ -27,16 +29,38 @@ struct ControlClientOptions {
   std::filesystem::path ca_file;  // Verifies https controllers. Empty for the system's authorities.
   std::string
       caller;  // Shares an overloaded controller with others. Empty for this host's address.
+  std::string tenant;  // Whose volumes the calls name. Empty for the token's, or the default one.
 };
+
+ControlClientOptions make_client_options(const config::ClientConfig& config);
 
 // The blocking client of the controllers' HTTP API. Any number of threads may call it at once. It
 // keeps connections alive, stays with the controller that last answered, and retries with jitter;
 // every call is safe to retry. Calls throw Error: kUnavailable if no controller answered in time,
-// kPermissionDenied for a wrong token, kInvalidArgument, kNotFound, or as noted.
+// kPermissionDenied for a wrong token or role, kInvalidArgument, kNotFound, or as noted.
 class ControlClient {
  public:
   explicit ControlClient(ControlClientOptions options);
   ~ControlClient();
+
+  // Returns a client for another tenant's volumes, which shares connections and cancel_calls.
+  ControlClient with_tenant(std::string tenant) const;
+
+  void create_token(const TokenInfo& token);
+  std::vector<TokenInfo> list_tokens();
+  TokenInfo get_own_token();
+  void revoke_token(const security::Sha256& sha256);
+
+  // Throws kConflict if the name exists.
+  TenantInfo create_tenant(TenantRequest request);
+  TenantInfo update_tenant(TenantRequest request);
+  TenantInfo get_tenant();
+  std::vector<TenantInfo> list_tenants();
+  // Throws kConflict while the tenant has volumes or tokens.
+  void delete_tenant(const std::string& name);
+
+  // Wraps some volume keys with the newest cluster key. Repeat it until none remains.
+  KeyRotation rotate_cluster_key();
 
   std::vector<Tier> list_tiers();
 
@@ -91,6 +115,8 @@ class ControlClient {
 
  private:
   class Transport;
+
+  explicit ControlClient(std::unique_ptr<Transport> transport);
 
   std::unique_ptr<Transport> transport_;
 };

@@ -7,6 +7,7 @@
 #include <regex>
 #include <utility>
 
+#include "config/files.h"
 #include "keel/status.h"
 
 namespace keel::control {
@@ -36,7 +37,7 @@ class SigpipeBlocker {
   sigset_t previous_mask_;
 };
 
-std::string describe_failure(httplib::Error error) {
+std::string describe_failure(const httplib::Client& connection, httplib::Error error) {
   switch (error) {
     case httplib::Error::Connection:
     case httplib::Error::ConnectionTimeout:
@@ -44,6 +45,16 @@ std::string describe_failure(httplib::Error error) {
     case httplib::Error::Read:
     case httplib::Error::Write:
       return "the connection closed or timed out";
+    case httplib::Error::SSLConnection:
+      return "the TLS handshake failed or timed out";
+    case httplib::Error::SSLLoadingCerts:
+      return "ca_file holds no certificate";
+    case httplib::Error::SSLServerVerification: {
+      const auto result = connection.get_openssl_verify_result();
+      return fmt::format(
+          "its certificate is refused ({}); check ca_file and the clock",
+          result == X509_V_OK ? "it is for another host" : X509_verify_cert_error_string(result));
+    }
     default:
       return fmt::format("HTTP error {}", httplib::to_string(error));
   }
@@ -75,7 +86,7 @@ void exchange_messages(httplib::Client& connection, const HttpRequest& request,
   // has received the whole body.
   const bool has_reply = connection.send(message, reply, error) || reply.status >= 400;
   response.status = has_reply ? reply.status : 0;
-  response.body = has_reply ? std::move(reply.body) : describe_failure(error);
+  response.body = has_reply ? std::move(reply.body) : describe_failure(connection, error);
 }
 
 }  // namespace
@@ -84,12 +95,21 @@ HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options))
   if (options_.urls.empty())
     throw Error(StatusCode::kInvalidArgument, "the list of server URLs is empty");
   const std::regex pattern(R"(https?://(\[[0-9a-fA-F:]+\]|[\w.-]{1,255})(:\d{1,5})?)");
+  const std::regex loopback_pattern(R"(http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?)");
   for (const std::string& url : options_.urls) {
     if (!std::regex_match(url, pattern)) {
       throw Error(StatusCode::kInvalidArgument,
-                  fmt::format("invalid URL \"{}\"; expected the form http://host:port", url));
+                  fmt::format("invalid URL \"{}\"; expected the form https://host:port", url));
+    }
+    if (!url.starts_with("https:") && !std::regex_match(url, loopback_pattern)) {
+      throw Error(
+          StatusCode::kInvalidArgument,
+          fmt::format("{} would send secrets over the network in plaintext; use https", url));
     }
   }
+  // A missing file fails now, with its name, instead of in each handshake.
+  for (const auto& path : {options_.ca_file, options_.certificate_file, options_.key_file})
+    if (!path.empty()) config::read_text_file(path);
 }
 
 HttpClient::~HttpClient() {
@@ -144,7 +164,8 @@ void HttpClient::cancel_requests() {
 }
 
 std::unique_ptr<httplib::Client> HttpClient::create_connection(std::size_t server_index) const {
-  auto connection = std::make_unique<httplib::Client>(options_.urls[server_index]);
+  auto connection = std::make_unique<httplib::Client>(options_.urls[server_index],
+                                                      options_.certificate_file, options_.key_file);
   connection->set_keep_alive(true);
   connection->set_tcp_nodelay(true);
   connection->set_default_headers({options_.headers.begin(), options_.headers.end()});

@@ -27,6 +27,9 @@ struct HttpClientOptions {
   // If set, a server that has not answered yet is first asked for this path with a short timeout,
   // so that a silent one costs much less than `timeout` and never receives the request.
   std::string probe_path;
+  // The client's own certificate, if the servers need one. Each connection reads the files again.
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
 };
 
 struct HttpRequest {
@@ -50,6 +53,7 @@ struct HttpResponse {
 class HttpClient {
  public:
   // Throws Error with kInvalidArgument unless there is a URL and each is a scheme, host and port.
+  // The scheme must be https unless the host is a loopback address.
   explicit HttpClient(HttpClientOptions options);
   ~HttpClient();
 

@@ -20,9 +20,9 @@ KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, 
                  limit_bytes_per_second, weight, reset_rates, request_id);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
-KEEL_JSON_FIELDS(VolumeInfo, name, volume_id, size_bytes, tier, qos, p99_budget_us, stripe_count,
-                 health, holder, is_held_for_repair, lease_epoch, overrides, pending_allocation,
-                 is_update_pending, stripes);
+KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
+                 stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
+                 pending_allocation, is_update_pending, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(client::StageTimes, own_cap_us, client_queue_us, network_us, shard_queue_us,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/access.h"
 #include "control/cluster.h"
 #include "control/json_codec.h"
 #include "control/recovery.h"
@@ -9,6 +10,7 @@
 
 namespace keel::control {
 
+KEEL_JSON_ENUMERATORS(Role, "admin", "host", "node", "tenant");
 KEEL_JSON_ENUMERATORS(NodeState, "active", "draining", "removed");
 KEEL_JSON_ENUMERATORS(qos::Algorithm, "keel", "dmclock", "mclock", "fifo");
 
@@ -26,5 +28,13 @@ KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, bus
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  replica_cost_percent, capacity_bytes, used_bytes, reconciled_revision, statistics,
                  demand, overcommitted_iops);
+KEEL_JSON_FIELDS(TokenInfo, name, sha256, roles, tenant, node_name);
+KEEL_JSON_FIELDS(Quota, volume_count, size_bytes, reservation_iops, snapshot_count);
+
+// A mistyped key would remove a restriction.
+template <>
+inline constexpr bool kRejectsUnknownKeys<TokenInfo> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<Quota> = true;
 
 }  // namespace keel::control

@@ -108,6 +108,36 @@ std::vector<Operation> list_cluster_operations() {
   };
 }
 
+std::vector<Operation> list_access_operations() {
+  return {
+      {"post", kTokensPath, "create_token", "Accept the token that has this SHA-256 hash",
+       describe_json<TokenInfo>, nullptr},
+      {"get", kTokensPath, "list_tokens", "List the valid tokens", nullptr,
+       describe_json<std::vector<TokenInfo>>},
+      {"get", kTokenPath, "get_own_token", "Show the token of this request", nullptr,
+       describe_json<TokenInfo>},
+      {"post", kRevokePath, "revoke_token", "Revoke a token, unless it is already revoked",
+       describe_json<TokenSelector>, nullptr},
+      {"post", kTenantsPath, "create_tenant", "Create a tenant", describe_json<TenantRequest>,
+       describe_json<TenantInfo>},
+      {"get", kTenantsPath, "list_tenants", "List the tenants", nullptr,
+       describe_json<std::vector<TenantInfo>>},
+      {"get", kTenantPath, "get_tenant", "Show the quota and the usage of the request's tenant",
+       nullptr, describe_json<TenantInfo>},
+      {"post", kTenantUpdatePath, "update_tenant", "Replace a tenant's quota",
+       describe_json<TenantRequest>, describe_json<TenantInfo>},
+      {"delete",
+       kTenantPath,
+       "delete_tenant",
+       "Delete a tenant, unless it is already deleted",
+       nullptr,
+       nullptr,
+       {{"name", "The tenant's name", /*is_required=*/true}}},
+      {"post", kRotateKeyPath, "rotate_cluster_key",
+       "Wrap some volume keys with the newest cluster key", nullptr, describe_json<KeyRotation>},
+  };
+}
+
 }  // namespace
 
 std::vector<Operation> list_operations() {
@@ -115,6 +145,7 @@ std::vector<Operation> list_operations() {
   for (const std::vector<Operation>& group : {
            list_volume_operations(),
            list_lease_operations(),
+           list_access_operations(),
            list_node_operations(),
            list_cluster_operations(),
        })

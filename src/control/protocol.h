@@ -11,6 +11,13 @@
 
 namespace keel::control {
 
+inline constexpr char kTokensPath[] = "/v1/tokens";
+inline constexpr char kTokenPath[] = "/v1/token";
+inline constexpr char kRevokePath[] = "/v1/tokens/revoke";
+inline constexpr char kTenantsPath[] = "/v1/tenants";
+inline constexpr char kTenantPath[] = "/v1/tenant";
+inline constexpr char kTenantUpdatePath[] = "/v1/tenant/update";
+inline constexpr char kRotateKeyPath[] = "/v1/keys/rotate";
 inline constexpr char kTiersPath[] = "/v1/tiers";
 inline constexpr char kVolumesPath[] = "/v1/volumes";
 inline constexpr char kVolumePath[] = "/v1/volume";
@@ -32,7 +39,10 @@ inline constexpr char kStatusPath[] = "/v1/status";
 inline constexpr char kRoutesPath[] = "/v1/routes";
 inline constexpr char kOpenApiPath[] = "/v1/openapi";
 
-// Names the tenant or host that a request is for. The default is the address that it came from.
+// A query parameter of every route. The default is the token's tenant, or else kDefaultTenant.
+inline constexpr char kTenantParameter[] = "tenant";
+
+// Names who a request is for, unless its token is a tenant's. The default is its source address.
 inline constexpr char kCallerHeader[] = "Keel-Caller";
 
 // The body of a request that changes a node's state.

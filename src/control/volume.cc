@@ -32,4 +32,9 @@ void validate_name(std::string_view parameter, std::string_view name) {
   }
 }
 
+std::string format_volume_name(std::string_view tenant, std::string_view name) {
+  return tenant == kDefaultTenant ? fmt::format("\"{}\"", name)
+                                  : fmt::format("\"{}\" of tenant \"{}\"", name, tenant);
+}
+
 }  // namespace keel::control

@@ -10,14 +10,19 @@
 
 namespace keel::control {
 
-// Names of volumes, tiers, nodes, failure domains and holders are UTF-8 text of 1 to this many
-// bytes, without control characters.
+// Names of volumes, tenants, tokens, tiers, nodes, failure domains and holders are UTF-8 text of 1
+// to this many bytes, without control characters.
 inline constexpr std::size_t kNameBytesMax = 255;
+// Each tenant has its own names for volumes. This one always exists.
+inline constexpr char kDefaultTenant[] = "default";
 inline constexpr std::uint64_t kSectorBytes = 512;
 inline constexpr std::uint32_t kPageVolumeCountMax = 1000;
 
 // Throws Error with kInvalidArgument, naming `parameter`, unless `name` is a valid name.
 void validate_name(std::string_view parameter, std::string_view name);
+
+// For messages: returns the name in quotes, followed by the tenant unless that is the default one.
+std::string format_volume_name(std::string_view tenant, std::string_view name);
 
 struct Tier {
   std::string name;
@@ -111,6 +116,7 @@ struct StripeInfo {
 
 struct VolumeInfo {
   std::string name;
+  std::string tenant;
   VolumeId volume_id{};
   std::uint64_t size_bytes = 0;
   std::string tier;

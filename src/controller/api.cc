@@ -1,6 +1,5 @@
 #include "controller/api.h"
 
-#include <absl/random/random.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
@@ -15,75 +14,55 @@
 #include "keel/status.h"
 
 namespace keel::controller {
-namespace {
 
 using control::decode_json;
-
-// Route::cost of a request that takes milliseconds of CPU time,
-constexpr unsigned kListingCost = 32;
-// and of those that nodes and holders pace themselves, whose loss would start repairs.
-constexpr unsigned kExemptCost = 0;
-constexpr char kEmptyObject[] = "{}";
-
-std::string get_parameter(const ApiRequest& request, const std::string& name,
-                          const std::string& fallback = "") {
-  const auto entry = request.query.find(name);
-  return entry == request.query.end() ? fallback : entry->second;
-}
-
-// Decodes a request whose request_id is optional. One without it is not safe to retry.
-template <typename Request>
-Request decode_identified_request(const ApiRequest& request) {
-  auto decoded = decode_json<Request>(request.body);
-  if (!decoded.request_id) decoded.request_id = fmt::format("{:016x}", absl::BitGen{}());
-  return decoded;
-}
-
-}  // namespace
-
-std::string Api::execute_request(const Database::Planner& plan, const auto& build_reply,
-                                 decltype(&Database::execute_request) execute) {
-  std::invoke_result_t<decltype(build_reply), const Context&> reply;
-  (database_.*execute)(plan, [&](const Context& context) { reply = build_reply(context); });
-  return control::encode_json(reply);
-}
 
 std::vector<Route> Api::get_routes() {
   using enum Route::Method;
   using enum control::NodeState;
+  using enum control::Role;
   using namespace control;
+  const std::vector<Role> owners{kAdmin, kTenant};
+  const std::vector<Role> owners_and_hosts{kAdmin, kTenant, kHost};
+  const std::vector<Role> admins_and_hosts{kAdmin, kHost};
+  const std::vector<Role> hosts{kHost};
+  const std::vector<Role> nodes{kNode};
+  const auto bind_reader = [this](auto read) {
+    return [this, read](const ApiRequest& request) { return execute_request(request, {}, read); };
+  };
   return {
       {kGet, kTiersPath, [this](const ApiRequest&) { return encode_json(policy_.tiers); },
-       kExemptCost},
-      {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this)},
-      {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this), kListingCost},
-      {kGet, kVolumePath, std::bind_front(&Api::show_volume, this)},
-      {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this)},
-      {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this)},
-      {kGet, kVolumeActivityPath, std::bind_front(&Api::show_volume_activity, this)},
-      {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this), kListingCost},
-      {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this)},
-      {kPost, kReportPath, std::bind_front(&Api::report_leases, this), kExemptCost},
-      {kGet, kDigestPath, std::bind_front(&Api::show_lease_digest, this), kExemptCost},
-      {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this)},
-      {kGet, kNodesPath, [this](const ApiRequest&) { return execute_request({}, list_nodes); },
-       kListingCost},
-      {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this), kExemptCost},
-      {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this), kExemptCost},
+       kExemptCost, get_all_roles()},
+      {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this), kDefaultCost, owners},
+      {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this), kListingCost,
+       owners_and_hosts},
+      {kGet, kVolumePath, std::bind_front(&Api::show_volume, this), kDefaultCost, owners_and_hosts},
+      {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this), kDefaultCost, owners},
+      {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this), kDefaultCost, owners},
+      {kGet, kVolumeActivityPath, std::bind_front(&Api::show_volume_activity, this), kDefaultCost,
+       owners_and_hosts},
+      {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this), kListingCost,
+       admins_and_hosts},
+      {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this), kDefaultCost, hosts},
+      {kPost, kReportPath, std::bind_front(&Api::report_leases, this), kExemptCost, hosts},
+      {kGet, kDigestPath, std::bind_front(&Api::show_lease_digest, this), kExemptCost, hosts},
+      {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this), kDefaultCost, hosts},
+      {kGet, kNodesPath, bind_reader(list_nodes), kListingCost, admins_and_hosts},
+      {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this), kExemptCost, nodes},
+      {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this), kExemptCost, nodes},
       {kPost, kDrainPath, std::bind_front(&Api::change_node_state, this, kDraining)},
       {kPost, kActivatePath, std::bind_front(&Api::change_node_state, this, kActive)},
       {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
-      {kGet, kRecoveryPath,
-       [this](const ApiRequest&) { return execute_request({}, get_recovery_settings); }},
+      {kGet, kRecoveryPath, bind_reader(get_recovery_settings)},
       {kPost, kRecoveryPath, std::bind_front(&Api::update_recovery_settings, this)},
-      {kGet, kStatusPath,
-       [this](const ApiRequest&) { return execute_request({}, get_cluster_status); },
-       kListingCost / 4},
+      {kGet, kStatusPath, bind_reader(get_cluster_status), kListingCost / 4, admins_and_hosts},
   };
 }
 
 std::string Api::create_volume(const ApiRequest& request) {
-  Creation creation{decode_identified_request<control::CreateVolumeRequest>(request)};
+  Creation creation{decode_identified_request<control::CreateVolumeRequest>(request),
+                    request.tenant};
+  creation.check_access = [&](const Context& context) { scope_context(context, request); };
   creations_.submit_input({&creation});
   if (creation.refusal) throw Error(*creation.refusal);
   return control::encode_json(creation.volume);
@@ -102,15 +81,16 @@ bool Api::try_merge_creations(std::vector<Creation*>& batch, std::vector<Creatio
 
 std::string Api::update_volume(const ApiRequest& request) {
   const auto update = decode_identified_request<control::UpdateVolumeRequest>(request);
-  return execute_request([&](const Context& context) { return plan_update(context, update); },
-                         [&](const Context& context) {
-                           return describe_volume(context, context.state.get_volume(update.name));
-                         });
+  return execute_request(
+      request, [&](const Context& context) { return plan_update(context, update); },
+      [&](const Context& context) {
+        return describe_volume(context, context.get_volume(update.name));
+      });
 }
 
 std::string Api::show_volume(const ApiRequest& request) {
-  return execute_request({}, [&](const Context& context) {
-    return describe_volume(context, context.state.get_volume(get_parameter(request, "name")));
+  return execute_request(request, {}, [&](const Context& context) {
+    return describe_volume(context, context.get_volume(get_parameter(request, "name")));
   });
 }
 
@@ -119,7 +99,7 @@ std::string Api::list_volume_page(const ApiRequest& request) {
   if (!absl::SimpleAtoi(
           get_parameter(request, "limit", std::to_string(control::kPageVolumeCountMax)), &limit))
     throw Error(StatusCode::kInvalidArgument, "the parameter limit must be a positive integer");
-  return execute_request({}, [&](const Context& context) {
+  return execute_request(request, {}, [&](const Context& context) {
     return list_volumes(context, get_parameter(request, "start_after"), limit);
   });
 }
@@ -129,32 +109,35 @@ std::string Api::delete_volume(const ApiRequest& request) {
   if (!absl::SimpleHexAtoi(get_parameter(request, "volume_id"), &volume_id))
     throw Error(StatusCode::kInvalidArgument,
                 "the parameter volume_id must be 16 hexadecimal digits");
-  database_.execute_request(
-      [&](const Context& context) { return plan_delete(context, VolumeId{volume_id}); }, {});
-  return kEmptyObject;
+  return execute_plan(request, [&](const Context& context) {
+    if (const VolumeRecord* volume = context.find_volume(VolumeId{volume_id}))
+      request.audit_object = volume->name;
+    return plan_delete(context, VolumeId{volume_id});
+  });
 }
 
 std::string Api::attach_volume(const ApiRequest& request) {
   const auto attach = decode_identified_request<control::AttachRequest>(request);
-  return execute_request([&](const Context& context) { return plan_attach(context, attach); },
-                         [&](const Context& context) {
-                           return build_lease(context,
-                                              context.state.get_volume(attach.volume_name));
-                         },
-                         &Database::execute_write);
+  return execute_request(
+      request, [&](const Context& context) { return plan_attach(context, attach); },
+      [&](const Context& context) {
+        return build_lease(context, context.get_volume(attach.volume_name));
+      },
+      &Database::execute_write);
 }
 
 std::string Api::report_leases(const ApiRequest& request) {
   const auto reports = decode_json<std::vector<control::HolderReport>>(request.body);
-  return execute_request([&](const Context& context) { return plan_reports(context, reports); },
-                         [&](const Context& context) {
-                           activity_.record_reports(context, reports);
-                           std::vector<control::LeaseUpdate> updates;
-                           updates.reserve(reports.size());
-                           for (const control::HolderReport& report : reports)
-                             updates.push_back(build_lease_update(context, report));
-                           return updates;
-                         });
+  return execute_request(
+      request, [&](const Context& context) { return plan_reports(context, reports); },
+      [&](const Context& context) {
+        activity_.record_reports(context, reports);
+        std::vector<control::LeaseUpdate> updates;
+        updates.reserve(reports.size());
+        for (const control::HolderReport& report : reports)
+          updates.push_back(build_lease_update(context, report));
+        return updates;
+      });
 }
 
 // Every holder polls this. A stale digest only delays a report, and shards fence by themselves.
@@ -168,15 +151,13 @@ std::string Api::show_lease_digest(const ApiRequest& request) {
 
 std::string Api::detach_volume(const ApiRequest& request) {
   const auto report = decode_json<wire::LeaseReport>(request.body);
-  database_.execute_request([&](const Context& context) { return plan_detach(context, report); },
-                            {});
-  return kEmptyObject;
+  return execute_plan(request,
+                      [&](const Context& context) { return plan_detach(context, report); });
 }
 
 std::string Api::show_volume_activity(const ApiRequest& request) {
-  return execute_request({}, [&](const Context& context) {
-    return activity_.describe_volume(context,
-                                     context.state.get_volume(get_parameter(request, "name")));
+  return execute_request(request, {}, [&](const Context& context) {
+    return activity_.describe_volume(context, context.get_volume(get_parameter(request, "name")));
   });
 }
 
@@ -191,8 +172,8 @@ std::string Api::show_cluster_activity(const ApiRequest& request) {
                             control::kActivityCountMax));
   }
   control::ClusterActivity cluster;
-  database_.execute_request(
-      {}, [&](const Context& context) { cluster = activity_.describe_cluster(context); });
+  execute_plan(request, {},
+               [&](const Context& context) { cluster = activity_.describe_cluster(context); });
   control::keep_highest(cluster.volumes, order, limit);
   return control::encode_json(cluster);
 }
@@ -200,14 +181,20 @@ std::string Api::show_cluster_activity(const ApiRequest& request) {
 std::string Api::update_recovery_settings(const ApiRequest& request) {
   const auto update = decode_json<control::UpdateRecoveryRequest>(request.body);
   return execute_request(
-      [&](const Context& context) { return plan_recovery_update(context, update); },
+      request, [&](const Context& context) { return plan_recovery_update(context, update); },
       get_recovery_settings);
 }
 
 std::string Api::record_heartbeat(const ApiRequest& request) {
   const auto heartbeat = decode_json<control::Heartbeat>(request.body);
+  if (const auto& node_name = request.token.node_name;
+      node_name && node_name != heartbeat.node_name) {
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("token \"{}\" is limited to node \"{}\"; use this node's own token",
+                            request.token.name, *node_name));
+  }
   return execute_request(
-      [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
+      request, [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
       [&](const Context& context) { return build_heartbeat_reply(context, heartbeat); },
       &Database::execute_write);
 }
@@ -229,7 +216,7 @@ void Api::log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch) {
 std::string Api::change_node_state(control::NodeState state, const ApiRequest& request) {
   const std::string name = decode_json<control::NodeSelector>(request.body).name;
   return execute_request(
-      [&](const Context& context) { return plan_node_state(context, name, state); },
+      request, [&](const Context& context) { return plan_node_state(context, name, state); },
       [&](const Context& context) { return describe_node(context, context.state.get_node(name)); });
 }
 

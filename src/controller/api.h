@@ -3,19 +3,19 @@
 #include <mutex>
 #include <vector>
 
-#include "controller/database.h"
-#include "controller/http_server.h"
 #include "controller/logic/activity_table.h"
 #include "controller/logic/volumes.h"
+#include "controller/request_executor.h"
 #include "qos/usage_auditor.h"
 
 namespace keel::controller {
 
-// The requests under /v1. Each decodes its input, and runs a plan and a reply on the database.
-class Api {
+// The requests about volumes, leases and nodes. Each decodes its input, and runs a plan and a reply
+// on the database.
+class Api : RequestExecutor {
  public:
   // The arguments must outlive this object, which must outlive its routes.
-  Api(Database& database, const Policy& policy) : database_(database), policy_(policy) {}
+  Api(Database& database, const Policy& policy) : RequestExecutor(database), policy_(policy) {}
 
   std::vector<Route> get_routes();
 
@@ -39,12 +39,6 @@ class Api {
   static void log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch);
   std::string change_node_state(control::NodeState state, const ApiRequest& request);
 
-  // Returns the JSON form of build_reply(context), after `plan` has nothing left to commit.
-  std::string execute_request(
-      const Database::Planner& plan, const auto& build_reply,
-      decltype(&Database::execute_request) execute = &Database::execute_request);
-
-  Database& database_;
   const Policy& policy_;
   ActivityTable activity_;
   std::mutex auditor_mutex_;

@@ -12,10 +12,8 @@ constexpr Duration kIdleTimeout = 30s;
 
 }  // namespace
 
-ConnectionWorkers::ConnectionWorkers(std::size_t thread_count, RequestHandler serve_request)
-    : serve_request_(std::move(serve_request)),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      stop_event_(eventfd(0, EFD_CLOEXEC)) {
+ConnectionWorkers::ConnectionWorkers(std::size_t thread_count)
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), stop_event_(eventfd(0, EFD_CLOEXEC)) {
   epoll_event event{.events = EPOLLIN, .data = {.fd = stop_event_.get()}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, stop_event_.get(), &event) != 0) {
     reactor::throw_system_error("create", "the API's epoll instance");
@@ -25,10 +23,10 @@ ConnectionWorkers::ConnectionWorkers(std::size_t thread_count, RequestHandler se
 
 ConnectionWorkers::~ConnectionWorkers() { eventfd_write(stop_event_.get(), 1); }
 
-void ConnectionWorkers::add_connection(reactor::FileDescriptor socket) {
+void ConnectionWorkers::add_connection(reactor::FileDescriptor socket, InputHandler serve_input) {
   const int descriptor = socket.get();
   const std::scoped_lock lock(mutex_);
-  connections_[descriptor].socket = std::move(socket);
+  connections_[descriptor] = {std::move(socket), std::move(serve_input)};
   await_request(descriptor, EPOLL_CTL_ADD);
   end_idle_connections();
 }
@@ -45,9 +43,10 @@ void ConnectionWorkers::serve_requests() {
     const int socket = event.data.fd;
     if (socket == stop_event_.get()) return;
     std::unique_lock lock(mutex_);
-    connections_.at(socket).idle_start = kNever;
+    Connection& connection = connections_.at(socket);
+    connection.idle_start = kNever;
     lock.unlock();
-    const bool stays_open = serve_request_(socket);
+    const bool stays_open = connection.serve_input();
     lock.lock();
     if (stays_open) {
       await_request(socket, EPOLL_CTL_MOD);

@@ -15,20 +15,21 @@ namespace keel::controller {
 // during a request, so every node and host of a fleet can keep one open. Thread-safe.
 class ConnectionWorkers {
  public:
-  // Serves one request from a readable socket, and returns whether the connection stays open.
-  using RequestHandler = std::function<bool(int socket)>;
+  // Serves the input of a readable socket, and returns whether the connection stays open.
+  using InputHandler = std::function<bool()>;
 
   // Throws Error if the process has no descriptor left.
-  ConnectionWorkers(std::size_t thread_count, RequestHandler serve_request);
+  explicit ConnectionWorkers(std::size_t thread_count);
   // Waits for the requests in progress, and closes all connections.
   ~ConnectionWorkers();
 
-  void add_connection(reactor::FileDescriptor socket);
+  void add_connection(reactor::FileDescriptor socket, InputHandler serve_input);
   std::size_t get_connection_count() const;
 
  private:
   struct Connection {
     reactor::FileDescriptor socket;
+    InputHandler serve_input;
     TimePoint idle_start = kNever;  // kNever during a request.
   };
 
@@ -37,7 +38,6 @@ class ConnectionWorkers {
   void await_request(int socket, int operation);
   void end_idle_connections();
 
-  const RequestHandler serve_request_;
   const reactor::FileDescriptor epoll_;
   const reactor::FileDescriptor stop_event_;
   mutable std::mutex mutex_;

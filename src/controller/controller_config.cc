@@ -85,6 +85,16 @@ Policy read_policy(const config::Table& root) {
   return policy;
 }
 
+TlsFiles read_tls_files(const config::Table& root, const std::string& prefix,
+                        const TlsFiles& fallback) {
+  TlsFiles files{root.get_path(prefix + "ca_file", fallback.ca_file),
+                 root.get_path(prefix + "certificate_file", fallback.certificate_file),
+                 root.get_path(prefix + "key_file", fallback.key_file)};
+  if (files.certificate_file.empty() != files.key_file.empty())
+    root.reject_value(prefix + "key_file", "expected both a certificate and its key, or neither");
+  return files;
+}
+
 }  // namespace
 
 ControllerConfig load_controller_config(const std::filesystem::path& path) {
@@ -95,7 +105,12 @@ ControllerConfig load_controller_config(const std::filesystem::path& path) {
   if (config.etcd_urls.empty()) root.reject_value("etcd_urls", "expected at least one URL");
   for (std::string& url : config.etcd_urls)
     if (url.ends_with('/')) url.pop_back();
-  config.token = root.get_secret("token");
+  config.tls = read_tls_files(root, "", {});
+  config.etcd_tls = read_tls_files(root, "etcd_", config.tls);
+  config.url = root.get_string("url", "");
+  config.tokens_file = root.get_path("tokens_file");
+  config.cluster_keys_file = root.get_path("cluster_keys_file");
+  config.audit_log = root.get_path("audit_log", "");
   config.cluster_secret = wire::derive_cluster_secret(root.get_secret("cluster_secret"));
   config.name = root.get_string("name", "");
   config.etcd_prefix = root.get_string("etcd_prefix", config.etcd_prefix);

@@ -5,6 +5,7 @@
 
 #include <climits>
 
+#include "controller/access_api.h"
 #include "controller/api.h"
 #include "controller/database.h"
 #include "controller/description_routes.h"
@@ -16,8 +17,6 @@ namespace keel::controller {
 namespace {
 
 const ControllerConfig& validate_config(const ControllerConfig& config) {
-  if (config.token.empty())
-    throw Error(StatusCode::kInvalidArgument, "the controller's token is empty");
   if (!config.name.empty()) control::validate_name("the controller's name", config.name);
   return config;
 }
@@ -34,11 +33,25 @@ struct ControllerDaemon::Components {
   explicit Components(const ControllerConfig& controller_config)
       : config(validate_config(controller_config)) {}
 
+  std::vector<Route> collect_routes() {
+    std::vector<Route> routes = api.get_routes();
+    std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
+    return add_description_routes(std::move(routes));
+  }
+
   const ControllerConfig config;
   Database database{config};
   Api api{database, config.policy};
-  HttpServer server{config.listen, config.token, add_description_routes(api.get_routes())};
-  RepairRunner repair_runner{{.controller_urls = {server.get_url()}, .token = config.token}};
+  Authenticator authenticator{database, config.tokens_file};
+  AccessApi access_api{database, authenticator};
+  HttpServer server{
+      {config.listen, std::bind_front(&Authenticator::authenticate_token, &authenticator),
+       config.tls.certificate_file, config.tls.key_file, config.audit_log},
+      collect_routes()};
+  RepairRunner repair_runner{
+      {.controller_urls = {config.url.empty() ? server.get_url() : config.url},
+       .token = authenticator.get_repair_token(),
+       .ca_file = config.tls.ca_file}};
   LeaderLoop leader_loop{
       database, config.name.empty() ? get_default_name(server.get_url()) : config.name,
       config.compaction_interval, std::bind_front(&RepairRunner::set_leases, &repair_runner)};

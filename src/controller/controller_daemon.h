@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/endpoint.h"
+#include "controller/etcd_client.h"
 #include "controller/logic/policy.h"
 #include "wire/capability.h"
 
@@ -13,9 +14,16 @@ namespace keel::controller {
 
 // The TOML file, with the defaults of the optional keys:
 //
-//   listen = "127.0.0.1:7400"                # required
-//   etcd_urls = ["http://127.0.0.1:2379"]    # required
-//   token_file = "token"                     # required; paths are relative to this file
+//   listen = "10.0.0.1:7400"                 # required
+//   etcd_urls = ["https://10.0.0.1:2379"]    # required
+//   certificate_file = "tls.pem"             # required unless `listen` is a loopback address
+//   key_file = "tls.key"                     # paths are relative to this file
+//   ca_file = "ca.pem"                       # the default is the system's authorities
+//   etcd_certificate_file, etcd_key_file, etcd_ca_file  # the defaults are the three above
+//   url = "https://<listen>"                 # its own, with a host that its certificate names
+//   tokens_file = "tokens.toml"              # required; see Authenticator
+//   cluster_keys_file = "cluster.keys"       # required; see security::ClusterKeys
+//   audit_log = "audit.log"                  # the default is the daemon's log
 //   cluster_secret_file = "cluster_secret"   # required; the same as the nodes'
 //   name = "<host name>:<port>"              # unique among the controllers
 //   etcd_prefix = "/keel/"
@@ -42,7 +50,12 @@ namespace keel::controller {
 struct ControllerConfig {
   Endpoint listen;  // Port 0 picks a free port.
   std::vector<std::string> etcd_urls;
-  std::string token;
+  TlsFiles tls;
+  TlsFiles etcd_tls;
+  std::string url;
+  std::filesystem::path tokens_file;
+  std::filesystem::path cluster_keys_file;
+  std::filesystem::path audit_log;
   wire::ClusterSecret cluster_secret{};
   std::string name;
   std::string etcd_prefix = "/keel/";
@@ -61,7 +74,7 @@ class ControllerDaemon {
   explicit ControllerDaemon(const ControllerConfig& config);
   ~ControllerDaemon();
 
-  // Returns the base URL of the API, such as "http://127.0.0.1:7400".
+  // Returns the base URL of the API, such as "https://10.0.0.1:7400".
   std::string get_url() const;
 
  private:

@@ -58,7 +58,9 @@ Database::Database(const ControllerConfig& config)
     : config_(config),
       head_key_(config.etcd_prefix + "head"),
       end_key_(get_end_key(config.etcd_prefix)),
-      etcd_(config.etcd_urls),
+      cluster_keys_({config.cluster_keys_file},
+                    std::bind_front(security::ClusterKeys::load_file, config.cluster_keys_file)),
+      etcd_(config.etcd_urls, config.etcd_tls),
       head_reads_([this](std::monostate) { return etcd_.read_range(head_key_); },
                   [](std::monostate, std::monostate) { return true; }),
       commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
@@ -122,6 +124,13 @@ void Database::read_recent_state(const Reader& read) {
   read(get_context());
 }
 
+void Database::read_cached_state(const std::function<void(const ClusterState&)>& read) {
+  std::shared_lock lock(mutex_);
+  if (state_.get_revision() != Revision{}) return read(state_);
+  lock.unlock();
+  execute_request({}, [&](const Context& context) { read(context.state); });
+}
+
 bool Database::execute_step(const Planner& plan) {
   Transaction transaction;
   execute_request({}, [&](const Context& context) { transaction = plan(context); });
@@ -178,8 +187,10 @@ std::optional<Revision> Database::commit_with_head(std::vector<EtcdWrite> writes
   return etcd_.commit_writes(writes);
 }
 
-Context Database::get_context() const {
-  return {state_, config_.policy, config_.cluster_secret, BootClock::now(), generate_secure_random};
+Context Database::get_context() {
+  return {
+      state_,           config_.policy,        config_.cluster_secret, cluster_keys_.get_value(),
+      BootClock::now(), generate_secure_random};
 }
 
 void Database::follow_etcd(const std::stop_token& stop) {

@@ -9,6 +9,7 @@
 #include "controller/controller_daemon.h"
 #include "controller/etcd_client.h"
 #include "controller/logic/context.h"
+#include "controller/reloading_file.h"
 
 namespace keel::controller {
 
@@ -32,6 +33,8 @@ class Database {
   void execute_request(const Planner& plan, const Reader& read);
   // Reads a cache that may lag etcd by a second, and usually without any call to etcd.
   void read_recent_state(const Reader& read);
+  // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
+  void read_cached_state(const std::function<void(const ClusterState&)>& read);
 
   // The same for a request that nearly always writes, and whose `plan` has no side effects. A
   // commit orders it after all earlier ones, which saves the round trip that brings the cache up to
@@ -55,7 +58,7 @@ class Database {
   void wait_for_revision(Revision revision, TimePoint deadline);
   std::optional<Revision> commit_transaction(const Transaction& transaction);
   std::optional<Revision> commit_with_head(std::vector<EtcdWrite> writes);
-  Context get_context() const;
+  Context get_context();
 
   void follow_etcd(const std::stop_token& stop);
   void load_snapshot();
@@ -64,6 +67,7 @@ class Database {
   const ControllerConfig& config_;
   const std::string head_key_;
   const std::string end_key_;  // The first key above the prefix.
+  ReloadingFile<security::ClusterKeys> cluster_keys_;
   EtcdClient etcd_;
   // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs.
   Batcher<std::monostate, EtcdRange> head_reads_;

@@ -25,8 +25,9 @@ std::string format_route_list(const std::vector<Route>& routes) {
 
 std::vector<Route> add_description_routes(std::vector<Route> routes) {
   routes.push_back({Route::Method::kGet, control::kOpenApiPath,
-                    make_constant_handler(control::format_openapi_document())});
-  routes.push_back({Route::Method::kGet, control::kRoutesPath});
+                    make_constant_handler(control::format_openapi_document()), kDefaultCost,
+                    get_all_roles()});
+  routes.push_back({Route::Method::kGet, control::kRoutesPath, {}, kDefaultCost, get_all_roles()});
   routes.back().handle_request = make_constant_handler(format_route_list(routes));
   return routes;
 }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "controller/http_server.h"
+#include "controller/route.h"
 
 namespace keel::controller {
 

@@ -85,11 +85,19 @@ bool deliver_message(std::string_view line,
   return true;
 }
 
+control::HttpClientOptions make_http_options(const std::vector<std::string>& urls,
+                                             const TlsFiles& tls) {
+  return {.urls = urls,
+          .ca_file = tls.ca_file,
+          .timeout = kTimeout,
+          .certificate_file = tls.certificate_file,
+          .key_file = tls.key_file};
+}
+
 }  // namespace
 
-EtcdClient::EtcdClient(const std::vector<std::string>& urls)
-    : requests_({.urls = urls, .timeout = kTimeout}),
-      watches_({.urls = urls, .timeout = kTimeout}) {}
+EtcdClient::EtcdClient(const std::vector<std::string>& urls, const TlsFiles& tls)
+    : requests_(make_http_options(urls, tls)), watches_(make_http_options(urls, tls)) {}
 
 EtcdRange EtcdClient::read_range(const std::string& key, const std::string& end_key,
                                  std::uint32_t limit, Revision revision) {

@@ -12,6 +12,13 @@
 
 namespace keel::controller {
 
+// PEM files. All are empty for plaintext, which only loopback addresses may use.
+struct TlsFiles {
+  std::filesystem::path ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+};
+
 struct EtcdEntry {
   std::string key;
   std::optional<std::string> value;  // Absent for a deletion.
@@ -36,7 +43,7 @@ struct EtcdWrite {
 // Calls block, and throw Error with kUnavailable.
 class EtcdClient {
  public:
-  explicit EtcdClient(const std::vector<std::string>& urls);
+  explicit EtcdClient(const std::vector<std::string>& urls, const TlsFiles& tls = {});
 
   // Reads linearizably up to `limit` keys from `key` to before `end_key`, or `key` alone if
   // `end_key` is empty. A `revision` of zero means the current one.

@@ -10,6 +10,7 @@ namespace keel::control {
 
 KEEL_JSON_ENUMERATORS(controller::HolderKind, "none", "client", "repair");
 
+KEEL_JSON_FIELDS(security::WrappedKey, cluster_key_id, ciphertext);
 KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
@@ -17,13 +18,16 @@ KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_versio
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
                  unconfirmed_update_revision);
-KEEL_JSON_FIELDS(controller::VolumeRecord, name, volume_id, size_bytes, tier, qos, volume_key,
-                 create_request_id, overrides, update_request_ids, interim_allocation, lease,
-                 stripes);
+KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
+                 volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
+                 lease, stripes);
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores);
 KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids);
+KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);
+KEEL_JSON_FIELDS(controller::TokenRecord, info, is_revoked);
+KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
 KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery);
 
@@ -64,7 +68,7 @@ bool is_valid_stripe(const StripeRecord& stripe) {
 Record decode_value(std::string_view key, const std::string& value) {
   if (key.starts_with(kVolumeKeyPrefix)) {
     auto volume = decode_envelope<VolumeRecord>(value);
-    require(key.substr(kVolumeKeyPrefix.size()) == volume.name, "its name differs from its key");
+    require(key == get_record_key(volume), "its name differs from its key");
     require(!volume.stripes.empty() && volume.stripes.size() <= kStripeCountMax &&
                 absl::c_all_of(volume.stripes, is_valid_stripe),
             "its stripes are invalid");
@@ -76,6 +80,9 @@ Record decode_value(std::string_view key, const std::string& value) {
     return node;
   }
   if (key.starts_with(kDeletionsKeyPrefix)) return decode_envelope<DeletionsRecord>(value);
+  if (key.starts_with(kTenantKeyPrefix)) return decode_envelope<TenantRecord>(value);
+  if (key.starts_with(kTokenKeyPrefix)) return decode_envelope<TokenRecord>(value);
+  if (key == kClusterKeyKey) return decode_envelope<ClusterKeyRecord>(value);
   if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
   if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);
   return std::monostate{};  // A key that this version has no use for.

@@ -14,6 +14,7 @@
 #include "dev/ports.h"
 #include "dev/process.h"
 #include "keel/status.h"
+#include "security/secrets.h"
 
 namespace keel::dev {
 namespace {
@@ -81,7 +82,7 @@ Cluster Cluster::start_cluster(const fs::path& directory, const Options& options
     const Layout draft{absolute_directory, settings};
     check_entries_are_absent(draft.list_entries());
     settings.base_port = ports.emplace(draft.count_ports()).get_base_port();
-    settings.cluster_id = generate_random_hex(kClusterIdBytes);
+    settings.cluster_id = security::generate_random_hex(kClusterIdBytes);
   }
 
   const Layout layout{absolute_directory, settings};
@@ -176,6 +177,7 @@ void Cluster::add_node(const std::vector<unsigned>& polling_cpus) const {
   const Service node = layout.list_services(Role::kNode).back();
   check_entries_are_absent({node.directory});
   write_config_file(layout, node);
+  issue_tokens(layout);
   save_settings(settings, directory_ / kSettingsFileName);
   start_service(layout, node, /*is_first_start=*/true);
 }

@@ -1,22 +1,20 @@
 #include "dev/config_files.h"
 
-#include <absl/strings/escaping.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <openssl/rand.h>
 #include <toml++/toml.h>
 
 #include <limits>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "base/assert.h"
 #include "config/files.h"
 #include "config/units.h"
+#include "setup/credentials.h"
 
 namespace keel::dev {
 namespace {
 
-constexpr std::size_t kSecretBytes = 32;
 // Four nodes then admit four premium volumes, however slow their disk is.
 constexpr std::int64_t kCapacityIopsMin = 40'000;
 constexpr Duration kNodeTimeout = 5s;
@@ -40,13 +38,17 @@ std::string format_shared_path(std::string_view file_name) {
   return fmt::format("../{}", file_name);
 }
 
+std::string format_credential_path(std::string_view file_name) {
+  return format_shared_path(fmt::format("{}/{}", kCredentialsDirectoryName, file_name));
+}
+
 // With a file, unlike with flags, etcd ignores the user's ETCD_* environment variables.
 std::string format_etcd_config(const Layout& layout, const Service& etcd) {
   std::vector<std::string> members;
   for (const Service& member : layout.list_services(Role::kEtcd)) {
     members.push_back(fmt::format("{}={}", member.name, format_loopback_url(member.ports[1])));
   }
-  const nlohmann::json config{
+  nlohmann::json config{
       {"name", etcd.name},
       {"data-dir", "data"},
       {"listen-client-urls", format_loopback_url(etcd.ports[0])},
@@ -61,22 +63,24 @@ std::string format_etcd_config(const Layout& layout, const Service& etcd) {
       {"enable-grpc-gateway", true},
       {"logger", "zap"},
       {"log-level", "warn"}};
+  config.update(setup::make_etcd_credential_keys(format_credential_path("")));
   return config.dump(2) + '\n';
 }
 
 std::string format_controller_config(const Layout& layout, const Service& controller) {
-  return format_toml(
-      toml::table{{"name", controller.name},
-                  {"listen", format_listen_address(controller.ports[0])},
-                  {"etcd_urls", make_array(layout.list_urls(Role::kEtcd))},
-                  {"token_file", format_shared_path(kTokenFileName)},
-                  {"cluster_secret_file", format_shared_path(kSecretFileName)},
-                  {"space_overcommit", std::numeric_limits<double>::infinity()},
-                  {"recovery_limit_min", "256MiB/s"},
-                  {"qos_algorithm", layout.settings.qos_algorithm},
-                  {"node_timeout",
-                   config::format_duration(std::min(kNodeTimeout, layout.settings.repair_delay))},
-                  {"replacement_timeout", config::format_duration(layout.settings.repair_delay)}});
+  toml::table table{{"name", controller.name},
+                    {"listen", format_listen_address(controller.ports[0])},
+                    {"etcd_urls", make_array(layout.list_urls(Role::kEtcd))},
+                    {"audit_log", "audit.log"},
+                    {"space_overcommit", std::numeric_limits<double>::infinity()},
+                    {"recovery_limit_min", "256MiB/s"},
+                    {"qos_algorithm", layout.settings.qos_algorithm},
+                    {"node_timeout",
+                     config::format_duration(std::min(kNodeTimeout, layout.settings.repair_delay))},
+                    {"replacement_timeout", config::format_duration(layout.settings.repair_delay)}};
+  for (const auto& [key, path] : setup::make_controller_credential_keys(format_credential_path("")))
+    table.insert(key, path);
+  return format_toml(table);
 }
 
 std::string format_node_config(const Layout& layout, const Service& node) {
@@ -90,22 +94,25 @@ std::string format_node_config(const Layout& layout, const Service& node) {
     if (!node.polling_cpus.empty()) shard.insert("cpu", node.polling_cpus[index]);
     shards.push_back(std::move(shard));
   }
-  return format_toml(toml::table{{"name", node.name},
-                                 {"controllers", make_array(layout.list_urls(Role::kController))},
-                                 {"token_file", format_shared_path(kTokenFileName)},
-                                 {"cluster_secret_file", format_shared_path(kSecretFileName)},
-                                 {"media", layout.settings.media},
-                                 {"device_profile", layout.settings.device_profile},
-                                 {"capacity_iops_min", kCapacityIopsMin},
-                                 {"disk_shard_count", layout.count_shards()},
-                                 {"calibration_file", format_shared_path(kCalibrationFileName)},
-                                 {"shard", std::move(shards)}});
+  return format_toml(
+      toml::table{{"name", node.name},
+                  {"controllers", make_array(layout.list_urls(Role::kController))},
+                  {"ca_file", format_credential_path(setup::kAuthorityFileName)},
+                  {"token_file", setup::kNodeTokenFileName},
+                  {"cluster_secret_file", format_credential_path(setup::kClusterSecretFileName)},
+                  {"media", layout.settings.media},
+                  {"device_profile", layout.settings.device_profile},
+                  {"capacity_iops_min", kCapacityIopsMin},
+                  {"disk_shard_count", layout.count_shards()},
+                  {"calibration_file", format_shared_path(kCalibrationFileName)},
+                  {"shard", std::move(shards)}});
 }
 
 std::string format_agent_config(const Layout& layout, const Service& agent) {
   toml::table table{{"name", agent.name},
                     {"controllers", make_array(layout.list_urls(Role::kController))},
-                    {"token_file", format_shared_path(kTokenFileName)},
+                    {"ca_file", format_credential_path(setup::kAuthorityFileName)},
+                    {"token_file", setup::kHostTokenFileName},
                     {"state_directory", "state"},
                     {"socket_directory", layout.get_socket_directory().string()}};
   if (agent.polling_cpus.empty()) {
@@ -125,21 +132,25 @@ std::string format_service_config(const Layout& layout, const Service& service) 
 
 // It holds the token itself, so that a copy of the file works from anywhere.
 std::string format_client_config(const Layout& layout) {
+  const std::filesystem::path credentials = layout.get_credentials_directory();
+  std::filesystem::path ca_file = credentials / setup::kAuthorityFileName;
+  // TOML cannot hold arbitrary bytes.
+  if (!std::ranges::all_of(ca_file.native(), absl::ascii_isprint))
+    ca_file = ca_file.lexically_relative(layout.directory);
   return format_toml(
       toml::table{{"controllers", make_array(layout.list_urls(Role::kController))},
-                  {"token", config::read_secret_file(layout.directory / kTokenFileName)},
+                  {"ca_file", ca_file.string()},
+                  {"token", config::read_secret_file(credentials / setup::kAdminTokenFileName)},
                   {"agent_socket", layout.get_agent_socket().string()}});
 }
 
 }  // namespace
 
 void write_config_files(const Layout& layout) {
-  for (const std::string_view file_name : {kTokenFileName, kSecretFileName}) {
-    if (std::filesystem::exists(layout.directory / file_name)) continue;
-    config::write_private_file(layout.directory / file_name,
-                               generate_random_hex(kSecretBytes) + '\n');
-  }
+  const std::filesystem::path credentials = layout.get_credentials_directory();
+  setup::Credentials{credentials}.issue_certificate("127.0.0.1", credentials);
   for (const Service& service : layout.services) write_config_file(layout, service);
+  issue_tokens(layout);
   config::write_private_file(layout.directory / kClientConfigFileName,
                              format_client_config(layout));
 }
@@ -149,10 +160,16 @@ void write_config_file(const Layout& layout, const Service& service) {
   config::write_private_file(service.get_config_file(), format_service_config(layout, service));
 }
 
-std::string generate_random_hex(std::size_t byte_count) {
-  std::string bytes(byte_count, '\0');
-  KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), byte_count) == 1);
-  return absl::BytesToHexString(bytes);
+void issue_tokens(const Layout& layout) {
+  setup::Credentials credentials{layout.get_credentials_directory()};
+  // Benchmarks use this token to attach volumes without the agent, and to simulate nodes.
+  credentials.issue_admin_token(
+      {control::Role::kAdmin, control::Role::kHost, control::Role::kNode});
+  for (const Service& service : layout.services) {
+    if (service.role == Role::kNode) credentials.issue_node_token(service.name, service.directory);
+    if (service.role == Role::kAgent) credentials.issue_host_token(service.name, service.directory);
+  }
+  credentials.write_tokens_file();
 }
 
 }  // namespace keel::dev

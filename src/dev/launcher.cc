@@ -15,6 +15,7 @@
 #include "dev/directories.h"
 #include "dev/ports.h"
 #include "dev/process.h"
+#include "setup/credentials.h"
 
 namespace keel::dev {
 namespace {
@@ -58,9 +59,11 @@ class Launcher {
   explicit Launcher(const Layout& layout)
       : layout_(layout),
         control_({.controller_urls = layout.list_urls(Role::kController),
-                  .token = config::read_secret_file(layout.directory / kTokenFileName),
+                  .token = config::read_secret_file(layout.get_credentials_directory() /
+                                                    setup::kAdminTokenFileName),
                   .attempt_timeout = 1s,
-                  .retry_timeout = 0s}) {}
+                  .retry_timeout = 0s,
+                  .ca_file = layout.get_credentials_directory() / setup::kAuthorityFileName}) {}
 
   // Starts those of `services` that are stopped.
   void spawn_services(const std::vector<Service>& services) {

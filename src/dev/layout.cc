@@ -93,8 +93,8 @@ unsigned Layout::count_ports() const {
 std::vector<std::filesystem::path> Layout::list_entries() const {
   std::vector<std::filesystem::path> entries(services.size());
   std::ranges::transform(services, entries.begin(), &Service::directory);
-  for (const auto name : {kClientConfigFileName, kTokenFileName, kSecretFileName,
-                          kCalibrationFileName, kSettingsFileName}) {
+  for (const auto name : {kClientConfigFileName, kCredentialsDirectoryName, kCalibrationFileName,
+                          kSettingsFileName}) {
     entries.push_back(directory / name);
   }
   return entries;
@@ -115,7 +115,7 @@ std::filesystem::path Layout::get_socket_directory() const {
 }
 
 std::string format_loopback_url(std::uint16_t port) {
-  return fmt::format("http://127.0.0.1:{}", port);
+  return fmt::format("https://127.0.0.1:{}", port);
 }
 
 }  // namespace keel::dev

@@ -12,8 +12,7 @@ namespace keel::dev {
 inline constexpr std::string_view kSettingsFileName = "dev-cluster.toml";
 inline constexpr std::string_view kClientConfigFileName = "client.toml";
 inline constexpr std::string_view kCalibrationFileName = "disk.calibration";
-inline constexpr std::string_view kTokenFileName = "admin.token";
-inline constexpr std::string_view kSecretFileName = "cluster.secret";
+inline constexpr std::string_view kCredentialsDirectoryName = "credentials";
 
 // In the order of starting.
 enum class Role { kEtcd, kController, kNode, kAgent };
@@ -53,6 +52,9 @@ struct Layout {
   // Returns the cluster's entries in `directory`, which may hold other files too.
   std::vector<std::filesystem::path> list_entries() const;
 
+  std::filesystem::path get_credentials_directory() const {
+    return directory / kCredentialsDirectoryName;
+  }
   std::filesystem::path get_ram_directory() const;
   // The agent's directory, unless that path is too long for Unix sockets.
   std::filesystem::path get_socket_directory() const;

@@ -90,10 +90,7 @@ class LeaseAcquisition {
 
 struct Client::State {
   explicit State(const config::ClientConfig& config)
-      : ping_timeout(config.ping_timeout),
-        control_client({.controller_urls = config.controller_urls,
-                        .token = config.token,
-                        .ca_file = config.ca_file}) {}
+      : ping_timeout(config.ping_timeout), control_client(control::make_client_options(config)) {}
   ~State() { control_client.cancel_calls(); }
 
   Duration ping_timeout;

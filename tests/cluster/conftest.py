@@ -73,7 +73,7 @@ def run_on_second_host(cluster, exit_stack, start_process):
     directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
     client_config = tomllib.loads(cluster.config_path.read_text())
     access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
-                     for key in ("controllers", "token"))
+                     for key in ("controllers", "ca_file", "token"))
     (directory / "agent.toml").write_text(access + 'name = "second-host"\nstate_directory = "."\n')
     (directory / "client.toml").write_text(access + 'agent_socket = "agent.sock"\n')
     agent = start_process(KEEL_BINARY, "agent", "run", "--config", directory / "agent.toml")

@@ -5,6 +5,7 @@ required parameters.
 """
 
 import json
+import ssl
 import tomllib
 import urllib.error
 import urllib.parse
@@ -41,7 +42,9 @@ class ValidatingClient:
             data=None if body is None else json.dumps(body).encode(),
             headers={"Authorization": f"Bearer {self.config['token']}",
                      "Content-Type": "application/json"})
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        context = ssl.create_default_context(cafile=self.config["ca_file"])
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
         try:
             response = opener.open(request, timeout=TIMEOUT_SECONDS)
         except urllib.error.HTTPError as error:
@@ -116,6 +119,15 @@ def call_node_operations(call):
 
 def call_cluster_operations(call):
     call("update_recovery_settings", {"limit_percent": 30})
+
+
+def call_access_operations(call):
+    call("create_tenant", {"name": "acme", "quota": {}})
+    call("update_tenant", {"name": "acme", "quota": {"volume_count": 1}})
+    call("create_token", {"name": "a", "sha256": "1" * 64, "roles": ["tenant"], "tenant": "acme"})
+    call("revoke_token", {"sha256": "1" * 64})
+    call("delete_tenant", name="acme")
+    call("rotate_cluster_key")
 
 
 def test_document_is_valid_openapi(client):

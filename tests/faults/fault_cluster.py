@@ -100,7 +100,7 @@ class FaultCluster(DevCluster):
         directory.mkdir()
         client_config = tomllib.loads(self.config_path.read_text())
         access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
-                         for key in ("controllers", "token"))
+                         for key in ("controllers", "ca_file", "token"))
         (directory / "agent.toml").write_text(f'{access}name = "agent-1"\nstate_directory = "."\n')
         (self.directory / "client-1.toml").write_text(
             f'{access}agent_socket = "agent-1/agent.sock"\n')

@@ -88,7 +88,7 @@ Write ClusterState::make_write(std::string_view key, Record record) const {
 }
 
 Write ClusterState::make_write(VolumeRecord volume) const {
-  const std::string key = std::string{kVolumeKeyPrefix} + volume.name;
+  const std::string key = get_record_key(volume);
   return make_write(key, std::move(volume));
 }
 
@@ -98,21 +98,24 @@ Write ClusterState::make_write(NodeRecord node) const {
 }
 
 Transaction ClusterState::make_deletion(const VolumeRecord& volume) const {
-  const std::string key = get_deletions_key(volume.create_request_id);
+  const std::string qualified_id = qualify_name(volume.tenant, volume.create_request_id);
+  const std::string key = get_deletions_key(qualified_id);
   DeletionsRecord deletions = deletions_.contains(key) ? deletions_.at(key) : DeletionsRecord{};
-  append_request_id(deletions.create_request_ids, volume.create_request_id);
-  return {make_write(std::string{kVolumeKeyPrefix} + volume.name, std::monostate{}),
+  append_request_id(deletions.create_request_ids, qualified_id);
+  return {make_write(get_record_key(volume), std::monostate{}),
           make_write(key, std::move(deletions))};
 }
 
-bool ClusterState::is_deleted_creation(const std::string& request_id) const {
-  const auto entry = deletions_.find(get_deletions_key(request_id));
+bool ClusterState::is_deleted_creation(std::string_view tenant, std::string_view request_id) const {
+  const std::string qualified_id = qualify_name(tenant, request_id);
+  const auto entry = deletions_.find(get_deletions_key(qualified_id));
   return entry != deletions_.end() &&
-         std::ranges::count(entry->second.create_request_ids, request_id) > 0;
+         std::ranges::count(entry->second.create_request_ids, qualified_id) > 0;
 }
 
-const VolumeRecord* ClusterState::find_volume(std::string_view name) const {
-  const auto entry = volumes_.find(name);
+const VolumeRecord* ClusterState::find_volume(std::string_view name,
+                                              std::string_view tenant) const {
+  const auto entry = volumes_.find(qualify_name(tenant, name));
   return entry == volumes_.end() ? nullptr : entry->second.get();
 }
 
@@ -121,11 +124,23 @@ const VolumeRecord* ClusterState::find_volume(VolumeId volume_id) const {
   return entry == volumes_by_id_.end() ? nullptr : entry->second.get();
 }
 
-const VolumeRecord& ClusterState::get_volume(std::string_view name) const {
+const VolumeRecord& ClusterState::get_volume(std::string_view name, std::string_view tenant) const {
   control::validate_name("volume name", name);
-  if (const VolumeRecord* volume = find_volume(name)) return *volume;
+  if (const VolumeRecord* volume = find_volume(name, tenant)) return *volume;
   throw Error(StatusCode::kNotFound,
               fmt::format("volume \"{}\" does not exist; see `keel volume list`", name));
+}
+
+const TenantRecord& ClusterState::get_tenant(const std::string& name) const {
+  if (const auto entry = tenants_.find(name); entry != tenants_.end()) return entry->second;
+  control::validate_name("tenant name", name);
+  throw Error(StatusCode::kNotFound,
+              fmt::format("tenant \"{}\" does not exist; see `keel tenant list`", name));
+}
+
+control::TenantUsage ClusterState::get_tenant_usage(const std::string& name) const {
+  const auto entry = tenant_usages_.find(name);
+  return entry == tenant_usages_.end() ? control::TenantUsage{} : entry->second;
 }
 
 const NodeEntry* ClusterState::find_node(std::string_view name) const {
@@ -181,6 +196,15 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     apply_node(*node, revision, now);
   } else if (const auto* deletions = std::get_if<DeletionsRecord>(&record)) {
     deletions_[key] = *deletions;
+  } else if (const auto* tenant = std::get_if<TenantRecord>(&record)) {
+    tenants_[key.substr(kTenantKeyPrefix.size())] = *tenant;
+  } else if (key.starts_with(kTenantKeyPrefix)) {
+    tenants_.erase(key.substr(kTenantKeyPrefix.size()));
+    tenant_usages_.erase(key.substr(kTenantKeyPrefix.size()));
+  } else if (const auto* token = std::get_if<TokenRecord>(&record)) {
+    tokens_[token->info.sha256] = *token;
+  } else if (const auto* cluster_key = std::get_if<ClusterKeyRecord>(&record)) {
+    cluster_key_ = *cluster_key;
   } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
     leader_ = *leader;
   } else if (const auto* admission = std::get_if<AdmissionRecord>(&record)) {
@@ -251,6 +275,10 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
                  is_added);
   adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
   adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
+  control::TenantUsage& usage = tenant_usages_[volume.tenant];
+  adjust_counter(usage.volume_count, 1, is_added);
+  adjust_counter(usage.size_bytes, volume.size_bytes, is_added);
+  adjust_counter(usage.reservation_iops, volume.qos.reservation_iops, is_added);
   if (!is_added) {
     unsettled_volume_ids_.erase(volume.volume_id);
     repair_volume_ids_.erase(volume.volume_id);

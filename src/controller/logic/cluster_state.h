@@ -71,6 +71,7 @@ struct VolumeTotals {
 // With can_commit and apply_writes, a test can use one as the database, and copies as stale caches.
 class ClusterState {
  public:
+  // By qualify_name.
   using VolumeMap = std::map<std::string, std::shared_ptr<const VolumeRecord>, std::less<>>;
 
   // Applies the writes of one transaction, which this controller learned of at `now`.
@@ -95,13 +96,15 @@ class ClusterState {
   Write make_admission_write() const { return make_write(kAdmissionKey, admission_); }
   Transaction make_deletion(const VolumeRecord& volume) const;
   // Returns whether the volume that this request created has been deleted recently.
-  bool is_deleted_creation(const std::string& request_id) const;
+  bool is_deleted_creation(std::string_view tenant, std::string_view request_id) const;
 
   const VolumeMap& get_volumes() const { return volumes_; }
-  const VolumeRecord* find_volume(std::string_view name) const;
+  const VolumeRecord* find_volume(std::string_view name,
+                                  std::string_view tenant = control::kDefaultTenant) const;
   const VolumeRecord* find_volume(VolumeId volume_id) const;
   // Throws Error with kNotFound.
-  const VolumeRecord& get_volume(std::string_view name) const;
+  const VolumeRecord& get_volume(std::string_view name,
+                                 std::string_view tenant = control::kDefaultTenant) const;
   // Volumes that are held for repair, or have a stripe that is not clean or is being changed.
   const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
   const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
@@ -109,6 +112,13 @@ class ClusterState {
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
   const std::set<VolumeId>& get_held_volume_ids(const std::string& holder) const;
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
+
+  const std::map<std::string, TenantRecord>& get_tenants() const { return tenants_; }
+  // Throws Error with kNotFound.
+  const TenantRecord& get_tenant(const std::string& name) const;
+  control::TenantUsage get_tenant_usage(const std::string& name) const;
+  const std::map<security::Sha256, TokenRecord>& get_tokens() const { return tokens_; }
+  const std::optional<ClusterKeyRecord>& get_cluster_key() const { return cluster_key_; }
 
   const std::map<std::string, NodeEntry, std::less<>>& get_nodes() const { return nodes_; }
   const NodeEntry* find_node(std::string_view name) const;
@@ -156,6 +166,10 @@ class ClusterState {
   std::set<VolumeId> unconfirmed_volume_ids_;
   absl::flat_hash_map<std::string, std::set<VolumeId>> held_volume_ids_;  // By holder.
   VolumeTotals volume_totals_;
+  std::map<std::string, TenantRecord> tenants_{{control::kDefaultTenant, {}}};
+  absl::flat_hash_map<std::string, control::TenantUsage> tenant_usages_;
+  std::map<security::Sha256, TokenRecord> tokens_;
+  std::optional<ClusterKeyRecord> cluster_key_;
   std::map<std::string, NodeEntry, std::less<>> nodes_;
   absl::node_hash_map<StoreId, StoreEntry> stores_;
   std::vector<StoreId> store_ids_;

@@ -22,9 +22,28 @@ struct Context {
   const ClusterState& state;
   const Policy& policy;
   const wire::ClusterSecret& cluster_secret;
+  std::shared_ptr<const security::ClusterKeys> cluster_keys;
   TimePoint now;
   // Returns 64 random bits. Identifiers and volume keys come from it.
   std::function<std::uint64_t()> generate_random;
+  std::string_view tenant = control::kDefaultTenant;  // The one whose volumes a request names.
+
+  Context with_tenant(std::string_view name) const {
+    Context context = *this;
+    context.tenant = name;
+    return context;
+  }
+  // Requests must look up volumes with these, which treat those of other tenants as absent.
+  const VolumeRecord& get_volume(std::string_view name) const {
+    return state.get_volume(name, tenant);
+  }
+  const VolumeRecord* find_volume(std::string_view name) const {
+    return state.find_volume(name, tenant);
+  }
+  const VolumeRecord* find_volume(VolumeId volume_id) const {
+    const VolumeRecord* volume = state.find_volume(volume_id);
+    return volume != nullptr && volume->tenant == tenant ? volume : nullptr;
+  }
 
   template <typename Id>
   Id generate_id() const {

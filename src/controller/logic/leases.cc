@@ -124,7 +124,7 @@ bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
 Transaction plan_attach(const Context& context, const control::AttachRequest& request) {
   control::validate_name("holder", request.holder);
   control::validate_name("request_id", request.request_id.value_or(""));
-  VolumeRecord volume = context.state.get_volume(request.volume_name);
+  VolumeRecord volume = context.get_volume(request.volume_name);
   LeaseRecord& lease = volume.lease;
   std::vector<std::string>& request_ids = lease.attach_request_ids;
   if (absl::c_linear_search(request_ids, *request.request_id)) {
@@ -136,6 +136,8 @@ Transaction plan_attach(const Context& context, const control::AttachRequest& re
                             volume.name));
   }
   check_attach_conditions(volume, request);
+  // A controller that cannot build the lease must not fence the current holder.
+  context.cluster_keys->unwrap_key(volume.volume_key);
 
   start_lease(volume, HolderKind::kClient, request.holder);
   lease.attach_epoch = lease.epoch;
@@ -147,7 +149,7 @@ wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
   wire::Lease lease{.volume_id = volume.volume_id,
                     .lease_epoch = volume.lease.epoch,
                     .size_bytes = volume.get_granted_allocation().size_bytes,
-                    .volume_key = volume.volume_key,
+                    .volume_key = context.cluster_keys->unwrap_key(volume.volume_key),
                     .is_takeover = volume.lease.is_takeover,
                     .holder = volume.lease.holder};
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)

@@ -7,9 +7,11 @@
 #include <variant>
 #include <vector>
 
+#include "control/access.h"
 #include "control/cluster.h"
 #include "control/recovery.h"
 #include "control/volume.h"
+#include "security/cluster_keys.h"
 #include "wire/lease.h"
 
 // The control plane's durable state, and the transactions that change it.
@@ -92,13 +94,20 @@ struct LeaseRecord {
   std::optional<Revision> unconfirmed_update_revision;
 };
 
+// Returns a volume's name in the whole cluster. No name contains a tab, so the result is unique,
+// and the names of one tenant are adjacent in byte order.
+inline std::string qualify_name(std::string_view tenant, std::string_view name) {
+  return std::string{tenant}.append("\t").append(name);
+}
+
 struct VolumeRecord {
   std::string name;
+  std::string tenant = control::kDefaultTenant;
   VolumeId volume_id{};
   std::uint64_t size_bytes = 0;
   control::Tier tier;  // As it was configured when the volume was given it.
   qos::Settings qos;   // The tier's, with `overrides`.
-  wire::VolumeKey volume_key{};
+  security::WrappedKey volume_key;
   std::string create_request_id;
   control::RateOverrides overrides;
   std::vector<std::string> update_request_ids;  // Of recent updates, the latest last.
@@ -172,15 +181,41 @@ struct DeletionsRecord {
   std::vector<std::string> create_request_ids;
 };
 
+struct TenantRecord {
+  control::Quota quota;
+  std::vector<std::string> request_ids;  // Of recent changes, the latest last.
+};
+
+// It outlives a revocation, to override the tokens_file and a creation that was delayed.
+struct TokenRecord {
+  control::TokenInfo info;
+  bool is_revoked = false;
+};
+
+struct ClusterKeyRecord {
+  security::ClusterKeyId current_id{};  // It wraps the keys of new volumes.
+};
+
 // std::monostate deletes the key.
 using Record = std::variant<std::monostate, VolumeRecord, NodeRecord, LeaderRecord, AdmissionRecord,
-                            DeletionsRecord>;
+                            DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kDeletionsKeyPrefix = "deletions/";
+inline constexpr std::string_view kTenantKeyPrefix = "tenants/";
+inline constexpr std::string_view kTokenKeyPrefix = "tokens/";
+inline constexpr std::string_view kClusterKeyKey = "cluster-key";
 inline constexpr std::string_view kLeaderKey = "leader";
 inline constexpr std::string_view kAdmissionKey = "admission";
+
+inline std::string get_record_key(const VolumeRecord& volume) {
+  return std::string{kVolumeKeyPrefix} + qualify_name(volume.tenant, volume.name);
+}
+
+inline std::string get_record_key(const TokenRecord& token) {
+  return std::string{kTokenKeyPrefix} + security::format_hex(token.info.sha256);
+}
 
 struct Write {
   std::string key;

@@ -54,6 +54,7 @@ control::StripeInfo describe_stripe(const Context& context, const VolumeRecord& 
 
 control::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume) {
   control::VolumeInfo info{.name = volume.name,
+                           .tenant = volume.tenant,
                            .volume_id = volume.volume_id,
                            .size_bytes = volume.get_granted_allocation().size_bytes,
                            .tier = volume.tier.name,
@@ -117,7 +118,9 @@ void count_stripes(const Context& context, ClusterStatus& status) {
         status.moving_member_count += member.destination.has_value();
     }
     if (worst_health != Health::kClean)
-      add_problem(status, fmt::format("volume \"{}\" is {}", volume.name, to_string(worst_health)));
+      add_problem(status, fmt::format("volume {} is {}",
+                                      control::format_volume_name(volume.tenant, volume.name),
+                                      to_string(worst_health)));
   }
 }
 
@@ -165,10 +168,13 @@ control::VolumePage list_volumes(const Context& context, std::string_view start_
   }
   const ClusterState::VolumeMap& volumes = context.state.get_volumes();
   control::VolumePage page;
-  auto entry = volumes.upper_bound(start_after);
-  for (; entry != volumes.end() && page.volumes.size() < volume_count_max; ++entry)
+  auto entry = volumes.upper_bound(qualify_name(context.tenant, start_after));
+  const auto has_entry = [&] {
+    return entry != volumes.end() && entry->second->tenant == context.tenant;
+  };
+  for (; has_entry() && page.volumes.size() < volume_count_max; ++entry)
     page.volumes.push_back(summarize_volume(context, *entry->second));
-  if (entry != volumes.end()) page.next_start_after = page.volumes.back().name;
+  if (has_entry()) page.next_start_after = page.volumes.back().name;
   return page;
 }
 

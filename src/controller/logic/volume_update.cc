@@ -5,6 +5,7 @@
 
 #include "controller/logic/placement.h"
 #include "controller/logic/replacement.h"
+#include "controller/logic/tenants.h"
 #include "controller/logic/volume_settings.h"
 #include "keel/status.h"
 
@@ -64,6 +65,11 @@ void admit_increase(const Context& context, const VolumeRecord& previous, Volume
                     "cancel it by returning to size_bytes={} and reservation_iops={}",
                     volume.name, interim->size_bytes, interim->reservation_iops));
   }
+  const Allocation kept =
+      get_minimum(previous.get_booked_allocation(), volume.get_booked_allocation());
+  check_quota(context.state, volume.tenant,
+              {.size_bytes = volume.size_bytes - kept.size_bytes,
+               .reservation_iops = volume.qos.reservation_iops - kept.reservation_iops});
   cancel_moves(context, volume);
   Placer(context).refit_volume(previous, volume);
 }
@@ -73,7 +79,7 @@ void admit_increase(const Context& context, const VolumeRecord& previous, Volume
 Transaction plan_update(const Context& context, const UpdateVolumeRequest& request) {
   const ClusterState& state = context.state;
   control::validate_name("request_id", request.request_id.value_or(""));
-  const VolumeRecord& previous = state.get_volume(request.name);
+  const VolumeRecord& previous = context.get_volume(request.name);
   if (absl::c_linear_search(previous.update_request_ids, *request.request_id)) return {};
 
   VolumeRecord volume = previous;

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
+#include <map>
 
 #include "base/geometry.h"
 #include "controller/logic/placement.h"
 #include "controller/logic/status.h"
+#include "controller/logic/tenants.h"
+#include "controller/logic/volume_keys.h"
 #include "controller/logic/volume_settings.h"
 #include "keel/status.h"
 
@@ -30,16 +32,11 @@ std::uint32_t choose_stripe_count(const ClusterState& state, const VolumeRecord&
        divide_rounding_up(volume.size_bytes, kChunkBytes), kStripeCountMax});
 }
 
-wire::VolumeKey generate_volume_key(const Context& context) {
-  std::array<std::uint64_t, sizeof(wire::VolumeKey) / sizeof(std::uint64_t)> words;
-  std::generate(words.begin(), words.end(), std::cref(context.generate_random));
-  return std::bit_cast<wire::VolumeKey>(words);
-}
-
 // Returns the validated record of a new volume, without its members.
 VolumeRecord build_volume(const Context& context, const control::CreateVolumeRequest& request) {
   validate_size(request.size_bytes);
   VolumeRecord volume{.name = request.name,
+                      .tenant = std::string{context.tenant},
                       .volume_id = context.generate_id<VolumeId>(),
                       .size_bytes = request.size_bytes,
                       .volume_key = generate_volume_key(context),
@@ -56,18 +53,18 @@ VolumeRecord build_volume(const Context& context, const control::CreateVolumeReq
 }
 
 // Returns the volume that an earlier attempt of the request has created, or null.
-const VolumeRecord* find_created_volume(const ClusterState& state,
+const VolumeRecord* find_created_volume(const Context& context,
                                         const control::CreateVolumeRequest& request) {
   control::validate_name("volume name", request.name);
   control::validate_name("request_id", request.request_id.value_or(""));
-  if (state.is_deleted_creation(*request.request_id)) {
+  if (context.state.is_deleted_creation(context.tenant, *request.request_id)) {
     throw Error(
         StatusCode::kConflict,
         fmt::format(
             "request_id \"{}\" created a volume that has since been deleted; use a new request_id",
             *request.request_id));
   }
-  const VolumeRecord* volume = state.find_volume(request.name);
+  const VolumeRecord* volume = context.find_volume(request.name);
   if (volume == nullptr || volume->create_request_id == request.request_id) return volume;
   throw Error(
       StatusCode::kConflict,
@@ -79,28 +76,37 @@ const VolumeRecord* find_created_volume(const ClusterState& state,
 Transaction plan_creations(const Context& context, std::span<Creation* const> creations) {
   const ClusterState& state = context.state;
   Transaction transaction;
-  std::set<std::string_view> names;
+  std::set<std::string> names;
+  std::map<std::string, control::TenantUsage> increases;  // By tenant.
   std::optional<Placer> placer;
   for (Creation* creation : creations) {
-    if (creation->refusal || names.contains(creation->request.name)) continue;
+    const Context tenant_context = context.with_tenant(creation->tenant);
+    const std::string name = qualify_name(creation->tenant, creation->request.name);
+    if (creation->refusal || names.contains(name)) continue;
     try {
-      if (const VolumeRecord* volume = find_created_volume(state, creation->request)) {
+      if (creation->check_access) creation->check_access(context);
+      if (const VolumeRecord* volume = find_created_volume(tenant_context, creation->request)) {
         creation->volume = describe_volume(context, *volume);
         continue;
       }
-      VolumeRecord volume = build_volume(context, creation->request);
+      VolumeRecord volume = build_volume(tenant_context, creation->request);
+      control::TenantUsage& increase = increases[volume.tenant];
+      increase = {increase.volume_count + 1, increase.size_bytes + volume.size_bytes,
+                  increase.reservation_iops + volume.qos.reservation_iops};
+      check_quota(state, volume.tenant, increase);
       if (state.get_volumes().size() + names.size() >= kVolumeCountMax) {
         throw Error(StatusCode::kInsufficientCapacity,
                     fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
       }
       (placer ? *placer : placer.emplace(context)).place_volume(volume);
       transaction.push_back(state.make_write(std::move(volume)));
-      names.insert(creation->request.name);
+      names.insert(name);
     } catch (const Error& error) {
       // A refusal must rest on committed bookings alone.
       if (!transaction.empty()) break;
       creation->refusal = error;
       placer.reset();
+      increases.clear();
     }
   }
   if (!transaction.empty()) transaction.push_back(state.make_admission_write());
@@ -108,14 +114,14 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
 }
 
 Transaction plan_create(const Context& context, const control::CreateVolumeRequest& request) {
-  Creation creation{request};
+  Creation creation{request, std::string{context.tenant}};
   Transaction transaction = plan_creations(context, std::array{&creation});
   if (creation.refusal) throw Error(*creation.refusal);
   return transaction;
 }
 
 Transaction plan_delete(const Context& context, VolumeId volume_id) {
-  const VolumeRecord* volume = context.state.find_volume(volume_id);
+  const VolumeRecord* volume = context.find_volume(volume_id);
   if (volume == nullptr) return {};
   if (volume->lease.holder_kind == HolderKind::kClient) {
     throw Error(StatusCode::kConflict,

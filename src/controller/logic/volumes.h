@@ -12,6 +12,8 @@ inline constexpr std::size_t kVolumeCountMax = 250'000;
 
 struct Creation {
   control::CreateVolumeRequest request;  // Must have a request_id.
+  std::string tenant = control::kDefaultTenant;
+  std::function<void(const Context&)> check_access;  // May be empty. Throws Error to refuse.
   // Once the plan is empty, one of these is the answer.
   std::optional<Error> refusal;
   control::VolumeInfo volume;

@@ -110,7 +110,9 @@ std::uint64_t Fleet::count_exposed_stripes() {
   return stripe_count;
 }
 
-Context Fleet::get_context() { return {state_, policy_, secret_, now_, std::ref(random_)}; }
+Context Fleet::get_context() {
+  return {state_, policy_, secret_, cluster_keys_, now_, std::ref(random_)};
+}
 
 void Fleet::commit_transaction(const Transaction& transaction) {
   state_.apply_writes(get_successor(state_.get_revision()), transaction, now_);

@@ -62,6 +62,8 @@ class Fleet {
   // The holders send no periodic reports.
   const controller::Policy policy_{.space_overcommit = kSpaceOvercommit, .holder_timeout = 10'000h};
   const wire::ClusterSecret secret_{};
+  const std::shared_ptr<security::ClusterKeys> cluster_keys_ =
+      std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});
   std::mt19937_64 random_;
   TimePoint now_{1h};
   controller::ClusterState state_;

@@ -27,6 +27,7 @@ control::ControlClientOptions load_client_options(const std::string& caller) {
   return {.controller_urls = config.controller_urls,
           .token = config.token,
           .retry_timeout = 60s,
+          .ca_file = config.ca_file,
           .caller = caller};
 }
 

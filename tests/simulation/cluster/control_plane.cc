@@ -17,7 +17,11 @@ ControlPlane::ControlPlane(Context& context, controller::Policy policy)
 }
 
 controller::Context ControlPlane::get_logic_context() const {
-  return {state_, policy_, cluster_secret_, context_.loop.get_time(),
+  return {state_,
+          policy_,
+          cluster_secret_,
+          cluster_keys_,
+          context_.loop.get_time(),
           [&random = context_.random] { return random.draw(); }};
 }
 

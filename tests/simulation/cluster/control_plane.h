@@ -34,6 +34,9 @@ class ControlPlane {
   ControlPlane(Context& context, controller::Policy policy);
 
   const wire::ClusterSecret& get_cluster_secret() const { return cluster_secret_; }
+  wire::VolumeKey get_volume_key(const controller::VolumeRecord& volume) const {
+    return cluster_keys_->unwrap_key(volume.volume_key);
+  }
   const controller::ClusterState& get_state() const { return state_; }
   controller::Context get_logic_context() const;
   HostId get_store_host(StoreId store_id) const;
@@ -75,6 +78,8 @@ class ControlPlane {
   Context& context_;
   const controller::Policy policy_;
   wire::ClusterSecret cluster_secret_{};
+  const std::shared_ptr<security::ClusterKeys> cluster_keys_ =
+      std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});
   controller::ClusterState state_;
   ControlFaults faults_;
   bool is_available_ = true;

@@ -160,8 +160,10 @@ bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
   std::array<std::byte, kBlockBytes> plaintext{};
   if (version.state == BlockState::kData) {
     const controller::VolumeRecord& record = cluster_.get_record(block.volume);
-    ciphers_.try_emplace(record.volume_id, record.volume_key)
-        .first->second.decrypt(volume_block, version.ciphertext.data(), plaintext.data());
+    if (!ciphers_.contains(record.volume_id))
+      ciphers_.try_emplace(record.volume_id, cluster_.get_control_plane().get_volume_key(record));
+    ciphers_.at(record.volume_id)
+        .decrypt(volume_block, version.ciphertext.data(), plaintext.data());
   }
   const ContentId written =
       block.write.is_trim ? ContentId::kZeros : HistoryChecker::get_content_id(block.write);

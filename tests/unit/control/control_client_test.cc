@@ -109,7 +109,10 @@ TEST(ControlClientTest, OtherServicesAndMalformedUrlsAreNamed) {
   MockController other_service(404, "<html>");
   ControlClient client({{other_service.get_url()}, "token"});
   EXPECT_ERROR(client.drain_node("a"), kInternal, "not as a Keel controller");
-  EXPECT_ERROR(ControlClient({{"ftp://host"}, "token"}), kInvalidArgument, "http://host:port");
+  EXPECT_ERROR(ControlClient({{"ftp://host"}, "token"}), kInvalidArgument, "https://host:port");
+  EXPECT_ERROR(ControlClient({{"http://host.invalid"}, "token"}), kInvalidArgument, "plaintext");
+  EXPECT_ERROR(ControlClient({{"http://127.0.0.1.invalid"}, "token"}), kInvalidArgument,
+               "plaintext");
 }
 
 }  // namespace

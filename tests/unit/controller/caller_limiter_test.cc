@@ -47,8 +47,8 @@ TEST(CallerLimiterTest, ServerRefusesOnlyTheBusyCallerWhichThenRetries) {
     return "[]";
   };
   const HttpServer server{
-      parse_endpoint("127.0.0.1:0"),
-      "token",
+      {parse_endpoint("127.0.0.1:0"),
+       [](std::string_view) { return control::TokenInfo{.roles = {control::Role::kAdmin}}; }},
       {{Route::Method::kGet, control::kNodesPath, wait_for_release, CallerLimiter::kTotalCost},
        {Route::Method::kGet, control::kStatusPath, [](const ApiRequest&) { return "{}"; }}}};
   const auto connect = [&](const char* caller, Duration retry_timeout) {

@@ -14,7 +14,8 @@ ControllerConfig load_with_required_keys(const std::string& text) {
   config::write_private_file(path, R"(
 listen = "127.0.0.1:7400"
 etcd_urls = ["http://127.0.0.1:2379/"]
-token = "token"
+tokens_file = "tokens.toml"
+cluster_keys_file = "cluster.keys"
 cluster_secret = "secret"
 )" + text);
   return load_controller_config(path);

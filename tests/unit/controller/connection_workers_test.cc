@@ -14,13 +14,14 @@ bool echo_byte(int socket) {
 }
 
 TEST(ConnectionWorkersTest, OneThreadServesManyOpenConnectionsUntilTheyClose) {
-  ConnectionWorkers workers{1, echo_byte};
+  ConnectionWorkers workers{1};
   std::vector<reactor::FileDescriptor> clients;
   while (clients.size() < 100) {
     std::array<int, 2> sockets{};
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
     clients.emplace_back(sockets[0]);
-    workers.add_connection(reactor::FileDescriptor{sockets[1]});
+    workers.add_connection(reactor::FileDescriptor{sockets[1]},
+                           std::bind_front(echo_byte, sockets[1]));
   }
   for (const char request : {'a', 'b'}) {
     for (const reactor::FileDescriptor& client : clients) {

@@ -2,6 +2,7 @@
 #include <deque>
 #include <thread>
 
+#include "config/files.h"
 #include "control/control_client.h"
 #include "control/http_client.h"
 #include "controller/controller_daemon.h"
@@ -21,7 +22,7 @@ using testing::HasSubstr;
 // A controller with a client that knows only that controller.
 struct Controller {
   explicit Controller(const ControllerConfig& config)
-      : daemon(config), client({{daemon.get_url()}, config.token, 10s, 60s}) {}
+      : daemon(config), client({{daemon.get_url()}, "token", 10s, 60s}) {}
 
   ControllerDaemon daemon;
   ControlClient client;
@@ -31,6 +32,11 @@ struct Controller {
 class DaemonTest : public testing::Test {
  protected:
   void SetUp() override {
+    config::write_private_file(config.cluster_keys_file, security::generate_random_hex());
+    config::write_private_file(
+        config.tokens_file,
+        fmt::format("token = [{{name = 'test', sha256 = '{}', roles = ['admin', 'host', 'node']}}]",
+                    security::format_hex(security::compute_sha256("token"))));
     config.policy.node_timeout = config.policy.replacement_timeout = 1h;
     start_controller();
     for (unsigned index = 0; index < 4; ++index) nodes.push_back(test::make_heartbeat(index));
@@ -66,12 +72,15 @@ class DaemonTest : public testing::Test {
         .send_request(request);
   }
 
+  test::TemporaryDirectory directory;
   EtcdServer etcd;
   EtcdClient etcd_client{{etcd.get_url()}};
   // The first endpoint is down, so every test also covers the failover between endpoints.
   ControllerConfig config{.listen = parse_endpoint("127.0.0.1:0"),
                           .etcd_urls = {etcd.get_unused_url(), etcd.get_url()},
-                          .token = "token",
+                          .tokens_file = directory.get_path() / "tokens.toml",
+                          .cluster_keys_file = directory.get_path() / "cluster.keys",
+                          .audit_log = directory.get_path() / "audit.log",
                           .cluster_secret = {1}};
   std::deque<Controller> controllers;
   std::vector<control::Heartbeat> nodes;
@@ -218,15 +227,15 @@ TEST_F(DaemonTest, IncompleteRevisionReloadsTheCache) {
 TEST_F(DaemonTest, UnreadableRecordStopsMemberListsUntilItIsRestored) {
   get_client().create_volume({"a", kGiB});
   const std::optional<std::string> value =
-      etcd_client.read_range("/keel/volumes/a").entries.at(0).value;
-  etcd_client.commit_writes(
-      std::vector<EtcdWrite>{{"/keel/volumes/a", R"({"format_version": 2})"}, {"/keel/head", "1"}});
+      etcd_client.read_range("/keel/volumes/default\ta").entries.at(0).value;
+  etcd_client.commit_writes(std::vector<EtcdWrite>{
+      {"/keel/volumes/default\ta", R"({"format_version": 2})"}, {"/keel/head", "1"}});
   wait_until([&] {
     return send_http({"GET", "/v1/nodes"}).body.find("upgrade this controller") !=
            std::string::npos;
   });
   etcd_client.commit_writes(
-      std::vector<EtcdWrite>{{"/keel/volumes/a", value}, {"/keel/head", "1"}});
+      std::vector<EtcdWrite>{{"/keel/volumes/default\ta", value}, {"/keel/head", "1"}});
   EXPECT_EQ(get_client().get_volume("a").size_bytes, kGiB);
 }
 

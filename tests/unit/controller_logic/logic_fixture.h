@@ -22,7 +22,7 @@ class LogicTest : public testing::Test {
  protected:
   Context get_context() { return get_context(state); }
   Context get_context(const ClusterState& cache) {
-    return {cache, policy, cluster_secret, now, std::ref(random)};
+    return {cache, policy, cluster_secret, cluster_keys, now, std::ref(random)};
   }
 
   // Returns whether the transaction's conditions held.
@@ -60,6 +60,8 @@ class LogicTest : public testing::Test {
 
   Policy policy;
   wire::ClusterSecret cluster_secret{1, 2, 3};
+  std::shared_ptr<security::ClusterKeys> cluster_keys =
+      std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});
   ClusterState state;
   TimePoint now{1h};
   std::mt19937_64 random{1};

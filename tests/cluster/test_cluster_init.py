@@ -1,4 +1,4 @@
-"""scripts/configure-cluster, with a loopback address for each machine."""
+"""`keel cluster init`, with a loopback address for each machine."""
 
 import json
 import random
@@ -10,13 +10,11 @@ from pathlib import Path
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_command, run_keel, wait_until
-
-SCRIPT = Path(__file__).parents[2] / "scripts/configure-cluster"
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
 
 SETTINGS = """
 etcd = {{ data-dir = "etcd" }}
-controller = {{ space_overcommit = inf }}
+controller = {{ space_overcommit = inf, audit_log = "audit.log" }}
 node = {{ capacity_iops = 10000, shard = [{{ path = "0.store" }}, {{ path = "1.store" }}] }}
 agent = {{ state_directory = "state", socket_directory = "{}" }}
 client = {{ ping_timeout = "1500ms" }}
@@ -31,25 +29,25 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     (tmp_path / "machines").write_text("\ufeff" + "\r\n".join(lines))
     socket_directory = exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
     (tmp_path / "settings").write_text(SETTINGS.format(socket_directory))
-    tokens = set()
-    for _ in range(2):
-        run_command(SCRIPT, "machines", ".", "--settings=settings", cwd=tmp_path)
-        tokens |= {path.read_text() for path in tmp_path.glob("*/token")}
-    assert len(tokens) == 1
+
+    def write_files():
+        run_keel("cluster", "init", "machines", ".", "--settings=settings", cwd=tmp_path)
+        return {path: path.read_text() for path in tmp_path.rglob("*") if path.is_file()}
+    assert write_files() == write_files()
 
     start_process("etcd", "--config-file=etcd.yaml", cwd=tmp_path / f"{prefix}.1")
     processes = {path.parent.name: start_process(KEEL_BINARY, role, "run", "--config", path)
                  for role in ("controller", "node", "agent")
                  for path in tmp_path.glob(f"*/{role}.toml")}
 
-    def run_client(*arguments):
-        return run_keel(*arguments, config_path=tmp_path / f"{prefix}.1/client.toml").stdout
+    def run_client(*arguments, machine="."):
+        return run_keel(*arguments, config_path=tmp_path / machine / "client.toml").stdout
 
     run_client("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
     wait_until(lambda: len(json.loads(run_client("node", "list", "--json"))) == 3, "nodes are up")
     wait_until(Path(socket_directory, "agent.sock").exists, "the agent listens")
     volume = json.loads(run_client("volume", "create", "data", "--size=1MiB", "--json"))
-    disk = CheckedDisk(run_client("volume", "attach", "data").strip())
+    disk = CheckedDisk(run_client("volume", "attach", "data", machine=f"{prefix}.1").strip())
     disk.fill_volume()
 
     processes[volume["stripes"][0]["members"][0]["node_name"]].send_signal(signal.SIGSTOP)
@@ -68,6 +66,6 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
 ])
 def test_invalid_address_list_is_rejected(tmp_path, text, message):
     (tmp_path / "machines").write_text(text)
-    result = run_command(SCRIPT, "machines", "output", cwd=tmp_path, expected_exit_code=1)
+    result = run_keel("cluster", "init", "machines", "output", cwd=tmp_path, expected_exit_code=1)
     assert message in result.stderr
     assert not (tmp_path / "output").exists()

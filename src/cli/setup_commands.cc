@@ -1,0 +1,69 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/arguments.h"
+#include "cli/clients.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "setup/cluster_files.h"
+
+namespace keel::cli {
+namespace {
+
+void initialize_cluster(const setup::ClusterFilesOptions& options, Format format) {
+  const std::set<std::filesystem::path> directories = setup::write_cluster_files(options);
+  const std::filesystem::path client_config =
+      options.output_directory / setup::kClientConfigFileName;
+  if (format == Format::kJson)
+    return print_json({{"machine_directories", directories}, {"client_config", client_config}});
+  fmt::print(
+      "Wrote the files of {} machines. Install those in {} in /etc/keel on that machine.\n"
+      "Administer the cluster with KEEL_CONFIG={}.\n"
+      "Keep {} secret, and back it up: without its cluster.keys no volume can be read.\n",
+      directories.size(), (options.output_directory / "ADDRESS").string(), client_config.string(),
+      options.output_directory.string());
+}
+
+void rotate_cluster_key(Format format) {
+  control::ControlClient client = connect_to_controllers();
+  control::KeyRotation rotation;
+  TimePoint progress_time;
+  while ((rotation = client.rotate_cluster_key()).remaining_volume_count > 0) {
+    if (BootClock::now() < progress_time) continue;
+    progress_time = BootClock::now() + 1s;
+    fmt::print(stderr, "{} volume keys remain\n", format_count(rotation.remaining_volume_count));
+  }
+  if (format == Format::kJson) return print_control_json(rotation);
+  fmt::print("The last key in cluster.keys, {}, wraps every volume key.\n",
+             rotation.cluster_key_id);
+}
+
+}  // namespace
+
+void add_setup_commands(CLI::App& cluster) {
+  const auto options = std::make_shared<setup::ClusterFilesOptions>();
+  CLI::App& command = add_command(
+      cluster, "init", "Write the configuration, certificates, keys and tokens of each machine",
+      [options](Format format) { initialize_cluster(*options, format); });
+  command
+      .add_option("ADDRESS_LIST", options->address_list,
+                  "A file with the lines `control ADDRESS`, `storage ADDRESS [FAILURE_DOMAIN]` "
+                  "and `compute ADDRESS`")
+      ->required();
+  command
+      .add_option("OUTPUT_DIRECTORY", options->output_directory,
+                  "A later run keeps its credentials, so machines can be added")
+      ->required();
+  command.add_option("--settings", options->settings_file,
+                     "A TOML file with further keys in [etcd], [controller], [node], [agent] and "
+                     "[client]");
+  command.add_flag("--renew-certificates", options->renews_certificates,
+                   "Replace the certificates of the control machines");
+  command.add_flag("--add-cluster-key", options->adds_cluster_key,
+                   "Append a key to cluster.keys, for `keel cluster rotate-key`");
+  add_command(cluster, "rotate-key", "Wrap every volume key with the last key in cluster.keys",
+              rotate_cluster_key);
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,66 @@
+#include "controller/authenticator.h"
+
+#include <openssl/crypto.h>
+
+#include "config/table.h"
+
+namespace keel::controller {
+namespace {
+
+control::TokenInfo read_token(const config::Table& table) {
+  control::TokenInfo token{table.get_string("name")};
+  std::size_t byte_count = 0;
+  if (OPENSSL_hexstr2buf_ex(token.sha256.data(), token.sha256.size(), &byte_count,
+                            table.get_string("sha256").c_str(), '\0') != 1 ||
+      byte_count != token.sha256.size()) {
+    table.reject_value("sha256", "expected 64 hexadecimal digits");
+  }
+  if (table.has_key("node_name")) token.node_name = table.get_string("node_name");
+  const std::vector<std::string> roles = table.get_strings("roles");
+  try {
+    for (const std::string& role : roles) token.roles.push_back(control::parse_role(role));
+    control::validate_token(token);
+  } catch (const Error& error) {
+    table.reject_value("roles", error.what());
+  }
+  return token;
+}
+
+ConfiguredTokens load_tokens(const std::filesystem::path& path) {
+  const config::Table root = config::Table::load_file(path);
+  ConfiguredTokens tokens;
+  for (const config::Table& table : root.get_tables("token")) {
+    const control::TokenInfo token = read_token(table);
+    if (!tokens.emplace(token.sha256, token).second)
+      table.reject_value("sha256", "another entry has this value");
+  }
+  root.reject_unknown_keys();
+  return tokens;
+}
+
+}  // namespace
+
+Authenticator::Authenticator(Database& database, const std::filesystem::path& tokens_file)
+    : database_(database), tokens_({tokens_file}, std::bind_front(load_tokens, tokens_file)) {}
+
+// Only hashes are compared, so the time of a lookup says nothing about a valid token.
+control::TokenInfo Authenticator::authenticate_token(std::string_view token) {
+  const security::Sha256 sha256 = security::compute_sha256(token);
+  if (sha256 == repair_token_info_.sha256) return repair_token_info_;
+  const std::shared_ptr<const ConfiguredTokens> configured = get_configured_tokens();
+  std::optional<control::TokenInfo> info;
+  const auto find = [&](const ClusterState& state) {
+    if (const control::TokenInfo* found = find_token(state, *configured, sha256)) info = *found;
+  };
+  database_.read_cached_state(find);
+  // Another controller may have created it a moment ago.
+  if (!info && !token.empty())
+    database_.execute_request({}, [&](const Context& context) { find(context.state); });
+  if (info) return *std::move(info);
+  throw Error(
+      StatusCode::kPermissionDenied,
+      "the bearer token is missing, unknown or revoked; an administrator can issue one with "
+      "`keel token create`");
+}
+
+}  // namespace keel::controller

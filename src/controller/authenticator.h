@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "controller/database.h"
+#include "controller/logic/tokens.h"
+#include "controller/reloading_file.h"
+
+namespace keel::controller {
+
+// Maps bearer tokens to their roles. Thread-safe. The tokens_file has an entry for each token that
+// must work before anybody can call the API:
+//
+//   [[token]]
+//   name = "node@10.0.1.7"
+//   sha256 = "9f86d081..."   # of the token, in 64 hexadecimal digits
+//   roles = ["node"]         # admin, host or node
+//   node_name = "10.0.1.7"   # optional
+class Authenticator {
+ public:
+  // `database` must outlive this object. Throws Error if the file is invalid.
+  Authenticator(Database& database, const std::filesystem::path& tokens_file);
+
+  // Throws Error with kPermissionDenied, or with kUnavailable if only etcd could tell. It uses the
+  // cache, which may lack the latest revocations; execute_request checks those.
+  control::TokenInfo authenticate_token(std::string_view token);
+
+  std::shared_ptr<const ConfiguredTokens> get_configured_tokens() { return tokens_.get_value(); }
+  // A host's token for this process's repairs, which no other controller accepts.
+  const std::string& get_repair_token() const { return repair_token_; }
+
+ private:
+  Database& database_;
+  ReloadingFile<ConfiguredTokens> tokens_;
+  const std::string repair_token_ = security::generate_token();
+  const control::TokenInfo repair_token_info_{
+      "repair", security::compute_sha256(repair_token_), {control::Role::kHost}};
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,98 @@
+#include "controller/http_connection.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <utility>
+
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+constexpr Duration kTransferTimeout = 10s;
+
+std::string get_remote_address(int socket) {
+  sockaddr_storage storage{};
+  auto* const address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof(storage);
+  std::array<char, NI_MAXHOST> host{};
+  if (getpeername(socket, address, &size) == 0)
+    getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
+security::BioChain create_stream(int socket, SSL_CTX* tls_context) {
+  BIO_socket_nbio(socket, 1);
+  BIO* stream = BIO_new_socket(socket, BIO_NOCLOSE);
+  if (tls_context != nullptr) stream = BIO_push(BIO_new_ssl(tls_context, /*client=*/0), stream);
+  return security::BioChain{BIO_push(BIO_new(BIO_f_buffer()), stream)};
+}
+
+}  // namespace
+
+security::TlsContext load_tls_context(const std::filesystem::path& certificate_file,
+                                      const std::filesystem::path& key_file) {
+  security::TlsContext context = security::create_server_context();
+  ERR_clear_error();
+  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    throw Error(
+        StatusCode::kInvalidArgument,
+        fmt::format("cannot load certificate_file {} with key_file {}: {}",
+                    certificate_file.string(), key_file.string(), security::take_openssl_error()));
+  }
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  // httplib's client takes an idle connection with an unread close_notify alert for an open one.
+  SSL_CTX_set_quiet_shutdown(context.get(), 1);
+  return context;
+}
+
+HttpConnection::HttpConnection(int socket, SSL_CTX* tls_context)
+    : socket_(socket),
+      remote_address_(get_remote_address(socket)),
+      stream_(create_stream(socket, tls_context)) {}
+
+int HttpConnection::complete_operation(const auto& operation) {
+  while (true) {
+    const int result = operation();
+    if (result > 0 || !BIO_should_retry(stream_.get())) return result;
+    pollfd event{socket_, static_cast<short>(BIO_should_write(stream_.get()) ? POLLOUT : POLLIN)};
+    const Duration timeout = std::max<Duration>(deadline_ - BootClock::now(), 0s);
+    if (TEMP_FAILURE_RETRY(poll(&event, 1, timeout / 1ms)) != 1) return -1;
+  }
+}
+
+bool HttpConnection::serve_input(const std::function<bool()>& serve_request) {
+  ERR_clear_error();
+  while (true) {
+    char byte = 0;
+    if (BIO_buffer_peek(stream_.get(), &byte, 1) != 1) return BIO_should_read(stream_.get());
+    deadline_ = BootClock::now() + kTransferTimeout;
+    const bool stays_open = serve_request();
+    if (!flush_output() || !stays_open) return false;
+  }
+}
+
+ssize_t HttpConnection::read(char* data, std::size_t size) {
+  if (!flush_output()) return -1;  // The client may be waiting for "100 Continue".
+  return complete_operation([&] { return BIO_read(stream_.get(), data, size); });
+}
+
+ssize_t HttpConnection::write(const char* data, std::size_t size) {
+  if (!std::exchange(has_output_, true)) deadline_ = BootClock::now() + kTransferTimeout;
+  return complete_operation([&] { return BIO_write(stream_.get(), data, size); });
+}
+
+void HttpConnection::get_remote_ip_and_port(std::string& address, int&) const {
+  address = remote_address_;
+}
+
+bool HttpConnection::flush_output() {
+  return !std::exchange(has_output_, false) ||
+         complete_operation([&] { return BIO_flush(stream_.get()); }) > 0;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+
+#include "control/access.h"
+#include "controller/logic/context.h"
+
+namespace keel::controller {
+
+// Returns a random volume key, wrapped by the current cluster key. The transaction that stores it
+// must rewrite the admission record, so that it conflicts with a rotation.
+security::WrappedKey generate_volume_key(const Context& context);
+
+// Returns the volumes whose keys are not wrapped by the newest cluster key.
+std::vector<VolumeId> find_volumes_to_rewrap(const Context& context);
+// Makes the newest cluster key the current one, and wraps the keys of `volume_ids` with it. That
+// takes several transactions.
+Transaction plan_key_rotation(const Context& context, std::span<const VolumeId> volume_ids);
+control::KeyRotation describe_key_rotation(const Context& context);
+
+}  // namespace keel::controller

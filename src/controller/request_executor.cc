@@ -1,0 +1,30 @@
+#include "controller/request_executor.h"
+
+#include <fmt/format.h>
+
+#include "controller/logic/tokens.h"
+
+namespace keel::controller {
+
+Context scope_context(const Context& context, const ApiRequest& request) {
+  if (is_revoked(context.state, request.token.sha256)) {
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("token \"{}\" is revoked", request.token.name));
+  }
+  context.state.get_tenant(request.tenant);
+  return context.with_tenant(request.tenant);
+}
+
+std::string RequestExecutor::execute_plan(const ApiRequest& request, const Database::Planner& plan,
+                                          const Database::Reader& read, Execution execution) {
+  (database_.*execution)(
+      [&](const Context& context) {
+        return plan ? plan(scope_context(context, request)) : Transaction{};
+      },
+      [&](const Context& context) {
+        if (read) read(scope_context(context, request));
+      });
+  return "{}";
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,34 @@
+#include "controller/route.h"
+
+#include <fmt/format.h>
+
+#include "control/protocol.h"
+#include "control/volume.h"
+
+namespace keel::controller {
+
+std::string get_parameter(const Query& query, const std::string& name,
+                          const std::string& fallback) {
+  const auto entry = query.find(name);
+  return entry == query.end() ? fallback : entry->second;
+}
+
+std::string authorize_request(const Route& route, const control::TokenInfo& token,
+                              const Query& query) {
+  if (std::ranges::find_first_of(route.roles, token.roles) == route.roles.end()) {
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("{} needs a token with the role {}, but token \"{}\" has the role {}",
+                            route.path, control::format_roles(route.roles, " or "), token.name,
+                            control::format_roles(token.roles, " and ")));
+  }
+  std::string tenant = get_parameter(query, control::kTenantParameter,
+                                     token.tenant.value_or(control::kDefaultTenant));
+  if (token.tenant && tenant != *token.tenant) {
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("token \"{}\" is limited to tenant \"{}\"; do not name another tenant",
+                            token.name, *token.tenant));
+  }
+  return tenant;
+}
+
+}  // namespace keel::controller

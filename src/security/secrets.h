@@ -1,0 +1,23 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace keel::security {
+
+inline constexpr std::size_t kSecretBytes = 32;
+
+using Sha256 = std::array<std::uint8_t, 32>;
+
+// Returns `byte_count` unpredictable bytes in hexadecimal.
+std::string generate_random_hex(std::size_t byte_count = kSecretBytes);
+// Returns a bearer token. Its prefix lets secret scanners recognize it.
+std::string generate_token();
+
+Sha256 compute_sha256(std::string_view text);
+std::string format_hex(std::span<const std::uint8_t> bytes);
+
+}  // namespace keel::security
