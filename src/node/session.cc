@@ -20,8 +20,7 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   header.credit_window = context.members.get_credit_window();
   header.backlog_block_count = std::min<std::uint64_t>(
       context.dispatcher.get_scheduler().get_backlog_block_count(), UINT16_MAX);
-  header.flags &= wire::kFlagCommit;
-  if (context.is_media_slow) header.flags |= wire::kFlagSlowMedia;
+  header.flags = (header.flags & wire::kFlagCommit) | context.media_flags;
   if (has_member()) {
     if (context.members.is_full(*member)) {
       header.flags |= wire::kFlagFull;

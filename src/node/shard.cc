@@ -5,6 +5,7 @@
 
 #include "base/step_rotation.h"
 #include "node/client_connection.h"
+#include "node/media_monitor.h"
 #include "node/scrubber.h"
 
 namespace keel::node {
@@ -25,9 +26,6 @@ constexpr qos::FlowPolicy kHandshakePolicy{
 constexpr double kRecoveryLimitMargin = 1.02;
 constexpr Duration kRecoveryLimitCredit = 15ms;
 
-// Slow media is reported for this long after the last slow request, so that holders do not return
-// to a device that is slow for most requests.
-constexpr Duration kSlowMediaHoldTime = 1s;
 // Holders send no reads to slow media, so only the shard's own show whether it has recovered.
 constexpr Duration kSlowMediaProbeInterval = 50ms;
 
@@ -159,11 +157,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
   }
 
   void check_media(TimePoint now) {
-    if (context_.store.get_oldest_request_time() < now - context_.options.slow_media_threshold) {
-      slow_media_end_ = now + kSlowMediaHoldTime;
-    }
-    context_.is_media_slow = now < slow_media_end_;
-    if (context_.is_media_slow)
+    context_.media_flags = media_monitor_.check(context_.store.get_oldest_request_time(), now);
+    if (context_.media_flags != 0)
       context_.timers.schedule(probe_timer_, now + kSlowMediaProbeInterval);
   }
 
@@ -199,7 +194,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   bool has_refilled_ = false;      // In the previous step.
   unsigned flush_step_count_ = 0;  // Since the last step of the rotation.
   unsigned due_step_count_ = 0;    // Postponed by the previous iteration.
-  TimePoint slow_media_end_;
+  MediaMonitor media_monitor_{context_.options.slow_media_threshold};
   Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };
 

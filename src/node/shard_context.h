@@ -75,7 +75,7 @@ struct ShardContext {
   qos::Flow recovery_flow;
   PullPacer pull_pacer{timers};
   qos::Flow handshake_flow;
-  bool is_media_slow = false;
+  std::uint8_t media_flags = 0;  // From the MediaMonitor.
   ShardStatistics statistics;
 };
 

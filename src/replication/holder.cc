@@ -23,9 +23,10 @@ constexpr Duration kRejoinTimeoutMax = 4s;
 constexpr int kClockDriftDivisor = 64;
 
 // A pair is as slow as its slower member, so a failover must remove all members of a worse kind.
-bool justifies_failover(const PairRank& rank, const PairRank& best) {
-  if (best.healthy_count < 2) return best.alive_count == 2 && rank.alive_count < 2;
-  return rank.healthy_count < 2 || (best.stalling_count == 0 && rank.stalling_count > 0);
+// Where all members are slow now and then, leaving each in turn would keep the stripe degraded.
+bool justifies_failover(const PairDefects& present, const PairDefects& best) {
+  if (best.unhealthy_count > 0) return best.dead_count == 0 && present.dead_count > 0;
+  return present.unhealthy_count > 0 || (best.often_slow_count == 0 && present.slow_count > 0);
 }
 
 }  // namespace
@@ -79,7 +80,8 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   const bool has_new_membership = grant.membership_version > current.membership_version;
   if (has_new_membership) {
     // The requested swap was conditional on the old version, so its outcome is now definite.
-    recovery_.end_swap();
+    group_.is_swap_requested = false;
+    if (group_.pair.is_joint) abandon_joint_view();
     repair_.abandon_attempt();
     if (!view_change_) recovery_.restart();
   }
@@ -180,18 +182,18 @@ void Holder::check_view() {
     is_view_broken_ |= group_.get_link(slot).is_lost;
   }
   const std::optional<Pair> best = group_.choose_pair();
-  if (!best || recovery_.get_requested_swap()) return;
+  if (!best) return;
 
-  const PairRank rank = group_.get_rank(group_.pair);
-  const PairRank best_rank = group_.get_rank(*best);
-  if (is_view_broken_ || justifies_failover(rank, best_rank)) {
+  const PairDefects defects = group_.count_defects(group_.pair);
+  const PairDefects best_defects = group_.count_defects(*best);
+  if (is_view_broken_ || justifies_failover(defects, best_defects)) {
     if (has_served_) {
       ++failover_count_;
       recovery_.handle_failover();
     }
     propose_view(*best);
-  } else if (view_change_ && best_rank.healthy_count == 2 &&
-             best_rank.current_count > rank.current_count) {
+  } else if (view_change_ && best_defects.unhealthy_count == 0 &&
+             best_defects.stale_count < defects.stale_count) {
     const TimePoint deadline = view_change_->get_start_time() + rejoin_timeout_;
     if (group_.get_time() < deadline) return group_.step_at(deadline);
     rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
@@ -206,6 +208,14 @@ void Holder::propose_view(Pair pair) {
   view_change_.emplace(group_, writes_, recovery_, pair);
 }
 
+// The links change slots, so the replies of this view must not count any more.
+void Holder::abandon_joint_view() {
+  group_.view_id = get_successor(group_.view_id);
+  group_.pair.is_joint = false;
+  view_change_.reset();
+  is_view_broken_ = true;
+}
+
 void Holder::enter_accepted_view(TimePoint proposal_time) {
   for (const std::uint32_t slot : group_.pair.get_slots()) {
     reads_.extend_lease(group_.get_link(slot), proposal_time);
@@ -213,8 +223,9 @@ void Holder::enter_accepted_view(TimePoint proposal_time) {
   view_change_.reset();
   view_start_time_ = group_.get_time();
   if (!std::exchange(has_served_, true)) observer_.on_stripe_change();
-  // In a clean view, delta_base follows settled_through, so the witness misses nothing.
-  group_.get_link(group_.pair.excluded_slot).is_current = group_.pair.is_clean();
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    group_.get_link(slot).is_current = group_.pair.contains(slot);
+  }
   if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
   writes_.acknowledge(qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
@@ -255,8 +266,9 @@ bool Holder::flush_members() {
 
 void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving(),
-                            .swap_membership_version = recovery_.get_requested_swap(),
                             .excluded_slot = group_.pair.excluded_slot};
+  if (group_.is_swap_requested)
+    report.swap_membership_version = group_.get_grant().membership_version;
   report.is_clean = is_serving() && group_.pair.is_clean() &&
                     group_.get_link(wire::kWitnessSlot).committed_view_id == group_.view_id;
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {

@@ -82,6 +82,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void step_takeover();
   void check_view();
   void propose_view(Pair pair);
+  void abandon_joint_view();
   void check_idle();
   bool flush_members();
   void update_report();

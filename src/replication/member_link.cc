@@ -5,8 +5,13 @@
 #include "transport/connection_pool.h"
 
 namespace keel::replication {
+namespace {
 
 using wire::MessageType;
+
+constexpr Duration kSlowRecurrenceTime = 10s;
+
+}  // namespace
 
 MemberLink::MemberLink(transport::ConnectionPool& pool, LinkObserver& observer,
                        LeaseEpoch lease_epoch, MemberId id)
@@ -15,6 +20,10 @@ MemberLink::MemberLink(transport::ConnectionPool& pool, LinkObserver& observer,
       timers_(pool.get_timers()),
       observer_(observer),
       lease_epoch_(lease_epoch) {}
+
+bool MemberLink::is_often_slow(TimePoint now) const {
+  return is_slow() || now < slow_time_ + kSlowRecurrenceTime;
+}
 
 void MemberLink::on_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
@@ -40,6 +49,8 @@ void MemberLink::record_flags(std::uint8_t flags) {
   reply_time = timers_.get_time();
   is_reclaiming = (flags & wire::kFlagReclaiming) != 0;
   const bool reports_full = (flags & wire::kFlagFull) != 0;
+  // Writes wait for a full witness.
+  if (is_slow() || (reports_full && slot == wire::kWitnessSlot)) slow_time_ = reply_time;
   if (std::exchange(is_full, reports_full) != reports_full) observer_.on_link_change();
   const bool reports_corrupt_blocks = (flags & wire::kFlagCorruptBlocks) != 0;
   if (std::exchange(has_corrupt_blocks, reports_corrupt_blocks) != reports_corrupt_blocks) {

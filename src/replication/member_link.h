@@ -32,12 +32,14 @@ class MemberLink final : private transport::ChannelObserver {
   bool is_usable(TimePoint now) const { return channel.is_open() && !is_lost && now >= retry_time; }
   // The shard answers pings, though perhaps its device completes nothing.
   bool is_alive(TimePoint now) const {
-    return channel.get_health() <= transport::Health::kSlowMedia && !is_lost && now >= retry_time;
+    return channel.get_health() <= transport::Health::kHungMedia && !is_lost && now >= retry_time;
   }
   bool is_healthy(TimePoint now) const {
-    return is_alive(now) && channel.get_health() != transport::Health::kSlowMedia;
+    return is_alive(now) && channel.get_health() != transport::Health::kHungMedia;
   }
-  bool is_stalling() const { return channel.get_health() == transport::Health::kStalling; }
+  bool is_slow() const { return channel.get_health() == transport::Health::kSlow; }
+  // The member is slow, or was so recently that it will probably be slow again.
+  bool is_often_slow(TimePoint now) const;
   bool is_available(TimePoint now) const { return channel.is_open() && is_healthy(now); }
 
   const MemberId member_id;
@@ -78,6 +80,7 @@ class MemberLink final : private transport::ChannelObserver {
   const TimerQueue& timers_;
   LinkObserver& observer_;
   const LeaseEpoch lease_epoch_;
+  TimePoint slow_time_ = kImmediately;  // Of the last reply that showed the member to be slow.
   // What the member has reported as durable.
   wire::MemberStatus confirmed_;
   Sequence confirmed_settled_through_{};

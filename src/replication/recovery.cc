@@ -18,17 +18,17 @@ constexpr std::uint64_t kShortSyncBlockCount = 64;
 // If syncs do not get shorter, try the view change anyway: the holder abandons a slow one.
 constexpr std::uint32_t kSyncCountMax = 16;
 
-// A member that is catching up paces the writes, so it may stall only if the pair does too.
+// A member that is catching up paces the writes, so it may be slow only if the pair is no better.
 bool can_catch_up(const StripeGroup& group, const MemberLink& link) {
   return link.is_available(group.get_time()) &&
-         (!link.is_stalling() || group.get_rank(group.pair).stalling_count > 0);
+         (!link.is_slow() || group.count_defects(group.pair).often_slow_count > 0);
 }
 
 }  // namespace
 
 std::optional<Pair> Recovery::step() {
-  if (requested_swap_) return std::nullopt;
   if (target_ != nullptr && !can_catch_up(group_, *target_)) restart();
+  if (group_.is_swap_requested) return rejoin_during_swap();
 
   const wire::Capability& capability = group_.get_grant().capability;
   const Pair pair = group_.pair;
@@ -37,7 +37,7 @@ std::optional<Pair> Recovery::step() {
     // Only the member outside the pair is replaced, so that the pair is a majority of the old and
     // of the new membership.
     if (capability.replaced_slot == wire::kWitnessSlot) {
-      if (pair.is_clean()) requested_swap_ = group_.get_grant().membership_version;
+      group_.is_swap_requested = pair.is_clean();
     } else if ((pair.is_clean() && !avoided_slot) ||
                pair.excluded_slot == capability.replaced_slot) {
       return replace_replica(capability.replaced_slot);
@@ -52,11 +52,18 @@ std::optional<Pair> Recovery::step() {
   return rejoin(group_.get_link(pair.excluded_slot));
 }
 
+// A replica that is being replaced stays out, but one that has failed since the request returns.
+std::optional<Pair> Recovery::rejoin_during_swap() {
+  const Pair pair = group_.pair;
+  if (pair.is_clean() || !pair.is_joint) return std::nullopt;
+  return rejoin(group_.get_link(pair.excluded_slot));
+}
+
 std::optional<Pair> Recovery::leave_out_member(std::uint32_t slot) const {
   const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
   if (slot == wire::kWitnessSlot || !can_catch_up(group_, witness) || witness.is_full)
     return std::nullopt;
-  return Pair{slot};
+  return group_.make_pair(slot);
 }
 
 std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
@@ -64,10 +71,10 @@ std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
   if (!continue_sync(group_.get_link(wire::kCandidateSlot), source_slot)) return std::nullopt;
   if (group_.pair.is_clean()) {
     if (group_.get_link(wire::kWitnessSlot).is_available(group_.get_time())) {
-      return Pair{replaced_slot};
+      return group_.make_pair(replaced_slot);
     }
   } else if (synced_through_ >= fill_through_) {
-    requested_swap_ = group_.get_grant().membership_version;
+    group_.is_swap_requested = true;
   } else {
     start_next_sync(source_slot);
   }
@@ -81,7 +88,7 @@ std::optional<Pair> Recovery::rejoin(MemberLink& replica) {
   }
   const bool is_short = last_sync_.listed_extent_count <= kShortSyncExtentCount &&
                         last_sync_.pulled_block_count <= kShortSyncBlockCount;
-  if (is_short || sync_count_ >= kSyncCountMax) return Pair{wire::kWitnessSlot};
+  if (is_short || sync_count_ >= kSyncCountMax) return group_.make_pair(wire::kWitnessSlot);
   start_next_sync(source_slot);
   return std::nullopt;
 }

@@ -30,11 +30,8 @@ class Recovery {
   // The member that should receive each write once it is settled, or null.
   MemberLink* get_forward_target() const { return target_; }
 
-  // While a swap is requested, the membership is unknown, and no view may be proposed.
-  std::optional<std::uint64_t> get_requested_swap() const { return requested_swap_; }
-  void end_swap() { requested_swap_.reset(); }
-
  private:
+  std::optional<Pair> rejoin_during_swap();
   // Returns the pair without `slot`, if the witness can take its writes.
   std::optional<Pair> leave_out_member(std::uint32_t slot) const;
   std::optional<Pair> replace_replica(std::uint32_t replaced_slot);
@@ -57,7 +54,6 @@ class Recovery {
 
   // What a candidate must have before the swap: everything that this view's pair did not store.
   Sequence fill_through_{};
-  std::optional<std::uint64_t> requested_swap_;
 
   // The block at which a sync last failed.
   std::uint64_t corrupt_block_ = wire::kNoBlock;

@@ -61,30 +61,38 @@ void StripeGroup::disconnect() {
   }
 }
 
+Pair StripeGroup::make_pair(std::uint32_t excluded_slot) const {
+  return {excluded_slot, is_swap_requested && excluded_slot != grant_.capability.replaced_slot};
+}
+
 std::optional<Pair> StripeGroup::choose_pair() const {
   std::optional<Pair> best;
-  for (const Pair option : {Pair{wire::kWitnessSlot}, Pair{0}, Pair{1}}) {
-    if (is_usable(option) && (!best || get_rank(option).is_above(get_rank(*best)))) best = option;
+  for (const Pair option : {make_pair(wire::kWitnessSlot), make_pair(0), make_pair(1)}) {
+    if (is_usable(option) && (!best || count_defects(option) < count_defects(*best))) best = option;
   }
   return best;
 }
 
-bool StripeGroup::is_usable(Pair candidate) const {
-  return std::ranges::all_of(candidate.get_slots(), [&](std::uint32_t slot) {
-    return links_[slot]->is_usable(get_time());
-  });
+bool StripeGroup::is_usable(Pair option) const {
+  return std::ranges::all_of(
+      option.get_slots(), [&](std::uint32_t slot) { return links_[slot]->is_usable(get_time()); });
 }
 
-PairRank StripeGroup::get_rank(Pair candidate) const {
-  PairRank rank;
-  for (const std::uint32_t slot : candidate.get_slots()) {
+PairDefects StripeGroup::count_defects(Pair option) const {
+  const TimePoint now = get_time();
+  PairDefects defects;
+  for (const std::uint32_t slot : option.get_slots()) {
     const MemberLink& link = *links_[slot];
-    rank.alive_count += link.is_alive(get_time()) ? 1 : 0;
-    rank.healthy_count += link.is_healthy(get_time()) ? 1 : 0;
-    rank.current_count += link.is_current ? 1 : 0;
-    rank.stalling_count += link.is_stalling() ? 1 : 0;
+    // A witness needs only the writes above delta_base.
+    const bool needs_no_writes =
+        get_role_slot(link) == wire::kWitnessSlot && delta_base == settled_through;
+    defects.dead_count += link.is_alive(now) ? 0 : 1;
+    defects.unhealthy_count += link.is_healthy(now) ? 0 : 1;
+    defects.stale_count += link.is_current || needs_no_writes ? 0 : 1;
+    defects.often_slow_count += link.is_often_slow(now) ? 1 : 0;
+    defects.slow_count += link.is_slow() ? 1 : 0;
   }
-  return rank;
+  return defects;
 }
 
 void StripeGroup::penalize(MemberLink& link) {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <memory>
 #include <optional>
-#include <tuple>
+#include <span>
 
 #include "replication/member_link.h"
 #include "wire/lease.h"
@@ -13,29 +14,36 @@ namespace keel::replication {
 // An acknowledgement pair, named by the member that it leaves out.
 struct Pair {
   std::uint32_t excluded_slot = wire::kWitnessSlot;
+  // One slot of the pair may already belong to the candidate, so a view needs both the candidate
+  // and the member that it replaces. It is then a majority of the old and of the new membership.
+  bool is_joint = false;
 
   bool is_clean() const { return excluded_slot == wire::kWitnessSlot; }
   bool contains(std::uint32_t slot) const {
-    return slot < wire::kMemberCount && slot != excluded_slot;
+    return slot == wire::kCandidateSlot ? is_joint : slot != excluded_slot;
   }
   // The first is always a replica.
-  std::array<std::uint32_t, 2> get_slots() const {
-    return {excluded_slot == 0 ? 1U : 0U, is_clean() ? 1U : wire::kWitnessSlot};
+  std::span<const std::uint32_t> get_slots() const {
+    return std::span{kSlots[excluded_slot]}.first(is_joint ? 3 : 2);
   }
   std::uint32_t get_partner(std::uint32_t slot) const { return 0 + 1 + 2 - slot - excluded_slot; }
+
+ private:
+  static constexpr std::array<std::array<std::uint32_t, 3>, wire::kMemberCount> kSlots{
+      {{1, wire::kWitnessSlot, wire::kCandidateSlot},
+       {0, wire::kWitnessSlot, wire::kCandidateSlot},
+       {0, 1, wire::kCandidateSlot}}};
 };
 
-// How many members of a pair have each property, from the most important to the least.
-struct PairRank {
-  unsigned alive_count = 0;
-  unsigned healthy_count = 0;
-  unsigned current_count = 0;
-  unsigned stalling_count = 0;
+// How many members of a pair have each defect, from the worst to the mildest. Less is better.
+struct PairDefects {
+  unsigned dead_count = 0;
+  unsigned unhealthy_count = 0;  // Dead, or with hung media.
+  unsigned stale_count = 0;      // Needs a sync before it accepts a view.
+  unsigned often_slow_count = 0;
+  unsigned slow_count = 0;
 
-  bool is_above(const PairRank& other) const {
-    return std::tie(alive_count, healthy_count, current_count, other.stalling_count) >
-           std::tie(other.alive_count, other.healthy_count, other.current_count, stalling_count);
-  }
+  auto operator<=>(const PairDefects&) const = default;
 };
 
 // The holder's links to the members of one stripe, and the state that every message to them
@@ -63,11 +71,17 @@ class StripeGroup {
     return grant_.capability.has_candidate() ? wire::kSlotCount : wire::kMemberCount;
   }
   MemberLink& get_link(std::uint32_t slot) const { return *links_[slot]; }
+  // Returns the slot whose role `link` has: for the candidate, the slot that it replaces.
+  std::uint32_t get_role_slot(const MemberLink& link) const {
+    return link.slot == wire::kCandidateSlot ? grant_.capability.replaced_slot : link.slot;
+  }
 
-  // Returns the usable pair of the highest rank.
+  // Returns the pair without `excluded_slot`, which is joint if an unanswered swap requires it.
+  Pair make_pair(std::uint32_t excluded_slot) const;
+  // Returns the usable pair with the fewest defects.
   std::optional<Pair> choose_pair() const;
-  bool is_usable(Pair candidate) const;
-  PairRank get_rank(Pair candidate) const;
+  bool is_usable(Pair option) const;
+  PairDefects count_defects(Pair option) const;
 
   // Makes `link` unusable for a while, after a reply that a working member does not give.
   void penalize(MemberLink& link);
@@ -84,6 +98,9 @@ class StripeGroup {
   Pair pair;
   Sequence settled_through{};
   Sequence delta_base{};
+  // The controller may swap the candidate in at any time, until a new membership_version says
+  // whether it has.
+  bool is_swap_requested = false;
 
  private:
   transport::ConnectionPool& pool_;

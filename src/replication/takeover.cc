@@ -33,9 +33,8 @@ std::optional<std::vector<store::Write>> Takeover::step() {
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const auto& promise = members_[slot].promise;
     group_.get_link(slot).is_current =
-        (slot == wire::kWitnessSlot && history.delta_base == history.settled_through) ||
-        (promise && (promise->settled_through == history.settled_through ||
-                     promise->has_in_tail(history.settled_through)));
+        promise && (promise->settled_through == history.settled_through ||
+                    promise->has_in_tail(history.settled_through));
   }
   return std::move(history.writes);
 }

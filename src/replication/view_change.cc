@@ -42,14 +42,14 @@ bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {
   if (header.type == MessageType::kAccept && header.result == Result::kBehind &&
       member.step == Step::kAccepting) {
     link.is_current = false;
-    const std::uint32_t source_slot = group_.pair.get_partner(link.slot);
-    if (members_[source_slot].step == Step::kSyncing) return false;
-    member.step = Step::kSyncing;
-    recovery_.send_sync(link, source_slot, wire::kFlagUrgent);
-    return true;
+    member.step = Step::kBehind;
+    return start_next_sync();
   }
   if (header.result != Result::kOk) return false;
-  if (header.type == MessageType::kSync) send_accept(link, Step::kAcceptingAfterSync);
+  if (header.type == MessageType::kSync) {
+    send_accept(link, Step::kAcceptingAfterSync);
+    return start_next_sync();
+  }
   if (header.type == MessageType::kAccept) {
     const auto status = wire::read_body<wire::MemberStatus>(frame);
     if (!status) return false;
@@ -57,6 +57,18 @@ bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {
     member.step = Step::kAccepted;
     link.is_current = true;
   }
+  return true;
+}
+
+bool ViewChange::start_next_sync() {
+  const auto behind = std::ranges::find(members_, Step::kBehind, &MemberProgress::step);
+  if (behind == members_.end()) return true;
+  MemberLink& link = group_.get_link(behind - members_.begin());
+  const std::uint32_t source_slot = group_.pair.get_partner(group_.get_role_slot(link));
+  if (members_[source_slot].step == Step::kSyncing) return false;
+  if (std::ranges::count(members_, Step::kSyncing, &MemberProgress::step) > 0) return true;
+  behind->step = Step::kSyncing;
+  recovery_.send_sync(link, source_slot, wire::kFlagUrgent);
   return true;
 }
 

@@ -25,7 +25,14 @@ class ViewChange {
   TimePoint get_start_time() const { return start_time_; }
 
  private:
-  enum class Step : std::uint8_t { kStaging, kAccepting, kSyncing, kAcceptingAfterSync, kAccepted };
+  enum class Step : std::uint8_t {
+    kStaging,
+    kAccepting,
+    kBehind,
+    kSyncing,
+    kAcceptingAfterSync,
+    kAccepted
+  };
 
   struct MemberProgress {
     Step step = Step::kStaging;
@@ -34,12 +41,14 @@ class ViewChange {
   };
 
   void send_accept(MemberLink& link, Step step);
+  // Members sync one at a time. Returns false if the source is behind too.
+  bool start_next_sync();
 
   StripeGroup& group_;
   WritePath& writes_;
   Recovery& recovery_;
   const TimePoint start_time_;
-  std::array<MemberProgress, wire::kMemberCount> members_;
+  std::array<MemberProgress, wire::kSlotCount> members_;
 };
 
 }  // namespace keel::replication

@@ -66,13 +66,14 @@ bool WritePath::start_next() {
 }
 
 bool WritePath::has_window(const store::Extent& extent) const {
-  const auto [first_slot, second_slot] = group_.pair.get_slots();
+  const auto has_credit = [&](std::uint32_t slot) {
+    return group_.get_link(slot).channel.has_credit();
+  };
   // A member that is catching up paces the writes too, or it might never finish.
   const MemberLink* const forward_target = recovery_.get_forward_target();
   return unsettled_write_count_ < store::kTailWriteCountMax &&
          unsettled_block_count_ + extent.get_data_block_count() <= store::kTailBlockCountMax &&
-         group_.get_link(first_slot).channel.has_credit() &&
-         group_.get_link(second_slot).channel.has_credit() &&
+         std::ranges::all_of(group_.pair.get_slots(), has_credit) &&
          (forward_target == nullptr || forward_target->channel.has_credit());
 }
 
@@ -84,8 +85,14 @@ bool WritePath::handle_full(MemberLink& link) {
     group_.renew(link);
     return false;
   }
-  // A full witness empties when the stale replica rejoins, so the write waits.
-  if (link.slot == wire::kWitnessSlot || link.is_reclaiming ||
+  // A full witness empties when the stale replica rejoins, so the write waits, unless that replica
+  // has no space either.
+  const bool is_witness = group_.get_role_slot(link) == wire::kWitnessSlot;
+  MemberLink& excluded = group_.get_link(group_.pair.excluded_slot);
+  if (is_witness && excluded.is_full && excluded.is_available(group_.get_time())) {
+    return handle_full(excluded);
+  }
+  if (is_witness || link.is_reclaiming ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
     group_.step_at(expiry_time);
     return promote_trim();
@@ -130,11 +137,12 @@ void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
 }
 
 void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_times) {
-  const auto [first_slot, second_slot] = group_.pair.get_slots();
-  const Sequence stored_by_both =
-      std::min(stored_through_[first_slot], stored_through_[second_slot]);
+  const auto slots = group_.pair.get_slots();
+  Sequence stored_by_all = stored_through_[slots.front()];
+  for (const std::uint32_t slot : slots)
+    stored_by_all = std::min(stored_by_all, stored_through_[slot]);
   bool has_trimmed = false;
-  while (!unsettled_.empty() && unsettled_.front().write.extent.sequence <= stored_by_both) {
+  while (!unsettled_.empty() && unsettled_.front().write.extent.sequence <= stored_by_all) {
     StripeOperation& operation = take_front(unsettled_);
     --unsettled_write_count_;
     unsettled_block_count_ -= operation.write.extent.get_data_block_count();
@@ -151,8 +159,7 @@ void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_time
   last_trim_time_ = group_.get_time();
   // A trim frees nothing until the members know that it is settled.
   if (!unsettled_.empty()) return;
-  group_.renew(group_.get_link(first_slot), wire::kFlagCommit);
-  group_.renew(group_.get_link(second_slot), wire::kFlagCommit);
+  for (const std::uint32_t slot : slots) group_.renew(group_.get_link(slot), wire::kFlagCommit);
 }
 
 void WritePath::clear() {

@@ -59,7 +59,7 @@ class WritePath {
   std::uint32_t unsettled_block_count_ = 0;
   bool has_refusal_ = false;
   Sequence last_assigned_;
-  std::array<Sequence, wire::kMemberCount> stored_through_{};
+  std::array<Sequence, wire::kSlotCount> stored_through_{};
   TimePoint first_write_time_ = kNever;
   TimePoint last_trim_time_;
   std::list<AdoptedWrite> adopted_;

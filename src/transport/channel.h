@@ -37,8 +37,8 @@ class ChannelObserver {
 // From best to worst.
 enum class Health : std::uint8_t {
   kGood,       // Nothing is known against the member.
-  kStalling,   // The shard answers, but keeps stalling for less than the ping timeout.
-  kSlowMedia,  // The shard answers, and reports that its device does not.
+  kSlow,       // The shard keeps stalling for less than the ping timeout, or reports slow media.
+  kHungMedia,  // The shard answers, and reports that its device does not.
   kSilent,     // The shard missed a ping timeout, or the last connection to it failed.
   kGone,       // The shard answers, and does not have the member or rejects the capability.
 };

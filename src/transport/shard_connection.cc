@@ -77,10 +77,11 @@ bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
 bool ShardConnection::on_frame(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (!is_established_) return handle_hello(frame);
-  if ((header.flags & wire::kFlagSlowMedia) != 0) {
-    set_health(Health::kSlowMedia);
+  if ((header.flags & wire::kFlagHungMedia) != 0) {
+    set_health(Health::kHungMedia);
   } else {
-    set_health(detector_.is_stalling() ? Health::kStalling : Health::kGood);
+    const bool is_slow = (header.flags & wire::kFlagSlowMedia) != 0 || detector_.is_stalling();
+    set_health(is_slow ? Health::kSlow : Health::kGood);
   }
   if (header.type == wire::MessageType::kPing) {
     if (!ping_time_) return false;

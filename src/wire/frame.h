@@ -65,6 +65,7 @@ inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
 inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
 inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.
 inline constexpr std::uint8_t kFlagCorruptBlocks = 1U << 5;
+inline constexpr std::uint8_t kFlagHungMedia = 1U << 6;
 inline constexpr std::uint8_t kFlagReclaiming = 1U << 7;  // With kFlagFull: space may return soon.
 
 // Credit is counted in blocks, and a request without data costs one. A channel sends requests while

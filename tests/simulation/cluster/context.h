@@ -73,6 +73,7 @@ class Context {
   EventLoop loop;
   SimulatedNetwork network;
   std::int64_t clock_drift_ppm = 0;
+  std::optional<HostId> full_host;  // Its store refuses every write.
   // Called from inside an iteration, so it may only schedule what destroys a process.
   std::function<void(Probe probe, HostId host)> on_probe;
 

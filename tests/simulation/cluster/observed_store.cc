@@ -104,7 +104,7 @@ class ObservedMember final : public store::MemberStore {
   bool apply_write(bool (MemberStore::*mutate)(Write), Write write, std::string_view action,
                    Probe probe) {
     const store::Extent extent = write.extent;
-    const bool is_applied = (member_.*mutate)(std::move(write));
+    const bool is_applied = context_.full_host != host_ && (member_.*mutate)(std::move(write));
     record_event(is_applied ? probe : Probe::kStoreFull, is_applied ? action : "no space", &extent);
     return is_applied;
   }

@@ -18,6 +18,8 @@ from pathlib import Path
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[2]
 BASELINE_NAME = "unmutated_simulator"
+SIMULATOR_PROGRAM = "bin/keel_simulator"
+SCHEDULE_PROGRAM = "test_bin/simulation_test"
 
 
 @dataclasses.dataclass
@@ -26,6 +28,7 @@ class Mutation:
     file: str
     find: str
     replace: str
+    schedule: str | None = None
 
     def apply(self, text: str) -> str:
         """Returns the mutated text. Exits unless `find` occurs exactly once in `text`."""
@@ -58,15 +61,22 @@ def configure_copy(directory: Path) -> None:
                       "-DCMAKE_CXX_FLAGS=-w")
 
 
-def build_simulator(directory: Path, job_count: int) -> Path:
-    run_build_command("ninja", "-C", directory / "build", f"-j{job_count}", "keel_simulator")
-    return directory / "build/bin/keel_simulator"
+def build_program(directory: Path, program: str, job_count: int) -> Path:
+    run_build_command("ninja", "-C", directory / "build", f"-j{job_count}", program)
+    return directory / "build" / program
+
+
+def run_schedule(directory: Path, schedule: str, job_count: int) -> str | None:
+    """Builds and runs a scripted schedule. Returns its name if it failed."""
+    result = subprocess.run([build_program(directory, SCHEDULE_PROGRAM, job_count),
+                             f"--gtest_filter=*.{schedule}"], capture_output=True)
+    return f"schedule {schedule}" if result.returncode != 0 else None
 
 
 def find_failure(directory: Path, options: argparse.Namespace) -> str | None:
     """Builds and runs the simulator. Returns the failure of the lowest seed, if any failed."""
     output = subprocess.run(
-        [build_simulator(directory, options.jobs), f"--count={options.seeds}",
+        [build_program(directory, SIMULATOR_PROGRAM, options.jobs), f"--count={options.seeds}",
          f"--jobs={options.jobs}", "--max-failures=1"], capture_output=True, text=True).stdout
     failures = re.findall(r"^seed (\d+): ([^:\n]*)", output, re.MULTILINE)
     if not failures:
@@ -83,7 +93,8 @@ def detect_mutation(mutation: Mutation, directory: Path, options: argparse.Names
     original_text = path.read_text()
     path.write_text(mutation.apply(original_text))
     try:
-        failure = find_failure(directory, options)
+        failure = (run_schedule(directory, mutation.schedule, options.jobs) if mutation.schedule
+                   else find_failure(directory, options))
     finally:
         path.write_text(original_text)
     print(f"{mutation.name:30} {failure or 'NOT DETECTED'}", flush=True)
@@ -105,7 +116,8 @@ def main() -> int:
         directory = options.directory or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)
         configure_copy(directory)
-        shutil.copy(build_simulator(directory, options.jobs), directory / BASELINE_NAME)
+        shutil.copy(build_program(directory, SIMULATOR_PROGRAM, options.jobs),
+                    directory / BASELINE_NAME)
         detected_count = sum(detect_mutation(each, directory, options) for each in mutations)
     print(f"{detected_count} of {len(mutations)} mutations detected")
     return 0 if detected_count == len(mutations) else 1

@@ -99,9 +99,18 @@ void FaultInjector::prepare_fault() {
 }
 
 void FaultInjector::handle_probe(Probe probe, HostId host) {
+  if (probe == Probe::kSwapRequested && random_.draw_chance(0.3)) delay_swap(host);
   if (std::ranges::count(armed_probes_, probe) == 0 || random_.draw_chance(0.3)) return;
   armed_probes_.clear();
   schedule_fault(host);
+}
+
+// A swap is normally answered within milliseconds, too soon for a failover to a joint view.
+void FaultInjector::delay_swap(HostId holder_host) {
+  block_hosts(holder_host, {kControllerHost}, scenario_.fault_duration_max);
+  block_hosts(holder_host, {choose_node().get_host()}, draw_fault_duration());
+  context_.loop.schedule(draw_short_delay(), [this] { workload_.submit_burst(); });
+  context_.loop.schedule(draw_fault_duration(), [this] { prepare_fault(); });
 }
 
 void FaultInjector::schedule_fault(std::optional<HostId> focus) {

@@ -27,6 +27,7 @@ class FaultInjector {
 
   void prepare_fault();
   void handle_probe(Probe probe, HostId host);
+  void delay_swap(HostId holder_host);
   void schedule_fault(std::optional<HostId> focus);
   // Runs `undo` after `duration`, by default a random one, or in stop().
   void schedule_undo(std::function<void()> undo, std::optional<Duration> duration = {});

@@ -51,6 +51,15 @@ class ScheduleTest : public ScriptFixture {
     partition(h3_.get_host(), a_.get_host());
   }
 
+  // C replaces the member on `node`, and neither H1 nor `node` hears of it.
+  void apply_swap_without_answer(SimulatedNode& node) {
+    cluster_.set_node_state(node, control::NodeState::kDraining);
+    wait_for_probe(Probe::kSwapRequested, h1_.get_host());
+    context_.network.block_link(kControllerHost, h1_.get_host());
+    partition(kControllerHost, node.get_host());
+    wait_for_probe(Probe::kSwapApplied, c_.get_host());
+  }
+
   static const store::MemberState& get_state(const SimulatedNode& node) {
     return get_member(node).get_state();
   }
@@ -169,20 +178,47 @@ TEST_F(ScheduleTest, StaleReplicaLearnsATrimFromTheWitness) {
   EXPECT_EQ(read(first_, kX), ContentId::kZeros);
 }
 
-TEST_F(ScheduleTest, UnansweredSwapDefersFailover) {
-  cluster_.set_node_state(b_, control::NodeState::kDraining);
-  wait_for_probe(Probe::kSwapRequested, h1_.get_host());
-  context_.network.block_link(kControllerHost, h1_.get_host());
-  partition(kControllerHost, b_.get_host());
-  wait_for_probe(Probe::kSwapApplied, c_.get_host());
-  const ViewId view_id = get_state(w_).promised_view_id;
+TEST_F(ScheduleTest, FailoverDuringAnUnansweredSwapNeedsTheCandidate) {
+  apply_swap_without_answer(b_);
+  partition(h1_.get_host(), c_.get_host());
   partition(h1_.get_host(), a_.get_host());
   const PendingOutcome outcome = start_request(first_, Operation::kWrite, kY);
   cluster_.run_for(1s);
   EXPECT_FALSE(outcome->has_value());
-  EXPECT_EQ(get_state(w_).promised_view_id, view_id);
   isolate(w_);
   EXPECT_EQ(read(attach(h2_), kX), x1_);
+}
+
+TEST_F(ScheduleTest, WriteDuringAnUnansweredSwapReachesTheNewMembership) {
+  apply_swap_without_answer(b_);
+  partition(h1_.get_host(), a_.get_host());
+  const ContentId x2 = write(first_, kX);
+  isolate(w_);
+  EXPECT_EQ(read(attach(h2_), kX), x2);
+}
+
+TEST_F(ScheduleTest, JointViewWaitsForTheCandidate) {
+  apply_swap_without_answer(b_);
+  partition(h1_.get_host(), a_.get_host());
+  write(first_, kX);
+  partition(h1_.get_host(), c_.get_host());
+  const PendingOutcome outcome = start_request(first_, Operation::kWrite, kX);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(outcome->has_value());
+}
+
+TEST_F(ScheduleTest, ReplicaLeavesAndRejoinsDuringAnUnansweredSwapOfTheWitness) {
+  apply_swap_without_answer(w_);
+  a_.crash(CrashKind::kKill);
+  const ContentId x2 = write(first_, kX);
+  a_.start();
+  wait_until_clean(first_);
+  b_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(first_, kX), x2);
+  const ContentId x3 = write(first_, kX);
+  context_.network.unblock_link(kControllerHost, h1_.get_host());
+  b_.start();
+  EXPECT_EQ(read_from_rejoined_replica(kX), x3);
 }
 
 TEST_F(ScheduleTest, DrainedReplicaLeavesThePairBeforeTheSwap) {
@@ -265,6 +301,30 @@ TEST_F(ScheduleTest, DrainedReplicaThatIsBrieflySilentStillRepairsABlock) {
   cluster_.run_for(3s);
   reconnect(b_);
   EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
+  const MemberId member_id = get_stripe().members[wire::kWitnessSlot].member_id;
+  isolate(b_);
+  write(first_, kY);
+  partition(h1_.get_host(), a_.get_host());
+  const PendingOutcome outcome = start_request(first_, Operation::kWrite, kX);
+  cluster_.run_for(10ms);
+  isolate(w_);
+  reconnect(b_);
+  cluster_.run_for(2s);
+  context_.full_host = a_.get_host();
+  heal(h1_.get_host(), a_.get_host());
+  cluster_.run_for(2s);
+  context_.full_host.reset();
+  wait_for_outcome(outcome);
+
+  ASSERT_EQ(get_member(w_).get_tail_size(), 1);
+  reconnect(w_);
+  wait_until_clean(first_);
+  context_.network.reset_connections(w_.get_host(), 1);
+  cluster_.run_for(10s);
+  EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, member_id);
 }
 
 // No heartbeat falls between the snapshot and the rollback, so the controller cannot detect it.

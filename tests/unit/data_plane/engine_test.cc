@@ -11,10 +11,6 @@
 namespace keel::data_plane_test {
 namespace {
 
-bool is_filled(std::span<const std::byte> bytes, int fill) {
-  return std::ranges::count(bytes, static_cast<std::byte>(fill)) == std::ssize(bytes);
-}
-
 TEST(EngineTest, OverlappingUnalignedRequestsTakeEffectInSubmissionOrder) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(3)};
@@ -90,65 +86,6 @@ TEST(EngineTest, AnswersBusyOnceTheCapWouldHoldARequestPastTheDeadline) {
   EXPECT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
 }
 
-TEST(EngineTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvictsNobody) {
-  TestCluster cluster;
-  TestClient client{cluster, TestCluster::make_lease(1)};
-  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 1).is_ok());
-  cluster.loop.run_for(20us);
-  client.get_process().set_paused(true);
-  cluster.loop.run_for(1s);
-  client.get_process().set_paused(false);
-  client.wait_for_requests();
-  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
-
-  cluster.get_node(0).process.set_paused(true);
-  const TimePoint start_time = cluster.loop.get_time();
-  EXPECT_LT(client.run(Operation::kWrite, 0, kBlockBytes, 2).completion_time - start_time, 100ms);
-  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
-}
-
-// Pauses `process` for 35 of every 45 ms, which is less than the ping timeout, while writes arrive.
-void throttle_process(TestCluster& cluster, TestClient& client, simulation::Process& process,
-                      Duration duration) {
-  for (const TimePoint end = cluster.loop.get_time() + duration; cluster.loop.get_time() < end;) {
-    ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 1).is_ok());
-    cluster.loop.run_for(20us);
-    process.set_paused(true);
-    cluster.loop.run_for(35ms);
-    process.set_paused(false);
-    cluster.loop.run_for(10ms);
-  }
-}
-
-TEST(EngineTest, AThrottledNodeStaysOutOfThePairAndAThrottledClientEvictsNobody) {
-  TestCluster cluster;
-  TestClient client{cluster, TestCluster::make_lease(1)};
-  throttle_process(cluster, client, client.get_process(), 10s);
-  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
-
-  throttle_process(cluster, client, cluster.get_node(0).process, 3s);
-  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
-  const std::uint64_t write_count = cluster.get_node(0).shard->get_statistics().write_count;
-  throttle_process(cluster, client, cluster.get_node(0).process, 60s);
-  EXPECT_EQ(cluster.get_node(0).shard->get_statistics().write_count, write_count);
-
-  client.wait_until_clean();
-  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
-}
-
-TEST(EngineTest, AStallingWitnessStillReplacesASilentReplica) {
-  TestCluster cluster;
-  TestClient client{cluster, TestCluster::make_lease(3)};
-  simulation::Process& slow_process = cluster.get_node(0).process;  // The witness of stripe 1.
-  throttle_process(cluster, client, slow_process, 3s);
-  ASSERT_EQ(client.get_volume().get_statistics().failover_count, 2);
-
-  cluster.get_node(1).process.set_paused(true);
-  const TimePoint start_time = cluster.loop.get_time();
-  const TestRequest& write = client.run(Operation::kWrite, kChunkBytes, kBlockBytes, 2);
-  EXPECT_LT(write.completion_time - start_time, 100ms);
-}
-
 TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
   TestCluster cluster;
   TestClient reader{cluster, TestCluster::make_lease(1)};  // Replicas on nodes 0 and 1.
@@ -199,36 +136,6 @@ TEST(EngineTest, AnIdleVolumeClosesItsConnectionsAndResumesWithoutAFailover) {
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
 }
 
-TEST(EngineTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
-  TestCluster cluster{16 << 20};
-  TestClient client{cluster, TestCluster::make_lease(1)};
-  std::uint64_t offset = 0;
-  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
-    offset += kChunkBytes;
-  }
-  EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
-  EXPECT_GT(offset, 8 << 20);
-  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kChunkBytes).bytes, 1));
-  EXPECT_EQ(client.run(Operation::kTrim, 0, offset).code, StatusCode::kOk);
-  EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
-}
-
-TEST(EngineTest, OverwritesOfANearlyFullStoreWaitForReplacedBlocks) {
-  TestCluster cluster{16 << 20};
-  TestClient client{cluster, TestCluster::make_lease(3)};
-  std::uint64_t offset = 0;
-  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
-    offset += kChunkBytes;
-  }
-  offset -= 12 * kChunkBytes;
-  ASSERT_EQ(client.run(Operation::kTrim, offset, 12 * kChunkBytes).code, StatusCode::kOk);
-  cluster.loop.run_for(5s);
-  while (offset > 0) {
-    offset -= kChunkBytes;
-    ASSERT_EQ(client.run(Operation::kWrite, offset, kChunkBytes, 2).code, StatusCode::kOk);
-  }
-}
-
 TEST(EngineTest, ReadsBehindWritesOfOneBlockTakeTheirDataWithoutARoundTrip) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
@@ -242,57 +149,6 @@ TEST(EngineTest, ReadsBehindWritesOfOneBlockTakeTheirDataWithoutARoundTrip) {
   }
   EXPECT_EQ(cluster.get_node(0).shard->get_statistics().read_count, 0);
   EXPECT_EQ(cluster.get_node(1).shard->get_statistics().read_count, 0);
-}
-
-TEST(EngineTest, AReadBehindAFailedWriteReturnsTheOldDataDespiteALaterTrim) {
-  TestCluster cluster{16 << 20};
-  TestClient client{cluster, TestCluster::make_lease(1)};
-  std::uint64_t offset = 0;
-  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
-    offset += kChunkBytes;
-  }
-  client.requests.clear();
-  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 2).is_ok());
-  ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
-  ASSERT_TRUE(client.submit(Operation::kTrim, 0, kBlockBytes).is_ok());
-  const auto get_write_count = [&] {
-    return cluster.get_node(0).shard->get_statistics().write_count;
-  };
-  const std::uint64_t write_count = get_write_count();
-  ASSERT_TRUE(cluster.loop.run_until([&] { return client.requests[1].code.has_value(); }, 10s));
-  EXPECT_EQ(get_write_count(), write_count) << "the trim did not wait for the read";
-  client.wait_for_requests();
-  EXPECT_EQ(client.requests[0].code, StatusCode::kNoSpace);
-  EXPECT_TRUE(is_filled(client.requests[1].bytes, 1));
-  EXPECT_EQ(client.requests[2].code, StatusCode::kOk);
-}
-
-TEST(EngineTest, ReadsAndTrimsOvertakeWritesThatWaitForAFullWitnessUnlessTheyOverlap) {
-  constexpr std::uint64_t kMiB = 1 << 20;
-  TestCluster cluster;
-  cluster.kill_node(wire::kWitnessSlot);
-  cluster.images[wire::kWitnessSlot] = {16 * kMiB, 16 * kMiB};
-  cluster.start_node(wire::kWitnessSlot);
-  TestClient client{cluster, TestCluster::make_lease(1)};
-  client.run(Operation::kWrite, 0, 2 * kBlockBytes, 1);
-  cluster.kill_node(1);
-  for (std::uint64_t index = 1; index <= 24; ++index) {
-    ASSERT_TRUE(client.submit(Operation::kWrite, index * kMiB, kMiB, 2).is_ok());
-  }
-  cluster.loop.run_for(1s);
-  const TestRequest& last_write = client.requests.back();
-
-  EXPECT_EQ(client.run(Operation::kTrim, kBlockBytes, kBlockBytes).code, StatusCode::kOk);
-  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kBlockBytes).bytes, 1));
-  ASSERT_TRUE(client.submit(Operation::kRead, 24 * kMiB, kBlockBytes).is_ok());
-  const TestRequest& overlapping_read = client.requests.back();
-  cluster.loop.run_for(1s);
-  EXPECT_FALSE(last_write.code || overlapping_read.code);
-
-  cluster.start_node(1);
-  client.wait_for_requests();
-  EXPECT_EQ(last_write.code, StatusCode::kOk);
-  EXPECT_TRUE(is_filled(overlapping_read.bytes, 2));
 }
 
 TEST(EngineTest, ATakeoverFencesTheFirstHolderAndWaitsForItsReadLease) {

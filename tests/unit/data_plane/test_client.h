@@ -10,6 +10,10 @@
 
 namespace keel::data_plane_test {
 
+inline bool is_filled(std::span<const std::byte> bytes, int fill) {
+  return std::ranges::count(bytes, static_cast<std::byte>(fill)) == std::ssize(bytes);
+}
+
 struct TestRequest final : Request {
   void on_completion(Status status) override {
     code = status.code;

@@ -1,0 +1,126 @@
+// What a client sees when stores run out of space.
+
+#include <gtest/gtest.h>
+
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+constexpr std::uint64_t kMiB = 1 << 20;
+
+void install_small_disk(TestCluster& cluster, std::uint32_t node_index) {
+  cluster.kill_node(node_index);
+  cluster.images[node_index] = {16 * kMiB, 16 * kMiB};
+  cluster.start_node(node_index);
+}
+
+TEST(FullStoreTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  std::uint64_t offset = 0;
+  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
+    offset += kChunkBytes;
+  }
+  EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+  EXPECT_GT(offset, 8 << 20);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kChunkBytes).bytes, 1));
+  EXPECT_EQ(client.run(Operation::kTrim, 0, offset).code, StatusCode::kOk);
+  EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
+}
+
+TEST(FullStoreTest, OverwritesOfANearlyFullStoreWaitForReplacedBlocks) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(3)};
+  std::uint64_t offset = 0;
+  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
+    offset += kChunkBytes;
+  }
+  offset -= 12 * kChunkBytes;
+  ASSERT_EQ(client.run(Operation::kTrim, offset, 12 * kChunkBytes).code, StatusCode::kOk);
+  cluster.loop.run_for(5s);
+  while (offset > 0) {
+    offset -= kChunkBytes;
+    ASSERT_EQ(client.run(Operation::kWrite, offset, kChunkBytes, 2).code, StatusCode::kOk);
+  }
+}
+
+TEST(FullStoreTest, AReadBehindAFailedWriteReturnsTheOldDataDespiteALaterTrim) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  std::uint64_t offset = 0;
+  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
+    offset += kChunkBytes;
+  }
+  client.requests.clear();
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 2).is_ok());
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+  ASSERT_TRUE(client.submit(Operation::kTrim, 0, kBlockBytes).is_ok());
+  const auto get_write_count = [&] {
+    return cluster.get_node(0).shard->get_statistics().write_count;
+  };
+  const std::uint64_t write_count = get_write_count();
+  ASSERT_TRUE(cluster.loop.run_until([&] { return client.requests[1].code.has_value(); }, 10s));
+  EXPECT_EQ(get_write_count(), write_count) << "the trim did not wait for the read";
+  client.wait_for_requests();
+  EXPECT_EQ(client.requests[0].code, StatusCode::kNoSpace);
+  EXPECT_TRUE(is_filled(client.requests[1].bytes, 1));
+  EXPECT_EQ(client.requests[2].code, StatusCode::kOk);
+}
+
+TEST(FullStoreTest, ReadsAndTrimsOvertakeWritesThatWaitForAFullWitnessUnlessTheyOverlap) {
+  TestCluster cluster;
+  install_small_disk(cluster, wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, 2 * kBlockBytes, 1);
+  cluster.kill_node(1);
+  for (std::uint64_t index = 1; index <= 24; ++index) {
+    ASSERT_TRUE(client.submit(Operation::kWrite, index * kMiB, kMiB, 2).is_ok());
+  }
+  cluster.loop.run_for(1s);
+  const TestRequest& last_write = client.requests.back();
+
+  EXPECT_EQ(client.run(Operation::kTrim, kBlockBytes, kBlockBytes).code, StatusCode::kOk);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kBlockBytes).bytes, 1));
+  ASSERT_TRUE(client.submit(Operation::kRead, 24 * kMiB, kBlockBytes).is_ok());
+  const TestRequest& overlapping_read = client.requests.back();
+  cluster.loop.run_for(1s);
+  EXPECT_FALSE(last_write.code || overlapping_read.code);
+
+  cluster.start_node(1);
+  client.wait_for_requests();
+  EXPECT_EQ(last_write.code, StatusCode::kOk);
+  EXPECT_TRUE(is_filled(overlapping_read.bytes, 2));
+}
+
+TEST(FullStoreTest, AWriteFailsIfTheWitnessAndTheStaleReplicaAreBothFull) {
+  TestCluster cluster;
+  install_small_disk(cluster, 1);
+  install_small_disk(cluster, wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, 8 * kMiB, 1);
+  cluster.kill_node(1);
+  ASSERT_TRUE(client.submit(Operation::kWrite, 8 * kMiB, 24 * kMiB, 2).is_ok());
+  cluster.loop.run_for(1s);
+  ASSERT_FALSE(client.requests.back().code);
+
+  cluster.start_node(1);
+  client.wait_for_requests();
+  EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+  EXPECT_EQ(client.run(Operation::kTrim, 8 * kMiB, 24 * kMiB).code, StatusCode::kOk);
+  client.wait_until_clean();
+}
+
+TEST(FullStoreTest, AReplicaWithSlowMediaRejoinsOnceTheWitnessIsFull) {
+  TestCluster cluster;
+  install_small_disk(cluster, wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.get_node(1).device.set_options({.latency = {.minimum = 60ms, .maximum = 60ms}});
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, 20 * kMiB, 1).is_ok());
+  const TestRequest& write = client.requests.back();
+  ASSERT_TRUE(cluster.loop.run_until([&] { return write.code.has_value(); }, 120s));
+  EXPECT_EQ(write.code, StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test
