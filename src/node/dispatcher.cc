@@ -72,15 +72,14 @@ bool Dispatcher::complete_commits() {
   return has_work;
 }
 
-bool Dispatcher::run_tasks(qos::Phase last_phase_max) {
+bool Dispatcher::run_tasks() {
   const unsigned task_count_max = is_protecting() ? kTasksPerStepMax : kTasksPerPollMax;
   unsigned task_count = 0;
   for (; task_count < task_count_max; ++task_count) {
     const auto last_phase = get_last_phase();
     if (!last_phase) break;
     qos::ScheduledRequest* request = scheduler_.dispatch_starved(timers_.get_time());
-    if (request == nullptr)
-      request = scheduler_.dispatch(timers_.get_time(), std::min(*last_phase, last_phase_max));
+    if (request == nullptr) request = scheduler_.dispatch(timers_.get_time(), *last_phase);
     if (request == nullptr) break;
     start_task(static_cast<Task&>(*request), /*uses_priority_room=*/false);
   }

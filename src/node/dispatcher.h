@@ -58,7 +58,7 @@ class Dispatcher {
 
   // Each returns whether it did any work.
   bool complete_commits();
-  bool run_tasks(qos::Phase last_phase_max = qos::Phase::kWeight);
+  bool run_tasks();
 
   TimePoint get_next_deadline() const;
   // Returns when a task with priority last arrived.

@@ -12,8 +12,9 @@ namespace keel::node {
 namespace {
 
 constexpr unsigned kAcceptsPerPollMax = 2;
-// A client that never stops sending must not close the weight phase.
-constexpr Duration kDrainTimeMax = 1ms;
+// Consecutive steps that drain the sockets. A client that never stops sending must not get them
+// all.
+constexpr unsigned kDrainStepCountMax = 4;
 constexpr unsigned kTimersPerPollMax = 16;
 // Bulk work gets a further step for each this many system calls with priority, so it cannot starve.
 constexpr unsigned kPriorityCallsPerStep = 3;
@@ -132,14 +133,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
   // work, and a long run of it stops the refills, so that the backlog stays in the scheduler.
   bool run_bulk_step(TimePoint now) {
     if (context_.store.get_status() != store::StoreStatus::kReady) return false;
-    // A step reads less than it dispatches. Spare capacity waits until the sockets are drained, or
-    // the queue would stand there, in arrival order. See journal/reservable-iops.md.
-    const auto run_tasks = [&] {
-      const bool is_draining = context_.connections.has_input_backlog() && now < drain_end_;
-      if (!is_draining) drain_end_ = now + kDrainTimeMax;
-      return context_.dispatcher.run_tasks(is_draining ? qos::Phase::kShifted
-                                                       : qos::Phase::kWeight);
-    };
+    if (drain_sockets(now)) return true;
+    const auto run_tasks = [&] { return context_.dispatcher.run_tasks(); };
     has_refilled_ = !has_refilled_ && flush_step_count_ <= 1 && run_tasks();
     if (has_refilled_) return true;
     const bool has_flushed = context_.connections.flush_step(now, /*is_idle=*/false);
@@ -150,6 +145,16 @@ class PollingShard final : public Shard, private io::SocketObserver {
                [&] { return context_.store.poll(now); }, [&] { return accept_connections(); },
                [&] { return context_.timers.run_due_timers(kTimersPerPollMax); }) ||
            context_.connections.flush_step(now, /*is_idle=*/true);
+  }
+
+  // The other steps can dispatch several times what one receives. If the core is the bottleneck,
+  // the queue would then be in the sockets, in arrival order. See journal/reservable-iops.md.
+  bool drain_sockets(TimePoint now) {
+    const bool has_received = drain_step_count_ < kDrainStepCountMax &&
+                              context_.connections.has_input_backlog(now) &&
+                              context_.connections.receive_step(now);
+    drain_step_count_ = has_received ? drain_step_count_ + 1 : 0;
+    return has_received;
   }
 
   void set_policy(qos::Flow& flow, const qos::FlowPolicy& policy) {
@@ -190,7 +195,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;
   StepRotation steps_;
-  TimePoint drain_end_;
+  unsigned drain_step_count_ = 0;  // Since the last step of another kind.
   bool has_refilled_ = false;      // In the previous step.
   unsigned flush_step_count_ = 0;  // Since the last step of the rotation.
   unsigned due_step_count_ = 0;    // Postponed by the previous iteration.

@@ -17,8 +17,7 @@ constexpr unsigned kConnectionsPerCallMax = 16;
 constexpr std::size_t kStepReceiveBytes = 68 << 10;
 constexpr std::size_t kReceiveCostBytes = 24 << 10;
 
-// A socket has a backlog once this much has been read without reaching its end.
-constexpr std::size_t kBacklogBytesMin = 256 << 10;
+constexpr Duration kBacklogAgeMin = 500us;
 
 constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
 
@@ -48,7 +47,7 @@ void Connection::attach_socket(std::unique_ptr<io::Socket> socket) {
 
 void Connection::disconnect() {
   socket_.reset();
-  set_backlog_bytes(0);
+  unread_input_.unlink();
   ListNode<ReadableTag>::unlink();
   ListNode<UnflushedTag>::unlink();
   partial_frame_.clear();
@@ -98,6 +97,10 @@ void Connection::request_flush() {
 }
 
 void Connection::on_readable() {
+  if (!unread_input_.is_linked()) {
+    unread_input_.start_time = set_.time_;
+    set_.unread_inputs_.push_back(unread_input_);
+  }
   if (!expects_priority_input(set_.time_)) return link_once(set_.readable_, *this);
   // It may be waiting among the others.
   if (!std::exchange(has_priority_input_, true)) ListNode<ReadableTag>::unlink();
@@ -114,8 +117,7 @@ std::size_t Connection::receive(std::size_t byte_count_max) {
   const MutableBytes scratch{set_.scratch_.get(), kScratchBytes};
   const std::size_t partial_bytes = partial_frame_.size();
   io::TransferResult result = socket_->receive(scratch.subspan(partial_bytes, byte_count_max));
-  set_backlog_bytes(
-      result.byte_count == byte_count_max && is_receiving_ ? backlog_bytes_ + byte_count_max : 0);
+  if (result.byte_count < byte_count_max) unread_input_.unlink();
   if (result.byte_count > 0) {
     on_receive();
     std::ranges::copy(partial_frame_, scratch.begin());
@@ -125,12 +127,6 @@ std::size_t Connection::receive(std::size_t byte_count_max) {
   }
   if (result.is_closed) disconnect();
   return result.byte_count;
-}
-
-void Connection::set_backlog_bytes(std::size_t byte_count) {
-  backlog_bytes_ = byte_count;
-  backlog_entry_.unlink();
-  if (byte_count > kBacklogBytesMin) set_.backlogged_.push_back(backlog_entry_);
 }
 
 bool Connection::handle_frames(Bytes& input) {
@@ -178,7 +174,7 @@ void Connection::update_read_interest() {
   const bool should_receive = get_unsent_bytes() <= unsent_bytes_max_;
   if (should_receive == is_receiving_) return;
   is_receiving_ = should_receive;
-  set_backlog_bytes(0);
+  unread_input_.unlink();
   socket_->set_read_interest(should_receive);
 }
 
@@ -214,6 +210,10 @@ bool ConnectionSet::receive_step(TimePoint now) {
 bool ConnectionSet::flush_step(TimePoint now, bool is_idle) {
   time_ = now;
   return flush_due(unflushed_, 1, OutputBatch::kPacketBytes, is_idle) > 0;
+}
+
+bool ConnectionSet::has_input_backlog(TimePoint now) const {
+  return !unread_inputs_.empty() && now > unread_inputs_.front().start_time + kBacklogAgeMin;
 }
 
 unsigned ConnectionSet::receive_from(ReadableList& connections, TimePoint now) {

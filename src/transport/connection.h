@@ -49,7 +49,10 @@ class Connection : private io::SocketObserver,
  private:
   friend class ConnectionSet;
 
-  struct BacklogEntry : ListNode<> {};
+  // Linked from when the socket becomes readable until a receive call empties it.
+  struct UnreadInput : ListNode<> {
+    TimePoint start_time;
+  };
 
   void on_readable() final;
   void on_writable() final;
@@ -57,7 +60,6 @@ class Connection : private io::SocketObserver,
   // Returns the number of bytes received.
   std::size_t receive(std::size_t byte_count_max);
   // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
-  void set_backlog_bytes(std::size_t byte_count);
   bool handle_frames(Bytes& input);
   std::size_t get_unsent_bytes() const { return output_.size() - sent_bytes_; }
   std::size_t get_due_bytes() const;
@@ -76,8 +78,7 @@ class Connection : private io::SocketObserver,
   Duration queue_time_{};
   bool is_socket_full_ = false;
   bool is_receiving_ = true;
-  std::size_t backlog_bytes_ = 0;  // Read since the socket was last empty.
-  BacklogEntry backlog_entry_;
+  UnreadInput unread_input_;
   bool has_priority_input_ = false;
 };
 
@@ -98,7 +99,8 @@ class ConnectionSet {
   bool receive_step(TimePoint now);
   bool flush_step(TimePoint now, bool is_idle);
 
-  bool has_input_backlog() const { return !backlogged_.empty(); }
+  // Whether a socket has had unread input for longer than a few steps take.
+  bool has_input_backlog(TimePoint now) const;
   bool has_priority_input() const { return !priority_readable_.empty(); }
   bool has_work() const {
     return has_priority_input() || !readable_.empty() || !priority_unflushed_.empty() ||
@@ -120,8 +122,8 @@ class ConnectionSet {
   ReadableList readable_;
   UnflushedList priority_unflushed_;
   UnflushedList unflushed_;
-  TimePoint time_;  // Of the last receive or flush.
-  IntrusiveList<Connection::BacklogEntry> backlogged_;
+  TimePoint time_;                                        // Of the last receive or flush.
+  IntrusiveList<Connection::UnreadInput> unread_inputs_;  // By start_time.
   bool is_busy_ = false;  // Whether a frame was received or buffered since the last flush.
 };
 

@@ -64,19 +64,18 @@ class InputBacklogTest : public testing::Test {
   LoopbackSocket* socket_ = nullptr;
 };
 
-TEST_F(InputBacklogTest, LastsFromSeveralFullReadsUntilTheSocketIsEmpty) {
+TEST_F(InputBacklogTest, LastsFromHalfAMillisecondUntilTheSocketIsEmpty) {
   run_receive_steps(2);
-  EXPECT_FALSE(set_.has_input_backlog());
-  run_receive_steps(4);
-  EXPECT_TRUE(set_.has_input_backlog());
+  EXPECT_FALSE(set_.has_input_backlog(TimePoint{400us}));
+  EXPECT_TRUE(set_.has_input_backlog(TimePoint{1ms}));
   run_receive_steps(20);
-  EXPECT_FALSE(set_.has_input_backlog());
+  EXPECT_FALSE(set_.has_input_backlog(TimePoint{1ms}));
 }
 
 TEST_F(InputBacklogTest, EndsWithItsConnection) {
-  run_receive_steps(6);
+  run_receive_steps(2);
   connection_.reset();
-  EXPECT_FALSE(set_.has_input_backlog());
+  EXPECT_FALSE(set_.has_input_backlog(TimePoint{1ms}));
 }
 
 }  // namespace
