@@ -153,8 +153,10 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
   if (get_first_time(shifted_heap_) <= now) {
     return dispatch_first_request(shifted_heap_.get_first(), Phase::kShifted, now);
   }
-  if (get_first_time(demoted_heap_) <= now) {
-    return dispatch_first_request(demoted_heap_.get_first(), Phase::kShifted, now);
+  if (get_first_time(surplus_heap_) <= now) {
+    Flow& flow = surplus_heap_.get_first();
+    const Phase phase = flow.restriction_.is_demoted ? Phase::kShifted : Phase::kBase;
+    return dispatch_first_request(flow, phase, now);
   }
   return last_phase == Phase::kWeight ? dispatch_by_weight(now) : nullptr;
 }
@@ -185,7 +187,7 @@ bool Scheduler::dispatch_reserved(Flow& flow, TimePoint now) {
 TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
   TimePoint time = get_first_time(base_heap_);
   if (last_phase >= Phase::kShifted) {
-    time = std::min({time, get_first_time(shifted_heap_), get_first_time(demoted_heap_)});
+    time = std::min({time, get_first_time(shifted_heap_), get_first_time(surplus_heap_)});
   }
   if (last_phase == Phase::kWeight) {
     time = weight_heap_.is_empty() ? std::min(time, get_first_time(limited_heap_)) : kImmediately;
@@ -290,7 +292,7 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
   if (flow.is_empty() || algorithm_ == Algorithm::kFifo) {
     base_heap_.remove(flow);
     shifted_heap_.remove(flow);
-    demoted_heap_.remove(flow);
+    surplus_heap_.remove(flow);
     weight_heap_.remove(flow);
     limited_heap_.remove(flow);
     if (!flow.is_empty()) weight_heap_.set_tag(flow, flow.requests_.front().arrival_index);
@@ -307,16 +309,19 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
     limited_heap_.set_tag(flow, to_tag(weight_time));
   }
 
-  const auto schedule_reserved = [&](auto& heap, const RateTag& tag, bool is_eligible) {
-    if (is_eligible && tag.has_rate()) {
-      heap.set_tag(flow, to_tag(std::max(tag.get_time(), earliest_time)));
+  const auto schedule_reserved = [&](auto& heap, const RateTag* tag, TimePoint time_min) {
+    if (tag != nullptr && tag->has_rate()) {
+      heap.set_tag(flow, to_tag(std::max(tag->get_time(), time_min)));
     } else {
       heap.remove(flow);
     }
   };
-  schedule_reserved(base_heap_, flow.base_tag_, true);
-  schedule_reserved(shifted_heap_, flow.shifted_tag_, !flow.restriction_.is_demoted);
-  schedule_reserved(demoted_heap_, flow.shifted_tag_, flow.restriction_.is_demoted);
+  const bool is_demoted = flow.restriction_.is_demoted;
+  schedule_reserved(base_heap_, &flow.base_tag_,
+                    std::max(earliest_time, flow.shifted_tag_.get_time()));
+  schedule_reserved(shifted_heap_, is_demoted ? nullptr : &flow.shifted_tag_, earliest_time);
+  schedule_reserved(surplus_heap_, is_demoted ? &flow.shifted_tag_ : &flow.base_tag_,
+                    earliest_time);
 }
 
 void Scheduler::schedule_by_weight(Flow& flow) {

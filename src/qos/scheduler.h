@@ -67,7 +67,7 @@ class Flow {
   bool is_competing_ = false;  // Whether it is in the weight heap.
   HeapPosition base_position_;
   HeapPosition shifted_position_;
-  HeapPosition demoted_position_;
+  HeapPosition surplus_position_;
   HeapPosition weight_position_;
   HeapPosition limited_position_;
 
@@ -142,7 +142,9 @@ class Scheduler {
   // The non-empty flows, by the time at which they may be dispatched in a reserved phase.
   TagHeap<Flow, &Flow::base_position_> base_heap_;
   TagHeap<Flow, &Flow::shifted_position_> shifted_heap_;
-  TagHeap<Flow, &Flow::demoted_position_> demoted_heap_;  // Follows shifted_heap_.
+  // Follows shifted_heap_ with the service that no reservation needs: the base share of a flow that
+  // is ahead of its whole reservation, and the shifted phase of a demoted flow.
+  TagHeap<Flow, &Flow::surplus_position_> surplus_heap_;
   // Each non-empty flow is in one of these: by weight tag, or by the time that its limits allow.
   TagHeap<Flow, &Flow::weight_position_> weight_heap_;
   TagHeap<Flow, &Flow::limited_position_> limited_heap_;

@@ -48,6 +48,25 @@ TEST_P(ReservationTest, HoldsInEveryWindowWhenNinetyPercentOfTheLoadMovesToOneSt
 INSTANTIATE_TEST_SUITE_P(RatesAndReadShares, ReservationTest,
                          testing::Combine(testing::Values(250, 40'000), testing::Values(1.0, 0.3)));
 
+// The neighbors send half of their reads to the first shard, and so need half of their base shares.
+TEST(ClusterTest, VolumesAboveTheirReservationYieldToOneBelowIt) {
+  ClusterModel cluster(8);
+  const std::vector<VolumeModel*> neighbors = add_volumes(cluster, 2,
+                                                          {.settings = {.reservation_iops = 50'000},
+                                                           .stripe_shares = {1},
+                                                           .depth = 256,
+                                                           .read_share = 1});
+  const VolumeModel& skewed = cluster.add_volume({.settings = {.reservation_iops = 140'000},
+                                                  .stripe_shares = {1, 0, 0, 0},
+                                                  .depth = 256,
+                                                  .read_share = 1,
+                                                  .is_read_balanced = false});
+  cluster.run_for(1s);
+  EXPECT_GE(get_last_iops(cluster, skewed, 500ms), 140'000);
+  for (const VolumeModel* neighbor : neighbors)
+    EXPECT_GE(get_last_iops(cluster, *neighbor, 500ms), 50'000);
+}
+
 TEST(ClusterTest, FalseCountersTakeNoBaseShare) {
   ClusterModel cluster(8);
   // Each claims its whole reservation on every shard: together, 120% of a shard's capacity.
