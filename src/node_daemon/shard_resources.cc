@@ -42,6 +42,12 @@ void split_free_space(std::vector<media::DeviceOptions>& files) {
       file.size_limit_bytes = std::max<std::int64_t>(shared_bytes / sharing_count, kShardBytesMin);
 }
 
+// The calibration has warm caches and few connections. A saturated shard with many clients takes
+// nearly twice as long for a request. See journal/capacity-calibration.md.
+qos::CostModel::Line get_saturated_cost(const qos::CostModel::Line& calibrated) {
+  return {.per_request = calibrated.per_request * 9 / 5, .per_block = calibrated.per_block * 9 / 5};
+}
+
 ShardResources build_resources(const NodeConfig& node, const media::DeviceOptions& device_options,
                                const media::CpuCosts& cpu_costs,
                                const media::MediaCosts& disk_costs) {
@@ -52,11 +58,14 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
     iops_min = std::min(iops_min,
                         media::build_cost_model({}, {&layers.back(), 1}, {}).get_capacity_iops());
   }
-  const qos::CostModel model = media::build_cost_model(cpu_costs, layers, node.capacity_iops);
-  return {device_options, model,
-          model.get_capacity_iops() < iops_min
-              ? media::build_cost_model(cpu_costs, layers, iops_min)
-              : model};
+  const media::CpuCosts saturated_costs{get_saturated_cost(cpu_costs.read),
+                                        get_saturated_cost(cpu_costs.write)};
+  const std::uint64_t iops = node.capacity_iops.value_or(
+      media::build_cost_model(saturated_costs, layers, {}).get_capacity_iops());
+  return {.device_options = device_options,
+          .cost_model = media::build_cost_model(cpu_costs, layers, node.capacity_iops),
+          .capacity_iops = std::max(iops, iops_min),
+          .overcommitted_iops = std::max(iops, iops_min) - iops};
 }
 
 }  // namespace

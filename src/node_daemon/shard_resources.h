@@ -12,8 +12,8 @@ namespace keel::node_daemon {
 struct ShardResources {
   media::DeviceOptions device_options;
   qos::CostModel cost_model;
-  // What admission books against. It differs from cost_model only through capacity_iops_min.
-  qos::CostModel admission_model;
+  std::uint64_t capacity_iops = 0;       // What admission books against.
+  std::uint64_t overcommitted_iops = 0;  // The part of it that comes from capacity_iops_min.
 };
 
 // Measures the CPU and each disk, and splits a disk's rates and a file system's space equally among

@@ -171,15 +171,13 @@ ShardReport ShardRunner::build_report() const {
               .store_id = store_->get_store_id(),
               .generation = store_->get_generation(),
               .endpoint = endpoint_,
-              .capacity_iops =
-                  node_.capacity_iops.value_or(resources_.admission_model.get_capacity_iops()),
+              .capacity_iops = resources_.capacity_iops,
               .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
               .capacity_bytes = usage.capacity_block_count * kBlockBytes,
               .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
               .reconciled_revision = store_->get_reconciled_revision(),
               .statistics = shard_ != nullptr ? shard_->get_statistics() : node::ShardStatistics{},
-              .overcommitted_iops = resources_.admission_model.get_capacity_iops() -
-                                    resources_.cost_model.get_capacity_iops(),
+              .overcommitted_iops = resources_.overcommitted_iops,
           },
       .is_serving = shard_ != nullptr,
       .recovery_budget = recovery_budget_};

@@ -41,7 +41,7 @@ struct CostModel {
     return std::max(
         {media_write, block_count * media_write_per_block, cpu_write.get_cost(block_count)});
   }
-  // The rate of the costlier 4 KiB operation, which admission books against.
+  // The rate of the costlier 4 KiB operation.
   std::uint64_t get_capacity_iops() const {
     return 1s / std::max(get_read_cost(1), get_write_cost(1));
   }

@@ -10,6 +10,11 @@
 namespace keel::controller {
 namespace {
 
+// The least that a store keeps for skew and failures together, in percent of its base shares. With
+// many failure domains both terms are small, but several volumes may skew onto the store at once,
+// and its core is slower on a busy machine. See journal/reservable-iops.md.
+constexpr std::uint64_t kHeadroomPercentMin = 45;
+
 // A map takes 16 bytes a block and a few interior pages, twice that while a checkpoint copies it.
 std::uint64_t add_map_bytes(std::uint64_t data_bytes) { return data_bytes + data_bytes / 125; }
 
@@ -117,17 +122,21 @@ std::uint64_t Booking::get_bytes(const Demand& extra) const {
 std::uint64_t Booking::get_iops(const Demand& extra) const {
   const std::uint64_t shifted_iops =
       replica_counts_by_shifted_iops_.empty() ? 0 : replica_counts_by_shifted_iops_.rbegin()->first;
-  const std::uint64_t cost =
-      replica_cost_percent_ * (base_iops_ + (extra.is_witness ? 0 : extra.base_iops)) +
-      100 * std::max(shifted_iops, extra.shifted_iops) +
-      failover_cost_.get_maximum_with(extra, extra.base_iops);
-  return std::llround(qos::kReservationMargin * static_cast<double>(cost) / 100);
+  const std::uint64_t base_cost =
+      replica_cost_percent_ * (base_iops_ + (extra.is_witness ? 0 : extra.base_iops));
+  const std::uint64_t headroom =
+      std::max(100 * std::max(shifted_iops, extra.shifted_iops) +
+                   failover_cost_.get_maximum_with(extra, extra.base_iops),
+               base_cost * kHeadroomPercentMin / 100);
+  return std::llround(qos::kReservationMargin * static_cast<double>(base_cost + headroom) / 100);
 }
 
 // Two replicas book the base share. The loss of either adds a whole IOPS on the other and the
 // witness together, and of a store's other domains only the largest counts.
 double Booking::get_cost_per_reserved_iops(std::size_t domain_count) const {
-  return qos::kReservationMargin * (2 * replica_cost_percent_ / 100.0 + 2.0 / (domain_count - 1));
+  const double base_cost = 2 * replica_cost_percent_ / 100.0;
+  const double headroom = std::max(2.0 / (domain_count - 1), base_cost * kHeadroomPercentMin / 100);
+  return qos::kReservationMargin * (base_cost + headroom);
 }
 
 }  // namespace keel::controller

@@ -74,9 +74,9 @@ class Booking {
   std::uint64_t get_base_bytes() const { return bytes_; }
   std::uint64_t get_replica_bytes() const { return replica_bytes_; }
 
-  // Returns the base shares of the replicas, plus the largest shifted reservation, plus the most
-  // that the loss of one failure domain adds; all times qos::kReservationMargin, and as if `extra`
-  // were added.
+  // Returns the base shares of the replicas, plus headroom for at least the largest shifted
+  // reservation and the most that the loss of one failure domain adds; all times
+  // qos::kReservationMargin, and as if `extra` were added.
   std::uint64_t get_iops(const Demand& extra = {}) const;
   std::uint64_t get_base_iops() const { return base_iops_; }
   // Returns what one reserved IOPS books in a cluster of such stores.

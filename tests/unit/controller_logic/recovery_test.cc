@@ -35,7 +35,7 @@ TEST_F(RecoverySettingsTest, AnUpdateReachesTheNextHeartbeatAndOutlivesOtherAdmi
 }
 
 TEST_F(RecoverySettingsTest, AReservationThatDoesNotFitIsRefusedWithTheNumbers) {
-  reserve_iops(150'000);
+  reserve_iops(100'000);
   EXPECT_THAT([&] { update_settings({.reservation_percent = 30, .limit_percent = 50}); },
               throws_error(StatusCode::kInsufficientCapacity, "needs 60000 IOPS on shard 0"));
   update_settings({.reservation_percent = 20});
@@ -43,14 +43,14 @@ TEST_F(RecoverySettingsTest, AReservationThatDoesNotFitIsRefusedWithTheNumbers) 
 
 TEST_F(RecoverySettingsTest, AdmissionOfAVolumeCountsTheNewReservation) {
   update_settings({.reservation_percent = 50, .limit_percent = 50});
-  EXPECT_THAT([&] { reserve_iops(100'001); },
+  EXPECT_THAT([&] { reserve_iops(70'000); },
               throws_error(StatusCode::kInsufficientCapacity, "capacity of 200000"));
 }
 
 TEST_F(RecoverySettingsTest, AnUpdateConflictsWithAConcurrentAdmission) {
   const Transaction update =
       plan_recovery_update(get_context(), {.reservation_percent = 50, .limit_percent = 50});
-  reserve_iops(150'000);
+  reserve_iops(100'000);
   EXPECT_FALSE(commit_transaction(update));
 }
 

@@ -26,7 +26,7 @@ class VolumeUpdateTest : public PlannerTest {
   // Afterwards "a" can have 100,000 IOPS only on the three nodes that are added last.
   void create_crowded_volume() {
     create_reserved_volume("a", 1000);
-    create_reserved_volume("neighbor", 150'000);
+    create_reserved_volume("neighbor", 120'000);
     add_nodes(3);
   }
 };
@@ -78,7 +78,7 @@ TEST_F(VolumeUpdateTest, UpdateIsPendingUntilTheHolderReportsItsGrants) {
 
 TEST_F(VolumeUpdateTest, RefusalGivesTheNumbers) {
   create_reserved_volume("a", 1000);
-  create_reserved_volume("neighbor", 150'000);
+  create_reserved_volume("neighbor", 120'000);
   EXPECT_ERROR(update_volume({.reservation_iops = 100'000}), kInsufficientCapacity,
                "above its capacity of 200000");
   EXPECT_ERROR(update_volume({.size_bytes = 2048 * kGiB}), kInsufficientCapacity,

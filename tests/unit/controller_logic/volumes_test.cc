@@ -132,8 +132,11 @@ TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
 TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
   set_node_state(3, control::NodeState::kDraining);
   create_volume({.name = "a", .size_bytes = kGiB, .tier = "premium", .stripe_count = 1});
-  for (const Member& member : get_stripe().members)
-    EXPECT_EQ(get_booked_iops(get_context(), state.get_store(member.store_id)), 8400 + 10'000);
+  const auto get_member_iops = [&](std::uint32_t slot) {
+    return get_booked_iops(get_context(), state.get_store(get_stripe().members[slot].store_id));
+  };
+  EXPECT_EQ(get_member_iops(0), 8400 * 145 / 100 + 10'000);  // With the least headroom.
+  EXPECT_EQ(get_member_iops(wire::kWitnessSlot), 8400 + 10'000);
 
   Booking booking;
   booking.add_demand({.base_iops = 100, .shifted_iops = 300});
@@ -151,23 +154,23 @@ TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
 
 TEST(BookingTest, AReplicaBooksAllItsReadsOnlyUnderItsPartnersDomain) {
   Booking booking;
-  booking.add_demand({.base_iops = 2000, .replica_domains = {DomainId{1}}});
+  booking.add_demand({.base_iops = 2000, .shifted_iops = 2000, .replica_domains = {DomainId{1}}});
   booking.add_demand({.base_iops = 2000, .replica_domains = {DomainId{2}}});
   booking.set_replica_cost_percent(75);
-  EXPECT_EQ(booking.get_iops(), (2 * 1500 + 500) * 105 / 100);
+  EXPECT_EQ(booking.get_iops(), (2 * 1500 + 2000 + 500) * 105 / 100);
   EXPECT_EQ(booking.get_iops({.base_iops = 2000, .replica_domains = {DomainId{2}}}),
-            (3 * 1500 + 2 * 500) * 105 / 100);
+            (3 * 1500 + 2000 + 2 * 500) * 105 / 100);
   EXPECT_EQ(
       booking.get_iops(
           {.is_witness = true, .base_iops = 2000, .replica_domains = {DomainId{2}, DomainId{3}}}),
-      (2 * 1500 + 500 + 1500) * 105 / 100);
+      (2 * 1500 + 2000 + 500 + 1500) * 105 / 100);
 }
 
 TEST_F(VolumesTest, AdmissionAcceptsAboutTheReservableIops) {
   for (control::Heartbeat& node : nodes) node.stores[0].replica_cost_percent = 75;
   advance_time(1s);
   const std::uint64_t reservable_iops = get_status().reservable_iops;
-  EXPECT_NEAR(reservable_iops, 4 * 190'000 / 1.05 / (1.5 + 2.0 / 3), 4);
+  EXPECT_NEAR(reservable_iops, 4 * 190'000 / 1.05 / (1.5 * 1.45), 4);
   const std::string refusal = fill_cluster({"a", kGiB, "performance"});
   EXPECT_THAT(refusal,
               testing::ContainsRegex(

@@ -42,7 +42,14 @@ TEST_F(ShardResourcesTest, MinimumRaisesOnlyAdmissionAndNotAboveAProfile) {
   node_.device_profile = media::kNvmeProfile;
   const ShardResources resources = get_resources();
   EXPECT_EQ(resources.cost_model.get_capacity_iops(), 500);
-  EXPECT_EQ(resources.admission_model.get_capacity_iops(), 200'000);
+  EXPECT_EQ(resources.capacity_iops, 200'000);
+  EXPECT_EQ(resources.overcommitted_iops, 199'500);
+}
+
+TEST_F(ShardResourcesTest, AdmissionBooksLessThanTheCalibratedRateOfACore) {
+  node_.media = MediaKind::kRam;
+  const ShardResources resources = get_resources();
+  EXPECT_NEAR(1.8 * resources.capacity_iops / resources.cost_model.get_capacity_iops(), 1, 0.01);
 }
 
 }  // namespace
