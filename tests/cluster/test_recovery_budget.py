@@ -9,7 +9,7 @@ def test_the_budget_is_checked_and_outlives_the_controller(start_cluster):
         cluster.reconfigure_process(node["name"], "capacity_iops = 200_000")
     wait_until(lambda: cluster.query_json("cluster", "status")["capacity_iops"] > 590_000,
                "all nodes report the configured capacity")
-    cluster.create_volume("a", "1GiB", stripes=1, reservation_iops=120_000)
+    cluster.create_volume("a", "1GiB", stripes=1, reservation_iops=100_000)
     reservable_iops = cluster.query_json("cluster", "status")["reservable_iops"]
 
     refusal = cluster.run_keel("cluster", "recovery", "--reservation-percent=50",
