@@ -3,32 +3,32 @@
 #include <cstdint>
 
 #include "base/time.h"
-#include "wire/frame.h"
 
 namespace keel::node {
 
 // Rates a shard's device by the age of its oldest request. Every reply carries the rating.
 class MediaMonitor {
  public:
-  explicit MediaMonitor(Duration slow_threshold) : slow_threshold_(slow_threshold) {}
+  // The device is slow if one request takes `slow_threshold`, or if most take far longer than
+  // `usual_latency`.
+  MediaMonitor(Duration slow_threshold, Duration usual_latency);
 
-  // Returns kFlagHungMedia, kFlagSlowMedia or zero.
-  std::uint8_t check(TimePoint oldest_request_time, TimePoint now) {
-    if (oldest_request_time < now - slow_threshold_) slow_end_ = now + kHoldTime;
-    if (oldest_request_time < now - kHungFactor * slow_threshold_) hung_end_ = now + kHoldTime;
-    if (now < hung_end_) return wire::kFlagHungMedia;
-    return now < slow_end_ ? wire::kFlagSlowMedia : 0;
-  }
+  // Returns wire::kFlagHungMedia, wire::kFlagSlowMedia or zero.
+  std::uint8_t check(TimePoint oldest_request_time, TimePoint now);
+  TimePoint get_next_deadline() const;
 
  private:
-  static constexpr int kHungFactor = 10;
-  // A rating outlasts its request, so that holders do not return to a device that is slow for most
-  // requests.
-  static constexpr Duration kHoldTime = 1s;
+  void sample_request(TimePoint oldest_request_time, TimePoint now);
 
-  Duration slow_threshold_;
+  const Duration slow_threshold_;
+  const Duration late_threshold_;
   TimePoint slow_end_;
   TimePoint hung_end_;
+
+  TimePoint sampled_request_time_ = kNever;
+  TimePoint next_sample_time_;
+  int late_score_ = 0;  // Late samples less timely ones.
+  TimePoint late_end_;
 };
 
 }  // namespace keel::node

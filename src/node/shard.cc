@@ -36,7 +36,9 @@ class PollingShard final : public Shard, private io::SocketObserver {
                BufferPool& buffer_pool, const ShardOptions& options)
       : context_(network, store, buffer_pool, options),
         listener_(std::move(listener)),
-        scrubber_(context_) {
+        scrubber_(context_),
+        media_monitor_(options.slow_media_threshold,
+                       options.cost_model.saturation_cost + options.cost_model.batching_cost) {
     listener_->set_observer(*this);
     set_policy(context_.handshake_flow, kHandshakePolicy);
     set_recovery_budget(options.recovery_budget);
@@ -47,14 +49,15 @@ class PollingShard final : public Shard, private io::SocketObserver {
     context_.timers.set_time(now);
     bool has_worked = context_.store.poll_requests(now);
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
-    check_media(now);
     has_worked |= context_.dispatcher.complete_commits();
     unsigned priority_call_count = context_.connections.flush_priority(now);
     priority_call_count += context_.connections.receive_priority(now);
     has_worked |= priority_call_count > 0;
     has_worked |= context_.dispatcher.is_protecting() ? run_bulk_steps(priority_call_count, now)
                                                       : run_bulk_work(now);
-    return context_.store.poll_requests(now) || has_worked;
+    has_worked |= context_.store.poll_requests(now);
+    check_media(now);
+    return has_worked;
   }
 
   TimePoint get_next_deadline() const override {
@@ -63,7 +66,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
     }
     if (is_listener_readable_ || context_.connections.has_work()) return kImmediately;
     return std::min({context_.store.get_next_deadline(), context_.timers.get_next_deadline(),
-                     context_.dispatcher.get_next_deadline()});
+                     context_.dispatcher.get_next_deadline(), media_monitor_.get_next_deadline()});
   }
 
   void reconcile_members(const MemberList& list) override { context_.members.reconcile(list); }
@@ -194,12 +197,12 @@ class PollingShard final : public Shard, private io::SocketObserver {
   std::uint64_t accepted_count_ = 0;
   std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;
+  MediaMonitor media_monitor_;
   StepRotation steps_;
   unsigned drain_step_count_ = 0;  // Since the last step of another kind.
   bool has_refilled_ = false;      // In the previous step.
   unsigned flush_step_count_ = 0;  // Since the last step of the rotation.
   unsigned due_step_count_ = 0;    // Postponed by the previous iteration.
-  MediaMonitor media_monitor_{context_.options.slow_media_threshold};
   Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };
 

@@ -84,6 +84,22 @@ TEST(FailoverTest, AHungDeviceStallsAWriteForLessThan100Ms) {
   EXPECT_LT(stall_device(cluster, client, 0, 5s), 100ms);
 }
 
+TEST(FailoverTest, ADeviceThatTakes10MsForEveryRequestStaysOutOfThePair) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  simulation::SimulatedDevice& device = cluster.get_node(0).device;
+  device.set_options({.latency = {.minimum = 10ms, .maximum = 10ms}});
+  for (int index = 0; index < 2000; ++index) {
+    const TimePoint start_time = cluster.loop.get_time();
+    const TestRequest& write = client.run(Operation::kWrite, 0, kBlockBytes, 1);
+    ASSERT_TRUE(index < 40 || write.completion_time - start_time < 10ms) << index;
+    cluster.loop.run_for(10ms);
+  }
+  device.set_options({});
+  client.wait_until_clean();
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
+}
+
 TEST(FailoverTest, AStripeStaysCleanIfAllDevicesStallInTurnAndStillLeavesAHungOne) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
