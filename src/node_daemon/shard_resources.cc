@@ -15,6 +15,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The calibration has warm caches and several requests in each packet. With many clients or on a
+// busy machine, a core that it rates far higher serves about this many. See
+// journal/capacity-calibration.md.
+constexpr std::uint64_t kCoreIopsMax = 200'000;
+
 // Returns the same value for the files of one file system, and for the partitions of one disk.
 std::string identify_disk(const fs::path& path) {
   struct stat status {};
@@ -42,12 +47,6 @@ void split_free_space(std::vector<media::DeviceOptions>& files) {
       file.size_limit_bytes = std::max<std::int64_t>(shared_bytes / sharing_count, kShardBytesMin);
 }
 
-// The calibration has warm caches and few connections. A saturated shard with many clients takes
-// nearly twice as long for a request. See journal/capacity-calibration.md.
-qos::CostModel::Line get_saturated_cost(const qos::CostModel::Line& calibrated) {
-  return {.per_request = calibrated.per_request * 9 / 5, .per_block = calibrated.per_block * 9 / 5};
-}
-
 ShardResources build_resources(const NodeConfig& node, const media::DeviceOptions& device_options,
                                const media::CpuCosts& cpu_costs,
                                const media::MediaCosts& disk_costs) {
@@ -58,12 +57,11 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
     iops_min = std::min(iops_min,
                         media::build_cost_model({}, {&layers.back(), 1}, {}).get_capacity_iops());
   }
-  const media::CpuCosts saturated_costs{get_saturated_cost(cpu_costs.read),
-                                        get_saturated_cost(cpu_costs.write)};
-  const std::uint64_t iops = node.capacity_iops.value_or(
-      media::build_cost_model(saturated_costs, layers, {}).get_capacity_iops());
+  const qos::CostModel model = media::build_cost_model(cpu_costs, layers, node.capacity_iops);
+  const std::uint64_t iops =
+      node.capacity_iops.value_or(std::min(model.get_capacity_iops(), kCoreIopsMax));
   return {.device_options = device_options,
-          .cost_model = media::build_cost_model(cpu_costs, layers, node.capacity_iops),
+          .cost_model = model,
           .capacity_iops = std::max(iops, iops_min),
           .overcommitted_iops = std::max(iops, iops_min) - iops};
 }

@@ -46,10 +46,11 @@ TEST_F(ShardResourcesTest, MinimumRaisesOnlyAdmissionAndNotAboveAProfile) {
   EXPECT_EQ(resources.overcommitted_iops, 199'500);
 }
 
-TEST_F(ShardResourcesTest, AdmissionBooksLessThanTheCalibratedRateOfACore) {
+TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
   node_.media = MediaKind::kRam;
-  const ShardResources resources = get_resources();
-  EXPECT_NEAR(1.8 * resources.capacity_iops / resources.cost_model.get_capacity_iops(), 1, 0.01);
+  EXPECT_LE(get_resources().capacity_iops, 200'000);
+  node_.capacity_iops = 300'000;
+  EXPECT_EQ(get_resources().capacity_iops, 300'000);
 }
 
 }  // namespace
