@@ -5,8 +5,9 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
+
+#include "config/client_config.h"
 
 namespace keel::agent {
 
@@ -21,6 +22,7 @@ std::string_view to_string(AttachmentState state);
 
 struct AttachmentInfo {
   std::string volume_name;
+  std::string tenant;
   // "nbd+unix:///?socket=PATH". It is the same for each attach of the volume through this agent.
   std::string uri;
   std::uint64_t size_bytes = 0;
@@ -37,22 +39,32 @@ void from_json(const nlohmann::json& json, AttachmentInfo& info);
 // listens on `control_socket`, and otherwise with the code that the agent or the controller gave.
 class AgentClient {
  public:
-  explicit AgentClient(std::filesystem::path control_socket)
-      : control_socket_(std::move(control_socket)) {}
+  // `caller` gives the token, which must be a host's, and the tenant of the volumes.
+  AgentClient(std::filesystem::path control_socket, const config::ClientConfig& caller);
 
   // Returns when the previous holder is fenced. Attaching an attached volume returns the same URI.
   // Throws kConflict if the volume is attached elsewhere and `force` is false.
   AttachmentInfo attach_volume(const std::string& volume_name, bool force) const;
 
+  // Makes an attached volume reachable over TCP until its detach. The URI is "nbds://...", and
+  // names a file on this host with the pre-shared key.
+  AttachmentInfo export_over_tcp(const std::string& volume_name) const;
+
   // Closes the volume's NBD connections and releases its lease. Throws kNotFound if this agent has
   // not attached the volume.
   void detach_volume(const std::string& volume_name) const;
 
-  // Sorted by volume_name.
+  // Those of all tenants, sorted by volume_name.
   std::vector<AttachmentInfo> list_attachments() const;
 
  private:
+  // Sends a POST request if there is a `body`, and otherwise a GET request.
+  nlohmann::json call_agent(const char* route, const nlohmann::json& body) const;
+  nlohmann::json make_selector(const std::string& volume_name) const;
+
   std::filesystem::path control_socket_;
+  std::string token_;
+  std::string tenant_;
 };
 
 }  // namespace keel::agent

@@ -28,6 +28,7 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   config.state_directory = table.get_path("state_directory");
   config.socket_directory = table.get_path("socket_directory", config.state_directory);
   config.control_socket = table.get_path("control_socket", config.socket_directory / "agent.sock");
+  if (table.has_key("nbd_listen")) config.nbd_listen = table.get_endpoint("nbd_listen");
   config.cpus = table.get_cpu_list("cpus", config.cpus);
   config.core_count = table.get_integer("core_count", 1, kCoreCountMax, config.core_count);
   config.metrics_listen = metrics::read_metrics_endpoint(table);
@@ -41,6 +42,8 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   if (config.cpus.size() > kCoreCountMax) {
     table.reject_value("cpus", fmt::format("expected at most {} CPUs", kCoreCountMax));
   }
+  if (config.nbd_listen && config.nbd_listen->port == 0)
+    table.reject_value("nbd_listen", "expected a port other than 0, such as 10809");
   table.reject_unknown_keys();
   return config;
 }

@@ -3,6 +3,7 @@
 #include "agent/agent_metrics.h"
 #include "agent/attachment_manager.h"
 #include "agent/control_server.h"
+#include "agent/tls/gateway.h"
 #include "logging/log.h"
 #include "metrics/metrics_server.h"
 
@@ -11,14 +12,19 @@ namespace keel::agent {
 struct AgentDaemon::Components {
   explicit Components(const AgentConfig& config)
       : manager(config),
-        control_server(config.control_socket, manager),
+        control_server(config.control_socket, config.controller_access, manager),
         metrics_server(config.metrics_listen, [this](metrics::MetricSet& metrics) {
           add_agent_metrics(metrics, manager.sample_volumes());
-        }) {}
+        }) {
+    if (config.nbd_listen)
+      gateway.emplace(*config.nbd_listen,
+                      std::bind_front(&AttachmentManager::find_export_access, &manager));
+  }
 
   AttachmentManager manager;
   ControlServer control_server;
   metrics::MetricsServer metrics_server;
+  std::optional<tls::Gateway> gateway;
 };
 
 AgentDaemon::AgentDaemon(const AgentConfig& config)

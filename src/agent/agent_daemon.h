@@ -26,6 +26,7 @@ inline constexpr std::size_t kCoreCountMax = 256;
 //   state_directory = "/var/lib/keel/agent"
 //   socket_directory = "/run/keel"           # default: state_directory
 //   control_socket = "/run/keel/agent.sock"  # default: agent.sock in socket_directory
+//   nbd_listen = "10.0.2.17:10809"           # default: no NBD over TCP
 //   cpus = "2-3"                             # or: core_count = 2
 //   metrics_listen = "127.0.0.1:7403"        # default: no metrics
 struct AgentConfig {
@@ -40,6 +41,8 @@ struct AgentConfig {
   std::filesystem::path socket_directory;
   // Where AgentClient connects. At most kSocketPathBytesMax.
   std::filesystem::path control_socket;
+  // Serves the volumes of AgentClient::export_over_tcp, always with TLS.
+  std::optional<Endpoint> nbd_listen;
 
   // One pinned, spinning core for each entry. If it is empty, the agent runs core_count cores that
   // are not pinned and that block when idle.

@@ -20,7 +20,7 @@ void add_operation_metrics(MetricSet& metrics, const Labels& labels, std::uint64
 }
 
 void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
-  const Labels labels{{"volume", volume.info.volume_name}};
+  const Labels labels{{"tenant", volume.info.tenant}, {"volume", volume.info.volume_name}};
   const VolumeStatistics& statistics = volume.statistics;
   const auto& [total, latest] = volume.activity;
   add_operation_metrics(metrics, add_label(labels, "operation", "read"), statistics.read_count,

@@ -17,7 +17,7 @@ class Attachment {
   Attachment(Core& core, const AttachmentRecord& record, const std::filesystem::path& socket_path);
   ~Attachment() { close(); }
 
-  // Only its volume_name and volume_id may be read while another thread changes the attachment.
+  // Only its name and volume_id may be read while another thread changes the attachment.
   const AttachmentRecord& get_record() const { return record_; }
   // Returns whether the volume has grown beyond the size in the record.
   bool has_grown() const { return size_bytes_ != recorded_size_bytes_; }

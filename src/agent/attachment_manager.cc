@@ -39,8 +39,14 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
   return cores;
 }
 
-AttachmentRecord make_record(const std::string& volume_name, const wire::Lease& lease) {
-  return {volume_name, lease.volume_id, lease.lease_epoch, lease.size_bytes};
+AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease) {
+  return {volume_name.name, lease.volume_id, lease.lease_epoch, lease.size_bytes,
+          volume_name.tenant};
+}
+
+[[noreturn]] void throw_not_attached(const VolumeName& volume_name) {
+  throw Error(StatusCode::kNotFound,
+              fmt::format("volume {} is not attached through this agent", to_string(volume_name)));
 }
 
 }  // namespace
@@ -48,7 +54,7 @@ AttachmentRecord make_record(const std::string& volume_name, const wire::Lease& 
 // Excludes other operations on one volume.
 class AttachmentManager::VolumeLock {
  public:
-  VolumeLock(AttachmentManager& manager, std::string volume_name)
+  VolumeLock(AttachmentManager& manager, VolumeName volume_name)
       : manager_(manager), volume_name_(std::move(volume_name)) {
     std::unique_lock lock(manager_.mutex_);
     manager_.condition_.wait(
@@ -63,11 +69,12 @@ class AttachmentManager::VolumeLock {
 
  private:
   AttachmentManager& manager_;
-  std::string volume_name_;
+  VolumeName volume_name_;
 };
 
 AttachmentManager::AttachmentManager(const AgentConfig& config)
     : socket_directory_(create_socket_directory(config.socket_directory)),
+      nbd_listen_(config.nbd_listen),
       state_store_(config.state_directory),
       cores_(start_cores(config)),
       control_client_({.controller_urls = config.controller_access.controller_urls,
@@ -84,48 +91,73 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
   });
 }
 
-AttachmentInfo AttachmentManager::attach_volume(const std::string& volume_name, bool force) {
+AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name, bool force) {
   const std::shared_ptr<Attachment> attachment = ensure_attachment(volume_name, force);
   // Without the VolumeLock, so that a detach can end the wait.
   attachment->wait_until_attached(kAttachTimeout);
   const std::optional<AttachmentInfo> info = attachment->get_info();
   if (!info) {
     throw Error(StatusCode::kUnavailable,
-                fmt::format("volume \"{}\" was detached, or the agent stopped, during the attach",
-                            volume_name));
+                fmt::format("volume {} was detached, or the agent stopped, during the attach",
+                            to_string(volume_name)));
   }
   if (info->state == AttachmentState::kFenced) {
-    throw Error(StatusCode::kConflict,
-                fmt::format("another holder took volume \"{}\" during the attach", volume_name));
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("another holder took volume {} during the attach", to_string(volume_name)));
   }
   if (info->state == AttachmentState::kAttaching) {
     throw Error(StatusCode::kUnavailable,
-                fmt::format("the nodes of volume \"{}\" did not confirm the attach within {} s, "
+                fmt::format("the nodes of volume {} did not confirm the attach within {} s, "
                             "and the agent keeps trying; check `keel cluster status`, then attach "
                             "again or detach",
-                            volume_name, kAttachTimeout.count()));
+                            to_string(volume_name), kAttachTimeout.count()));
   }
   return *info;
 }
 
-void AttachmentManager::detach_volume(const std::string& volume_name) {
+AttachmentInfo AttachmentManager::export_over_tcp(const VolumeName& volume_name) {
+  if (!nbd_listen_) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the volume is only on its Unix socket, because the agent's configuration has no "
+                "nbd_listen; set it to an address and a port");
+  }
+  const VolumeLock lock(*this, volume_name);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_name);
+  std::optional<AttachmentInfo> info = attachment ? attachment->get_info() : std::nullopt;
+  if (!info) throw_not_attached(volume_name);
+  const VolumeId volume_id = attachment->get_record().volume_id;
+  info->uri =
+      format_tcp_uri(*nbd_listen_, volume_id, state_store_.create_pre_shared_key(volume_id));
+  return *info;
+}
+
+std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
+    const std::string& identity) const {
+  const std::optional<VolumeId> volume_id = parse_identity(identity);
+  const auto key = volume_id ? state_store_.find_pre_shared_key(*volume_id) : std::nullopt;
+  if (!key) return std::nullopt;
+  return tls::ExportAccess{*key, get_socket_path(socket_directory_, *volume_id)};
+}
+
+void AttachmentManager::detach_volume(const VolumeName& volume_name) {
   const VolumeLock lock(*this, volume_name);
   const std::shared_ptr<Attachment> attachment = find_attachment(volume_name);
   if (attachment == nullptr) {
     if (lease_client_.release_unused_lease(volume_name)) return;
-    throw Error(StatusCode::kNotFound,
-                fmt::format("volume \"{}\" is not attached through this agent", volume_name));
+    throw_not_attached(volume_name);
   }
   if (attachment->needs_lease()) resume_attachment(*attachment);
   // The record goes first: if it outlived the lease, a restart would attach the volume again.
   remove_attachment(*attachment);
   if (const std::optional<Error> error = attachment->detach()) {
     throw Error(error->get_code(),
-                fmt::format("volume \"{}\" is no longer exported, but its lease was not released; "
+                fmt::format("volume {} is no longer exported, but its lease was not released; "
                             "detach it again: {}",
-                            volume_name, error->what()));
+                            to_string(volume_name), error->what()));
   }
-  logging::log_info("detached a volume", {{"volume", volume_name}});
+  logging::log_info("detached a volume",
+                    {{"tenant", volume_name.tenant}, {"volume", volume_name.name}});
 }
 
 std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
@@ -148,12 +180,12 @@ void AttachmentManager::stop() {
   background_thread_.request_stop();
   control_client_.cancel_calls();
   for (const auto& attachment : get_attachments()) {
-    const VolumeLock lock(*this, attachment->get_record().volume_name);
+    const VolumeLock lock(*this, attachment->get_record().get_name());
     attachment->close();
   }
 }
 
-std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const std::string& volume_name,
+std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeName& volume_name,
                                                                  bool force) {
   const VolumeLock lock(*this, volume_name);
   std::shared_ptr<Attachment> previous = find_attachment(volume_name);
@@ -179,14 +211,14 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
   if (!info || info->state == AttachmentState::kFenced) return false;
   // An idle volume learns of a takeover only with its next report, so the controller decides.
   try {
-    return lease_client_.find_held_volume(info->volume_name).has_value();
+    return lease_client_.find_held_volume(attachment.get_record().get_name()).has_value();
   } catch (const Error& error) {
     if (error.get_code() == StatusCode::kUnavailable) return true;
     throw;
   }
 }
 
-std::shared_ptr<Attachment> AttachmentManager::export_lease(const std::string& volume_name,
+std::shared_ptr<Attachment> AttachmentManager::export_lease(const VolumeName& volume_name,
                                                             const wire::Lease& lease) {
   const AttachmentRecord record = make_record(volume_name, lease);
   std::shared_ptr<Attachment> attachment;
@@ -199,8 +231,9 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const std::string& v
     throw;
   }
   attachment->hold_lease(lease_manager_, lease);
-  logging::log_info("attached a volume",
-                    {{"volume", volume_name}, {"lease_epoch", lease.lease_epoch}});
+  logging::log_info("attached a volume", {{"tenant", volume_name.tenant},
+                                          {"volume", volume_name.name},
+                                          {"lease_epoch", lease.lease_epoch}});
   return attachment;
 }
 
@@ -210,7 +243,7 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
       std::ranges::min_element(attachment_counts_) - attachment_counts_.begin();
   auto attachment = std::make_shared<Attachment>(
       *cores_[core_index], record, get_socket_path(socket_directory_, record.volume_id));
-  entries_[record.volume_name] = {attachment, core_index};
+  entries_[record.get_name()] = {attachment, core_index};
   ++attachment_counts_[core_index];
   return attachment;
 }
@@ -218,12 +251,12 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
 void AttachmentManager::remove_attachment(const Attachment& attachment) {
   state_store_.remove_record(attachment.get_record().volume_id);
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.extract(attachment.get_record().volume_name);
+  const auto entry = entries_.extract(attachment.get_record().get_name());
   --attachment_counts_[entry.mapped().core_index];
 }
 
 std::shared_ptr<Attachment> AttachmentManager::find_attachment(
-    const std::string& volume_name) const {
+    const VolumeName& volume_name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(volume_name);
   return entry == entries_.end() ? nullptr : entry->second.attachment;
@@ -255,14 +288,15 @@ void AttachmentManager::resume_attachments(
   for (bool has_failed = true; has_failed && !stop_token.stop_requested();) {
     has_failed = false;
     for (const auto& attachment : attachments) {
-      const std::string& volume_name = attachment->get_record().volume_name;
+      const VolumeName volume_name = attachment->get_record().get_name();
       try {
         const VolumeLock lock(*this, volume_name);
         if (attachment->needs_lease()) resume_attachment(*attachment);
       } catch (const Error& error) {
         if (stop_token.stop_requested()) return;
-        logging::log_warning("cannot resume a volume yet",
-                             {{"volume", volume_name}, {"error", error.what()}});
+        logging::log_warning("cannot resume a volume yet", {{"tenant", volume_name.tenant},
+                                                            {"volume", volume_name.name},
+                                                            {"error", error.what()}});
         has_failed = true;
         const std::chrono::milliseconds delay{
             absl::Uniform(random, 0, kResumeDelayMillisecondsMax)};
@@ -278,26 +312,28 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
   const std::optional<wire::Lease> lease = lease_client_.resume_lease(record);
   if (!lease) {
     logging::log_warning("the volume was deleted or has moved to another holder; it stays fenced",
-                         {{"volume", record.volume_name}});
+                         {{"tenant", record.tenant}, {"volume", record.volume_name}});
     return attachment.fence();
   }
-  state_store_.save_record(make_record(record.volume_name, *lease));
+  state_store_.save_record(make_record(record.get_name(), *lease));
   attachment.hold_lease(lease_manager_, *lease);
-  logging::log_info("resumed a volume",
-                    {{"volume", record.volume_name}, {"lease_epoch", lease->lease_epoch}});
+  logging::log_info("resumed a volume", {{"tenant", record.tenant},
+                                         {"volume", record.volume_name},
+                                         {"lease_epoch", lease->lease_epoch}});
 }
 
 void AttachmentManager::save_sizes(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     for (const auto& attachment : get_attachments()) {
       if (!attachment->has_grown()) continue;
-      const std::string& volume_name = attachment->get_record().volume_name;
+      const VolumeName volume_name = attachment->get_record().get_name();
       try {
         const VolumeLock lock(*this, volume_name);
         if (find_attachment(volume_name) == attachment) attachment->save_size(state_store_);
       } catch (const Error& error) {
-        logging::log_warning("cannot record the size of a volume",
-                             {{"volume", volume_name}, {"error", error.what()}});
+        logging::log_warning("cannot record the size of a volume", {{"tenant", volume_name.tenant},
+                                                                    {"volume", volume_name.name},
+                                                                    {"error", error.what()}});
       }
     }
     std::unique_lock lock(mutex_);

@@ -12,6 +12,7 @@
 #include "agent/agent_daemon.h"
 #include "agent/attachment.h"
 #include "agent/lease_client.h"
+#include "agent/tls/session.h"
 
 namespace keel::agent {
 
@@ -26,10 +27,13 @@ class AttachmentManager {
   // No other call may be in progress.
   ~AttachmentManager() { stop(); }
 
-  AttachmentInfo attach_volume(const std::string& volume_name, bool force);
-  void detach_volume(const std::string& volume_name);
+  AttachmentInfo attach_volume(const VolumeName& volume_name, bool force);
+  AttachmentInfo export_over_tcp(const VolumeName& volume_name);
+  void detach_volume(const VolumeName& volume_name);
   std::vector<AttachmentInfo> list_attachments() const;
   std::vector<VolumeSample> sample_volumes() const;
+
+  std::optional<tls::ExportAccess> find_export_access(const std::string& identity) const;
 
   // Closes every export, keeping its record and its lease, and makes calls in progress end soon.
   void stop();
@@ -37,13 +41,12 @@ class AttachmentManager {
  private:
   class VolumeLock;
 
-  std::shared_ptr<Attachment> ensure_attachment(const std::string& volume_name, bool force);
+  std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name, bool force);
   bool has_current_lease(const Attachment& attachment) const;
-  std::shared_ptr<Attachment> export_lease(const std::string& volume_name,
-                                           const wire::Lease& lease);
+  std::shared_ptr<Attachment> export_lease(const VolumeName& volume_name, const wire::Lease& lease);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record);
   void remove_attachment(const Attachment& attachment);
-  std::shared_ptr<Attachment> find_attachment(const std::string& volume_name) const;
+  std::shared_ptr<Attachment> find_attachment(const VolumeName& volume_name) const;
   std::vector<std::shared_ptr<Attachment>> get_attachments() const;
 
   void resume_all_attachments(const std::stop_token& stop_token);
@@ -54,6 +57,7 @@ class AttachmentManager {
   void save_sizes(const std::stop_token& stop_token);
 
   std::filesystem::path socket_directory_;
+  std::optional<Endpoint> nbd_listen_;
   StateStore state_store_;
   std::vector<std::unique_ptr<Core>> cores_;
   control::ControlClient control_client_;
@@ -67,8 +71,8 @@ class AttachmentManager {
 
   mutable std::mutex mutex_;  // Guards the following. Never held during a call to a controller.
   std::condition_variable_any condition_;
-  std::set<std::string> locked_volume_names_;
-  std::map<std::string, Entry> entries_;
+  std::set<VolumeName> locked_volume_names_;
+  std::map<VolumeName, Entry> entries_;
   std::vector<std::size_t> attachment_counts_;  // By core.
 
   std::jthread background_thread_;

@@ -1,7 +1,8 @@
 #pragma once
 
 // The HTTP API on the control socket. Bodies are JSON. A failure has a status other than 200 and
-// the body {"code": StatusCode as a number, "message": text}.
+// the body {"code": StatusCode as a number, "message": text}. A request needs a host's bearer
+// token. Beside "volume_name" it may have "tenant".
 
 namespace keel::agent {
 
@@ -9,6 +10,8 @@ namespace keel::agent {
 inline constexpr const char* kAttachRoute = "/v1/attach";
 // POST {"volume_name": text} returns {}.
 inline constexpr const char* kDetachRoute = "/v1/detach";
+// POST {"volume_name": text} returns an AttachmentInfo with the URI for TCP.
+inline constexpr const char* kTcpExportRoute = "/v1/export-over-tcp";
 // GET returns an array of AttachmentInfo.
 inline constexpr const char* kAttachmentsRoute = "/v1/attachments";
 

@@ -1,7 +1,6 @@
 #include "agent/control_server.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
@@ -30,9 +29,10 @@ void set_error(httplib::Response& response, StatusCode code, const char* message
 
 // Adapts a function from the request's body to the reply's body.
 template <typename Function>
-httplib::Server::Handler make_handler(Function function) {
-  return [function](const httplib::Request& request, httplib::Response& response) {
+httplib::Server::Handler make_handler(CallerVerifier& verifier, Function function) {
+  return [&verifier, function](const httplib::Request& request, httplib::Response& response) {
     try {
+      verifier.verify_token(control::parse_bearer_token(request.get_header_value("Authorization")));
       set_body(response, function(request.body.empty() ? json{} : json::parse(request.body)));
     } catch (const Error& error) {
       set_error(response, error.get_code(), error.what());
@@ -42,16 +42,19 @@ httplib::Server::Handler make_handler(Function function) {
   };
 }
 
-std::string get_volume_name(const json& body) {
-  std::string volume_name = body.at("volume_name");
-  control::validate_name("volume_name", volume_name);
-  return volume_name;
+VolumeName get_volume_name(const json& body) {
+  VolumeName volume{body.at("volume_name"), body.value("tenant", control::kDefaultTenant)};
+  control::validate_name("volume_name", volume.name);
+  control::validate_name("tenant", volume.tenant);
+  return volume;
 }
 
 }  // namespace
 
-ControlServer::ControlServer(std::filesystem::path socket_path, AttachmentManager& manager)
-    : socket_path_(std::move(socket_path)) {
+ControlServer::ControlServer(std::filesystem::path socket_path,
+                             const config::ClientConfig& controller_access,
+                             AttachmentManager& manager)
+    : socket_path_(std::move(socket_path)), verifier_(controller_access) {
   new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
   set_payload_max_length(kBodyBytesMax);
   add_routes(manager);
@@ -67,24 +70,27 @@ ControlServer::~ControlServer() {
 }
 
 void ControlServer::add_routes(AttachmentManager& manager) {
-  Post(kAttachRoute, make_handler([&manager](const json& body) {
-         const std::string volume_name = get_volume_name(body);
+  Post(kAttachRoute, make_handler(verifier_, [&manager](const json& body) {
+         const VolumeName volume_name = get_volume_name(body);
          return json(manager.attach_volume(volume_name, body.value("force", false)));
        }));
-  Post(kDetachRoute, make_handler([&manager](const json& body) {
+  Post(kTcpExportRoute, make_handler(verifier_, [&manager](const json& body) {
+         return json(manager.export_over_tcp(get_volume_name(body)));
+       }));
+  Post(kDetachRoute, make_handler(verifier_, [&manager](const json& body) {
          manager.detach_volume(get_volume_name(body));
          return json::object();
        }));
-  Get(kAttachmentsRoute,
-      make_handler([&manager](const json&) { return json(manager.list_attachments()); }));
+  Get(kAttachmentsRoute, make_handler(verifier_, [&manager](const json&) {
+        return json(manager.list_attachments());
+      }));
 }
 
 // httplib's own bind has a backlog of 5, past which a Unix socket refuses concurrent clients, and
 // it fails on the socket file of a crashed agent.
 void ControlServer::open_socket() {
-  const reactor::FileDescriptor listener = reactor::open_unix_listener(socket_path_);
-  if (chmod(socket_path_.c_str(), S_IRUSR | S_IWUSR) != 0 ||
-      fcntl(listener.get(), F_SETFL, /*blocking*/ 0) != 0 ||
+  const reactor::FileDescriptor listener = reactor::open_unix_listener(socket_path_, 0600);
+  if (fcntl(listener.get(), F_SETFL, /*blocking*/ 0) != 0 ||
       (svr_sock_ = fcntl(listener.get(), F_DUPFD_CLOEXEC, 0)) < 0) {
     reactor::throw_system_error("set up", socket_path_.native());
   }

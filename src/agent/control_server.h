@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "agent/attachment_manager.h"
+#include "agent/caller_verifier.h"
 
 namespace keel::agent {
 
@@ -13,7 +14,8 @@ namespace keel::agent {
 class ControlServer : private httplib::Server {
  public:
   // `manager` must outlive the server. Throws Error.
-  ControlServer(std::filesystem::path socket_path, AttachmentManager& manager);
+  ControlServer(std::filesystem::path socket_path, const config::ClientConfig& controller_access,
+                AttachmentManager& manager);
   // Waits for the requests in progress.
   ~ControlServer() override;
 
@@ -22,6 +24,7 @@ class ControlServer : private httplib::Server {
   void open_socket();
 
   std::filesystem::path socket_path_;
+  CallerVerifier verifier_;
   std::jthread thread_;
 };
 

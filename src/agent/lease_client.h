@@ -18,20 +18,20 @@ class LeaseClient {
   LeaseClient(control::ControlClient& control_client, std::string holder)
       : control_client_(control_client), holder_(std::move(holder)) {}
 
-  wire::Lease acquire_lease(const std::string& volume_name, bool force) const;
+  wire::Lease acquire_lease(const VolumeName& volume_name, bool force) const;
 
   // Returns a new lease, or nothing if the volume was deleted or has had another holder since
   // `record` was saved.
   std::optional<wire::Lease> resume_lease(const AttachmentRecord& record) const;
 
   // Returns the volume if this agent is its holder.
-  std::optional<control::VolumeInfo> find_held_volume(const std::string& volume_name) const;
+  std::optional<control::VolumeInfo> find_held_volume(const VolumeName& volume_name) const;
 
   // Releases a lease that no engine uses. Returns false if this agent is not the holder.
-  bool release_unused_lease(const std::string& volume_name) const;
+  bool release_unused_lease(const VolumeName& volume_name) const;
 
  private:
-  wire::Lease attach_volume(control::AttachRequest request) const;
+  wire::Lease attach_volume(const std::string& tenant, control::AttachRequest request) const;
 
   control::ControlClient& control_client_;
   std::string holder_;

@@ -1,25 +1,29 @@
 #include "agent/state_store.h"
 
 #include <absl/random/random.h>
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
 
 #include <nlohmann/json.hpp>
 
+#include "agent/export_address.h"
 #include "config/files.h"
 #include "control/volume.h"
 #include "keel/status.h"
 #include "logging/log.h"
+#include "security/secrets.h"
 
 namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
-                                   size_bytes)
+                                   size_bytes, tenant)
 
 namespace {
 
 constexpr std::string_view kRecordExtension = ".attachment";
+constexpr std::string_view kKeyExtension = ".psk";
 
 reactor::FileDescriptor lock_directory(const std::filesystem::path& directory) {
   std::error_code error;
@@ -66,18 +70,38 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
 }
 
 void StateStore::save_record(const AttachmentRecord& record) const {
-  config::write_private_file(get_record_path(record.volume_id), nlohmann::json(record).dump());
+  config::write_private_file(get_path(record.volume_id, kRecordExtension),
+                             nlohmann::json(record).dump());
 }
 
 void StateStore::remove_record(VolumeId volume_id) const {
-  const std::filesystem::path path = get_record_path(volume_id);
-  if ((unlink(path.c_str()) != 0 && errno != ENOENT) || fsync(directory_descriptor_.get()) != 0) {
-    reactor::throw_system_error("remove", path.native());
+  // The key goes first, so that a crash cannot leave it to the next attachment.
+  for (const std::string_view extension : {kKeyExtension, kRecordExtension}) {
+    const std::filesystem::path path = get_path(volume_id, extension);
+    if (unlink(path.c_str()) == 0 ? fsync(directory_descriptor_.get()) != 0 : errno != ENOENT)
+      reactor::throw_system_error("remove", path.native());
   }
 }
 
-std::filesystem::path StateStore::get_record_path(VolumeId volume_id) const {
-  return directory_ / fmt::format("{:016x}{}", to_integer(volume_id), kRecordExtension);
+std::filesystem::path StateStore::create_pre_shared_key(VolumeId volume_id) const {
+  std::filesystem::path path = get_path(volume_id, kKeyExtension);
+  if (!find_pre_shared_key(volume_id)) {
+    config::write_private_file(
+        path, fmt::format("{}:{}\n", format_identity(volume_id), security::generate_random_hex()));
+  }
+  return path;
+}
+
+std::optional<std::string> StateStore::find_pre_shared_key(VolumeId volume_id) const try {
+  const std::string line = config::read_secret_file(get_path(volume_id, kKeyExtension));
+  const std::string key = absl::HexStringToBytes(line.substr(line.find(':') + 1));
+  return key.size() == security::kSecretBytes ? std::optional{key} : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+std::filesystem::path StateStore::get_path(VolumeId volume_id, std::string_view extension) const {
+  return directory_ / format_identity(volume_id).append(extension);
 }
 
 }  // namespace keel::agent

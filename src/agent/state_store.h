@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "agent/volume_name.h"
 #include "base/ids.h"
 #include "reactor/file_descriptor.h"
 
@@ -16,12 +18,14 @@ struct AttachmentRecord {
   VolumeId volume_id{};
   LeaseEpoch lease_epoch{};
   std::uint64_t size_bytes = 0;
+  std::string tenant = control::kDefaultTenant;
 
+  VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;
 };
 
-// The agent's durable state: its identity, and one file for each attachment. It holds no key and no
-// capability. Threads may use it at once for different volumes. Methods throw Error.
+// The agent's durable state: its identity, and one file for each attachment. It holds no volume key
+// and no capability. Threads may use it at once for different volumes. Methods throw Error.
 class StateStore {
  public:
   // Creates `directory` if it is missing, and locks it. Throws kConflict if another agent has it.
@@ -35,10 +39,16 @@ class StateStore {
 
   // Both are durable when they return.
   void save_record(const AttachmentRecord& record) const;
-  void remove_record(VolumeId volume_id) const;
+  void remove_record(VolumeId volume_id) const;  // Also removes the pre-shared key.
+
+  // Generates an attachment's key for TLS unless it has one. Returns its file, in the format
+  // "IDENTITY:HEXADECIMAL_KEY" that NBD clients read.
+  std::filesystem::path create_pre_shared_key(VolumeId volume_id) const;
+  // Returns the key's bytes. It does not throw.
+  std::optional<std::string> find_pre_shared_key(VolumeId volume_id) const;
 
  private:
-  std::filesystem::path get_record_path(VolumeId volume_id) const;
+  std::filesystem::path get_path(VolumeId volume_id, std::string_view extension) const;
 
   std::filesystem::path directory_;
   reactor::FileDescriptor directory_descriptor_;  // Holds the lock.

@@ -41,7 +41,7 @@ void Backend::connect_to_cluster() {
                 "--interface nbd needs agent_socket in the client configuration");
   }
   control_ = std::make_unique<control::ControlClient>(get_control_options());
-  volumes_.emplace(*control_, options_.volume_set);
+  volumes_.emplace(*control_, config_, options_.volume_set);
 }
 
 control::ControlClientOptions Backend::get_control_options() const {

@@ -60,8 +60,10 @@ control::VolumeInfo find_or_create_volume(control::ControlClient& control,
 
 }  // namespace
 
-ClusterVolumes::ClusterVolumes(control::ControlClient& control, const std::string& volume_set)
+ClusterVolumes::ClusterVolumes(control::ControlClient& control, const config::ClientConfig& config,
+                               const std::string& volume_set)
     : control_(control),
+      config_(config),
       keeps_volumes_(!volume_set.empty()),
       name_prefix_(keeps_volumes_ ? fmt::format("bench.{}.", volume_set)
                                   : fmt::format("bench.{:08x}.", std::random_device{}())) {}
@@ -99,7 +101,7 @@ void ClusterVolumes::create_volume(VolumePlan& volume) {
 }
 
 void ClusterVolumes::attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket) {
-  const agent::AgentClient agent{agent_socket};
+  const agent::AgentClient agent{agent_socket, config_};
   volume.nbd_uri = agent.attach_volume(volume.cluster_name, /*force=*/false).uri;
   attachments_[agent_socket][volume.cluster_name] = 0;
 }
@@ -107,7 +109,8 @@ void ClusterVolumes::attach_volume(VolumePlan& volume, const std::filesystem::pa
 std::map<std::string, std::uint64_t> ClusterVolumes::take_failover_counts() {
   std::map<std::string, std::uint64_t> new_counts;
   for (auto& [agent_socket, last_counts] : attachments_) {
-    for (const agent::AttachmentInfo& info : agent::AgentClient{agent_socket}.list_attachments()) {
+    for (const agent::AttachmentInfo& info :
+         agent::AgentClient{agent_socket, config_}.list_attachments()) {
       const auto last_count = last_counts.find(info.volume_name);
       if (last_count == last_counts.end()) continue;
       new_counts[info.volume_name] =
@@ -119,7 +122,8 @@ std::map<std::string, std::uint64_t> ClusterVolumes::take_failover_counts() {
 
 void ClusterVolumes::delete_volumes() {
   for (const auto& [agent_socket, volumes] : attachments_) {
-    for (const auto& volume : volumes) agent::AgentClient{agent_socket}.detach_volume(volume.first);
+    for (const auto& volume : volumes)
+      agent::AgentClient{agent_socket, config_}.detach_volume(volume.first);
   }
   for (; !created_names_.empty(); created_names_.pop_back()) {
     control_.delete_volume(created_names_.back());

@@ -17,7 +17,8 @@ namespace keel::bench {
 class ClusterVolumes {
  public:
   // See RunOptions::volume_set.
-  ClusterVolumes(control::ControlClient& control, const std::string& volume_set);
+  ClusterVolumes(control::ControlClient& control, const config::ClientConfig& config,
+                 const std::string& volume_set);
   ClusterVolumes(const ClusterVolumes&) = delete;
   ClusterVolumes& operator=(const ClusterVolumes&) = delete;
   ~ClusterVolumes();
@@ -33,6 +34,7 @@ class ClusterVolumes {
   void delete_volumes();
 
   control::ControlClient& control_;
+  const config::ClientConfig& config_;
   bool keeps_volumes_;
   std::string name_prefix_;
   std::vector<std::string> created_names_;

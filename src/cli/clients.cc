@@ -1,5 +1,6 @@
 #include "cli/clients.h"
 
+#include <CLI/CLI.hpp>
 #include <thread>
 
 #include "config/client_config.h"
@@ -9,24 +10,36 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 
+std::optional<std::string> tenant_option;
+
+config::ClientConfig load_config() {
+  config::ClientConfig config = config::load_client_config();
+  if (tenant_option) control::validate_name("--tenant", config.tenant = *tenant_option);
+  return config;
+}
+
 control::ControlClientOptions load_control_options() {
-  return control::make_client_options(config::load_client_config());
+  return control::make_client_options(load_config());
 }
 
 }  // namespace
+
+void add_tenant_option(CLI::App& command) {
+  command.add_option("--tenant", tenant_option, "The volume's tenant; a tenant's token implies it");
+}
 
 control::ControlClient connect_to_controllers() {
   return control::ControlClient{load_control_options()};
 }
 
 agent::AgentClient connect_to_agent() {
-  const config::ClientConfig config = config::load_client_config();
+  const config::ClientConfig config = load_config();
   if (config.agent_socket.empty()) {
     throw Error(StatusCode::kInvalidArgument,
                 "the client configuration has no agent_socket; set it to the control socket of "
                 "this host's `keel agent run`");
   }
-  return agent::AgentClient{config.agent_socket};
+  return agent::AgentClient{config.agent_socket, config};
 }
 
 bool poll_controllers(Duration timeout,

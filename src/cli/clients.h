@@ -5,8 +5,15 @@
 #include "agent/agent_client.h"
 #include "control/control_client.h"
 
+namespace CLI {
+class App;
+}  // namespace CLI
+
 // The daemons that the client configuration names. Functions throw Error.
 namespace keel::cli {
+
+// Adds --tenant, which overrides the configuration in the functions below.
+void add_tenant_option(CLI::App& command);
 
 control::ControlClient connect_to_controllers();
 agent::AgentClient connect_to_agent();

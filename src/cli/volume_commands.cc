@@ -60,6 +60,7 @@ void print_volume(const VolumeInfo& volume, Format format) {
   if (format == Format::kJson) return print_control_json(volume);
   std::vector<Row> rows{
       {"Name:", volume.name},
+      {"Tenant:", volume.tenant},
       {"ID:", fmt::format("{:016x}", to_integer(volume.volume_id))},
       {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
                             format_count(volume.size_bytes))},
@@ -210,14 +211,18 @@ void add_resize_command(CLI::App& group) {
 
 void add_attach_command(CLI::App& group) {
   const auto is_forced = std::make_shared<bool>(false);
+  const auto is_over_tcp = std::make_shared<bool>(false);
   CLI::App& command = add_volume_command(
       group, "attach", "Export a volume through this host's agent, and print its NBD URI",
-      [is_forced](const std::string& name, Format format) {
-        const agent::AttachmentInfo attachment = connect_to_agent().attach_volume(name, *is_forced);
+      [is_forced, is_over_tcp](const std::string& name, Format format) {
+        const agent::AgentClient client = connect_to_agent();
+        agent::AttachmentInfo attachment = client.attach_volume(name, *is_forced);
+        if (*is_over_tcp) attachment = client.export_over_tcp(name);
         if (format == Format::kJson) return print_json(attachment);
         fmt::print("{}\n", attachment.uri);
       });
   command.add_flag("--force", *is_forced, "Take the volume from its holder, whose I/O then fails");
+  command.add_flag("--tcp", *is_over_tcp, "Also export it over TCP with TLS, and print that URI");
 }
 
 }  // namespace
@@ -245,6 +250,7 @@ void add_volume_commands(CLI::App& app) {
                        connect_to_controllers().delete_volume(name);
                        if (format == Format::kJson) print_json({{"deleted", name}});
                      });
+  for (CLI::App* command : group.get_subcommands({})) add_tenant_option(*command);
 }
 
 }  // namespace keel::cli

@@ -1,5 +1,7 @@
 #include "control/access.h"
 
+#include <absl/strings/match.h>
+
 #include "control/json_fields.h"
 #include "keel/status.h"
 
@@ -36,6 +38,12 @@ std::string format_roles(const std::vector<Role>& roles, std::string_view separa
   std::vector<std::string_view> names(roles.size());
   std::ranges::transform(roles, names.begin(), [](Role role) { return to_string(role); });
   return fmt::to_string(fmt::join(names, separator));
+}
+
+std::string parse_bearer_token(const std::string& authorization) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  return absl::StartsWithIgnoreCase(authorization, kScheme) ? authorization.substr(kScheme.size())
+                                                            : "";
 }
 
 void validate_token(const TokenInfo& token) {

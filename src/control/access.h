@@ -39,6 +39,9 @@ struct TokenInfo {
 // Throws Error with kInvalidArgument unless the fields are consistent.
 void validate_token(const TokenInfo& token);
 
+// Returns the token in the value of an Authorization header, or an empty string.
+std::string parse_bearer_token(const std::string& authorization);
+
 struct TokenSelector {
   security::Sha256 sha256{};
 };

@@ -1,26 +1,16 @@
 #include "controller/http_connection.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 
 #include <utility>
 
 #include "keel/status.h"
+#include "reactor/socket_setup.h"
 
 namespace keel::controller {
 namespace {
 
 constexpr Duration kTransferTimeout = 10s;
-
-std::string get_remote_address(int socket) {
-  sockaddr_storage storage{};
-  auto* const address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t size = sizeof(storage);
-  std::array<char, NI_MAXHOST> host{};
-  if (getpeername(socket, address, &size) == 0)
-    getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
-  return host.data();
-}
 
 security::BioChain create_stream(int socket, SSL_CTX* tls_context) {
   BIO_socket_nbio(socket, 1);
@@ -52,18 +42,8 @@ security::TlsContext load_tls_context(const std::filesystem::path& certificate_f
 
 HttpConnection::HttpConnection(int socket, SSL_CTX* tls_context)
     : socket_(socket),
-      remote_address_(get_remote_address(socket)),
+      remote_address_(reactor::get_remote_address(socket)),
       stream_(create_stream(socket, tls_context)) {}
-
-int HttpConnection::complete_operation(const auto& operation) {
-  while (true) {
-    const int result = operation();
-    if (result > 0 || !BIO_should_retry(stream_.get())) return result;
-    pollfd event{socket_, static_cast<short>(BIO_should_write(stream_.get()) ? POLLOUT : POLLIN)};
-    const Duration timeout = std::max<Duration>(deadline_ - BootClock::now(), 0s);
-    if (TEMP_FAILURE_RETRY(poll(&event, 1, timeout / 1ms)) != 1) return -1;
-  }
-}
 
 bool HttpConnection::serve_input(const std::function<bool()>& serve_request) {
   ERR_clear_error();
@@ -78,12 +58,12 @@ bool HttpConnection::serve_input(const std::function<bool()>& serve_request) {
 
 ssize_t HttpConnection::read(char* data, std::size_t size) {
   if (!flush_output()) return -1;  // The client may be waiting for "100 Continue".
-  return complete_operation([&] { return BIO_read(stream_.get(), data, size); });
+  return security::complete_operation(stream_.get(), deadline_, BIO_read, data, size);
 }
 
 ssize_t HttpConnection::write(const char* data, std::size_t size) {
   if (!std::exchange(has_output_, true)) deadline_ = BootClock::now() + kTransferTimeout;
-  return complete_operation([&] { return BIO_write(stream_.get(), data, size); });
+  return security::complete_operation(stream_.get(), deadline_, BIO_write, data, size);
 }
 
 void HttpConnection::get_remote_ip_and_port(std::string& address, int&) const {
@@ -92,7 +72,8 @@ void HttpConnection::get_remote_ip_and_port(std::string& address, int&) const {
 
 bool HttpConnection::flush_output() {
   return !std::exchange(has_output_, false) ||
-         complete_operation([&] { return BIO_flush(stream_.get()); }) > 0;
+         security::complete_operation(stream_.get(), deadline_,
+                                      [](BIO* stream) { return BIO_flush(stream); }) > 0;
 }
 
 }  // namespace keel::controller

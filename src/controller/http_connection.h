@@ -33,8 +33,6 @@ class HttpConnection final : public httplib::Stream {
   socket_t socket() const override { return socket_; }
 
  private:
-  // Repeats `operation` until it returns a positive number, fails, or deadline_ passes.
-  int complete_operation(const auto& operation);
   bool flush_output();
 
   const int socket_;

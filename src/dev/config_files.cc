@@ -113,6 +113,7 @@ std::string format_agent_config(const Layout& layout, const Service& agent) {
                     {"controllers", make_array(layout.list_urls(Role::kController))},
                     {"ca_file", format_credential_path(setup::kAuthorityFileName)},
                     {"token_file", setup::kHostTokenFileName},
+                    {"nbd_listen", format_listen_address(agent.ports[0])},
                     {"state_directory", "state"},
                     {"socket_directory", layout.get_socket_directory().string()}};
   if (agent.polling_cpus.empty()) {

@@ -126,9 +126,14 @@ class Launcher {
   }
 
   void wait_for_agent() const {
-    wait_until(layout_.find_service("agent"), [this] {
+    const Service& service = layout_.find_service("agent");
+    // The agent accepts its own token also while no controller runs.
+    const agent::AgentClient client{
+        layout_.get_agent_socket(),
+        {.token = config::read_secret_file(service.directory / setup::kHostTokenFileName)}};
+    wait_until(service, [&] {
       try {
-        agent::AgentClient{layout_.get_agent_socket()}.list_attachments();
+        client.list_attachments();
         return true;
       } catch (const Error&) {
         return false;

@@ -55,7 +55,7 @@ Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settin
     add_service(Role::kNode, fmt::format("node-{}", node_number++), settings.cores_per_node,
                 node.polling_cpus);
   }
-  add_service(Role::kAgent, "agent", 0, plan.agent_cpus);
+  add_service(Role::kAgent, "agent", 1, plan.agent_cpus);
 }
 
 const Service& Layout::find_service(std::string_view name) const {

@@ -22,7 +22,8 @@ struct Service {
   Role role = Role::kEtcd;
   std::string name;
   std::filesystem::path directory;
-  // etcd has a client port and a peer port, a controller has one, and a node has one per shard.
+  // etcd has a client port and a peer port, a controller or the agent has one, and a node has one
+  // per shard.
   std::vector<std::uint16_t> ports;
   std::vector<unsigned> cpus;
   std::vector<unsigned> polling_cpus;  // A subset of `cpus`. Empty if it blocks when idle.

@@ -1,9 +1,11 @@
 #include "reactor/socket_setup.h"
 
 #include <fmt/core.h>
+#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
 #include <cstring>
@@ -79,16 +81,19 @@ FileDescriptor create_socket(const SocketAddress& address) {
   return descriptor;
 }
 
-FileDescriptor bind_socket(const SocketAddress& address, const std::string& name) {
+FileDescriptor bind_socket(const SocketAddress& address, const std::string& name, mode_t mode = 0) {
   FileDescriptor descriptor = create_socket(address);
+  // On Linux, the file of a Unix socket gets the mode of the descriptor.
+  if (descriptor.is_valid() && address.generic.sa_family == AF_UNIX) fchmod(descriptor.get(), mode);
   if (!descriptor.is_valid() || bind(descriptor.get(), &address.generic, get_size(address)) != 0) {
     throw_system_error("listen on", name);
   }
   return descriptor;
 }
 
-FileDescriptor open_listener(const SocketAddress& address, const std::string& name) {
-  FileDescriptor descriptor = bind_socket(address, name);
+FileDescriptor open_listener(const SocketAddress& address, const std::string& name,
+                             mode_t mode = 0) {
+  FileDescriptor descriptor = bind_socket(address, name, mode);
   if (listen(descriptor.get(), kListenBacklog) != 0) throw_system_error("listen on", name);
   return descriptor;
 }
@@ -99,15 +104,22 @@ bool is_connection_refused(const SocketAddress& address) {
          errno == ECONNREFUSED;
 }
 
-}  // namespace
-
-FileDescriptor start_tcp_connection(const Endpoint& endpoint) {
-  const SocketAddress address = make_address(endpoint);
+FileDescriptor start_connection(const SocketAddress& address) {
   FileDescriptor descriptor = create_socket(address);
   if (connect(descriptor.get(), &address.generic, get_size(address)) != 0 && errno != EINPROGRESS) {
     return {};
   }
   return descriptor;
+}
+
+}  // namespace
+
+FileDescriptor start_tcp_connection(const Endpoint& endpoint) {
+  return start_connection(make_address(endpoint));
+}
+
+FileDescriptor start_unix_connection(const std::filesystem::path& path) {
+  return start_connection(make_address(path));
 }
 
 FileDescriptor reserve_tcp_port(const Endpoint& endpoint) {
@@ -118,11 +130,11 @@ FileDescriptor open_tcp_listener(const Endpoint& endpoint) {
   return open_listener(make_address(endpoint), to_string(endpoint));
 }
 
-FileDescriptor open_unix_listener(const std::filesystem::path& path) {
+FileDescriptor open_unix_listener(const std::filesystem::path& path, mode_t mode) {
   const SocketAddress address = make_address(path);
   std::error_code ignored;
   if (is_socket(path, ignored) && is_connection_refused(address)) remove(path, ignored);
-  return open_listener(address, path);
+  return open_listener(address, path, mode);
 }
 
 std::uint16_t get_local_port(const FileDescriptor& descriptor) {
@@ -133,6 +145,15 @@ std::uint16_t get_local_port(const FileDescriptor& descriptor) {
   }
   return ntohs(address.generic.sa_family == AF_INET ? address.ipv4.sin_port
                                                     : address.ipv6.sin6_port);
+}
+
+std::string get_remote_address(int socket) {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  std::array<char, NI_MAXHOST> host{};
+  if (getpeername(socket, &address.generic, &size) == 0)
+    getnameinfo(&address.generic, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
 }
 
 }  // namespace keel::reactor

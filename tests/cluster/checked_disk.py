@@ -21,6 +21,7 @@ class CheckedDisk:
     def connect(self, uri):
         """Replaces the connection, and keeps the expected data."""
         self.handle = nbd.NBD()
+        self.handle.set_uri_allow_local_file(True)  # For the key of a URI with TLS.
         self.handle.connect_uri(uri)
 
     def wait_for_request(self, cookie):

@@ -107,7 +107,9 @@ class DevCluster:
         """Returns the sum over the agent's attachments."""
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(tomllib.loads(self.config_path.read_text())["agent_socket"])
-            connection.sendall(b"GET /v1/attachments HTTP/1.0\r\n\r\n")
+            token = (self.directory / "agent/host.token").read_bytes().strip()
+            connection.sendall(
+                b"GET /v1/attachments HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n" % token)
             response = http.client.HTTPResponse(connection)
             response.begin()
             return sum(attachment["failover_count"] for attachment in json.load(response))

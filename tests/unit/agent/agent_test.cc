@@ -88,7 +88,7 @@ TEST_F(AgentTest, SecondAgentCannotUseTheSameStateDirectory) {
 }
 
 TEST_F(AgentTest, ClientNamesTheSocketOfAMissingAgent) {
-  EXPECT_THAT([&] { AgentClient(directory_ / "missing.sock").list_attachments(); },
+  EXPECT_THAT([&] { AgentClient(directory_ / "missing.sock", {}).list_attachments(); },
               ThrowsMessage<Error>(HasSubstr("missing.sock")));
 }
 

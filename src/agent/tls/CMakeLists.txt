@@ -1,0 +1,1 @@
+keel_add_library(agent_tls keel_logging keel_reactor keel_security)
