@@ -220,6 +220,9 @@ void Holder::enter_accepted_view(TimePoint proposal_time) {
   for (const std::uint32_t slot : group_.pair.get_slots()) {
     reads_.extend_lease(group_.get_link(slot), proposal_time);
   }
+  // A witness that missed the takeover may have dropped adopted writes. Their second copy is then
+  // in the stale replica's tail, which a repair reads only once delta_base has settled it.
+  group_.delta_base = std::max(group_.delta_base, view_change_->get_delta_base());
   view_change_.reset();
   view_start_time_ = group_.get_time();
   if (!std::exchange(has_served_, true)) observer_.on_stripe_change();

@@ -54,6 +54,7 @@ bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {
     const auto status = wire::read_body<wire::MemberStatus>(frame);
     if (!status) return false;
     writes_.record_stored(link.slot, status->last_sequence);
+    delta_base_ = std::max(delta_base_, header.delta_base);
     member.step = Step::kAccepted;
     link.is_current = true;
   }

@@ -23,6 +23,8 @@ class ViewChange {
 
   bool is_accepted() const;
   TimePoint get_start_time() const { return start_time_; }
+  // Returns the highest delta_base of a member that has accepted.
+  Sequence get_delta_base() const { return delta_base_; }
 
  private:
   enum class Step : std::uint8_t {
@@ -48,6 +50,7 @@ class ViewChange {
   WritePath& writes_;
   Recovery& recovery_;
   const TimePoint start_time_;
+  Sequence delta_base_{};
   std::array<MemberProgress, wire::kSlotCount> members_;
 };
 

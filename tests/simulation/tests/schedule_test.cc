@@ -60,6 +60,14 @@ class ScheduleTest : public ScriptFixture {
     wait_for_probe(Probe::kSwapApplied, c_.get_host());
   }
 
+  static void corrupt_data_blocks(SimulatedNode& node) {
+    node.record_bit_rot();
+    DiskImage& image = node.get_image();
+    for (const std::uint64_t block : image.list_written_blocks()) {
+      if (image.has_dense_data(block)) image.flip_bit(block, 0);
+    }
+  }
+
   static const store::MemberState& get_state(const SimulatedNode& node) {
     return get_member(node).get_state();
   }
@@ -290,11 +298,7 @@ TEST_F(ScheduleTest, WipedReplicaDoesNotAnswerForItsMember) {
 
 TEST_F(ScheduleTest, DrainedReplicaThatIsBrieflySilentStillRepairsABlock) {
   cluster_.run_for(2s);
-  a_.record_bit_rot();
-  DiskImage& image = a_.get_image();
-  for (const std::uint64_t block : image.list_written_blocks()) {
-    if (image.has_dense_data(block)) image.flip_bit(block, 0);
-  }
+  corrupt_data_blocks(a_);
   isolate(b_);
   cluster_.set_node_state(b_, control::NodeState::kDraining);
   const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
@@ -325,6 +329,30 @@ TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
   context_.network.reset_connections(w_.get_host(), 1);
   cluster_.run_for(10s);
   EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, member_id);
+}
+
+// No heartbeat commits the replicas' last settle.
+class RareHeartbeatTest : public ScheduleTest {
+ protected:
+  RareHeartbeatTest() : ScheduleTest(10s) {}
+};
+
+TEST_F(RareHeartbeatTest, RepairReachesAWriteThatOnlyTheWitnessKnowsToBeSettled) {
+  const ContentId x2 = write(first_, kX);
+  h1_.crash(CrashKind::kKill);
+  wait_until_clean(attach(h2_));
+  h2_.crash(CrashKind::kKill);
+  ASSERT_GT(get_state(w_).delta_base, get_state(b_).settled_through);
+
+  isolate(w_);
+  LeaseSession& third = start_attach(h3_);
+  wait_for_probe(Probe::kTailRead, a_.get_host());
+  isolate(b_);
+  reconnect(w_);
+  write(third, kY);
+  corrupt_data_blocks(a_);
+  reconnect(b_);
+  EXPECT_EQ(read(third, kX), x2);
 }
 
 // No heartbeat falls between the snapshot and the rollback, so the controller cannot detect it.
