@@ -12,7 +12,7 @@ namespace keel::controller {
 namespace {
 
 // A search compares all stores of a small cluster. In a larger one it takes the best of the next
-// few eligible stores in a random order, so its cost does not grow with the fleet, and visits all
+// few stores in a random order, so its cost does not grow with the fleet, and visits all
 // of them before it gives up. See journal/controller-scale.md.
 constexpr std::size_t kSmallClusterStoreCount = 128;
 constexpr std::size_t kSampleStoreCount = 16;
@@ -205,9 +205,10 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
   }
   for (const StripeRecord& other_stripe : volume.stripes) {
     visit_members(other_stripe, [&](const Member& member, std::uint32_t other_slot) {
+      const bool has_same_role = (other_slot == wire::kWitnessSlot) == search.demand.is_witness;
+      if (!has_same_role || member.store_id == StoreId{}) return;
       const StoreEntry* store = state.find_store(member.get_final_store_id());
       if (store == nullptr || !store->is_current) return;
-      if ((other_slot == wire::kWitnessSlot) != search.demand.is_witness) return;
       ++search.store_member_counts[store];
       ++search.domain_member_counts[store->domain_id];
     });
@@ -218,22 +219,23 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
 Placer::Target* Placer::find_target(const Search& search,
                                     absl::FunctionRef<bool(const Target&)> is_eligible) {
   Target* best = nullptr;
-  std::size_t eligible_count = 0;
+  std::size_t compared_count = 0;
   std::size_t tie_count = 0;
   decltype(search.get_rank(*best, context_.policy)) best_rank;
   const std::size_t store_count = context_.state.get_store_ids().size();
   const std::size_t sample_count =
       store_count <= kSmallClusterStoreCount ? store_count : kSampleStoreCount;
   for (std::size_t count = 0;
-       eligible_count < sample_count && count < drawn_targets_.size() + undrawn_store_ids_.size();
+       compared_count < sample_count && count < drawn_targets_.size() + undrawn_store_ids_.size();
        ++count) {
     Target* target = draw_target();
     if (target == nullptr) break;
     const auto& domains = search.excluded_domains;
     if (std::count(domains.begin(), domains.end(), target->store->domain_id) > 0) continue;
-    if (!is_eligible(*target)) continue;
-    ++eligible_count;
     const auto rank = search.get_rank(*target, context_.policy);
+    // Admission costs several cache misses, so a store that loses anyway is spared the check.
+    if ((best == nullptr || rank <= best_rank) && !is_eligible(*target)) continue;
+    ++compared_count;
     if (best == nullptr || rank < best_rank) tie_count = 0;
     // Random ties vary the pairs of replicas, which spreads rebuild sources and witness load.
     if ((tie_count == 0 || rank == best_rank) && random_() % ++tie_count == 0) {
