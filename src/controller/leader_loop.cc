@@ -28,6 +28,26 @@ void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
   }
 }
 
+// `run_step` returns whether more work may be ready at once.
+void repeat_step(const std::stop_token& stop, std::string_view task_name,
+                 const std::function<bool()>& run_step) {
+  std::mutex mutex;
+  std::condition_variable_any stop_signal;
+  std::unique_lock lock(mutex);
+  bool is_failing = false;
+  while (!stop.stop_requested()) {
+    bool has_more_work = false;
+    try {
+      has_more_work = run_step();
+      if (std::exchange(is_failing, false)) spdlog::info("{} has resumed", task_name);
+    } catch (const Error& error) {
+      if (!std::exchange(is_failing, true) && !stop.stop_requested())
+        spdlog::warn("{} is suspended: {}", task_name, error.what());
+    }
+    if (!has_more_work) stop_signal.wait_for(lock, stop, kStepInterval, [] { return false; });
+  }
+}
+
 }  // namespace
 
 LeaderLoop::LeaderLoop(Database& database, std::string name, Duration compaction_interval,
@@ -37,39 +57,26 @@ LeaderLoop::LeaderLoop(Database& database, std::string name, Duration compaction
       compaction_interval_(compaction_interval),
       on_leases_(std::move(on_leases)),
       election_(name_),
-      thread_([this](const std::stop_token& stop) { run_loop(stop); }) {}
+      election_thread_(repeat_step, "the election", [this] { return run_election_step(); }),
+      repair_thread_(repeat_step, "the repair planner", [this] { return run_repair_step(); }) {}
 
-void LeaderLoop::run_loop(const std::stop_token& stop) {
-  std::mutex mutex;
-  std::condition_variable_any stop_signal;
-  std::unique_lock lock(mutex);
-  bool is_failing = false;
-  while (!stop.stop_requested()) {
-    bool has_more_work = false;
-    try {
-      has_more_work = run_step();
-      if (std::exchange(is_failing, false)) spdlog::info("etcd is available again");
-    } catch (const Error& error) {
-      if (!std::exchange(is_failing, true) && !stop.stop_requested())
-        spdlog::warn("{}", error.what());
-    }
-    if (!has_more_work) stop_signal.wait_for(lock, stop, kStepInterval, [] { return false; });
-  }
+bool LeaderLoop::run_election_step() {
+  return database_.execute_step(std::bind_front(&Election::plan_election, &election_));
 }
 
-bool LeaderLoop::run_step() {
+bool LeaderLoop::run_repair_step() {
   std::vector<wire::Lease> leases;
   Revision revision{};
   const bool is_applied = database_.execute_step([&](const Context& context) {
     revision = context.state.get_revision();
-    return plan_step(context, leases);
+    return plan_repair_step(context, leases);
   });
   on_leases_(std::move(leases));
   if (planner_) compact_if_due(revision);
   return is_applied;
 }
 
-Transaction LeaderLoop::plan_step(const Context& context, std::vector<wire::Lease>& leases) {
+Transaction LeaderLoop::plan_repair_step(const Context& context, std::vector<wire::Lease>& leases) {
   const bool is_leader = election_.is_leader(context.state);
   if (is_leader && !planner_) {
     spdlog::info("controller {:?} is the leader", name_);
@@ -81,7 +88,6 @@ Transaction LeaderLoop::plan_step(const Context& context, std::vector<wire::Leas
   }
   RepairPlan plan = planner_ ? planner_->plan_repairs(context) : RepairPlan{};
   leases = std::move(plan.leases);
-  if (Transaction renewal = election_.plan_election(context); !renewal.empty()) return renewal;
   for (const Write& write : plan.transaction)
     if (const auto* volume = std::get_if<VolumeRecord>(&write.record))
       log_volume_change(context.state, *volume);

@@ -10,8 +10,8 @@
 
 namespace keel::controller {
 
-// The thread of each controller that takes part in the election and, while the controller leads,
-// plans repairs and compacts etcd.
+// The threads of each controller that take part in the election and, while the controller leads,
+// plan repairs and compact etcd.
 class LeaderLoop {
  public:
   // Receives RepairPlan::leases after each plan, and an empty list while not the leader.
@@ -21,10 +21,10 @@ class LeaderLoop {
              LeaseCallback on_leases);
 
  private:
-  void run_loop(const std::stop_token& stop);
-  // Returns whether more work may be ready at once.
-  bool run_step();
-  Transaction plan_step(const Context& context, std::vector<wire::Lease>& leases);
+  // Both return whether more work may be ready at once.
+  bool run_election_step();
+  bool run_repair_step();
+  Transaction plan_repair_step(const Context& context, std::vector<wire::Lease>& leases);
   void compact_if_due(Revision revision);
 
   Database& database_;
@@ -36,7 +36,9 @@ class LeaderLoop {
   std::optional<RepairPlanner> planner_;         // One for each term as the leader.
   std::optional<Revision> compaction_revision_;  // To be compacted at compaction_time_.
   TimePoint compaction_time_;
-  std::jthread thread_;
+  // Separate, because a repair's commit may wait for longer than Election::kLeaderTimeout.
+  std::jthread election_thread_;
+  std::jthread repair_thread_;
 };
 
 }  // namespace keel::controller
