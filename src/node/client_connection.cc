@@ -25,6 +25,7 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
       on_close_(std::move(on_close)),
       default_session_(new Session(context, *this)),
       authentication_timer_([this] { disconnect(); }) {
+  ++context.statistics.connection_count;
   attach_socket(std::move(socket));
   send({.type = MessageType::kHello}, {get_object_bytes(wire::Hello{.challenge = challenge})});
   context.timers.schedule(authentication_timer_,
@@ -32,6 +33,7 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
 }
 
 ClientConnection::~ClientConnection() {
+  --context_.statistics.connection_count;
   for (const auto& [channel_id, session] : sessions_) session->connection = nullptr;
 }
 
@@ -44,7 +46,9 @@ void ClientConnection::on_disconnect() {
 bool ClientConnection::on_frame(const wire::Frame& frame) {
   switch (frame.header.type) {
     case MessageType::kPing:
-      default_session_->send_reply(frame.header, Result::kOk);
+      default_session_->send_reply(
+          frame.header, Result::kOk,
+          {get_object_bytes(wire::PingReply{context_.statistics.connection_count})});
       return true;
     case MessageType::kOpen:
       return handle_open(frame);

@@ -19,8 +19,11 @@ class FailureDetector {
   // Returns how often check() is called while a reply is owed.
   Duration get_check_interval() const { return check_interval_; }
 
+  // Resumes the checks. A probe that stalled stands for the time until the next one.
   void restart(TimePoint now) {
-    stall_score_ = std::max(stall_score_ - (now - check_time_), Duration::zero());
+    const bool was_stalled = std::exchange(has_last_reply_stalled_, false) && has_recent_stalls();
+    update_stall_score(now - check_time_, was_stalled);
+    has_received_ = false;
     check_time_ = now;
     silence_ = {};
   }
@@ -39,8 +42,10 @@ class FailureDetector {
     // A late check means that this core stalled, which says nothing about the shard.
     const Duration elapsed = std::min(now - check_time_, 2 * check_interval_);
     check_time_ = now;
+    if (has_received_) has_last_reply_stalled_ = is_stalled();
     silence_ = has_received_ ? Duration{} : silence_ + elapsed;
-    update_slowness(elapsed);
+    // One outage, however long, is a single stall.
+    if (!has_timed_out()) update_stall_score(elapsed, is_stalled());
     return !std::exchange(has_received_, false);
   }
 
@@ -51,8 +56,7 @@ class FailureDetector {
   }
   // Whether the shard keeps stalling for less than the timeout.
   bool is_stalling() const { return is_stalling_; }
-  // Whether checks must continue while no reply is owed, to find out if the stalls persist.
-  // One stall is not enough: the pings of all the shard's clients would cause the next one.
+  // Whether probes must find out if the stalls persist. One stall is not enough.
   bool has_recent_stalls() const { return is_stalling_ || stall_score_ > kStallScoreMax / 4; }
 
  private:
@@ -63,10 +67,12 @@ class FailureDetector {
   static constexpr int kStallScoreFactor = 3;
   static constexpr Duration kStallScoreMax = 1s;
 
-  void update_slowness(Duration elapsed) {
-    if (has_timed_out()) return;  // One outage, however long, is a single stall.
-    const bool is_stalled = silence_ >= kStallCheckCount * check_interval_ + 2 * round_trip_min_;
-    stall_score_ = std::clamp(stall_score_ + (is_stalled ? kStallScoreFactor * elapsed : -elapsed),
+  bool is_stalled() const {
+    return silence_ >= kStallCheckCount * check_interval_ + 2 * round_trip_min_;
+  }
+
+  void update_stall_score(Duration elapsed, bool was_stalled) {
+    stall_score_ = std::clamp(stall_score_ + (was_stalled ? kStallScoreFactor * elapsed : -elapsed),
                               Duration::zero(), kStallScoreMax);
     is_stalling_ = is_stalling_ ? stall_score_ > Duration::zero() : stall_score_ == kStallScoreMax;
   }
@@ -80,6 +86,7 @@ class FailureDetector {
   TimePoint check_time_;
   bool has_round_trip_ = false;
   bool has_received_ = false;
+  bool has_last_reply_stalled_ = false;
   bool is_stalling_ = false;
 };
 

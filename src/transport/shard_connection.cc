@@ -16,6 +16,11 @@ constexpr Duration kLinger = 2s;
 // A shard that is avoided for its backlog may send no more replies, so the report expires.
 constexpr Duration kBacklogLifetime = 10ms;
 
+// A probe is a ping of a slow shard that owes no reply. All its clients together send one in this
+// interval, or the probes would keep it slow. See journal/congestion.md.
+constexpr Duration kSharedProbeInterval = 4ms;
+constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
+
 }  // namespace
 
 ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
@@ -25,6 +30,7 @@ ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
       detector_(pool.get_ping_timeout()),
       connect_timer_([this] { connect(); }),
       check_timer_([this] { check_liveness(); }),
+      probe_timer_([this] { send_ping(); }),
       release_timer_([this] { pool_.destroy_connection(key_); }) {
   connect();
 }
@@ -83,13 +89,7 @@ bool ShardConnection::on_frame(const wire::Frame& frame) {
     const bool is_slow = (header.flags & wire::kFlagSlowMedia) != 0 || detector_.is_stalling();
     set_health(is_slow ? Health::kSlow : Health::kGood);
   }
-  if (header.type == wire::MessageType::kPing) {
-    if (!ping_time_) return false;
-    detector_.record_round_trip(pool_.get_timers().get_time() - *ping_time_);
-    ping_time_.reset();
-    connect_backoff_.reset();
-    return true;
-  }
+  if (header.type == wire::MessageType::kPing) return handle_ping_reply(frame);
   backlog_block_count_ = header.backlog_block_count;
   backlog_time_ = pool_.get_timers().get_time();
   // The replies to a channel that has been closed or reset are dropped.
@@ -110,10 +110,21 @@ bool ShardConnection::handle_hello(const wire::Frame& frame) {
   return true;
 }
 
+bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
+  const auto reply = wire::read_body<wire::PingReply>(frame);
+  if (!reply || !ping_time_) return false;
+  probe_interval_ = std::min(reply->connection_count, kProbeSharerCountMax) * kSharedProbeInterval;
+  detector_.record_round_trip(pool_.get_timers().get_time() - *ping_time_);
+  ping_time_.reset();
+  connect_backoff_.reset();
+  return true;
+}
+
 void ShardConnection::on_disconnect() {
   is_established_ = false;
   ping_time_.reset();
   check_timer_.cancel();
+  probe_timer_.cancel();
   health_ = Health::kSilent;
   pool_.schedule_retry(connect_timer_, connect_backoff_);
   TimerQueue& timers = pool_.get_timers();
@@ -128,27 +139,32 @@ void ShardConnection::connect() {
 
 void ShardConnection::start_checks() {
   if (check_timer_.is_linked()) return;
+  probe_timer_.cancel();
   TimerQueue& timers = pool_.get_timers();
   detector_.restart(timers.get_time());
   timers.schedule(check_timer_, timers.get_time() + detector_.get_check_interval());
 }
 
 void ShardConnection::check_liveness() {
-  // Only a reply restores kGood, so pings continue until then.
-  if (is_established_ && unanswered_credit_ == 0 && !ping_time_ && health_ == Health::kGood &&
-      !detector_.has_recent_stalls()) {
+  TimerQueue& timers = pool_.get_timers();
+  const TimePoint now = timers.get_time();
+  const bool needs_ping = detector_.check(now);
+  if (is_established_ && unanswered_credit_ == 0 && !ping_time_) {
+    // Only a reply restores kGood.
+    if (health_ != Health::kGood || detector_.has_recent_stalls())
+      timers.schedule(probe_timer_, now + draw_duration(pool_.get_random(), 2 * probe_interval_));
     return;
   }
-  TimerQueue& timers = pool_.get_timers();
-  if (detector_.check(timers.get_time()) && is_established_ && !ping_time_) send_ping();
   if (detector_.get_silence() >= kDisconnectSilence) return disconnect();
-  timers.schedule(check_timer_, timers.get_time() + detector_.get_check_interval());
+  timers.schedule(check_timer_, now + detector_.get_check_interval());
+  if (needs_ping && is_established_ && !ping_time_) send_ping();
   if (detector_.has_timed_out()) set_health(Health::kSilent);
 }
 
 void ShardConnection::send_ping() {
   ping_time_ = pool_.get_timers().get_time();
   send({.type = wire::MessageType::kPing});
+  start_checks();
 }
 
 void ShardConnection::set_health(Health health) {

@@ -54,6 +54,7 @@ class ShardConnection final : public Connection {
   void on_disconnect() override;
 
   bool handle_hello(const wire::Frame& frame);
+  bool handle_ping_reply(const wire::Frame& frame);
   void connect();
   void start_checks();
   void check_liveness();
@@ -77,9 +78,11 @@ class ShardConnection final : public Connection {
   TimePoint backlog_time_;
   FailureDetector detector_;
   std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
+  Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};
   Timer connect_timer_;
   Timer check_timer_;
+  Timer probe_timer_;
   Timer release_timer_;
 };
 

@@ -22,6 +22,10 @@ struct Hello {
   Challenge challenge{};
 };
 
+struct PingReply {
+  std::uint64_t connection_count = 0;  // Of the shard. Its clients share a budget of probes.
+};
+
 // kOpen. Repeating it on an open channel replaces the channel's capability.
 struct OpenRequest {
   MemberId member_id{};
