@@ -38,13 +38,15 @@ class ConnectionPool {
   ConnectionSet& get_connection_set() { return connection_set_; }
   TimerQueue& get_timers() { return timers_; }
   RandomEngine& get_random() { return random_; }
-  Duration get_ping_timeout() const { return options_.ping_timeout; }
+  PingTimeout& get_ping_timeout() { return ping_timeout_; }
+  std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
   io::Network& network_;
   ConnectionSet& connection_set_;
   TimerQueue& timers_;
   const Options options_;
+  PingTimeout ping_timeout_{options_.ping_timeout};
   RandomEngine random_;
   std::map<ConnectionKey, ShardConnection> connections_;
 };

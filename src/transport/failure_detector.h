@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/time.h"
+#include "transport/ping_timeout.h"
 
 namespace keel::transport {
 
@@ -12,9 +12,11 @@ namespace keel::transport {
 // is not a failure: the shard answers pings ahead of it.
 class FailureDetector {
  public:
-  explicit FailureDetector(Duration ping_timeout)
+  // `ping_timeout` must outlive the detector.
+  explicit FailureDetector(const PingTimeout& ping_timeout)
       : ping_timeout_(ping_timeout),
-        check_interval_(std::clamp<Duration>(ping_timeout / 8, 5ms, 50ms)) {}
+        check_interval_(
+            std::clamp<Duration>(ping_timeout.get_minimum() / kPingDelayDivisor, 5ms, 50ms)) {}
 
   // Returns how often check() is called while a reply is owed.
   Duration get_check_interval() const { return check_interval_; }
@@ -27,7 +29,8 @@ class FailureDetector {
     check_time_ = now;
     silence_ = {};
   }
-  void record_receive() { has_received_ = true; }
+  // Returns the silence that this ends.
+  Duration record_receive() { return std::exchange(has_received_, true) ? Duration{} : silence_; }
 
   // The estimate falls at once and at most doubles, so that it follows a slow network, but the one
   // late reply of a shard that was paused does not lengthen the timeout.
@@ -37,7 +40,7 @@ class FailureDetector {
     has_round_trip_ = true;
   }
 
-  // Returns whether nothing was received since the previous check.
+  // Returns whether the shard has been silent for long enough to be pinged.
   bool check(TimePoint now) {
     // A late check means that this core stalled, which says nothing about the shard.
     const Duration elapsed = std::min(now - check_time_, 2 * check_interval_);
@@ -46,13 +49,13 @@ class FailureDetector {
     silence_ = has_received_ ? Duration{} : silence_ + elapsed;
     // One outage, however long, is a single stall.
     if (!has_timed_out()) update_stall_score(elapsed, is_stalled());
-    return !std::exchange(has_received_, false);
+    has_received_ = false;
+    return silence_ >= get_ping_delay();
   }
 
   Duration get_silence() const { return silence_; }
-  // The first interval of a silence precedes the ping.
   bool has_timed_out() const {
-    return silence_ >= check_interval_ + ping_timeout_ + 2 * round_trip_;
+    return silence_ >= get_ping_delay() + ping_timeout_.get_duration() + 2 * round_trip_;
   }
   // Whether the shard keeps stalling for less than the timeout.
   bool is_stalling() const { return is_stalling_; }
@@ -60,15 +63,19 @@ class FailureDetector {
   bool has_recent_stalls() const { return is_stalling_ || stall_score_ > kStallScoreMax / 4; }
 
  private:
-  // A silence is a stall once it exceeds the connection's best round trips by this many intervals.
-  static constexpr int kStallCheckCount = 3;
+  static constexpr int kPingDelayDivisor = 8;
+  // A silence is a stall once it exceeds the best round trips by this many ping delays.
+  static constexpr int kStallDelayCount = 3;
   // The score rises this many times faster than it falls, so it grows if stalls take over a quarter
   // of the time. The shard is stalling from when the score reaches its maximum until it is zero.
   static constexpr int kStallScoreFactor = 3;
   static constexpr Duration kStallScoreMax = 1s;
 
+  Duration get_ping_delay() const {
+    return std::max(ping_timeout_.get_duration() / kPingDelayDivisor, check_interval_);
+  }
   bool is_stalled() const {
-    return silence_ >= kStallCheckCount * check_interval_ + 2 * round_trip_min_;
+    return silence_ >= kStallDelayCount * get_ping_delay() + 2 * round_trip_min_;
   }
 
   void update_stall_score(Duration elapsed, bool was_stalled) {
@@ -77,7 +84,7 @@ class FailureDetector {
     is_stalling_ = is_stalling_ ? stall_score_ > Duration::zero() : stall_score_ == kStallScoreMax;
   }
 
-  Duration ping_timeout_;
+  const PingTimeout& ping_timeout_;
   Duration check_interval_;
   Duration round_trip_{};
   Duration round_trip_min_{};

@@ -80,6 +80,13 @@ bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
   return volume_id != priority_volume_id_ && pool_.get_timers().get_time() < protection_end_;
 }
 
+void ShardConnection::on_receive() {
+  if (const Duration silence = detector_.record_receive(); silence > Duration::zero()) {
+    pool_.get_ping_timeout().record_silence(silence, counted_round_, pool_.get_connection_count(),
+                                            pool_.get_timers().get_time());
+  }
+}
+
 bool ShardConnection::on_frame(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (!is_established_) return handle_hello(frame);
@@ -148,6 +155,7 @@ void ShardConnection::start_checks() {
 void ShardConnection::check_liveness() {
   TimerQueue& timers = pool_.get_timers();
   const TimePoint now = timers.get_time();
+  pool_.get_ping_timeout().advance_time(now);
   const bool needs_ping = detector_.check(now);
   if (is_established_ && unanswered_credit_ == 0 && !ping_time_) {
     // Only a reply restores kGood.

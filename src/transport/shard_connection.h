@@ -49,7 +49,7 @@ class ShardConnection final : public Connection {
   bool expects_priority_input(TimePoint /*now*/) const override {
     return priority_channel_count_ > 0;
   }
-  void on_receive() override { detector_.record_receive(); }
+  void on_receive() override;
   bool on_frame(const wire::Frame& frame) override;
   void on_disconnect() override;
 
@@ -77,6 +77,7 @@ class ShardConnection final : public Connection {
   std::uint32_t backlog_block_count_ = 0;
   TimePoint backlog_time_;
   FailureDetector detector_;
+  PingTimeout::Round counted_round_{};
   std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
   Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};
