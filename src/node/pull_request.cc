@@ -30,6 +30,11 @@ void PullRequest::start(const wire::Frame& frame) {
   // Its buffers count as credit, so a client cannot start pulls without bound.
   const std::uint32_t credit = transfers_.size() * kChunkBlockCount;
   if (!admit(wire::BodyReader{frame.body}.read(body_), credit)) return;
+  if ((header_.flags & wire::kFlagUrgent) != 0) return open_channel();
+  get_context().pull_admission.enqueue(*this);
+}
+
+void PullRequest::open_channel() {
   ShardContext& context = get_context();
   channel_.open(
       {.endpoint = body_.source_endpoint,
@@ -43,6 +48,7 @@ void PullRequest::start(const wire::Frame& frame) {
 void PullRequest::step() {
   if (const Result result = check_member(); result != Result::kOk) set_result(result);
   if (session_->connection == nullptr || has_source_failed()) set_result(Result::kSourceFailed);
+  if (result_ || channel_.is_open()) get_context().pull_admission.release(*this);
   if (!result_ && channel_.is_open()) advance();
   if (!result_) return;
 

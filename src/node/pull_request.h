@@ -11,7 +11,9 @@ namespace keel::node {
 
 // What kSync and kRepair share: a channel to the source member, and a pipeline that pulls blocks
 // from it and stores them. Both ends pass through their scheduler, so the slower sets the pace.
-class PullRequest : public Request, private transport::ChannelObserver {
+class PullRequest : public Request,
+                    private PullAdmission::Pull,
+                    private transport::ChannelObserver {
  public:
   PullRequest(Session& session, const wire::FrameHeader& header);
   ~PullRequest() override;
@@ -60,6 +62,7 @@ class PullRequest : public Request, private transport::ChannelObserver {
     std::vector<store::Write> writes;
   };
 
+  void open_channel() override;
   void on_reply(const wire::Frame& frame) override;
   void on_reset() override { set_result(wire::Result::kSourceFailed); }
   void on_health_change() override { request_step(); }
@@ -70,7 +73,7 @@ class PullRequest : public Request, private transport::ChannelObserver {
   store::Write make_write(std::uint64_t first_block, std::span<const wire::ReceivedBlock> blocks);
 
   transport::Channel channel_;
-  TimePoint open_deadline_;
+  TimePoint open_deadline_ = kNever;
   std::array<Transfer, 8> transfers_;
   std::optional<wire::Result> result_;
 };

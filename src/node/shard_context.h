@@ -2,6 +2,7 @@
 
 #include "node/dispatcher.h"
 #include "node/member_table.h"
+#include "node/pull_admission.h"
 #include "node/pull_pacer.h"
 #include "node/shard.h"
 #include "transport/connection_pool.h"
@@ -73,6 +74,7 @@ struct ShardContext {
   MemberTable members;
   transport::ConnectionPool peer_pool;
   qos::Flow recovery_flow;
+  PullAdmission pull_admission{timers};
   PullPacer pull_pacer{timers};
   qos::Flow handshake_flow;
   std::uint8_t media_flags = 0;  // From the MediaMonitor.
