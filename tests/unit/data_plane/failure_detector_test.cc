@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <vector>
+
 namespace keel::transport {
 namespace {
 
@@ -17,7 +19,8 @@ class FailureDetectorTest : public testing::Test {
     detector.check(now += detector.get_check_interval());
   }
 
-  FailureDetector detector{40ms};
+  PingTimeout ping_timeout{40ms};
+  FailureDetector detector{ping_timeout};
   TimePoint now{1h};
 };
 
@@ -31,6 +34,26 @@ TEST_F(FailureDetectorTest, OccasionalStallsDoNotMakeAnIdleConnectionPing) {
 TEST_F(FailureDetectorTest, ConsecutiveStallsMakeAnIdleConnectionPing) {
   for (int index = 0; index < 5; ++index) observe_stall();
   EXPECT_TRUE(detector.has_recent_stalls());
+}
+
+// Returns the timeout after `late_count` connections have each answered after 100 ms, ten times.
+Duration learn_timeout(std::size_t late_count, std::size_t connection_count) {
+  const TimePoint now{1h};
+  PingTimeout timeout{40ms};
+  std::vector<PingTimeout::Round> rounds(late_count);
+  for (int index = 0; index < 10; ++index) {
+    for (PingTimeout::Round& round : rounds)
+      timeout.record_silence(100ms, round, connection_count, now);
+  }
+  return timeout.get_duration();
+}
+
+TEST(PingTimeoutTest, OnlyMoreThanOneFailureDomainRaisesIt) {
+  EXPECT_EQ(learn_timeout(1, 3), 40ms);
+  EXPECT_EQ(learn_timeout(8, 24), 40ms);
+  EXPECT_EQ(learn_timeout(100, 1000), 40ms);
+  EXPECT_EQ(learn_timeout(9, 24), 320ms);
+  EXPECT_EQ(learn_timeout(200, 1000), 320ms);
 }
 
 }  // namespace

@@ -1,0 +1,88 @@
+"""A small fleet is overloaded in its network, where pings wait in the same queue as requests."""
+
+import argparse
+import contextlib
+import functools
+import math
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+
+import fleet_scenario
+import harness
+import overload_cluster
+from harness import Figure, Json
+from overload_cluster import Cluster
+
+NODE_COUNT = 20
+WORKER_COUNT = 6
+WORKER_CLIENT_COUNT = 10
+# Each node's link carries this many packets a second, of any size and in both directions together.
+PACKET_RATE = 5000
+QUEUE_PACKET_COUNT = 2000
+NORMAL_NODE_IOPS = 250
+OVERLOAD_NODE_IOPS = 1500
+FAILED_NODE_NUMBER = 1
+RETURN_SECONDS_MAX = 20
+
+
+@contextlib.contextmanager
+def limit_links(ports: list[str]) -> Iterator[None]:
+    """This process must have a network namespace of its own."""
+    packet_bytes = 30_000  # The least that a packet is charged.
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    for index, port in enumerate(ports, start=1):
+        commands += [
+            f"class add dev lo parent 1: classid 1:{index} htb burst 256k cburst 256k "
+            f"rate {PACKET_RATE * packet_bytes}bps mpu {packet_bytes} quantum {packet_bytes}",
+            f"qdisc add dev lo parent 1:{index} pfifo limit {QUEUE_PACKET_COUNT}",
+            *(f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip {side} {port} 0xffff "
+              f"flowid 1:{index}" for side in ("sport", "dport"))]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["tc", "qdisc", "delete", "dev", "lo", "root"], check=True)
+
+
+def make_scenario(read_share: float) -> Json:
+    make_phase = functools.partial(fleet_scenario.make_load_phase, read_share=read_share)
+    faults = [{"at": "1s", "action": "isolate", "node": FAILED_NODE_NUMBER},
+              {"at": "6s", "action": "reconnect", "node": FAILED_NODE_NUMBER}]
+    tenants = fleet_scenario.make_tenants(NODE_COUNT, f"0-{WORKER_COUNT - 1}")
+    return {"group": [group | {"prefill": False} for group in tenants],
+            "phase": [
+                make_phase("normal", NORMAL_NODE_IOPS, 5, warm_up="8s"),
+                make_phase("overload", OVERLOAD_NODE_IOPS, 8),
+                make_phase("afterwards", NORMAL_NODE_IOPS, 10),
+                make_phase("partition", NORMAL_NODE_IOPS, 6 + RETURN_SECONDS_MAX, fault=faults)]}
+
+
+def judge_phase(case: str, phase: Json) -> list[Figure]:
+    name, total = phase["name"], phase["total"]
+    return [Figure(case, f"{name}: IOPS", total["iops"]),
+            Figure(case, f"{name}: p99, ms", total["latency"]["p99_us"] / 1000),
+            Figure(case, f"{name}: failovers", total["failover_count"])]
+
+
+def run_congestion(arguments: argparse.Namespace, case: str,
+                   read_share: float) -> overload_cluster.Result:
+    if not (shutil.which("tc") and shutil.which("nft") and harness.enter_network_namespace()):
+        print(f"warning: skipping {case}, which needs root, tc and nft", file=sys.stderr)
+        return [], {}
+    cpu_plan = harness.CpuPlan(NODE_COUNT, 1, arguments.cpus, aggressor_agent=[], workers=[])
+    with harness.run_cluster(arguments.keel, cpu_plan) as directory:
+        cluster = Cluster(arguments, directory, cpu_plan,
+                          [f"--clients={WORKER_CLIENT_COUNT}",
+                           "--partition-command", harness.BENCH_DIRECTORY / "partition-node"])
+        with limit_links([heartbeat["endpoint"].rpartition(":")[2]
+                          for heartbeat in cluster.get_shard_heartbeats().values()]):
+            report, _ = cluster.run_bench(make_scenario(read_share), lambda: None)
+    return [*(figure for phase in report["phases"] for figure in judge_phase(case, phase)),
+            Figure(case, "reconnect until every stripe is clean, s",
+                   report["phases"][-1]["recovery"]["duration_seconds"] or math.inf,
+                   maximum=RETURN_SECONDS_MAX)], report
+
+
+CASES: dict[str, overload_cluster.Case] = {"congestion": run_congestion}

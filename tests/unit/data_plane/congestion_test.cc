@@ -1,0 +1,121 @@
+// Failure detection and rejoins must not add to an overload of the network.
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "node/pull_admission.h"
+#include "transport/connection_pool.h"
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+void write_for(TestCluster& cluster, TestClient& client, Duration duration) {
+  for (const TimePoint end = cluster.loop.get_time() + duration; cluster.loop.get_time() < end;)
+    client.run(Operation::kWrite, client.requests.size() % 3 * kChunkBytes, kBlockBytes, 1);
+}
+
+TEST(CongestionTest, FailoversEndWhileAllShardsAnswerLateAndAreFastAgainAfterwards) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(3)};
+  cluster.network.set_options({.latency = {.outlier_probability = 0.3, .outlier_maximum = 150ms}});
+  write_for(cluster, client, 10s);
+  const std::uint64_t failover_count = client.get_volume().get_statistics().failover_count;
+  write_for(cluster, client, 60s);
+  EXPECT_LE(client.get_volume().get_statistics().failover_count, failover_count + 4);
+
+  cluster.network.set_options({});
+  cluster.loop.run_for(20s);
+  cluster.get_node(0).process.set_paused(true);
+  const TimePoint start_time = cluster.loop.get_time();
+  EXPECT_LT(client.run(Operation::kWrite, 0, kBlockBytes, 2).completion_time - start_time, 100ms);
+}
+
+// A client core without volumes, whose connection to node 0 only pings.
+class IdleClient final : public io::Poller {
+ public:
+  IdleClient(io::Network& network, std::uint64_t random_seed, TimePoint now)
+      : pool_(network, connections_, timers_, {random_seed, 40ms}) {
+    timers_.set_time(now);
+    pool_.get_connection({TestCluster::get_endpoint(0)});
+  }
+
+  bool poll(TimePoint now) override {
+    timers_.set_time(now);
+    const bool has_received = connections_.receive(now);
+    reply_count += has_received ? 1 : 0;
+    return timers_.run_due_timers(1) || connections_.flush(now) || has_received;
+  }
+  TimePoint get_next_deadline() const override {
+    return connections_.has_work() ? kImmediately : timers_.get_next_deadline();
+  }
+
+  int reply_count = 0;
+
+ private:
+  TimerQueue timers_;
+  transport::ConnectionSet connections_;
+  transport::ConnectionPool pool_;
+};
+
+TEST(CongestionTest, ClientsOfAnUnhealthyShardShareItsProbes) {
+  TestCluster cluster;
+  TestClient writer{cluster, TestCluster::make_lease(1)};
+  cluster.get_node(0).device.set_hung(true);
+  writer.run(Operation::kWrite, 0, kBlockBytes, 1);
+
+  simulation::Process process{cluster.loop};
+  simulation::NetworkInterface interface { cluster.network, kClientHost };
+  process.add_poller(interface);
+  std::deque<IdleClient> clients;
+  while (clients.size() < 100)
+    process.add_poller(clients.emplace_back(interface, clients.size(), cluster.loop.get_time()));
+  cluster.loop.run_for(4s);
+
+  int reply_count = 0;
+  for (const IdleClient& client : clients) {
+    EXPECT_GE(client.reply_count, 5);
+    reply_count += client.reply_count;
+  }
+  EXPECT_LT(reply_count, 1500) << "expected 250 probes a second, and two replies for a connection";
+}
+
+class PullAdmissionTest : public testing::Test {
+ protected:
+  struct TestPull final : node::PullAdmission::Pull {
+    void open_channel() override { is_started = true; }
+    bool is_started = false;
+  };
+
+  PullAdmissionTest() {
+    for (TestPull& pull : pulls) admission.enqueue(pull);
+  }
+  std::ptrdiff_t count_started_pulls_at(Duration time) {
+    timers.set_time(TimePoint{time});
+    timers.run_due_timers(pulls.size());
+    return std::ranges::count_if(pulls, &TestPull::is_started);
+  }
+
+  TimerQueue timers;
+  node::PullAdmission admission{timers};
+  std::array<TestPull, 10> pulls;
+};
+
+TEST_F(PullAdmissionTest, OnlyAnOpenedChannelAdmitsTheNextPull) {
+  EXPECT_EQ(count_started_pulls_at(1ms), 2);
+  admission.release(pulls[2]);
+  EXPECT_EQ(count_started_pulls_at(2ms), 2);
+  admission.release(pulls[1]);
+  admission.release(pulls[1]);
+  EXPECT_EQ(count_started_pulls_at(3ms), 3);
+  EXPECT_FALSE(pulls[2].is_started);
+}
+
+TEST_F(PullAdmissionTest, SilentSourcesDoNotBlockOtherPulls) {
+  EXPECT_EQ(count_started_pulls_at(0ms), 2);
+  EXPECT_EQ(count_started_pulls_at(node::PullAdmission::kOpeningTimeMax), 4);
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test
