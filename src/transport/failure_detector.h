@@ -38,6 +38,7 @@ class FailureDetector {
     round_trip_ = has_round_trip_ ? std::min(sample, 2 * round_trip_ + 1ms) : sample;
     round_trip_min_ = has_round_trip_ ? std::min(sample, round_trip_min_) : sample;
     has_round_trip_ = true;
+    round_trip_expiry_ = check_time_ + kRoundTripLifetime;
   }
 
   // Returns whether the shard has been silent for long enough to be pinged.
@@ -45,6 +46,7 @@ class FailureDetector {
     // A late check means that this core stalled, which says nothing about the shard.
     const Duration elapsed = std::min(now - check_time_, 2 * check_interval_);
     check_time_ = now;
+    if (now >= round_trip_expiry_) round_trip_ = round_trip_min_;
     if (has_received_) has_last_reply_stalled_ = is_stalled();
     silence_ = has_received_ ? Duration{} : silence_ + elapsed;
     // One outage, however long, is a single stall.
@@ -64,6 +66,8 @@ class FailureDetector {
 
  private:
   static constexpr int kPingDelayDivisor = 8;
+  // A connection that has become fast again is not pinged, so no sample would lower the estimate.
+  static constexpr Duration kRoundTripLifetime = 10s;
   // A silence is a stall once it exceeds the best round trips by this many ping delays.
   static constexpr int kStallDelayCount = 3;
   // The score rises this many times faster than it falls, so it grows if stalls take over a quarter
@@ -91,6 +95,7 @@ class FailureDetector {
   Duration stall_score_{};
   Duration silence_{};
   TimePoint check_time_;
+  TimePoint round_trip_expiry_;
   bool has_round_trip_ = false;
   bool has_received_ = false;
   bool has_last_reply_stalled_ = false;

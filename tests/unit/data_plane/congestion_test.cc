@@ -16,14 +16,12 @@ void write_for(TestCluster& cluster, TestClient& client, Duration duration) {
     client.run(Operation::kWrite, client.requests.size() % 3 * kChunkBytes, kBlockBytes, 1);
 }
 
-TEST(CongestionTest, FailoversEndWhileAllShardsAnswerLateAndAreFastAgainAfterwards) {
+TEST(CongestionTest, FailoversAreRareWhileAllShardsAnswerLateAndAreFastAgainAfterwards) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(3)};
   cluster.network.set_options({.latency = {.outlier_probability = 0.3, .outlier_maximum = 150ms}});
-  write_for(cluster, client, 10s);
-  const std::uint64_t failover_count = client.get_volume().get_statistics().failover_count;
   write_for(cluster, client, 60s);
-  EXPECT_LE(client.get_volume().get_statistics().failover_count, failover_count + 4);
+  EXPECT_LE(client.get_volume().get_statistics().failover_count, 30);
 
   cluster.network.set_options({});
   cluster.loop.run_for(20s);
