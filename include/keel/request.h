@@ -24,6 +24,9 @@ inline constexpr std::uint64_t kTransferBytesMax = std::uint64_t{32} << 20;
 struct VolumeExtent {
   std::uint64_t length_bytes = 0;
   bool is_allocated = false;  // An unallocated extent reads as zeros.
+  // Written or trimmed since Request::base_snapshot_id. With that field set, is_allocated describes
+  // only the changed extents, and is false for the others.
+  bool is_changed = false;
 
   bool operator==(const VolumeExtent&) const = default;
 };
@@ -44,6 +47,8 @@ class Request {
   std::uint64_t length_bytes = 0;
   // The destination of kRead or the source of kWrite, which does not modify it.
   std::byte* data = nullptr;
+  // kBlockStatus: if not zero, the snapshot since which changes are reported.
+  std::uint32_t base_snapshot_id = 0;
   // The result of kBlockStatus: consecutive extents that cover a non-empty prefix of the range.
   std::vector<VolumeExtent> extents;
 };

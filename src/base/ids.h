@@ -17,6 +17,9 @@ enum class MemberId : std::uint64_t {};
 // Rises with each attach of a volume.
 enum class LeaseEpoch : std::uint32_t {};
 
+// Rises with each snapshot of a volume.
+enum class SnapshotId : std::uint32_t {};
+
 // A revision of the control plane's database. It orders all changes to the cluster's metadata.
 enum class Revision : std::uint64_t {};
 

@@ -82,7 +82,7 @@ void MemberTable::create_if_new(MemberId member_id, const wire::Capability& capa
 }
 
 void MemberTable::reconcile(const MemberList& list) {
-  const auto& [revision, records, deleted_member_ids] = list;
+  const auto& [revision, records, deleted_member_ids, retentions] = list;
   if (revision <= store_.get_reconciled_revision()) return;
   absl::flat_hash_set<MemberId> listed_ids;
   listed_ids.reserve(records.size());

@@ -8,6 +8,7 @@
 #include "base/buffer_pool.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "store/snapshot.h"
 
 namespace keel::store {
 
@@ -24,6 +25,7 @@ struct MemberRecord {
   std::uint32_t stripe_index = 0;
   MemberRole role = MemberRole::kReplica;
   Revision known_revision{};  // A control-plane revision at which the member existed.
+  Origin origin{};
 };
 
 // The protocol state that a member persists beside its blocks and its tail.

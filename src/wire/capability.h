@@ -7,6 +7,7 @@
 #include "base/endpoint.h"
 #include "base/ids.h"
 #include "qos/settings.h"
+#include "store/snapshot.h"
 
 namespace keel::wire {
 
@@ -38,11 +39,14 @@ struct Capability {
   std::uint64_t volume_block_count = 0;
   qos::Settings qos;
   std::array<MemberLocation, kSlotCount> members{};
+  store::Origin origin{};
+  // 1 for a clone that only reads its origin. Its members store no blocks of their own.
+  std::uint64_t is_read_only = 0;
 
   bool has_candidate() const { return members[kCandidateSlot].member_id != MemberId{}; }
   bool operator==(const Capability&) const = default;
 };
-static_assert(Packed<Capability> && sizeof(Capability) == 144);
+static_assert(Packed<Capability> && sizeof(Capability) == 168);
 
 using Digest = std::array<std::uint8_t, 32>;
 using ClusterSecret = Digest;  // Known to controllers and nodes only.

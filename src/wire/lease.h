@@ -28,11 +28,21 @@ struct StripeGrant {
   // The member whose node is in maintenance. The holder leaves it out of the pair while it can.
   std::optional<std::uint32_t> avoided_slot;
   std::uint64_t p99_budget_us = 0;  // The holder counts the requests that take longer.
+  // The volume's newest snapshot, even if it is deleted, and whether the holder is to take it. It
+  // stays pending, also in later leases, until one report has it on every stripe or it is deleted.
+  SnapshotId last_snapshot_id{};
+  bool is_snapshot_pending = false;
 
   bool operator==(const StripeGrant&) const = default;
 };
 
 using VolumeKey = std::array<std::uint8_t, 64>;  // AES-256-XTS
+
+// A snapshot of the volume, or one of its parent that is no newer than its origin.
+struct BaseSnapshot {
+  SnapshotId snapshot_id{};
+  std::vector<Sequence> sequences;  // By stripe.
+};
 
 // The result of an attach.
 struct Lease {
@@ -45,6 +55,7 @@ struct Lease {
   bool is_takeover = false;
   std::vector<StripeGrant> stripes;
   std::string holder;
+  std::vector<BaseSnapshot> base_snapshots{};  // For Request::base_snapshot_id.
 };
 
 struct StripeReport {
@@ -58,6 +69,8 @@ struct StripeReport {
   // still current. The holder repeats it until it receives a grant with a higher version.
   std::optional<std::uint64_t> swap_membership_version;
   std::uint32_t excluded_slot = kWitnessSlot;  // The member that the pair leaves out.
+  // The last snapshot that this holder has taken. It is durable on two nodes.
+  store::SnapshotSummary snapshot{};
 
   bool operator==(const StripeReport&) const = default;
 };
