@@ -119,21 +119,18 @@ clusters, which `run_faults.py` never creates:
 | A `ram` node killed during a failed growth did not start again | The store opens despite the hole |
 | A lost replica was not rebuilt, with the stores half empty | It may use the space booked for witnesses. Only a unit test confirms this one |
 
-### Open: three failures to make progress
-
 The same check at commit 656708d, on a machine that was also running the cluster tests, again had no wrong
-answer in 21 million requests. Three of its seven clusters failed a progress check, and no cause is
-confirmed:
+answer in 21 million requests. Three of its seven clusters failed a progress check. The holders' state was
+not logged, so each cause was inferred from the controllers' logs and then reproduced on virtual time.
 
-| Failure | First suspect |
+| Failure | Fix |
 |---|---|
-| `file` media on a disk with a volatile cache: 6 of 23 stripes were degraded 60 s after the last fault, with all nodes up. Its fio job was reported as failed too | A member with slow media never rejoins, even if the whole pair is as slow. Stripes also stay degraded after reconnect storms and in `fleet-run.md` |
-| Fully booked: two volumes stalled for 17 s with etcd paused and one node cut off | A swap was unanswered, which is a known limit. Moves make swaps far more frequent than repairs did |
-| Full stores: one volume waited for 33 s | The stale replica's store and the witness were both full |
+| `file` media on a busy host: 6 of 23 stripes were degraded 60 s after the last fault | `slow-members.md` |
+| Two volumes stalled for 17 s with etcd paused and one node cut off | `joint-views.md` |
+| One volume waited for 33 s, with the stale replica's store and the witness both full | The write fails with `no_space`, as it would in the clean view |
 
 ## Left as it is
 
 - A holder that is silent for `holder_timeout` while its volume has repair work is fenced, and its
   clients get `EIO` until it attaches again or restarts. By the same rule, an agent that has lost only
   the controllers is fenced during a drain. A killed agent's clients see no error.
-- A device that stays just below the 50 ms threshold stays in the pair.

@@ -83,5 +83,11 @@ Nine of 200,000 seeds at commit 51b80c2 made no progress.
   seeds, against 428 before.
 
 A million seeds at 4d90c1a then found a witness that was taken for rolled back, because a clean view had
-discarded withdrawn writes from its tail. The holder no longer expects that tail. Only that seed confirms
-the fix; it has no scripted schedule.
+discarded withdrawn writes from its tail. The holder no longer expects that tail. The first scripted
+schedule for it passed with the bug too: the witness had advanced beyond the withdrawn write. Since then, a
+mutation can name the schedule that must detect it.
+
+One of 300,000 seeds at 7a0796f failed a read as corrupt although a good copy existed. The holder had
+taken over without the witness, whose `delta_base` was higher than both replicas'. It then failed over
+to that witness, which did not store the adopted write, as both replicas had it. But the stale one had it
+only in its tail, where a repair does not look. The holder now learns `delta_base` from each accepted view.

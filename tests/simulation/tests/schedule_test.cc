@@ -321,12 +321,19 @@ TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
   heal(h1_.get_host(), a_.get_host());
   cluster_.run_for(2s);
   context_.full_host.reset();
-  wait_for_outcome(outcome);
+  wait_for_probe(Probe::kReplicaAppend, a_.get_host());
 
+  // The resequenced write stays unsettled, or the witness would advance beyond the withdrawn one.
+  a_.set_device_hung(true);
+  b_.set_device_hung(true);
   ASSERT_EQ(get_member(w_).get_tail_size(), 1);
   reconnect(w_);
   wait_until_clean(first_);
   context_.network.reset_connections(w_.get_host(), 1);
+  cluster_.run_for(2s);
+  a_.set_device_hung(false);
+  b_.set_device_hung(false);
+  wait_for_outcome(outcome);
   cluster_.run_for(10s);
   EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, member_id);
 }
