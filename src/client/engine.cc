@@ -12,6 +12,8 @@ namespace {
 // fewer receive calls for the same replies: see journal/batching.md.
 constexpr Duration kIssueCostPerStepMax = 20us;
 constexpr Duration kIssueCostPerPollMax = 150us;
+// While there are slices to issue, bulk replies collect this long for one receive call.
+constexpr Duration kReceiveDelay = 200us;
 constexpr unsigned kHoldersPerPollMax = 128;
 constexpr unsigned kTimersPerPollMax = 32;
 
@@ -48,12 +50,11 @@ class PollingEngine final : public Engine {
   }
 
   TimePoint get_next_deadline() const override {
-    if (!context_.woken_pipelines.empty() || !context_.holders.runnable.empty() ||
-        context_.connections.has_work()) {
+    if (!context_.woken_pipelines.empty() || !context_.holders.runnable.empty()) {
       return kImmediately;
     }
-    return std::min(context_.timers.get_next_deadline(),
-                    context_.scheduler.get_next_dispatch_time());
+    return std::min({context_.timers.get_next_deadline(), context_.connections.get_next_deadline(),
+                     context_.scheduler.get_next_dispatch_time()});
   }
 
  private:
@@ -68,8 +69,11 @@ class PollingEngine final : public Engine {
       const bool has_issued = issue_slices(now);
       return run_holders() || has_issued;
     };
+    const auto receive_batch = [&] {
+      return connections.get_input_age(now) >= kReceiveDelay && connections.receive_step(now);
+    };
     return connections.flush_step(now, /*is_idle=*/false) ||
-           steps_.run_next_step(issue, [&] { return connections.receive_step(now); }) ||
+           steps_.run_next_step(issue, receive_batch) || connections.receive_step(now) ||
            connections.flush_step(now, /*is_idle=*/true);
   }
 

@@ -220,6 +220,7 @@ void RequestPipeline::issue_slice() {
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
     piece.has_priority = has_priority;
+    if (!has_priority) piece.slack_us = slack_.get_duration() / 1us;
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
@@ -244,6 +245,8 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
   active_block_count_ -= piece.get_transfer_block_count();
+  slack_.record_queue_time(piece.shard_times.queue_us * 1us);
+  if (active_block_count_ == 0) slack_ = {};
   const bool is_last_piece =
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
   if (is_last_piece) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "client/batching_slack.h"
 #include "client/engine_context.h"
 #include "client/overlap_tracker.h"
 #include "qos/cap_gate.h"
@@ -81,6 +82,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   Timer submission_timer_;
   qos::Flow flow_;
   qos::PriorityMeter priority_meter_;
+  BatchingSlack slack_;
   bool is_scheduled_ = false;
   bool are_writes_blocked_ = false;
 

@@ -1,7 +1,5 @@
 #include "node/session.h"
 
-#include <algorithm>
-
 namespace keel::node {
 
 void Session::copy_member_state(wire::FrameHeader& header) const {
@@ -18,8 +16,8 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   header.result = result;
   header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
-  header.backlog_block_count = std::min<std::uint64_t>(
-      context.dispatcher.get_scheduler().get_backlog_block_count(), UINT16_MAX);
+  header.shard_times.backlog_block_count =
+      context.dispatcher.get_scheduler().get_backlog_block_count();
   header.flags = (header.flags & wire::kFlagCommit) | context.media_flags;
   if (has_member()) {
     if (context.members.is_full(*member)) {
@@ -32,7 +30,6 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
     if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
-  connection->set_queue_time(times.queue_us * 1us);
   connection->send(header, body, data);
 }
 

@@ -12,6 +12,8 @@ namespace keel::node {
 namespace {
 
 constexpr unsigned kAcceptsPerPollMax = 2;
+// Input that is older than a few steps take is a backlog.
+constexpr Duration kInputAgeMax = 500us;
 // Consecutive steps that drain the sockets. A client that never stops sending must not get them
 // all.
 constexpr unsigned kDrainStepCountMax = 4;
@@ -64,9 +66,10 @@ class PollingShard final : public Shard, private io::SocketObserver {
     if (context_.store.get_status() != store::StoreStatus::kReady) {
       return listener_ ? kImmediately : kNever;
     }
-    if (is_listener_readable_ || context_.connections.has_work()) return kImmediately;
+    if (is_listener_readable_) return kImmediately;
     return std::min({context_.store.get_next_deadline(), context_.timers.get_next_deadline(),
-                     context_.dispatcher.get_next_deadline(), media_monitor_.get_next_deadline()});
+                     context_.dispatcher.get_next_deadline(), media_monitor_.get_next_deadline(),
+                     context_.connections.get_next_deadline()});
   }
 
   void reconcile_members(const MemberList& list) override { context_.members.reconcile(list); }
@@ -153,7 +156,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   // the queue would then be in the sockets, in arrival order. See journal/reservable-iops.md.
   bool drain_sockets(TimePoint now) {
     const bool has_received = drain_step_count_ < kDrainStepCountMax &&
-                              context_.connections.has_input_backlog(now) &&
+                              context_.connections.get_input_age(now) > kInputAgeMax &&
                               context_.connections.receive_step(now);
     drain_step_count_ = has_received ? drain_step_count_ + 1 : 0;
     return has_received;

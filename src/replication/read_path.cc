@@ -55,7 +55,8 @@ bool ReadPath::start_next() {
   }
   wire::FrameHeader header{.flags = operation.take_cap_flags(),
                            .request_id = free_ids_.back(),
-                           .has_priority = operation.has_priority};
+                           .has_priority = operation.has_priority,
+                           .slack_us = operation.slack_us};
   free_ids_.pop_back();
   in_flight_[header.request_id] = &operation;
   operation.send_time = group_.get_time();

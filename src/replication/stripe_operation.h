@@ -32,7 +32,8 @@ class StripeOperation : public ListNode<StripeOperation> {
   virtual void on_completion(StatusCode code, qos::Phase phase) = 0;
 
   Kind kind = Kind::kRead;
-  bool has_priority = false;  // See qos::PriorityMeter.
+  bool has_priority = false;   // See qos::PriorityMeter.
+  std::uint16_t slack_us = 0;  // See wire::FrameHeader.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;
   // The range of any kind of operation, and the data of a write. The holder sets the sequence.

@@ -59,7 +59,8 @@ bool WritePath::start_next() {
     group_.send_write(group_.get_link(slot),
                       {.type = wire::MessageType::kAppend,
                        .flags = flags,
-                       .has_priority = operation.has_priority},
+                       .has_priority = operation.has_priority,
+                       .slack_us = operation.slack_us},
                       operation.write, previous_sequence);
   }
   return true;

@@ -142,7 +142,6 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   if (header.credit > used_credit_) return false;
   used_credit_ -= header.credit;
   connection_->record_reply(header.credit);
-  connection_->set_queue_time(header.shard_times.queue_us * 1us);
   if (used_credit_ == 0) set_priority(false);
   if (prevents_drain(header.type) && drain_blocker_count_ > 0) --drain_blocker_count_;
   credit_window_ = std::clamp<std::uint32_t>(header.credit_window, wire::kCreditWindowMin,

@@ -17,8 +17,6 @@ constexpr unsigned kConnectionsPerCallMax = 16;
 constexpr std::size_t kStepReceiveBytes = 68 << 10;
 constexpr std::size_t kReceiveCostBytes = 24 << 10;
 
-constexpr Duration kBacklogAgeMin = 500us;
-
 constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
 
 std::uint32_t compute_frame_checksum(Bytes header_and_body) {
@@ -76,7 +74,7 @@ void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> bod
   std::memcpy(&output_[frame_offset], &checksum, sizeof(checksum));
   for (const Bytes segment : data) append(output_, segment);
 
-  batch_.add_frame(set_.time_, queue_time_);
+  batch_.add_frame(set_.time_, header.slack_us * 1us);
   if (!is_batchable(header.type)) batch_.expedite();
   set_.is_busy_ = true;
   request_flush();
@@ -212,8 +210,20 @@ bool ConnectionSet::flush_step(TimePoint now, bool is_idle) {
   return flush_due(unflushed_, 1, OutputBatch::kPacketBytes, is_idle) > 0;
 }
 
-bool ConnectionSet::has_input_backlog(TimePoint now) const {
-  return !unread_inputs_.empty() && now > unread_inputs_.front().start_time + kBacklogAgeMin;
+Duration ConnectionSet::get_input_age(TimePoint now) const {
+  return unread_inputs_.empty() ? Duration{} : now - unread_inputs_.front().start_time;
+}
+
+TimePoint ConnectionSet::get_next_deadline() const {
+  if (has_priority_input() || !readable_.empty() || !priority_unflushed_.empty()) {
+    return kImmediately;
+  }
+  TimePoint deadline = kNever;
+  for (const Connection& connection : unflushed_) {
+    deadline = std::min(deadline, connection.batch_.get_idle_deadline());
+    if (deadline <= time_ || connection.get_due_bytes() > 0) return kImmediately;
+  }
+  return deadline;
 }
 
 unsigned ConnectionSet::receive_from(ReadableList& connections, TimePoint now) {
@@ -233,7 +243,8 @@ unsigned ConnectionSet::flush_due(UnflushedList& connections, unsigned count_max
   unsigned count = 0;
   for (auto next = connections.begin(); next != connections.end() && count < count_max;) {
     const auto connection = next++;
-    if (is_idle) connection->batch_.expedite();
+    OutputBatch& output_batch = connection->batch_;
+    if (is_idle && time_ >= output_batch.get_idle_deadline()) output_batch.expedite();
     if (connection->get_due_bytes() == 0) continue;
     batch.splice(batch.end(), connections, connection);
     ++count;

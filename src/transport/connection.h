@@ -29,8 +29,6 @@ class Connection : private io::SocketObserver,
   void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Segments data = {});
   // Has the frames sent so far leave with the next ConnectionSet::flush_priority.
   void prioritize_output();
-  // Sets how long the connection's last answered request waited in the shard's scheduler.
-  void set_queue_time(Duration queue_time) { queue_time_ = queue_time; }
 
  protected:
   bool has_socket() const { return socket_ != nullptr; }
@@ -75,7 +73,6 @@ class Connection : private io::SocketObserver,
   std::size_t sent_bytes_ = 0;      // The prefix of output_ that the socket has taken.
   std::size_t priority_bytes_ = 0;  // Unsent, up to the end of the last frame with priority.
   OutputBatch batch_;
-  Duration queue_time_{};
   bool is_socket_full_ = false;
   bool is_receiving_ = true;
   UnreadInput unread_input_;
@@ -95,17 +92,15 @@ class ConnectionSet {
   // Each serves a bounded number of the others, and returns whether it served any.
   bool receive(TimePoint now);
   bool flush(TimePoint now);
-  // The same, for about one packet in all. With `is_idle`, output need not be due.
+  // The same, for about one packet in all. With `is_idle`, output waits only for its slack.
   bool receive_step(TimePoint now);
   bool flush_step(TimePoint now, bool is_idle);
 
-  // Whether a socket has had unread input for longer than a few steps take.
-  bool has_input_backlog(TimePoint now) const;
+  // Returns the longest time for which a socket has had unread input.
+  Duration get_input_age(TimePoint now) const;
   bool has_priority_input() const { return !priority_readable_.empty(); }
-  bool has_work() const {
-    return has_priority_input() || !readable_.empty() || !priority_unflushed_.empty() ||
-           !unflushed_.empty();
-  }
+  // Returns when a core without other work has a connection to serve.
+  TimePoint get_next_deadline() const;
 
  private:
   friend class Connection;

@@ -97,7 +97,7 @@ bool ShardConnection::on_frame(const wire::Frame& frame) {
     set_health(is_slow ? Health::kSlow : Health::kGood);
   }
   if (header.type == wire::MessageType::kPing) return handle_ping_reply(frame);
-  backlog_block_count_ = header.backlog_block_count;
+  backlog_block_count_ = header.shard_times.backlog_block_count;
   backlog_time_ = pool_.get_timers().get_time();
   // The replies to a channel that has been closed or reset are dropped.
   const auto entry = channels_by_id_.find(header.channel_id);

@@ -75,11 +75,13 @@ inline constexpr std::uint32_t kCreditWindowMax = 128;
 
 inline constexpr std::size_t kBodyBytesMax = 20 << 10;
 
-// Where a shard spent the time between reading a request and writing its reply.
+// Where a shard spent the time between reading a request and writing its reply. The times are zero
+// unless the scheduler dispatched the request.
 struct ShardTimes {
   std::uint32_t queue_us;  // Until the scheduler dispatched the request.
   std::uint32_t media_us;  // From then on: the device queue, the media and the group commit.
-  std::uint32_t reserved;
+  // The cause of queue_us: the blocks of all volumes that compete in the scheduler at the reply.
+  std::uint32_t backlog_block_count;
 };
 
 struct FrameHeader {
@@ -98,14 +100,14 @@ struct FrameHeader {
   Sequence delta_base{};                   // The sender's.
   union {
     qos::ServiceCounters counters{};  // Requests.
-    ShardTimes shard_times;           // Replies. Zero unless the scheduler dispatched the request.
+    ShardTimes shard_times;           // Replies.
   };
   union {
     std::uint16_t has_priority = 0;  // Requests: 1 if the holder's qos::PriorityMeter grants it.
     std::uint16_t credit_window;     // Replies.
   };
-  // Replies only: the blocks of all volumes that compete in the shard's scheduler. It saturates.
-  std::uint16_t backlog_block_count = 0;
+  // How long the frame may wait for others to share its packet. A reply repeats it.
+  std::uint16_t slack_us = 0;
 };
 static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 64);
 

@@ -26,9 +26,7 @@ class FrameHost final : private io::Poller {
     const bool has_received = connection_set.receive(now);
     return connection_set.flush(now) || has_received;
   }
-  TimePoint get_next_deadline() const override {
-    return connection_set.has_work() ? kImmediately : kNever;
-  }
+  TimePoint get_next_deadline() const override { return connection_set.get_next_deadline(); }
 
   simulation::Process process_;
 };

@@ -46,7 +46,7 @@ class IdleClient final : public io::Poller {
     return timers_.run_due_timers(1) || connections_.flush(now) || has_received;
   }
   TimePoint get_next_deadline() const override {
-    return connections_.has_work() ? kImmediately : timers_.get_next_deadline();
+    return std::min(connections_.get_next_deadline(), timers_.get_next_deadline());
   }
 
   int reply_count = 0;

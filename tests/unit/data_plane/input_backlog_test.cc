@@ -64,18 +64,18 @@ class InputBacklogTest : public testing::Test {
   LoopbackSocket* socket_ = nullptr;
 };
 
-TEST_F(InputBacklogTest, LastsFromHalfAMillisecondUntilTheSocketIsEmpty) {
+TEST_F(InputBacklogTest, AgesUntilTheSocketIsEmpty) {
   run_receive_steps(2);
-  EXPECT_FALSE(set_.has_input_backlog(TimePoint{400us}));
-  EXPECT_TRUE(set_.has_input_backlog(TimePoint{1ms}));
+  EXPECT_EQ(set_.get_input_age(TimePoint{400us}), 400us);
+  EXPECT_EQ(set_.get_input_age(TimePoint{1ms}), 1ms);
   run_receive_steps(20);
-  EXPECT_FALSE(set_.has_input_backlog(TimePoint{1ms}));
+  EXPECT_EQ(set_.get_input_age(TimePoint{1ms}), 0ms);
 }
 
 TEST_F(InputBacklogTest, EndsWithItsConnection) {
   run_receive_steps(2);
   connection_.reset();
-  EXPECT_FALSE(set_.has_input_backlog(TimePoint{1ms}));
+  EXPECT_EQ(set_.get_input_age(TimePoint{1ms}), 0ms);
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ class RawClient final : public transport::Connection, public io::Poller {
     const bool has_flushed = set_.flush(now);
     return set_.receive(now) || has_flushed;
   }
-  TimePoint get_next_deadline() const override { return set_.has_work() ? kImmediately : kNever; }
+  TimePoint get_next_deadline() const override { return set_.get_next_deadline(); }
   void on_disconnect() override {}
   bool on_frame(const wire::Frame& frame) override {
     if (frame.header.type == MessageType::kHello) {

@@ -11,18 +11,29 @@ constexpr std::size_t kPacketBytes = OutputBatch::kPacketBytes;
 TEST(OutputBatchTest, LaterFramesDoNotPostponeTheDeadline) {
   OutputBatch batch;
   batch.add_frame(kStart);
-  batch.add_frame(kStart + OutputBatch::kDelayMin - 1ns);
-  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMin - 1ns), 0);
-  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMin), 200);
+  batch.add_frame(kStart + OutputBatch::kBusyDelay - 1ns);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kBusyDelay - 1ns), 0);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kBusyDelay), 200);
 }
 
-TEST(OutputBatchTest, WaitsLongerOnlyWhileEveryFrameHasALongQueueTime) {
+TEST(OutputBatchTest, WaitsForTheLeastSlackOfItsFrames) {
   OutputBatch batch;
   batch.add_frame(kStart, 1s);
-  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMax - 1ns), 0);
-  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMax), 200);
+  EXPECT_EQ(batch.get_idle_deadline(), kStart + OutputBatch::kSlackMax);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kSlackMax - 1ns), 0);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kSlackMax), 200);
   batch.add_frame(kStart);
-  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kDelayMin), 200);
+  EXPECT_EQ(batch.get_idle_deadline(), kStart);
+  EXPECT_EQ(batch.get_due_bytes(200, kStart + OutputBatch::kBusyDelay), 200);
+}
+
+TEST(OutputBatchTest, FramesWithSlackHaveNoFrameLimit) {
+  OutputBatch batch;
+  for (std::uint32_t count = 0; count < 2 * OutputBatch::kFrameCountMax; ++count) {
+    batch.add_frame(kStart, 50us);
+  }
+  EXPECT_EQ(batch.get_due_bytes(1000, kStart + 49us), 0);
+  EXPECT_EQ(batch.get_due_bytes(1000, kStart + 50us), 1000);
 }
 
 TEST(OutputBatchTest, IsDueAtTheFrameLimit) {
@@ -40,7 +51,7 @@ TEST(OutputBatchTest, SendsWholePacketsAndKeepsADeadlineForTheRest) {
   EXPECT_EQ(batch.get_due_bytes(2 * kPacketBytes + 100, kStart), 2 * kPacketBytes);
   batch.record_send(100, kStart);
   EXPECT_EQ(batch.get_due_bytes(100, kStart), 0);
-  EXPECT_EQ(batch.get_due_bytes(100, kStart + OutputBatch::kDelayMin), 100);
+  EXPECT_EQ(batch.get_due_bytes(100, kStart + OutputBatch::kBusyDelay), 100);
 }
 
 TEST(OutputBatchTest, StaysExpeditedUntilEverythingIsSent) {

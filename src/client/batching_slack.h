@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+#include "transport/output_batch.h"
+
+namespace keel::client {
+
+// How long a volume's frames may wait for a full packet: a fraction of the time that its requests
+// wait in the shards' schedulers anyway. A volume that is backlogged at one shard gains nothing
+// from prompt replies of the others, which only the holder can know. See journal/batching.md.
+class BatchingSlack {
+ public:
+  void record_queue_time(Duration queue_time) {
+    mean_queue_time_ += (queue_time - mean_queue_time_) / kSampleCount;
+  }
+
+  Duration get_duration() const {
+    return std::min(mean_queue_time_ / kQueueTimeDivisor, transport::OutputBatch::kSlackMax);
+  }
+
+ private:
+  static constexpr int kSampleCount = 32;
+  static constexpr int kQueueTimeDivisor = 8;
+
+  Duration mean_queue_time_{};
+};
+
+}  // namespace keel::client
