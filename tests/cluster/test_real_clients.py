@@ -2,11 +2,15 @@
 
 import os
 import random
+import sys
 from pathlib import Path
 
 import pytest
 
 from harness import GIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
+
+sys.path.append(str(Path(__file__).parents[2] / "bench"))
+from block_device import check_file_system, mount_device, open_block_device  # noqa: E402
 
 
 def test_qemu_img_round_trips_an_image(shared_cluster, tmp_path):
@@ -39,22 +43,11 @@ def test_largest_volume_is_thin_and_takes_unaligned_io_at_its_end(shared_cluster
 
 
 @pytest.fixture
-def block_device(cluster, start_process, tmp_path):
+def block_device(cluster):
     """The loop device of the volume "data"."""
     cluster.create_volume("data", "256MiB", stripes=4)
-    export = tmp_path / "fuse" / "disk"
-    export.parent.mkdir()
-    ready_file = tmp_path / "nbdfuse.pid"
-    nbdfuse = start_process(
-        "nbdfuse", "--pidfile", ready_file, export, cluster.attach_volume("data"))
-    wait_until(ready_file.exists, "nbdfuse has mounted the export")
-    try:
-        device = run_command("losetup", "--find", "--show", "--direct-io=on", export).stdout.strip()
+    with open_block_device(cluster.attach_volume("data")) as device:
         yield device
-        run_command("losetup", "--detach", device)
-    finally:
-        run_command("umount", "--lazy", export.parent)
-        nbdfuse.wait(TIMEOUT_SECONDS)
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/fuse").exists(),
@@ -62,7 +55,6 @@ def block_device(cluster, start_process, tmp_path):
 def test_ext4_survives_a_node_kill(cluster, block_device, start_process, tmp_path):
     source, mount_point = tmp_path / "source", tmp_path / "mount"
     source.mkdir()
-    mount_point.mkdir()
     generator = random.Random(1)
     for index in range(100):
         (source / f"file-{index}").write_bytes(generator.randbytes(generator.randrange(100_000)))
@@ -76,22 +68,17 @@ def test_ext4_survives_a_node_kill(cluster, block_device, start_process, tmp_pat
         done"""
     run_command("mkfs.ext4", "-q", block_device)
 
-    run_command("mount", block_device, mount_point)
-    try:
+    with mount_device(block_device, mount_point):
         writer = start_process("bash", "-ec", copy_script, "copy", source, mount_point, stop_file)
-        wait_until((mount_point / "1").exists, "the first copy is complete")
-        cluster.run_dev("kill", cluster.get_stripe_nodes("data")[0])
-    finally:
-        stop_file.touch()
-        writer_exit_code = writer.wait(TIMEOUT_SECONDS)
-        run_command("umount", mount_point)
+        try:
+            wait_until((mount_point / "1").exists, "the first copy is complete")
+            cluster.run_dev("kill", cluster.get_stripe_nodes("data")[0])
+        finally:
+            stop_file.touch()
+            writer_exit_code = writer.wait(TIMEOUT_SECONDS)
     assert writer_exit_code == 0
 
-    run_command("blockdev", "--flushbufs", block_device)
-    run_command("e2fsck", "-f", "-n", block_device)
-    run_command("mount", "-o", "ro", block_device, mount_point)
-    try:
+    check_file_system(block_device)
+    with mount_device(block_device, mount_point):
         for name in {"0", "last", *os.listdir(mount_point)} - {"lost+found"}:
             run_command("diff", "-r", source, mount_point / name)
-    finally:
-        run_command("umount", mount_point)
