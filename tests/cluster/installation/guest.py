@@ -1,0 +1,110 @@
+"""A minimal Debian machine under QEMU. It has no network device."""
+
+import base64
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_command
+
+REPOSITORY = Path(__file__).parents[3]
+PACKAGE_DIRECTORY = REPOSITORY / "build-package"
+IMAGE_DIRECTORY = KEEL_BINARY.parents[1] / "guest"
+IMAGE_SIZE = "2G"
+TOOL_PACKAGES = ("dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db, nbd-client, "
+                 "qemu-guest-agent, qemu-utils, systemd-sysv, udev")
+
+
+def get_package_path(name):
+    path, = PACKAGE_DIRECTORY.glob(f"{name}_*.deb")
+    return path
+
+
+def build_image():
+    """Writes root.raw, vmlinuz and initrd.img, with Keel's dependencies but without Keel."""
+    dependencies = run_command("dpkg-deb", "--field", get_package_path("keel"), "Depends").stdout
+    relations = f"{TOOL_PACKAGES}, {dependencies}".split(",")
+    package_list = ",".join(relation.split()[0] for relation in relations)
+    stamp_path = IMAGE_DIRECTORY / "packages"
+    if stamp_path.exists() and stamp_path.read_text() == package_list:
+        return
+    IMAGE_DIRECTORY.mkdir(exist_ok=True)
+    stamp_path.unlink(missing_ok=True)
+    with tempfile.TemporaryDirectory() as root:
+        os.chmod(root, 0o755)
+        subprocess.run(
+            ["mmdebstrap", "--variant=apt", f"--include={package_list}",
+             "--dpkgopt=force-unsafe-io", "bookworm", root], stdin=subprocess.DEVNULL, check=True)
+        # Emulated, an update of the index takes longer than the rest of an installation.
+        Path(root, "var/lib/man-db/auto-update").unlink()
+        run_command("cp", f"{root}/vmlinuz", f"{root}/initrd.img", IMAGE_DIRECTORY)
+        run_command("mkfs.ext4", "-qF", "-d", root, IMAGE_DIRECTORY / "root.raw", IMAGE_SIZE)
+    stamp_path.write_text(package_list)
+
+
+class Guest:
+    """Runs commands through the QEMU guest agent. Only the test's timeout bounds them."""
+
+    def __init__(self, connection):
+        self.stream = connection.makefile("rw")
+
+    def call_agent(self, command, **arguments):
+        print(json.dumps({"execute": command, "arguments": arguments}), file=self.stream,
+              flush=True)
+        reply = json.loads(self.stream.readline())
+        assert "return" in reply, reply
+        return reply["return"]
+
+    def start_script(self, script):
+        """Returns the pid of a bash process that exits at the first failed command."""
+        return self.call_agent("guest-exec", path="/bin/bash", arg=["-exuco", "pipefail", script],
+                               **{"capture-output": True})["pid"]
+
+    def wait_for_script(self, pid):
+        """Returns the standard output."""
+        while not (status := self.call_agent("guest-exec-status", pid=pid))["exited"]:
+            time.sleep(0.5)  # The agent logs each call, which takes emulated CPU time.
+        output, errors = (base64.b64decode(status.get(key, "")).decode(errors="replace")
+                          for key in ("out-data", "err-data"))
+        assert status.get("exitcode") == 0, f"{output}\n{errors[-5000:]}"
+        return output
+
+    def run_script(self, script):
+        return self.wait_for_script(self.start_script(script))
+
+
+@contextlib.contextmanager
+def run_guest(root_socket_path, image_paths, console_path):
+    """Boots from the NBD export at `root_socket_path`. The images are /dev/vdb and so on."""
+    host_socket, qemu_socket = socket.socketpair()
+    # Emulation also works where KVM is absent, or cannot run Debian's kernel.
+    command = [
+        "qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", "2G",
+        "-nodefaults", "-display", "none", "-no-reboot",
+        "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initrd.img",
+        "-append", "root=/dev/vda rw console=ttyS0 panic=-1 mitigations=off systemd.mask=etcd.service",
+        "-serial", f"file:{console_path}",
+        "-chardev", f"socket,id=agent,fd={qemu_socket.fileno()}", "-device", "virtio-serial",
+        "-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0",
+        "-blockdev", f"driver=nbd,node-name=root,server.type=unix,server.path={root_socket_path},"
+                     "reconnect-delay=600,discard=unmap",
+        "-device", "virtio-blk,drive=root,physical_block_size=4096"]
+    for index, path in enumerate(image_paths):
+        command += ["-blockdev",
+                    f"driver=file,node-name=image{index},filename={path},cache.no-flush=on",
+                    "-device", f"virtio-blk,drive=image{index}"]
+    with host_socket, subprocess.Popen(command, pass_fds=[qemu_socket.fileno()]) as qemu:
+        qemu_socket.close()
+        try:
+            guest = Guest(host_socket)
+            guest.run_script("systemctl is-system-running --wait")
+            yield guest
+            guest.start_script("sleep 1; systemctl poweroff")
+            assert qemu.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            qemu.kill()

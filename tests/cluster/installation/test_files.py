@@ -1,0 +1,87 @@
+"""Installed files work outside the checkout."""
+
+import os
+import re
+import shlex
+
+import pytest
+
+from guest import PACKAGE_DIRECTORY, REPOSITORY, get_package_path
+from harness import KEEL_BINARY, run_command, run_keel
+
+
+@pytest.fixture(scope="module", params=["cmake", "debian"])
+def prefix(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp(request.param)
+    if request.param == "cmake":
+        run_command("cmake", "--install", KEEL_BINARY.parents[1], "--prefix", directory / "usr")
+    else:
+        for name in "keel", "libkeel0", "libkeel-dev":
+            run_command("dpkg-deb", "--extract", get_package_path(name), directory)
+    return directory / "usr"
+
+
+def build_with_cmake(prefix, output_directory):
+    run_command("cmake", "-S", prefix / "share/doc/keel/examples", "-B", output_directory,
+                "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", output_directory)
+
+
+def build_with_pkg_config(prefix, output_directory):
+    path, = prefix.glob("**/keel.pc")
+    flags = shlex.split(run_command("pkg-config", "--cflags", "--libs", path).stdout)
+    compilers = {"write_and_read.c": ["cc"], "count_zero_blocks.cc": ["c++", "-std=c++20"]}
+    for name, compiler in compilers.items():
+        source = prefix / "share/doc/keel/examples" / name
+        run_command(*compiler, source, "-o", output_directory / source.stem, *flags,
+                    f"-Wl,-rpath,{path.parents[1]}")
+
+
+@pytest.mark.parametrize("build_examples", [build_with_cmake, build_with_pkg_config])
+def test_examples_build_and_run(prefix, build_examples, shared_cluster, tmp_path, request):
+    build_examples(prefix, tmp_path)
+    volume_name = request.node.name
+    shared_cluster.create_volume(volume_name, "1MiB")
+    environment = {**os.environ, "KEEL_CONFIG": str(shared_cluster.config_path)}
+    result = run_command(tmp_path / "write_and_read", volume_name, "text", env=environment)
+    assert result.stdout == "text\n"
+    result = run_command(tmp_path / "count_zero_blocks", volume_name, env=environment)
+    assert result.stdout == "255\n"
+
+
+def test_program_runs_an_installed_scenario(prefix, tmp_path):
+    def run_installed(*arguments):
+        return run_command(prefix / "bin/keel", *arguments, "--directory=cluster", cwd=tmp_path)
+
+    run_installed("dev", "up", "--media=ram", "--polling=block")
+    try:
+        result = run_installed("bench", prefix / "share/keel/scenarios/quickstart.toml")
+    finally:
+        run_installed("dev", "down", "--delete")
+    assert "node-failure" in result.stdout
+
+
+def test_example_configuration_is_valid(prefix, tmp_path):
+    examples = prefix / "share/doc/keel/examples/configuration"
+    run_command(prefix / "bin/keel", "cluster", "init", examples / "machines", tmp_path,
+                "--settings", examples / "settings.toml")
+    for role in "controller", "node", "agent":
+        config_path = min(tmp_path.glob(f"*/{role}.toml"))
+        run_command(prefix / "bin/keel", role, "run", "--check", "--config", config_path)
+
+
+def test_package_has_the_version_of_the_program():
+    version = run_command("dpkg-deb", "--field", get_package_path("keel"), "Version").stdout
+    assert run_keel("--version").stdout == f"keel {version}"
+
+
+def test_build_dependencies_are_those_of_the_scripts():
+    installed = re.findall(r"^build (.+-dev)$", (REPOSITORY / "scripts/packages.txt").read_text(),
+                           re.M)
+    declared = re.findall(r"^ +(\S+-dev),?$", (REPOSITORY / "debian/control").read_text(), re.M)
+    assert set(declared) == set(installed) - {"libgmock-dev", "libgtest-dev"}
+
+
+def test_lintian_reports_no_error_or_warning():
+    run_command("lintian", "--allow-root", "--fail-on=error,warning",
+                *PACKAGE_DIRECTORY.glob("*.changes"))

@@ -1,0 +1,188 @@
+"""A QEMU guest boots from a volume, installs the Debian package, runs a cluster of its own under
+systemd, and uses that cluster through the Linux kernel's NBD client.
+"""
+
+import contextlib
+import shutil
+
+import pytest
+
+from guest import IMAGE_DIRECTORY, IMAGE_SIZE, build_image, get_package_path, run_guest
+from harness import run_command, run_keel
+
+# Emulation is slow, and the first test also downloads the guest's packages.
+pytestmark = pytest.mark.timeout(1200)
+
+UNITS = "keel-{etcd,controller,node,agent}.service"
+ADMIN_KEEL = "KEEL_CONFIG=/media/client.toml keel"
+
+MACHINES = """
+    control 127.0.0.1
+    compute 127.0.0.1
+    storage 127.0.0.1
+    storage 127.0.0.2
+    storage 127.0.0.3"""
+
+# The steps of docs/deployment.md. The guest also stands in for the two other storage machines.
+INSTALL_SCRIPT = rf"""
+    mount /dev/vdb /media
+    apt-get install --yes /media/keel.deb
+    echo 'KERNEL=="vd[cde]", OWNER="keel"' > /etc/udev/rules.d/90-keel.rules
+    udevadm control --reload
+    udevadm trigger --settle --subsystem-match=block
+    install -o keel -m 0400 /media/127.0.0.1/* /etc/keel/
+
+    mkdir /etc/systemd/system/keel.target.wants
+    devices=([2]=vdd [3]=vde)
+    for index in 2 3; do
+      install -D -o keel -m 0400 -t /etc/keel/$index /media/127.0.0.$index/*
+      sed -i "s/vdc/${{devices[index]}}/" /etc/keel/$index/node.toml
+      sed "s|node.toml|$index/&|" /lib/systemd/system/keel-node.service \
+        > /etc/systemd/system/keel-node-$index.service
+      ln -s ../keel-node-$index.service /etc/systemd/system/keel.target.wants
+    done
+    systemctl daemon-reload
+
+    systemctl start keel.target
+    {ADMIN_KEEL} cluster status --wait-healthy 150"""
+
+
+def write_installation_image(directory):
+    """Returns an image with the package and the configuration of each machine."""
+    contents = directory / "contents"
+    (directory / "machines").write_text(MACHINES)
+    (directory / "settings.toml").write_text('node.shard = [{ path = "/dev/vdc" }]')
+    run_keel("cluster", "init", directory / "machines", contents,
+             "--settings", directory / "settings.toml")
+    shutil.copy(get_package_path("keel"), contents / "keel.deb")
+    run_command("mkfs.ext4", "-q", "-d", contents, directory / "installation.raw", "64M")
+    return directory / "installation.raw"
+
+
+@pytest.fixture(scope="module")
+def guest(shared_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("guest")
+    build_image()
+    shared_cluster.create_volume("root", IMAGE_SIZE, stripes=4)
+    uri = shared_cluster.attach_volume("root")
+    run_command("qemu-img", "convert", "-n", "-O", "raw", IMAGE_DIRECTORY / "root.raw", uri)
+    store_paths = [directory / f"store-{index}.raw" for index in range(3)]
+    run_command("truncate", "--size=1G", *store_paths)
+    image_paths = [write_installation_image(directory), *store_paths]
+    try:
+        with run_guest(uri.partition("socket=")[2], image_paths, directory / "console") as guest:
+            guest.run_script(INSTALL_SCRIPT)
+            yield guest
+    finally:
+        run_command("rm", *image_paths)
+        print((directory / "console").read_text(errors="replace")[-3000:])
+
+
+@pytest.fixture(autouse=True)
+def print_journal(guest):
+    """pytest shows this output only if the test failed."""
+    yield
+    print(guest.run_script("journalctl --lines=60 --identifier=keel --identifier=kernel"))
+
+
+@contextlib.contextmanager
+def run_verifying_writer(guest, directory):
+    """Writes files and compares them with the disk's contents, before, during and after the body.
+    """
+    pid = guest.start_script(f"""
+        cd {directory}
+        for ((index = 0; ; index = (index + 1) % 4)); do
+          [[ -e /run/stop ]] && is_last=true || is_last=false
+          head --bytes=300001 /dev/urandom | tee /run/file-$index > file-$index
+          sync file-$index
+          for name in file-*; do dd if=$name iflag=direct bs=1M | cmp - /run/$name; done
+          touch /run/started
+          ! $is_last || break
+        done
+        rm file-* /run/stop /run/started""")
+    guest.run_script(f"until [[ -e /run/started || ! -e /proc/{pid}/exe ]]; do sleep 0.1; done")
+    yield
+    guest.run_script("touch /run/stop")
+    guest.wait_for_script(pid)
+
+
+@contextlib.contextmanager
+def mount_volume(guest, name, device, connect_command, mount_options="noauto"):
+    """Mounts a new volume of the guest's cluster at /srv/NAME, and checks it after the body."""
+    guest.run_script(f"""
+        {ADMIN_KEEL} volume create {name} --size 64MiB --stripes 3 --reservation-iops 0
+        uri=$(keel volume attach {name})
+        socket=${{uri#*socket=}}
+        modprobe nbd
+        {connect_command}
+        [[ $(blockdev --getsize64 {device}) == $((64 << 20)) ]]
+        mkfs.ext4 -q -E assume_storage_prezeroed=1 {device}
+        echo '{device} /srv/{name} ext4 _netdev,{mount_options}' > /etc/fstab
+        systemctl daemon-reload
+        systemctl start /srv/{name}""")
+    yield
+    guest.run_script(f"""
+        fstrim /srv/{name}
+        umount /srv/{name}
+        blockdev --flushbufs {device}
+        e2fsck -f -n {device}
+        nbd-client -disconnect {device}
+        keel volume detach {name}""")
+
+
+def test_root_disk_survives_a_node_kill_and_an_agent_restart(guest, shared_cluster):
+    with run_verifying_writer(guest, "/root"):
+        node_name = shared_cluster.get_stripe_nodes("root")[0]
+        for command in "kill", "start":
+            shared_cluster.run_dev(command, node_name)
+            shared_cluster.run_dev(command, "agent")
+    assert "error, dev vda" not in guest.run_script("dmesg")
+
+
+def test_units_are_valid_and_run_as_the_user_keel(guest):
+    assert guest.run_script("systemd-analyze verify /lib/systemd/system/keel* 2>&1") == ""
+    assert guest.run_script("systemctl is-enabled keel.target") == "enabled\n"
+    assert guest.run_script(f"""
+        for pid in $(systemctl show --value --property=MainPID {UNITS}); do
+          stat --format=%U /proc/$pid
+        done""").split() == ["keel"] * 4
+
+
+def test_upgrade_restarts_no_daemon(guest):
+    list_pids = f"systemctl show --property=MainPID {UNITS}"
+    expected_pids = guest.run_script(list_pids)
+    guest.run_script("dpkg --install /media/keel.deb")
+    assert guest.run_script(list_pids) == expected_pids
+
+
+def test_kernel_client_survives_a_node_kill(guest):
+    connect_command = "nbd-client -unix $socket /dev/nbd1 -block-size 4096"
+    with (mount_volume(guest, "direct", "/dev/nbd1", connect_command),
+          run_verifying_writer(guest, "/srv/direct")):
+        guest.run_script("""
+            systemctl kill --signal=KILL keel-node
+            until [[ $(systemctl show --value --property=NRestarts keel-node) != 0 ]]; do
+              sleep 0.1
+            done""")
+    guest.run_script(f"{ADMIN_KEEL} cluster status --wait-healthy 150")
+
+
+def test_kernel_client_behind_qemu_nbd_survives_a_restart_of_every_daemon(guest):
+    guest.run_script("cp /usr/share/doc/keel/examples/configuration/*.service /etc/systemd/system")
+    with (mount_volume(guest, "orders", "/dev/nbd0", "systemctl start orders-device",
+                       "x-systemd.requires=orders-device.service"),
+          run_verifying_writer(guest, "/srv/orders")):
+        guest.run_script("systemctl restart keel.target")
+    guest.run_script(f"{ADMIN_KEEL} cluster status --wait-healthy 150")
+
+
+def test_removal_stops_the_daemons_and_keeps_the_data(guest):
+    guest.run_script(f"""
+        {ADMIN_KEEL} volume create kept --size 1MiB --reservation-iops 0
+        uri=$(keel volume attach kept)
+        qemu-io -f raw -c 'write -P 7 0 1M' $uri
+        dpkg --purge keel
+        [[ -z $(systemctl list-units --quiet {UNITS}) ]]
+        dpkg --install /media/keel.deb
+        systemctl start keel.target
+        qemu-io -f raw -c 'read -P 7 0 1M' $uri""")
