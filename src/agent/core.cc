@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 #include <fmt/core.h>
 
+#include "control/protocol_version.h"
 #include "reactor/heap.h"
 #include "reactor/thread.h"
 
@@ -13,7 +14,8 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeo
       reactor_({.is_spinning = cpu.has_value()}),
       engine_(client::create_engine(reactor_,
                                     {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
-                                     .ping_timeout = ping_timeout})) {
+                                     .ping_timeout = ping_timeout,
+                                     .on_version_mismatch = control::log_version_mismatch})) {
   reactor_.add_poller(*this);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
     if (cpu) reactor::prefault_heap();

@@ -49,19 +49,26 @@ std::string format_latency(std::uint64_t latency_us) {
   return latency_us == 0 ? "-" : fmt::format("{:.3f} ms", static_cast<double>(latency_us) / 1000);
 }
 
+std::string format_missed_promises(const ActivityInfo& volume) {
+  std::vector<std::string_view> names;
+  for (const control::Promise promise : volume.missed_promises) names.push_back(to_string(promise));
+  return names.empty() ? "-" : fmt::format("{}", fmt::join(names, ", "));
+}
+
 void print_cluster_activity(const control::ClusterActivity& cluster) {
   fmt::print("{} active volumes, {} IOPS, {} MiB/s\n\n", format_count(cluster.active_volume_count),
              format_count(cluster.iops), format_rate(cluster.bytes_per_second));
   std::vector<Row> rows{{"NAME", "IOPS", "RESERVED", "CAP", "MiB/s", "CAP", "READ P99", "WRITE P99",
-                         "BUDGET", "BUSY/s", "BOTTLENECK"}};
+                         "BUDGET", "BUSY/s", "BOTTLENECK", "MISSED"}};
   for (const ActivityInfo& volume : cluster.volumes) {
     const IntervalSummary& interval = volume.current.value();
-    rows.push_back(
-        {volume.name, format_count(interval.iops), format_count(volume.qos.reservation_iops),
-         format_count(volume.qos.limit_iops), format_rate(interval.bytes_per_second),
-         format_rate(volume.qos.limit_bytes_per_second), format_latency(interval.read_p99_us),
-         format_latency(interval.write_p99_us), format_latency(volume.p99_budget_us),
-         format_count(interval.busy_per_second), std::string{to_string(interval.bottleneck)}});
+    rows.push_back({volume.name, format_count(interval.iops),
+                    format_count(volume.qos.reservation_iops), format_count(volume.qos.limit_iops),
+                    format_rate(interval.bytes_per_second),
+                    format_rate(volume.qos.limit_bytes_per_second),
+                    format_latency(interval.read_p99_us), format_latency(interval.write_p99_us),
+                    format_latency(volume.p99_budget_us), format_count(interval.busy_per_second),
+                    std::string{to_string(interval.bottleneck)}, format_missed_promises(volume)});
   }
   print_table(rows);
 }
@@ -131,6 +138,7 @@ void print_volume_activity(const ActivityInfo& volume) {
     add_column(format_interval(fmt::format("WORST ({} s ago)", volume.worst->age_ms / 1000),
                                *volume.worst));
   }
+  rows.push_back({"Missed promises:", format_missed_promises(volume)});
   if (volume.current || volume.worst) fmt::print("{}\n", format_table(rows));
   fmt::print("{}\n", volume.current ? kExplanations.at(to_integer(volume.current->bottleneck))
                      : volume.holder
@@ -150,8 +158,9 @@ void add_top_command(CLI::App& app) {
   CLI::App& command = add_command(
       app, "top", "Show the busiest volumes against their promises, and what limits each",
       [arguments](Format format) { run_top(*arguments, format); });
-  add_parsed_option(command, "--sort", arguments->order, control::parse_activity_order,
-                    "iops (the default), bandwidth, or p99 relative to the budget");
+  add_parsed_option(
+      command, "--sort", arguments->order, control::parse_activity_order,
+      "iops (the default), bandwidth, p99 relative to the budget, or missed promises");
   add_integer_option(command, "--limit", arguments->volume_count_max, 1, control::kActivityCountMax,
                      "The most volumes to show; 20 by default");
   add_integer_option(

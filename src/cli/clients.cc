@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "config/client_config.h"
+#include "logging/progress.h"
 
 namespace keel::cli {
 namespace {
@@ -43,20 +44,24 @@ agent::AgentClient connect_to_agent() {
 }
 
 bool poll_controllers(Duration timeout,
-                      const std::function<bool(control::ControlClient&)>& is_done) {
+                      const std::function<Pending(control::ControlClient&)>& get_pending) {
   control::ControlClientOptions options = load_control_options();
   options.retry_timeout = 0s;
   control::ControlClient client{options};
   const TimePoint deadline = BootClock::now() + timeout;
+  logging::ProgressLine progress;
   while (BootClock::now() < deadline) {
     try {
-      if (is_done(client)) return true;
+      const Pending pending = get_pending(client);
+      if (!pending) return true;
+      progress.show_text(*pending);
     } catch (const Error& error) {
       if (error.get_code() != StatusCode::kUnavailable) throw;
+      progress.show_text(error.what());
     }
     std::this_thread::sleep_for(kPollInterval);
   }
-  return is_done(client);
+  return !get_pending(client);
 }
 
 }  // namespace keel::cli

@@ -18,9 +18,12 @@ void add_tenant_option(CLI::App& command);
 control::ControlClient connect_to_controllers();
 agent::AgentClient connect_to_agent();
 
-// Calls `is_done` until it returns true or `timeout` has passed, and returns its last result.
-// Controllers that are unavailable are an error only at the end.
+// What a command still waits for, or nothing if it is done.
+using Pending = std::optional<std::string>;
+
+// Shows the result of `get_pending` as progress until there is none, and returns whether that
+// happened within `timeout`. Controllers that are unavailable are an error only at the end.
 bool poll_controllers(Duration timeout,
-                      const std::function<bool(control::ControlClient&)>& is_done);
+                      const std::function<Pending(control::ControlClient&)>& get_pending);
 
 }  // namespace keel::cli

@@ -11,45 +11,33 @@ namespace {
 
 using config::format_size;
 
-void print_status(const control::ClusterStatus& status, Format format) {
-  if (format == Format::kJson) return print_control_json(status);
-  std::vector<Row> rows{
-      {"Health:", status.is_healthy ? "healthy" : "unhealthy"},
-      {"Leader:", status.leader.value_or("-")},
-      {"Nodes:", fmt::format("{} of {} up", status.up_node_count, status.node_count)},
-      {"Volumes:", fmt::format("{} ({} attached)", format_count(status.volume_count),
-                               format_count(status.attached_volume_count))},
-      {"Stripes:",
-       fmt::format("{} ({} degraded, {} unavailable, {} being rebuilt)",
-                   format_count(status.stripe_count), format_count(status.degraded_stripe_count),
-                   format_count(status.unavailable_stripe_count),
-                   format_count(status.replacement_count))},
-      {"Balance:", fmt::format("{} members moving, {} shards overloaded",
-                               format_count(status.moving_member_count),
-                               format_count(status.overloaded_shard_count))},
-      {"IOPS:",
-       fmt::format("{} reserved of {} reservable; capacity {}", format_count(status.reserved_iops),
-                   format_count(status.reservable_iops), format_count(status.capacity_iops))},
-      {"Space:",
-       fmt::format("{} used, {} booked; capacity {}", format_size(status.used_bytes),
-                   format_size(status.booked_bytes), format_size(status.capacity_bytes))}};
-  if (status.overcommitted_iops > 0) {
+void add_restore_rows(const control::RestoreStatus& restore, std::vector<Row>& rows) {
+  if (restore.phase != control::RestorePhase::kFinished) {
     rows.push_back(
-        {"Warning:", fmt::format("the measured capacity is only {} IOPS, so not all that is "
-                                 "reservable can be served at once",
-                                 format_count(status.capacity_iops - status.overcommitted_iops))});
+        {"Restore:",
+         fmt::format("{}; {} nodes have not reported; holders have claimed {} of {} volumes",
+                     to_string(restore.phase), restore.unreported_node_count,
+                     format_count(restore.claimed_volume_count),
+                     format_count(restore.unverified_volume_count))});
   }
-  for (const std::string& problem : status.problems) rows.push_back({"Problem:", problem});
-  print_table(rows);
+  if (restore.orphan_member_count > 0) {
+    rows.push_back({"Orphans:", fmt::format("{} members with {} belong to no volume",
+                                            format_count(restore.orphan_member_count),
+                                            format_size(restore.orphan_bytes))});
+  }
 }
 
 void wait_until_healthy(Duration timeout, Format format) {
   control::ClusterStatus status;
-  const bool is_healthy = poll_controllers(timeout, [&status](control::ControlClient& client) {
-    status = client.get_cluster_status();
-    return status.is_healthy;
-  });
-  print_status(status, format);
+  const bool is_healthy =
+      poll_controllers(timeout, [&status](control::ControlClient& client) -> Pending {
+        status = client.get_cluster_status();
+        if (status.is_healthy) return std::nullopt;
+        return fmt::format("{} stripes degraded; {}; {}",
+                           format_count(status.degraded_stripe_count),
+                           format_recovery(status.recovery), status.problems.at(0));
+      });
+  print_cluster_status(status, format);
   if (is_healthy) return;
   throw Error(StatusCode::kUnavailable,
               fmt::format("the cluster is not healthy after {}: {}",
@@ -89,14 +77,49 @@ void add_recovery_command(CLI::App& group) {
 
 }  // namespace
 
+void print_cluster_status(const control::ClusterStatus& status, Format format) {
+  if (format == Format::kJson) return print_control_json(status);
+  std::vector<Row> rows{
+      {"Health:", status.is_healthy ? "healthy" : "unhealthy"},
+      {"Leader:", status.leader.value_or("-")},
+      {"Nodes:", fmt::format("{} of {} up", status.up_node_count, status.node_count)},
+      {"Volumes:", fmt::format("{} ({} attached)", format_count(status.volume_count),
+                               format_count(status.attached_volume_count))},
+      {"Stripes:",
+       fmt::format("{} ({} degraded, {} unavailable, {} being rebuilt)",
+                   format_count(status.stripe_count), format_count(status.degraded_stripe_count),
+                   format_count(status.unavailable_stripe_count),
+                   format_count(status.replacement_count))},
+      {"Recovery:", format_recovery(status.recovery)},
+      {"Balance:", fmt::format("{} members moving, {} shards overloaded",
+                               format_count(status.moving_member_count),
+                               format_count(status.overloaded_shard_count))},
+      {"IOPS:",
+       fmt::format("{} reserved of {} reservable; capacity {}", format_count(status.reserved_iops),
+                   format_count(status.reservable_iops), format_count(status.capacity_iops))},
+      {"Space:",
+       fmt::format("{} used, {} booked; capacity {}", format_size(status.used_bytes),
+                   format_size(status.booked_bytes), format_size(status.capacity_bytes))}};
+  if (status.overcommitted_iops > 0) {
+    rows.push_back(
+        {"Warning:", fmt::format("the measured capacity is only {} IOPS, so not all that is "
+                                 "reservable can be served at once",
+                                 format_count(status.capacity_iops - status.overcommitted_iops))});
+  }
+  add_restore_rows(status.restore, rows);
+  for (const std::string& problem : status.problems) rows.push_back({"Problem:", problem});
+  print_table(rows);
+}
+
 void add_cluster_commands(CLI::App& app) {
   CLI::App& group = add_group(app, "cluster", "Inspect and tune the cluster");
   add_recovery_command(group);
+  add_restore_commands(group);
   const auto timeout = std::make_shared<std::optional<Duration>>();
   CLI::App& command =
       add_command(group, "status", "Print health and capacity", [timeout](Format format) {
         if (*timeout) return wait_until_healthy(**timeout, format);
-        print_status(connect_to_controllers().get_cluster_status(), format);
+        print_cluster_status(connect_to_controllers().get_cluster_status(), format);
       });
   add_seconds_option(command, "--wait-healthy", *timeout,
                      "Wait until every node is up and every volume is clean, or fail");

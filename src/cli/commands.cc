@@ -1,7 +1,6 @@
 #include "cli/commands.h"
 
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -22,9 +21,6 @@ constexpr int kUsageExitCode = 2;
 void print_error(std::string_view message) { std::cerr << fmt::format("keel: {}\n", message); }
 
 void configure_process() {
-  // Standard output carries only results, such as the URI of an attached volume.
-  spdlog::set_default_logger(spdlog::stderr_color_mt("keel"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
   std::signal(SIGPIPE, SIG_IGN);
   // There is a connection for each volume and shard, and the usual soft limit is 1,024.
   rlimit descriptor_limit{};
@@ -46,6 +42,7 @@ void add_commands(CLI::App& app) {
   CLI::App& controller = add_group(app, "controller", "Run a controller");
   CLI::App& agent = add_group(app, "agent", "Run a compute host's NBD agent");
   add_node_commands(node);
+  add_backup_commands(controller);
   add_daemon_commands(node, controller, agent);
   add_dev_commands(app);
   bench::add_bench_command(app);

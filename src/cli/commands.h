@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include "control/cluster.h"
 
 namespace CLI {
 class App;
@@ -17,6 +18,8 @@ void add_cluster_commands(CLI::App& app);
 void add_setup_commands(CLI::App& cluster);
 void add_access_commands(CLI::App& app);
 void add_top_command(CLI::App& app);
+void add_backup_commands(CLI::App& controller);
+void add_restore_commands(CLI::App& cluster);
 void add_node_commands(CLI::App& node);
 void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent);
 void add_dev_commands(CLI::App& app);
@@ -25,5 +28,6 @@ void add_generate_commands(CLI::App& app);
 enum class Format;
 // Prints where the volume's requests spend their time.
 void explain_volume(const std::string& name, Format format);
+void print_cluster_status(const control::ClusterStatus& status, Format format);
 
 }  // namespace keel::cli

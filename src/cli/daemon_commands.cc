@@ -1,4 +1,3 @@
-#include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
 #include <CLI/CLI.hpp>
@@ -9,6 +8,7 @@
 #include "agent/agent_daemon.h"
 #include "cli/commands.h"
 #include "controller/controller_daemon.h"
+#include "logging/log.h"
 #include "node_daemon/deferred_teardown.h"
 #include "node_daemon/node_daemon.h"
 
@@ -28,7 +28,7 @@ sigset_t block_stop_signals() {
 void wait_for_stop_signal(const sigset_t& signals) {
   int signal_number = 0;
   sigwait(&signals, &signal_number);
-  spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));
+  logging::log_info("stopping", {{"signal", sigabbrev_np(signal_number)}});
   // A second signal ends the process at once.
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
@@ -38,6 +38,7 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
   struct Arguments {
     std::string config_file;
     std::string log_level = "info";
+    std::string log_format = "text";
     bool is_check_only = false;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -47,13 +48,17 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
       ->required();
   command.add_option("--log-level", arguments->log_level, "The default is info")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command.add_option("--log-format", arguments->log_format, "The default is text")
+      ->check(CLI::IsMember({"text", "json"}));
   command.add_flag("--check", arguments->is_check_only, "Validate the configuration and exit");
   command.callback([arguments, load_config, role = group.get_name()] {
-    spdlog::set_level(spdlog::level::from_str(arguments->log_level));
+    logging::configure_logging(
+        arguments->log_format == "json" ? logging::Format::kJson : logging::Format::kText,
+        arguments->log_level);
     const Config config = load_config(arguments->config_file);
     if (arguments->is_check_only) return;
     const sigset_t signals = block_stop_signals();
-    spdlog::info("starting keel {} {} with pid {}", role, KEEL_VERSION, getpid());
+    logging::log_info("starting", {{"role", role}, {"version", KEEL_VERSION}, {"pid", getpid()}});
     if constexpr (std::is_same_v<Daemon, node_daemon::NodeDaemon>) {
       node_daemon::defer_address_space_teardown();
     }

@@ -21,6 +21,8 @@ void print_status_json(const dev::Cluster& cluster) {
                          {"cpus", process.cpus},
                          {"polling_cpus", process.polling_cpus},
                          {"log_file", process.log_file}});
+    if (process.metrics_port)
+      processes.back()["metrics_address"] = fmt::format("127.0.0.1:{}", *process.metrics_port);
   }
   print_json({{"client_config", cluster.get_client_config_path()}, {"processes", processes}});
 }

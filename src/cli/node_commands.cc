@@ -48,19 +48,46 @@ void list_nodes(Format format) {
   print_node_table(nodes);
 }
 
+// Returns false if the node has been removed and has no members.
+bool refresh_node(control::ControlClient& client, NodeInfo& node) {
+  const std::vector<NodeInfo> nodes = client.list_nodes();
+  const auto match = std::ranges::find(nodes, node.name, &NodeInfo::name);
+  if (match != nodes.end()) node = *match;
+  return match != nodes.end();
+}
+
 NodeInfo wait_until_drained(NodeInfo node, Duration timeout) {
-  const bool is_drained = poll_controllers(timeout, [&node](control::ControlClient& client) {
-    const std::vector<NodeInfo> nodes = client.list_nodes();
-    const auto match = std::ranges::find(nodes, node.name, &NodeInfo::name);
-    if (match == nodes.end()) return true;
-    node = *match;
-    return node.member_count == 0;
-  });
+  const bool is_drained =
+      poll_controllers(timeout, [&node](control::ControlClient& client) -> Pending {
+        if (!refresh_node(client, node) || node.member_count == 0) return std::nullopt;
+        return fmt::format("{} members left; {}", format_count(node.member_count),
+                           format_recovery(client.get_cluster_status().recovery));
+      });
   if (is_drained) return node;
   throw Error(StatusCode::kUnavailable,
               fmt::format("node \"{}\" still has {} members after {}; the drain continues, and "
                           "`keel cluster status` shows what delays it",
                           node.name, node.member_count, config::format_duration(timeout)));
+}
+
+NodeInfo wait_until_unused(NodeInfo node, Duration timeout) {
+  const bool is_unused =
+      poll_controllers(timeout, [&node](control::ControlClient& client) -> Pending {
+        if (!refresh_node(client, node) || !node.dependent_stripe_count) {
+          throw Error(
+              StatusCode::kConflict,
+              fmt::format("another command has ended the maintenance of node \"{}\"", node.name));
+        }
+        if (node.dependent_stripe_count == 0) return std::nullopt;
+        return fmt::format("{} stripes still use the node",
+                           format_count(*node.dependent_stripe_count));
+      });
+  if (is_unused) return node;
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("do not stop node \"{}\": {} stripes still use it after {}. It stays in "
+                          "maintenance, and `keel cluster status` shows what delays them",
+                          node.name, node.dependent_stripe_count.value(),
+                          config::format_duration(timeout)));
 }
 
 // Adds a command that changes the named node, and prints the result.
@@ -92,7 +119,15 @@ void add_node_commands(CLI::App& node) {
       });
   add_seconds_option(drain, "--wait", *timeout, "Wait until the node is empty, or fail");
 
-  add_node_command(node, "activate", "Cancel a drain", [](const std::string& name) {
+  CLI::App& maintain = add_node_command(
+      node, "maintain", "Move I/O away from a node, and return when it can be stopped",
+      [timeout](const std::string& name) {
+        return wait_until_unused(connect_to_controllers().start_maintenance(name),
+                                 timeout->value_or(1min));
+      });
+  add_seconds_option(maintain, "--wait", *timeout, "Fail after this long; 60 s by default");
+
+  add_node_command(node, "activate", "End a drain or a maintenance", [](const std::string& name) {
     return connect_to_controllers().activate_node(name);
   });
   add_node_command(

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include "config/units.h"
 
 namespace keel::cli {
 namespace {
@@ -39,6 +40,15 @@ std::string format_table(const std::vector<Row>& rows) {
 void print_table(const std::vector<Row>& rows) { fmt::print("{}", format_table(rows)); }
 
 std::string format_count(std::uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
+
+std::string format_recovery(const control::RecoveryProgress& recovery) {
+  if (recovery.remaining_bytes == 0) return "nothing to copy";
+  const std::string size = config::format_size(recovery.remaining_bytes);
+  if (!recovery.remaining_seconds) return fmt::format("about {} to copy, waiting", size);
+  return fmt::format("about {} to copy at {}/s, {} left", size,
+                     config::format_size(recovery.bytes_per_second),
+                     config::format_duration(*recovery.remaining_seconds * 1s));
+}
 
 void flush_output() {
   if (std::fflush(stdout) == 0) return;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "control/cluster.h"
 #include "control/json.h"
 
 namespace keel::cli {
@@ -19,6 +20,9 @@ void print_table(const std::vector<Row>& rows);
 
 // Returns text such as "16,000".
 std::string format_count(std::uint64_t count);
+
+// Returns text such as "about 12 GiB to copy at 200 MiB/s, 1m2s left".
+std::string format_recovery(const control::RecoveryProgress& recovery);
 
 // Throws if standard output is a closed pipe or a full disk.
 void flush_output();

@@ -165,9 +165,12 @@ void update_volume(const UpdateOptions& options, Format format) {
   VolumeInfo volume = connect_to_controllers().update_volume(options.request);
   if (volume.is_update_pending) {
     poll_controllers(options.timeout.value_or(kConfirmationTimeout),
-                     [&](control::ControlClient& client) {
+                     [&](control::ControlClient& client) -> Pending {
                        volume = client.get_volume(options.request.name);
-                       return !volume.is_update_pending;
+                       if (!volume.is_update_pending) return std::nullopt;
+                       return volume.pending_allocation
+                                  ? "members are moving to stores with room"
+                                  : "the holder has not yet confirmed the update";
                      });
   }
   print_volume(volume, format);

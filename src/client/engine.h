@@ -24,6 +24,8 @@ struct EngineOptions {
   // sooner, and is off because the client spins for as long as the shard is down. Set it only to
   // test shards against a reconnect storm. See journal/reconnect-storm.md.
   bool skips_backoff = false;
+  // Called from Engine::poll for a shard with another version, but not for the reconnections to it.
+  void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
 };
 
 struct VolumeOptions {

@@ -17,7 +17,8 @@ struct EngineContext {
         connection_pool(network, connections, timers,
                         {.random_seed = options.random_seed,
                          .ping_timeout = options.ping_timeout,
-                         .skips_backoff = options.skips_backoff}),
+                         .skips_backoff = options.skips_backoff,
+                         .on_version_mismatch = options.on_version_mismatch}),
         holders{.connection_pool = connection_pool,
                 .buffer_pool = buffer_pool,
                 .read_lease = options.read_lease} {}

@@ -12,7 +12,8 @@ namespace keel::control {
 namespace {
 
 constexpr std::uint64_t kSecondUs = 1'000'000;
-constexpr auto kOrderNames = std::to_array<std::string_view>({"iops", "bandwidth", "p99"});
+constexpr auto kOrderNames =
+    std::to_array<std::string_view>({"iops", "bandwidth", "p99", "missed"});
 
 double get_ratio(std::uint64_t value, std::uint64_t reference) {
   return reference == 0 ? 0 : static_cast<double>(value) / static_cast<double>(reference);
@@ -45,6 +46,7 @@ Bottleneck find_bottleneck(const IntervalSummary& summary, const qos::Settings& 
 
 double get_rank(const ActivityInfo& volume, ActivityOrder order) {
   const IntervalSummary& interval = volume.current.value();
+  if (order == ActivityOrder::kMissed) return volume.missed_promises.size();
   if (order == ActivityOrder::kP99) return get_ratio(interval.get_p99_us(), volume.p99_budget_us);
   return static_cast<double>(order == ActivityOrder::kIops ? interval.iops
                                                            : interval.bytes_per_second);
@@ -100,6 +102,7 @@ ActivityInfo merge_activity(std::vector<ActivityInfo> answers) {
   for (const ActivityInfo& answer : answers) {
     if (answer.current && (!merged.current || answer.current->age_ms < merged.current->age_ms)) {
       merged.current = answer.current;
+      merged.missed_promises = answer.missed_promises;
     }
     if (answer.worst &&
         (!merged.worst || answer.worst->get_p99_us() > merged.worst->get_p99_us())) {

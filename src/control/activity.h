@@ -29,6 +29,14 @@ enum class Bottleneck : std::uint8_t {
 // Returns the value in snake case, such as "iops_cap".
 std::string_view to_string(Bottleneck bottleneck);
 
+// What a volume is promised. controller::PromiseMonitor decides when one is missed.
+enum class Promise : std::uint8_t { kAvailability, kCap, kReservation, kLatency };
+
+inline constexpr std::array kPromises{Promise::kAvailability, Promise::kCap, Promise::kReservation,
+                                      Promise::kLatency};
+
+std::string_view to_string(Promise promise);
+
 // One interval of about a second.
 struct IntervalSummary {
   std::uint64_t age_ms = 0;  // Since the controller received it.
@@ -56,15 +64,17 @@ struct ActivityInfo {
   std::optional<IntervalSummary> current;  // Absent if the volume is idle.
   // The interval with the highest p99. It is forgotten after ten minutes.
   std::optional<IntervalSummary> worst;
+  std::vector<Promise> missed_promises;  // In about the last half minute.
 };
 
 enum class ActivityOrder : std::uint8_t {
   kIops,
   kBandwidth,
-  kP99,  // Relative to the budget.
+  kP99,     // Relative to the budget.
+  kMissed,  // By the number of missed promises.
 };
 
-// Throws Error with kInvalidArgument unless `text` is "iops", "bandwidth" or "p99".
+// Throws Error with kInvalidArgument unless `text` is "iops", "bandwidth", "p99" or "missed".
 ActivityOrder parse_activity_order(std::string_view text);
 std::string_view to_string(ActivityOrder order);
 

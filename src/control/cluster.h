@@ -16,6 +16,8 @@ enum class NodeState : std::uint8_t {
   // Like kDraining, but it does not count toward the cluster's health. Once it has no members, its
   // heartbeats fail with kConflict until it returns with empty devices.
   kRemoved,
+  // Holders leave it out of their pairs, and its members are not replaced while it is silent.
+  kMaintenance,
 };
 
 // Returns the value in snake case, such as "draining".
@@ -37,11 +39,39 @@ struct NodeInfo {
   std::uint64_t instance_id = 0;   // That of the latest heartbeat.
   std::uint64_t member_count = 0;  // On its current and former stores. Zero ends a drain.
   std::vector<StoreInfo> stores;
+  // Only in maintenance: the stripes that its stop would stall or leave without two members.
+  std::optional<std::uint64_t> dependent_stripe_count;
+};
+
+// Of resyncs, rebuilds, drains and moves together.
+struct RecoveryProgress {
+  std::uint64_t remaining_bytes = 0;  // An estimate.
+  std::uint64_t bytes_per_second = 0;
+  std::optional<std::uint64_t> remaining_seconds;  // Absent while nothing is being copied.
+};
+
+enum class RestorePhase : std::uint8_t {
+  kWriting,     // `keel controller restore` has not written all records. Controllers do not serve.
+  kCollecting,  // Nodes and holders report what they have. Volumes cannot be changed or attached.
+  kVerifying,   // The operator has confirmed that all nodes are present.
+  kFinished,
+};
+
+std::string_view to_string(RestorePhase phase);
+
+struct RestoreStatus {
+  RestorePhase phase = RestorePhase::kFinished;
+  std::uint64_t unreported_node_count = 0;
+  std::uint64_t unverified_volume_count = 0;
+  std::uint64_t claimed_volume_count = 0;  // The unverified ones whose holder has reported.
+  // Members that belong to no volume once the restore has finished. They are kept until discarded.
+  std::uint64_t orphan_member_count = 0;
+  std::uint64_t orphan_bytes = 0;
 };
 
 struct ClusterStatus {
-  // Every node that is not removed is up, there is at least one, no drain is in progress, and every
-  // volume is clean.
+  // Every node that is not removed is up, there is at least one, none is draining or in
+  // maintenance, and every volume is clean.
   bool is_healthy = false;
   std::vector<std::string> problems;  // Why it is not healthy, as sentences. At most 20.
   std::optional<std::string> leader;  // The controller that repairs.
@@ -59,6 +89,8 @@ struct ClusterStatus {
   std::uint64_t moving_member_count = 0;  // For the rebalancer, or for a volume's increase.
   // Shards whose reserved demand was above their capacity at their last heartbeat.
   std::uint64_t overloaded_shard_count = 0;
+  RecoveryProgress recovery;
+  RestoreStatus restore;
 
   // Capacities are sums over the active nodes that are up.
   std::uint64_t capacity_iops = 0;

@@ -285,6 +285,10 @@ NodeInfo ControlClient::drain_node(const std::string& name) {
   return transport_->change_node(kDrainPath, name);
 }
 
+NodeInfo ControlClient::start_maintenance(const std::string& name) {
+  return transport_->change_node(kMaintainPath, name);
+}
+
 NodeInfo ControlClient::activate_node(const std::string& name) {
   return transport_->change_node(kActivatePath, name);
 }
@@ -292,6 +296,12 @@ NodeInfo ControlClient::activate_node(const std::string& name) {
 NodeInfo ControlClient::remove_node(const std::string& name) {
   return transport_->change_node(kRemovePath, name);
 }
+
+void ControlClient::finish_restore() {
+  transport_->send_with_retries({"POST", kFinishRestorePath, "{}"});
+}
+
+void ControlClient::discard_orphans() { transport_->send_with_retries({"DELETE", kOrphansPath}); }
 
 ClusterStatus ControlClient::get_cluster_status() {
   return transport_->get_json<ClusterStatus>(kStatusPath);

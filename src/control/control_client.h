@@ -93,13 +93,19 @@ class ControlClient {
   std::vector<NodeInfo> list_nodes();  // By name. Omits removed nodes that have no members.
   // Returns at once. Throws kConflict if fewer than three failure domains would remain.
   NodeInfo drain_node(const std::string& name);
-  // Cancels a drain.
+  // Returns at once. Throws kConflict if a stripe lacks two other current members.
+  NodeInfo start_maintenance(const std::string& name);
+  // Ends a drain or a maintenance.
   NodeInfo activate_node(const std::string& name);
   // Throws kConflict if the node is up and has members. Those of a node that is down are replaced
   // at once.
   NodeInfo remove_node(const std::string& name);
 
   ClusterStatus get_cluster_status();
+  // Returns at once. Throws kConflict while a node has not reported its members.
+  void finish_restore();
+  // Throws kConflict while a restored volume lacks a member.
+  void discard_orphans();
 
   RecoverySettings get_recovery_settings();
   // Each node applies the result after its next heartbeat. Throws kInsufficientCapacity if

@@ -6,8 +6,10 @@
 #include <vector>
 
 #include "base/endpoint.h"
+#include "node/inventory.h"
 #include "node/shard.h"
 #include "store/member_store.h"
+#include "wire/messages.h"
 
 namespace keel::control {
 
@@ -31,6 +33,11 @@ struct StoreHeartbeat {
   std::uint64_t overcommitted_iops = 0;  // The part of capacity_iops that the shard does not have.
 };
 
+struct StoreInventory {
+  StoreId store_id{};
+  std::vector<node::InventoryEntry> entries;
+};
+
 struct Heartbeat {
   std::string node_name;
   std::string failure_domain;  // Empty means the node's name.
@@ -42,6 +49,9 @@ struct Heartbeat {
   std::vector<StoreHeartbeat> stores;
   // The shards that `stores` omits because their store is damaged or refused.
   std::vector<Endpoint> quarantined_endpoints;
+  std::vector<StoreInventory> inventories;  // Of the stores whose last directive asked for one.
+  // A request that omits it has the controller's.
+  std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
 };
 
 struct StoreDirective {
@@ -52,6 +62,7 @@ struct StoreDirective {
   std::optional<node::MemberList> members;  // Absent if unchanged since reconciled_revision.
   node::RecoveryBudget recovery_budget;
   std::uint64_t witness_space_bytes = 0;  // For Shard::set_witness_space.
+  bool needs_inventory = false;  // The database was restored, so the store may know more than it.
 };
 
 struct HeartbeatReply {

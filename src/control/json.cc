@@ -11,8 +11,8 @@ KEEL_JSON_ENUMERATORS(Health, "clean", "unconfirmed", "degraded", "unavailable")
 KEEL_JSON_ENUMERATORS(Rate, "reservation_iops", "limit_iops", "limit_bytes_per_second", "weight");
 KEEL_JSON_ENUMERATORS(Bottleneck, "iops_cap", "bandwidth_cap", "client_queue", "network",
                       "shard_queue", "media", "failover", "stalled");
+KEEL_JSON_ENUMERATORS(Promise, "availability", "cap", "reservation", "latency");
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
-KEEL_JSON_ENUMERATORS(store::MemberRole, "replica", "witness");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, stripe_count, request_id);
@@ -28,31 +28,31 @@ KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 KEEL_JSON_FIELDS(client::StageTimes, own_cap_us, client_queue_us, network_us, shard_queue_us,
                  media_us, failover_us);
 KEEL_JSON_FIELDS(client::VolumeActivity, duration_us, request_count, transferred_bytes, busy_count,
-                 pending_request_count, read_p99_us, write_p99_us, times);
+                 pending_request_count, read_p99_us, write_p99_us, times, slow_request_count);
 KEEL_JSON_FIELDS(IntervalSummary, age_ms, iops, bytes_per_second, busy_per_second,
                  pending_request_count, read_p99_us, write_p99_us, mean_latency, bottleneck);
-KEEL_JSON_FIELDS(ActivityInfo, name, holder, qos, p99_budget_us, current, worst);
+KEEL_JSON_FIELDS(ActivityInfo, name, holder, qos, p99_budget_us, current, worst, missed_promises);
 KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, volumes);
 
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
 KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
                  stripe_count, replaced_slot, volume_block_count, qos, members);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
-                 needs_inspection, volume_size_bytes);
+                 needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
-                 holder);
+                 holder, volume_name, tenant);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
-                 swap_membership_version);
+                 swap_membership_version, excluded_slot);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
-                 expected_volume_id, request_id);
-KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity);
-KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants);
+                 expected_volume_id, request_id, protocol_version);
+KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity, claim);
+KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim);
 
+KEEL_JSON_FIELDS(StoreInventory, store_id, entries);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
-                 quarantined_endpoints);
-KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, known_revision);
+                 quarantined_endpoints, protocol_version, inventories);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
 KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
 KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
@@ -62,16 +62,21 @@ KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
 KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
-                 witness_space_bytes);
+                 witness_space_bytes, needs_inventory);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes);
-KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores);
+KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores,
+                 dependent_stripe_count);
+KEEL_JSON_FIELDS(RecoveryProgress, remaining_bytes, bytes_per_second, remaining_seconds);
+KEEL_JSON_FIELDS(RestoreStatus, phase, unreported_node_count, unverified_volume_count,
+                 claimed_volume_count, orphan_member_count, orphan_bytes);
 KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_count, up_node_count,
                  volume_count, attached_volume_count, stripe_count, unconfirmed_stripe_count,
                  degraded_stripe_count, unavailable_stripe_count, replacement_count,
                  moving_member_count, overloaded_shard_count, capacity_iops, overcommitted_iops,
-                 reserved_iops, reservable_iops, capacity_bytes, booked_bytes, used_bytes);
+                 reserved_iops, reservable_iops, capacity_bytes, booked_bytes, used_bytes, recovery,
+                 restore);
 
 KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
                  limit_min_bytes_per_second);
@@ -95,6 +100,14 @@ std::string_view to_string(Rate rate) { return JsonEnumerators<Rate>::kNames.at(
 
 std::string_view to_string(Bottleneck bottleneck) {
   return JsonEnumerators<Bottleneck>::kNames.at(to_integer(bottleneck));
+}
+
+std::string_view to_string(Promise promise) {
+  return JsonEnumerators<Promise>::kNames.at(to_integer(promise));
+}
+
+std::string_view to_string(RestorePhase phase) {
+  return JsonEnumerators<RestorePhase>::kNames.at(to_integer(phase));
 }
 
 std::string_view to_string(SlotRole role) {

@@ -11,7 +11,8 @@
 namespace keel::control {
 
 KEEL_JSON_ENUMERATORS(Role, "admin", "host", "node", "tenant");
-KEEL_JSON_ENUMERATORS(NodeState, "active", "draining", "removed");
+KEEL_JSON_ENUMERATORS(NodeState, "active", "draining", "removed", "maintenance");
+KEEL_JSON_ENUMERATORS(RestorePhase, "writing", "collecting", "verifying", "finished");
 KEEL_JSON_ENUMERATORS(qos::Algorithm, "keel", "dmclock", "mclock", "fifo");
 
 KEEL_JSON_FIELDS(qos::Settings, reservation_iops, limit_iops, limit_bytes_per_second, weight,
@@ -20,9 +21,10 @@ KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us);
 KEEL_JSON_FIELDS(RateOverrides, reservation_iops, limit_iops, limit_bytes_per_second, weight);
 KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(RecoverySettings, reservation_percent, limit_percent, limit_min_bytes_per_second);
+KEEL_JSON_FIELDS(node::MemberSizes, replica_bytes, witness_bytes, syncing_bytes);
 KEEL_JSON_FIELDS(node::ShardStatistics, time_us, connection_count, read_count, write_count,
                  busy_count, synced_bytes, sync_sent_bytes, forwarded_bytes, scrubbed_bytes,
-                 repaired_block_count, corrupt_member_ids);
+                 repaired_block_count, corrupt_member_ids, member_sizes);
 KEEL_JSON_FIELDS(node::MemberDemand, member_id, demand_iops);
 KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_members);
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
@@ -36,5 +38,10 @@ template <>
 inline constexpr bool kRejectsUnknownKeys<TokenInfo> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<Quota> = true;
+KEEL_JSON_ENUMERATORS(store::MemberRole, "replica", "witness");
+KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, known_revision);
+KEEL_JSON_FIELDS(store::MemberState, promised_view_id, accepted_view_id, settled_through,
+                 delta_base);
+KEEL_JSON_FIELDS(node::InventoryEntry, record, state, last_sequence, allocated_bytes);
 
 }  // namespace keel::control

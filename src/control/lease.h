@@ -8,6 +8,7 @@
 
 #include "client/volume_activity.h"
 #include "wire/lease.h"
+#include "wire/messages.h"
 
 namespace keel::control {
 
@@ -26,6 +27,8 @@ struct AttachRequest {
   // A repeated request with the same value returns the same lease, so a value must never outlive
   // the process that uses the lease. ControlClient chooses one if absent.
   std::optional<std::string> request_id;
+  // A request that omits it has the controller's.
+  std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
 };
 
 struct HolderReport {
@@ -35,6 +38,8 @@ struct HolderReport {
   Revision grants_revision{};
   // Since the previous report that had one. Absent while the volume is idle.
   std::optional<client::VolumeActivity> activity;
+  // The lease with its current grants, after an update with needs_claim.
+  std::optional<wire::Lease> claim;
 };
 
 // The answer to one HolderReport.
@@ -43,6 +48,7 @@ struct LeaseUpdate {
   LeaseEpoch lease_epoch{};               // That of the report.
   bool is_fenced = false;                 // Final: the lease has ended, or the volume is deleted.
   std::vector<wire::StripeGrant> grants;  // Those that changed after grants_revision.
+  bool needs_claim = false;  // The database was restored, so the holder may know more than it.
 };
 
 // Changes whenever a lease of one holder needs a report, or would get another answer to one.
@@ -57,6 +63,15 @@ inline Revision get_grants_revision(std::span<const wire::StripeGrant> grants,
   for (const wire::StripeGrant& grant : grants)
     previous = std::max(previous, grant.capability.issued_revision);
   return previous;
+}
+
+// Keeps the latest grant of each stripe, for HolderReport::claim.
+inline void merge_grants(wire::Lease& lease, std::span<const wire::StripeGrant> grants) {
+  for (const wire::StripeGrant& grant : grants) {
+    if (grant.capability.stripe_index >= lease.stripes.size()) continue;
+    wire::StripeGrant& current = lease.stripes[grant.capability.stripe_index];
+    if (grant.capability.issued_revision > current.capability.issued_revision) current = grant;
+  }
 }
 
 }  // namespace keel::control

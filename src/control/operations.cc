@@ -51,7 +51,7 @@ std::vector<Operation> list_volume_operations() {
        "List the busiest volumes whose holders report to this controller",
        nullptr,
        describe_json<ClusterActivity>,
-       {{"sort", "iops, which is the default, bandwidth or p99"},
+       {{"sort", "iops, which is the default, bandwidth, p99 or missed"},
         {"limit", "The default is 100", /*is_required=*/false, "integer"}}},
   };
 }
@@ -86,6 +86,8 @@ std::vector<Operation> list_node_operations() {
        describe_json<qos::UsageReport>, describe_json<qos::UsageReply>},
       {"post", kDrainPath, "drain_node", "Move a node's members to other nodes",
        describe_json<NodeSelector>, describe_json<NodeInfo>},
+      {"post", kMaintainPath, "maintain_node", "Move I/O away from a node, which keeps its members",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
       {"post", kActivatePath, "activate_node", "Let a node receive members again",
        describe_json<NodeSelector>, describe_json<NodeInfo>},
       {"post", kRemovePath, "remove_node",
@@ -102,6 +104,10 @@ std::vector<Operation> list_cluster_operations() {
        describe_json<RecoverySettings>},
       {"post", kRecoveryPath, "update_recovery_settings", "Change the recovery budget",
        describe_json<UpdateRecoveryRequest>, describe_json<RecoverySettings>},
+      {"post", kFinishRestorePath, "finish_restore",
+       "Confirm that all nodes have reported to a restored database"},
+      {"delete", kOrphansPath, "discard_orphans",
+       "Delete the members that a restore found no volume for"},
       {"get", kRoutesPath, "list_routes",
        "Map each path that this controller serves to its methods"},
       {"get", kOpenApiPath, "get_openapi_document", "Get this document"},

@@ -1,1 +1,1 @@
-keel_add_library(controller keel_controller_logic keel_runtime spdlog::spdlog)
+keel_add_library(controller keel_controller_logic keel_runtime keel_metrics)

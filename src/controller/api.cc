@@ -1,7 +1,7 @@
 #include "controller/api.h"
 
 #include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include "control/json.h"
 #include "control/protocol.h"
@@ -12,6 +12,7 @@
 #include "controller/logic/volume_update.h"
 #include "controller/logic/volumes.h"
 #include "keel/status.h"
+#include "logging/log.h"
 
 namespace keel::controller {
 
@@ -51,6 +52,7 @@ std::vector<Route> Api::get_routes() {
       {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this), kExemptCost, nodes},
       {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this), kExemptCost, nodes},
       {kPost, kDrainPath, std::bind_front(&Api::change_node_state, this, kDraining)},
+      {kPost, kMaintainPath, std::bind_front(&Api::change_node_state, this, kMaintenance)},
       {kPost, kActivatePath, std::bind_front(&Api::change_node_state, this, kActive)},
       {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
       {kGet, kRecoveryPath, bind_reader(get_recovery_settings)},
@@ -206,11 +208,12 @@ std::string Api::audit_usage(const ApiRequest& request) {
   return control::encode_json(auditor_.audit_report(report, BootClock::now()));
 }
 
-void Api::log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch) {
-  spdlog::warn(
-      "the holder of volume_id={:016x} with lease_epoch={} exceeds its caps, and is confined to "
-      "fixed shares of them; check its client, then attach the volume again",
-      to_integer(volume_id), to_integer(lease_epoch));
+void Api::record_confinement(VolumeId volume_id, LeaseEpoch lease_epoch) {
+  ++confinement_count_;
+  logging::log_warning(
+      "a holder exceeds its caps, and is confined to fixed shares of them; check its client, then "
+      "attach the volume again",
+      {{"volume_id", volume_id}, {"lease_epoch", lease_epoch}});
 }
 
 std::string Api::change_node_state(control::NodeState state, const ApiRequest& request) {

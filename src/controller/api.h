@@ -3,6 +3,7 @@
 #include <mutex>
 #include <vector>
 
+#include <atomic>
 #include "controller/logic/activity_table.h"
 #include "controller/logic/volumes.h"
 #include "controller/request_executor.h"
@@ -18,6 +19,8 @@ class Api : RequestExecutor {
   Api(Database& database, const Policy& policy) : RequestExecutor(database), policy_(policy) {}
 
   std::vector<Route> get_routes();
+  const ActivityTable& get_activity() const { return activity_; }
+  std::uint64_t get_confinement_count() const { return confinement_count_; }
 
  private:
   std::string create_volume(const ApiRequest& request);
@@ -36,13 +39,14 @@ class Api : RequestExecutor {
   std::string update_recovery_settings(const ApiRequest& request);
   std::string record_heartbeat(const ApiRequest& request);
   std::string audit_usage(const ApiRequest& request);
-  static void log_confinement(VolumeId volume_id, LeaseEpoch lease_epoch);
+  void record_confinement(VolumeId volume_id, LeaseEpoch lease_epoch);
   std::string change_node_state(control::NodeState state, const ApiRequest& request);
 
   const Policy& policy_;
   ActivityTable activity_;
   std::mutex auditor_mutex_;
-  qos::UsageAuditor auditor_{log_confinement};
+  qos::UsageAuditor auditor_{std::bind_front(&Api::record_confinement, this)};
+  std::atomic<std::uint64_t> confinement_count_{0};
   // Concurrent creations conflict on the admission record, so those of one controller share a
   // transaction.
   Batcher<std::vector<Creation*>, void> creations_{std::bind_front(&Api::run_creations, this),

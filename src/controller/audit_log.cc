@@ -7,7 +7,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <fstream>
+#include "control/json.h"
+#include "control/protocol.h"
 #include "keel/status.h"
+#include "reactor/file_descriptor.h"
 
 namespace keel::controller {
 namespace {
@@ -19,16 +24,12 @@ constexpr std::size_t kFileBytesMax = std::size_t{100} << 20;
 constexpr std::size_t kRotatedFileCount = 9;
 constexpr int kBodyDepthMax = 8;
 
-std::shared_ptr<spdlog::logger> open_logger(const std::filesystem::path& path) try {
-  if (path.empty()) return spdlog::default_logger();
+spdlog::sink_ptr open_sink(const std::filesystem::path& path) try {
+  if (path.empty()) return std::make_shared<spdlog::sinks::stderr_sink_mt>();
   spdlog::file_event_handlers handlers;
   handlers.after_open = [](const std::string&, std::FILE* file) { fchmod(fileno(file), 0600); };
-  auto logger = std::make_shared<spdlog::logger>(
-      "audit", std::make_shared<spdlog::sinks::rotating_file_sink_mt>(
-                   path, kFileBytesMax, kRotatedFileCount, /*rotate_on_open=*/false, handlers));
-  logger->set_pattern("%v");
-  logger->flush_on(spdlog::level::info);
-  return logger;
+  return std::make_shared<spdlog::sinks::rotating_file_sink_mt>(
+      path, kFileBytesMax, kRotatedFileCount, /*rotate_on_open=*/false, handlers);
 } catch (const spdlog::spdlog_ex& error) {
   throw Error(StatusCode::kInvalidArgument,
               fmt::format("cannot open the audit_log: {}; choose a writable path", error.what()));
@@ -65,7 +66,11 @@ Json describe_event(const AuditEvent& event) {
 
 }  // namespace
 
-AuditLog::AuditLog(const std::filesystem::path& path) : logger_(open_logger(path)) {}
+AuditLog::AuditLog(const std::filesystem::path& path)
+    : logger_(std::make_shared<spdlog::logger>("audit", open_sink(path))) {
+  logger_->set_pattern("%v");
+  logger_->flush_on(spdlog::level::info);
+}
 
 void AuditLog::record_event(const AuditEvent& event, TimePoint now) {
   std::uint64_t omitted_count = 0;
@@ -81,6 +86,27 @@ void AuditLog::record_event(const AuditEvent& event, TimePoint now) {
   Json line = describe_event(event);
   if (omitted_count > 0) line["omitted_count"] = omitted_count;
   logger_->info(line.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+std::vector<security::Sha256> list_revoked_tokens(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::vector<security::Sha256> tokens;
+  std::uint64_t line_count = 0;
+  bool has_event = false;
+  for (std::string line; std::getline(file, line); ++line_count) {
+    // A crash may have cut a line short.
+    Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!event.contains("status")) continue;
+    has_event = true;
+    if (event["path"] == control::kRevokePath && event.contains("token") &&
+        (event["status"] == 200 || event["status"] >= 500))
+      tokens.push_back(control::decode_json<control::TokenSelector>(event["body"].dump()).sha256);
+  }
+  if (!file.eof()) reactor::throw_system_error("read", path.native());
+  if (line_count > 0 && !has_event)
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("{} is not a controller's audit_log", path.native()));
+  return tokens;
 }
 
 }  // namespace keel::controller

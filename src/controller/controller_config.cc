@@ -6,6 +6,7 @@
 #include "controller/controller_daemon.h"
 #include "controller/logic/volume_settings.h"
 #include "keel/status.h"
+#include "metrics/metrics_server.h"
 #include "wire/cluster_secret.h"
 
 namespace keel::controller {
@@ -118,6 +119,7 @@ ControllerConfig load_controller_config(const std::filesystem::path& path) {
   if (!config.etcd_prefix.ends_with('/')) root.reject_value("etcd_prefix", "must end with a slash");
   config.compaction_interval =
       read_interval(root, "compaction_interval", config.compaction_interval);
+  config.metrics_listen = metrics::read_metrics_endpoint(root);
   config.policy = read_policy(root);
   root.reject_unknown_keys();
   return config;

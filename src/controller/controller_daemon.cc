@@ -1,17 +1,20 @@
 #include "controller/controller_daemon.h"
 
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <climits>
 
 #include "controller/access_api.h"
 #include "controller/api.h"
+#include "controller/controller_metrics.h"
 #include "controller/database.h"
 #include "controller/description_routes.h"
 #include "controller/http_server.h"
 #include "controller/leader_loop.h"
 #include "controller/repair_runner.h"
+#include "controller/restore_api.h"
+#include "logging/log.h"
+#include "metrics/metrics_server.h"
 
 namespace keel::controller {
 namespace {
@@ -36,7 +39,8 @@ struct ControllerDaemon::Components {
   std::vector<Route> collect_routes() {
     std::vector<Route> routes = api.get_routes();
     std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
-    return add_description_routes(std::move(routes));
+    return metrics.measure_routes(
+        add_description_routes(restore_api.add_routes(std::move(routes))));
   }
 
   const ControllerConfig config;
@@ -44,6 +48,8 @@ struct ControllerDaemon::Components {
   Api api{database, config.policy};
   Authenticator authenticator{database, config.tokens_file};
   AccessApi access_api{database, authenticator};
+  RestoreApi restore_api{database};
+  ControllerMetrics metrics{database, api};
   HttpServer server{
       {config.listen, std::bind_front(&Authenticator::authenticate_token, &authenticator),
        config.tls.certificate_file, config.tls.key_file, config.audit_log},
@@ -52,14 +58,16 @@ struct ControllerDaemon::Components {
       {.controller_urls = {config.url.empty() ? server.get_url() : config.url},
        .token = authenticator.get_repair_token(),
        .ca_file = config.tls.ca_file}};
-  LeaderLoop leader_loop{
-      database, config.name.empty() ? get_default_name(server.get_url()) : config.name,
-      config.compaction_interval, std::bind_front(&RepairRunner::set_leases, &repair_runner)};
+  const std::string name = config.name.empty() ? get_default_name(server.get_url()) : config.name;
+  metrics::MetricsServer metrics_server{
+      config.metrics_listen, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
+  LeaderLoop leader_loop{database, name, config.compaction_interval,
+                         std::bind_front(&RepairRunner::set_leases, &repair_runner)};
 };
 
 ControllerDaemon::ControllerDaemon(const ControllerConfig& config)
     : components_(std::make_unique<Components>(config)) {
-  spdlog::info("the controller listens on {}", get_url());
+  logging::log_info("the controller is listening", {{"url", get_url()}});
 }
 
 ControllerDaemon::~ControllerDaemon() { components_->database.cancel_calls(); }

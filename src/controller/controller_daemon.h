@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <optional>
 #include "base/endpoint.h"
 #include "controller/etcd_client.h"
 #include "controller/logic/policy.h"
@@ -27,6 +28,7 @@ namespace keel::controller {
 //   cluster_secret_file = "cluster_secret"   # required; the same as the nodes'
 //   name = "<host name>:<port>"              # unique among the controllers
 //   etcd_prefix = "/keel/"
+//   metrics_listen = "127.0.0.1:7401"        # default: no metrics
 //   compaction_interval = "1m"
 //   space_overcommit = 1.0                   # inf disables the check
 //   default_tier = "standard"
@@ -61,6 +63,7 @@ struct ControllerConfig {
   std::string etcd_prefix = "/keel/";
   // etcd keeps between one and two intervals of history.
   Duration compaction_interval = 1min;
+  std::optional<Endpoint> metrics_listen;
   Policy policy;
 };
 

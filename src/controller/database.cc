@@ -1,12 +1,13 @@
 #include "controller/database.h"
 
 #include <absl/algorithm/container.h>
+#include <fmt/format.h>
 #include <openssl/rand.h>
-#include <spdlog/spdlog.h>
 
 #include "base/assert.h"
 #include "controller/record_codec.h"
 #include "keel/status.h"
+#include "logging/log.h"
 
 namespace keel::controller {
 namespace {
@@ -19,7 +20,6 @@ constexpr Duration kObservationGapMax = 2s;
 constexpr Duration kRecentCacheAge = 250ms;
 constexpr Duration kReadLagMax = 1s;
 constexpr Duration kReconnectDelay = 50ms;
-constexpr std::uint32_t kPageKeyCount = 1000;
 // Below etcd's limits of 128 operations and 1.5 MiB.
 constexpr std::size_t kBatchWriteCountMax = 100;
 constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
@@ -28,12 +28,6 @@ std::uint64_t generate_secure_random() {
   std::uint64_t value = 0;
   KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof(value)) == 1);
   return value;
-}
-
-std::string get_end_key(std::string prefix) {
-  control::validate_name("etcd_prefix", prefix);
-  ++prefix.back();  // UTF-8 has no byte 0xff.
-  return prefix;
 }
 
 // Transactions on different keys may share a revision, because neither depends on the other.
@@ -54,9 +48,15 @@ bool try_merge_writes(std::vector<EtcdWrite>& batch, std::vector<EtcdWrite>& wri
 
 }  // namespace
 
+RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_prefix) {
+  const EtcdRange range = etcd.read_range(etcd_prefix + std::string{kRestoreKey});
+  if (range.entries.empty()) return {};
+  return std::get<RestoreRecord>(decode_record(kRestoreKey, range.entries.front().value));
+}
+
 Database::Database(const ControllerConfig& config)
     : config_(config),
-      head_key_(config.etcd_prefix + "head"),
+      head_key_(config.etcd_prefix + kHeadKey),
       end_key_(get_end_key(config.etcd_prefix)),
       cluster_keys_({config.cluster_keys_file},
                     std::bind_front(security::ClusterKeys::load_file, config.cluster_keys_file)),
@@ -209,7 +209,7 @@ void Database::follow_etcd(const std::stop_token& stop) {
     }
     std::unique_lock lock(mutex_);
     if (!error_message.empty() && error_message != load_error_ && !stop.stop_requested())
-      spdlog::warn("cannot load the cluster's records: {}", error_message);
+      logging::log_warning("cannot load the cluster's records", {{"error", error_message}});
     load_error_ = std::move(error_message);
     state_changed_.wait_for(lock, stop, kReconnectDelay, [] { return false; });
   }
@@ -221,26 +221,20 @@ void Database::load_snapshot() {
   static_assert(kNodeKeyPrefix < kVolumeKeyPrefix);
   ClusterState state;
   head_version_ = 0;
-  EtcdRange page = etcd_.read_range(config_.etcd_prefix, end_key_, kPageKeyCount);
-  const Revision revision = page.revision;
-  while (true) {
-    // etcd prepares the next page while this one is decoded.
-    std::future<EtcdRange> next_page;
-    if (page.has_more && !page.entries.empty()) {
-      next_page = std::async(std::launch::async, &EtcdClient::read_range, &etcd_,
-                             page.entries.back().key + '\0', end_key_, kPageKeyCount, revision);
-    }
-    for (const EtcdEntry& entry : page.entries) {
-      if (entry.key == head_key_) head_version_ = entry.version;
-      const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
-      state.load_record(record_key, entry.revision, decode_record(record_key, entry.value));
-    }
-    if (!next_page.valid()) break;
-    page = next_page.get();
-  }
+  const RestoreRecord restore = read_restore_record(etcd_, config_.etcd_prefix);
+  if (restore.phase == control::RestorePhase::kWriting)
+    throw Error(StatusCode::kUnavailable,
+                "`keel controller restore` has not completed; run it again");
+  etcd_.set_base_revision(restore.base_revision);
+  const Revision revision = etcd_.read_prefix(config_.etcd_prefix, [&](const EtcdEntry& entry) {
+    if (entry.key == head_key_) head_version_ = entry.version;
+    const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
+    state.load_record(record_key, entry.revision, decode_record(record_key, entry.value));
+  });
   state.finish_snapshot(revision, BootClock::now());
-  spdlog::info("loaded {} nodes and {} volumes at revision {}", state.get_nodes().size(),
-               state.get_volumes().size(), to_integer(revision));
+  logging::log_info("loaded the cluster's records", {{"node_count", state.get_nodes().size()},
+                                                     {"volume_count", state.get_volumes().size()},
+                                                     {"revision", revision}});
   {
     const std::unique_lock lock(mutex_);
     std::swap(state_, state);
@@ -254,8 +248,8 @@ bool Database::apply_revision(std::span<const EtcdEntry> entries) {
   const EtcdEntry& head = entries.back();
   if (needs_snapshot_ || head.key != head_key_ || head.version != head_version_ + 1 ||
       head.value != std::to_string(entries.size() - 1)) {
-    spdlog::warn("revision {} does not continue the cache, which is reloaded",
-                 to_integer(head.revision));
+    logging::log_warning("a revision does not continue the cache, which is reloaded",
+                         {{"revision", head.revision}});
     return false;
   }
   Transaction writes;

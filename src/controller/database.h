@@ -13,6 +13,11 @@
 
 namespace keel::controller {
 
+inline constexpr char kHeadKey[] = "head";
+
+// Returns a finished restore with a base_revision of zero if the database was never restored.
+RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_prefix);
+
 // The cluster's records in etcd, and a ClusterState that follows them through a watch. Thread-safe.
 // Calls block, and throw Error with kUnavailable if etcd or the cache does not keep up.
 //

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include <atomic>
 #include "base/ids.h"
 #include "control/http_client.h"
 
@@ -39,11 +40,22 @@ struct EtcdWrite {
   std::optional<Revision> expected_revision;
 };
 
+// Returns the first key above all that start with `prefix`.
+std::string get_end_key(std::string prefix);
+
 // A thread-safe client of etcd's JSON gateway (3.4 and later) that fails over between endpoints.
 // Calls block, and throw Error with kUnavailable.
 class EtcdClient {
  public:
   explicit EtcdClient(const std::vector<std::string>& urls, const TlsFiles& tls = {});
+
+  // Every revision in the arguments and results of later calls is etcd's plus `base_revision`.
+  void set_base_revision(Revision base_revision) { base_revision_ = base_revision; }
+
+  // Calls `on_entry` for each key that starts with `prefix`, in byte order, and returns the one
+  // revision at which all were read.
+  Revision read_prefix(const std::string& prefix,
+                       const std::function<void(const EtcdEntry&)>& on_entry);
 
   // Reads linearizably up to `limit` keys from `key` to before `end_key`, or `key` alone if
   // `end_key` is empty. A `revision` of zero means the current one.
@@ -65,8 +77,10 @@ class EtcdClient {
   void cancel_calls();
 
  private:
+  std::uint64_t get_etcd_revision(Revision revision) const;
   std::string send_request(const std::string& path, std::string body, std::size_t attempt_count);
 
+  std::atomic<Revision> base_revision_{};
   control::HttpClient requests_;
   control::HttpClient watches_;  // Separate, so that an idle watch does not cause a failover.
 };

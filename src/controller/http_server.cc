@@ -2,8 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 #include <httplib.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "control/json.h"
@@ -14,6 +14,7 @@
 #include "controller/http_connection.h"
 #include "controller/reloading_file.h"
 #include "keel/status.h"
+#include "logging/log.h"
 
 namespace keel::controller {
 namespace {
@@ -76,7 +77,7 @@ void run_route(const Route& route, const httplib::Request& request, httplib::Res
   } catch (const Error& error) {
     set_error(response, error.get_code(), error.what());
   } catch (const std::exception& error) {
-    spdlog::error("{} failed: {}", route.path, error.what());
+    logging::log_error("a request failed", {{"path", route.path}, {"error", error.what()}});
     set_error(response, StatusCode::kInternal, error.what());
   }
 }

@@ -1,8 +1,9 @@
 #include "controller/leader_loop.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include "keel/status.h"
+#include "logging/log.h"
 
 namespace keel::controller {
 namespace {
@@ -12,18 +13,22 @@ constexpr Duration kStepInterval = 100ms;
 void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
   const VolumeRecord& previous = state.get_volume(volume.name);
   if (volume.lease.epoch != previous.lease.epoch) {
-    spdlog::info("taking lease_epoch={} of volume {:?} for repair; previous holder: {:?}",
-                 to_integer(volume.lease.epoch), volume.name, previous.lease.holder);
+    logging::log_info("taking a lease for repair", {{"volume", volume.name},
+                                                    {"lease_epoch", volume.lease.epoch},
+                                                    {"previous_holder", previous.lease.holder}});
   }
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
     const std::optional<Candidate>& candidate = volume.stripes[index].candidate;
     if (candidate == previous.stripes[index].candidate) continue;
     if (candidate) {
-      spdlog::info("replacing slot {} of stripe {} of volume {:?} on node {:?}",
-                   candidate->replaced_slot, index, volume.name,
-                   state.get_store(candidate->member.store_id).node_name);
+      logging::log_info("replacing a member",
+                        {{"volume", volume.name},
+                         {"stripe_index", index},
+                         {"slot", candidate->replaced_slot},
+                         {"node", state.get_store(candidate->member.store_id).node_name}});
     } else {
-      spdlog::info("cancelling the candidate of stripe {} of volume {:?}", index, volume.name);
+      logging::log_info("cancelling a candidate",
+                        {{"volume", volume.name}, {"stripe_index", index}});
     }
   }
 }
@@ -39,10 +44,11 @@ void repeat_step(const std::stop_token& stop, std::string_view task_name,
     bool has_more_work = false;
     try {
       has_more_work = run_step();
-      if (std::exchange(is_failing, false)) spdlog::info("{} has resumed", task_name);
+      if (std::exchange(is_failing, false))
+        logging::log_info("a task has resumed", {{"task", task_name}});
     } catch (const Error& error) {
       if (!std::exchange(is_failing, true) && !stop.stop_requested())
-        spdlog::warn("{} is suspended: {}", task_name, error.what());
+        logging::log_warning("a task is suspended", {{"task", task_name}, {"error", error.what()}});
     }
     if (!has_more_work) stop_signal.wait_for(lock, stop, kStepInterval, [] { return false; });
   }
@@ -79,10 +85,10 @@ bool LeaderLoop::run_repair_step() {
 Transaction LeaderLoop::plan_repair_step(const Context& context, std::vector<wire::Lease>& leases) {
   const bool is_leader = election_.is_leader(context.state);
   if (is_leader && !planner_) {
-    spdlog::info("controller {:?} is the leader", name_);
+    logging::log_info("this controller is the leader", {{"controller", name_}});
     planner_.emplace(fmt::format("{}#{:016x}", name_, context.generate_random()));
   } else if (!is_leader && planner_) {
-    spdlog::info("controller {:?} is no longer the leader", name_);
+    logging::log_info("this controller is no longer the leader", {{"controller", name_}});
     planner_.reset();
     compaction_revision_.reset();
   }
@@ -105,7 +111,7 @@ void LeaderLoop::compact_if_due(Revision revision) {
     if (previous && *previous < revision) database_.compact_history(*previous);
   } catch (const Error& error) {
     // It also fails if etcd's own compaction, or another cluster's, is further along.
-    spdlog::debug("compaction to revision {} failed: {}", to_integer(*previous), error.what());
+    logging::log_debug("the compaction failed", {{"revision", *previous}, {"error", error.what()}});
   }
 }
 

@@ -8,26 +8,29 @@
 
 namespace keel::control {
 
+KEEL_JSON_ENUMERATORS(controller::Provenance, "verified", "backup", "claim");
 KEEL_JSON_ENUMERATORS(controller::HolderKind, "none", "client", "repair");
 
 KEEL_JSON_FIELDS(security::WrappedKey, cluster_key_id, ciphertext);
 KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
-                 is_clean, is_available);
+                 is_clean, is_available, excluded_slot);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
-                 unconfirmed_update_revision);
+                 unconfirmed_update_revision, epoch_floor);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
-                 lease, stripes);
-KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision);
+                 lease, stripes, provenance);
+KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventoried);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores);
 KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids);
 KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);
 KEEL_JSON_FIELDS(controller::TokenRecord, info, is_revoked);
 KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
+KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase);
+KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
 KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery);
 
@@ -49,8 +52,13 @@ void require(bool condition, std::string_view reason) {
 template <typename T>
 T decode_envelope(const std::string& value) {
   const Json envelope = control::parse_json(value);
-  require(envelope.is_array() && envelope.size() == 2 && envelope[0] == kFormatVersion,
-          "its format_version is unknown; upgrade this controller");
+  require(envelope.is_array() && envelope.size() == 2, "it has no format version");
+  if (envelope[0] != kFormatVersion) {
+    throw Error(StatusCode::kInternal,
+                fmt::format("it has format version {}, but this program supports version {}; run "
+                            "the release of Keel that wrote it",
+                            envelope[0].dump(), kFormatVersion));
+  }
   T record;
   control::read_value<Layout::kPositional>(envelope[1], {}, record);
   return record;
@@ -83,6 +91,8 @@ Record decode_value(std::string_view key, const std::string& value) {
   if (key.starts_with(kTenantKeyPrefix)) return decode_envelope<TenantRecord>(value);
   if (key.starts_with(kTokenKeyPrefix)) return decode_envelope<TokenRecord>(value);
   if (key == kClusterKeyKey) return decode_envelope<ClusterKeyRecord>(value);
+  if (key.starts_with(kOrphanKeyPrefix)) return decode_envelope<OrphanRecord>(value);
+  if (key == kRestoreKey) return decode_envelope<RestoreRecord>(value);
   if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
   if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);
   return std::monostate{};  // A key that this version has no use for.

@@ -1,8 +1,8 @@
 #include "controller/reloading_file.h"
 
 #include <absl/hash/hash.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include "logging/log.h"
 
 namespace keel::controller {
 
@@ -18,8 +18,9 @@ std::size_t compute_file_fingerprint(const std::vector<std::filesystem::path>& p
 }
 
 void log_reload(const std::filesystem::path& path, const Error* error) {
-  if (error == nullptr) return spdlog::info("reloaded {}", path.string());
-  spdlog::warn("the previous contents of {} stay in use: {}", path.string(), error->what());
+  if (error == nullptr) return logging::log_info("reloaded a file", {{"path", path.native()}});
+  logging::log_warning("the previous contents of the file stay in use",
+                       {{"path", path.native()}, {"error", error->what()}});
 }
 
 }  // namespace keel::controller

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "control/protocol_version.h"
 #include "reactor/thread.h"
 
 namespace keel::controller {
@@ -15,8 +16,10 @@ constexpr Duration kDetachTimeout = 1s;
 
 RepairRunner::RepairRunner(control::ControlClientOptions client_options)
     : control_client_(std::move(client_options)),
-      engine_(client::create_engine(reactor_,
-                                    {.random_seed = absl::BitGen{}(), .preallocated_bytes = 0})) {
+      engine_(
+          client::create_engine(reactor_, {.random_seed = absl::BitGen{}(),
+                                           .preallocated_bytes = 0,
+                                           .on_version_mismatch = control::log_version_mismatch})) {
   reactor_.add_poller(*engine_);
   thread_ = reactor::start_thread("keel-repair", std::nullopt, [this] { reactor_.run(); });
 }

@@ -112,6 +112,7 @@ std::vector<ProcessStatus> Cluster::list_processes() const {
                          .cpus = service.cpus,
                          .polling_cpus = service.polling_cpus,
                          .ports = service.ports,
+                         .metrics_port = service.metrics_port,
                          .log_file = service.get_log_file()};
     if (const auto process = Process::find(service.get_pid_file())) {
       status.state = process->is_paused() ? ProcessState::kPaused : ProcessState::kRunning;
@@ -171,7 +172,7 @@ void Cluster::start_process(std::string_view name) const {
 void Cluster::add_node(const std::vector<unsigned>& polling_cpus) const {
   const auto lock = lock_directory(directory_);
   Settings settings = load_layout(directory_).settings;
-  const PortReservation ports{settings.cores_per_node};
+  const PortReservation ports{settings.cores_per_node + 1};  // And one for metrics.
   dev::add_node({ports.get_base_port(), polling_cpus}, settings);
   const Layout layout{directory_, settings};
   const Service node = layout.list_services(Role::kNode).back();

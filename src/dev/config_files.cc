@@ -69,6 +69,7 @@ std::string format_etcd_config(const Layout& layout, const Service& etcd) {
 
 std::string format_controller_config(const Layout& layout, const Service& controller) {
   toml::table table{{"name", controller.name},
+                    {"metrics_listen", format_listen_address(controller.metrics_port.value())},
                     {"listen", format_listen_address(controller.ports[0])},
                     {"etcd_urls", make_array(layout.list_urls(Role::kEtcd))},
                     {"audit_log", "audit.log"},
@@ -96,6 +97,7 @@ std::string format_node_config(const Layout& layout, const Service& node) {
   }
   return format_toml(
       toml::table{{"name", node.name},
+                  {"metrics_listen", format_listen_address(node.metrics_port.value())},
                   {"controllers", make_array(layout.list_urls(Role::kController))},
                   {"ca_file", format_credential_path(setup::kAuthorityFileName)},
                   {"token_file", setup::kNodeTokenFileName},
@@ -110,6 +112,7 @@ std::string format_node_config(const Layout& layout, const Service& node) {
 
 std::string format_agent_config(const Layout& layout, const Service& agent) {
   toml::table table{{"name", agent.name},
+                    {"metrics_listen", format_listen_address(agent.metrics_port.value())},
                     {"controllers", make_array(layout.list_urls(Role::kController))},
                     {"ca_file", format_credential_path(setup::kAuthorityFileName)},
                     {"token_file", setup::kHostTokenFileName},

@@ -15,6 +15,7 @@
 #include "dev/directories.h"
 #include "dev/ports.h"
 #include "dev/process.h"
+#include "logging/progress.h"
 #include "setup/credentials.h"
 
 namespace keel::dev {
@@ -81,7 +82,7 @@ class Launcher {
     for (const auto& [service, process] : spawned_) process.wait_for_exit(kKillTimeout);
   }
 
-  void wait_for_ports(const std::vector<Service>& services) const {
+  void wait_for_ports(const std::vector<Service>& services) {
     for (const Service& service : services) {
       wait_until(service, [&] { return is_port_accepting(service.ports.front()); });
     }
@@ -125,7 +126,7 @@ class Launcher {
     }
   }
 
-  void wait_for_agent() const {
+  void wait_for_agent() {
     const Service& service = layout_.find_service("agent");
     // The agent accepts its own token also while no controller runs.
     const agent::AgentClient client{
@@ -154,7 +155,7 @@ class Launcher {
   }
 
   template <typename Predicate>
-  void wait_until(const Service& awaited, Predicate is_ready) const {
+  void wait_until(const Service& awaited, Predicate is_ready) {
     const TimePoint deadline = BootClock::now() + kStartTimeout;
     while (!is_ready()) {
       for (const auto& [service, process] : spawned_) {
@@ -167,6 +168,8 @@ class Launcher {
                     fmt::format("{} is not ready after {} s; {}", awaited.name, kStartTimeout / 1s,
                                 read_log_tail(awaited)));
       }
+      progress_.show_text(
+          fmt::format("started {} processes; waiting for {}", spawned_.size(), awaited.name));
       std::this_thread::sleep_for(kPollInterval);
     }
   }
@@ -174,6 +177,7 @@ class Launcher {
   const Layout& layout_;
   control::ControlClient control_;
   std::vector<std::pair<Service, Process>> spawned_;
+  logging::ProgressLine progress_;
 };
 
 void signal_services(const std::vector<Service>& services, int signal_number) {

@@ -35,6 +35,7 @@ Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settin
     while (service.ports.size() < port_count) {
       service.ports.push_back(get_reserved_port(base_port, port_index++));
     }
+    if (role != Role::kEtcd) service.metrics_port = get_reserved_port(base_port, port_index++);
     services.push_back(std::move(service));
   };
   for (unsigned index = 0; index < settings.controller_count; ++index) {
@@ -86,7 +87,8 @@ std::vector<std::string> Layout::list_urls(Role role) const {
 
 unsigned Layout::count_ports() const {
   unsigned port_count = 0;
-  for (const Service& service : services) port_count += service.ports.size();
+  for (const Service& service : services)
+    port_count += service.ports.size() + service.metrics_port.has_value();
   return port_count;
 }
 

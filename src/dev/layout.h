@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include <optional>
 #include "dev/settings.h"
 
 namespace keel::dev {
@@ -25,6 +26,7 @@ struct Service {
   // etcd has a client port and a peer port, a controller or the agent has one, and a node has one
   // per shard.
   std::vector<std::uint16_t> ports;
+  std::optional<std::uint16_t> metrics_port;  // etcd has its metrics at its client port.
   std::vector<unsigned> cpus;
   std::vector<unsigned> polling_cpus;  // A subset of `cpus`. Empty if it blocks when idle.
 

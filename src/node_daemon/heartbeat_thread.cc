@@ -61,6 +61,7 @@ bool HeartbeatThread::collect_reports() {
   bool is_serving = true;
   heartbeat_.stores.clear();
   heartbeat_.quarantined_endpoints.clear();
+  heartbeat_.inventories.clear();
   std::vector<ShardReport> reports;
   for (ShardThread& shard : shards_) {
     const ShardReport& report = reports.emplace_back(shard.wait_for_report(deadline));
@@ -68,6 +69,7 @@ bool HeartbeatThread::collect_reports() {
       heartbeat_.quarantined_endpoints.push_back(report.heartbeat.endpoint);
     } else {
       heartbeat_.stores.push_back(report.heartbeat);
+      if (report.inventory) heartbeat_.inventories.push_back(*report.inventory);
     }
     is_serving &= report.is_serving;
   }

@@ -47,6 +47,7 @@ void ShardRunner::apply_directive(const control::StoreDirective& directive,
     quarantine_store("the controller refused it: " + directive.refusal_reason);
     return;
   }
+  needs_inventory_ = directive.needs_inventory;
   if (!first_accepted_generation_) first_accepted_generation_ = reported_generation;
   if (reported_generation == *first_accepted_generation_) return;
 
@@ -157,6 +158,8 @@ bool ShardRunner::advance_report() {
 void ShardRunner::send_report() {
   ShardReport report = build_report();
   if (shard_ != nullptr) report.heartbeat.demand = shard_->measure_demand();
+  if (store_ != nullptr && needs_inventory_)
+    report.inventory = {store_->get_store_id(), node::list_inventory(*store_)};
   report_promise_->set_value(std::move(report));
   report_promise_.reset();
   report_commit_index_.reset();

@@ -19,6 +19,7 @@ struct ShardReport {
   bool is_quarantined = false;  // Then only the endpoint of `heartbeat` is meaningful.
   node::RecoveryBudget recovery_budget;
   TimePoint time = BootClock::now();
+  std::optional<control::StoreInventory> inventory;
 };
 
 // The life cycle of one shard, on the thread of its reactor: it opens the store, serves once the
@@ -71,6 +72,7 @@ class ShardRunner final : public io::Poller {
   std::unique_ptr<store::Store> store_;  // Null in quarantine.
   std::unique_ptr<node::Shard> shard_;   // Null until the store is accepted.
   bool is_formatting_ = false;
+  bool needs_inventory_ = false;
   node::RecoveryBudget recovery_budget_;
   std::optional<std::uint64_t> first_accepted_generation_;
 

@@ -13,9 +13,10 @@
 #include "base/assert.h"
 #include "config/client_config.h"
 #include "control/control_client.h"
+#include "control/protocol_version.h"
+#include "logging/log.h"
 #include "reactor/reactor.h"
 #include "runtime/lease_manager.h"
-#include "runtime/logger.h"
 
 namespace keel {
 namespace {
@@ -102,8 +103,10 @@ struct IoContext::State {
   State(Client::State& client, const IoContextOptions& options)
       : client(client),
         reactor({.is_spinning = options.is_spinning}),
-        engine(client::create_engine(reactor, {.random_seed = std::random_device{}(),
-                                               .ping_timeout = client.ping_timeout})) {
+        engine(client::create_engine(reactor,
+                                     {.random_seed = std::random_device{}(),
+                                      .ping_timeout = client.ping_timeout,
+                                      .on_version_mismatch = control::log_version_mismatch})) {
     reactor.add_poller(*engine);
   }
 
@@ -144,7 +147,7 @@ struct Volume::State {
     KEEL_ASSERT(!context.is_polling);
     start_detach(kDetachTimeout);
     if (const std::optional<Error> error = finish_detach()) {
-      runtime::get_logger().warn("{}", error->what());
+      logging::log_warning("the detach failed", {{"error", error->what()}});
     }
   }
 

@@ -60,7 +60,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
                                  public std::enable_shared_from_this<Holder> {
  public:
   Holder(LeaseManager& manager, const wire::Lease& lease, std::function<void()> on_change)
-      : manager_(manager), on_change_(std::move(on_change)) {
+      : manager_(manager), lease_(lease), on_change_(std::move(on_change)) {
     record_grants(lease.stripes);
   }
 
@@ -95,6 +95,8 @@ class HeldVolume::Holder final : public client::VolumeObserver,
       volume_->fence();
     } else {
       record_grants(update.grants);
+      control::merge_grants(lease_, update.grants);
+      needs_claim_ = update.needs_claim;
       volume_->update_grants(update.grants);
       on_volume_change();  // The next report confirms the grants.
     }
@@ -131,7 +133,9 @@ class HeldVolume::Holder final : public client::VolumeObserver,
       manager_.reporter_->remove_report(mailbox_);
       if (is_detach_requested_ && !std::exchange(is_release_started_, true)) start_release();
     } else {
-      manager_.reporter_->set_report(mailbox_, {volume_->get_report(), grants_revision_});
+      control::HolderReport report{volume_->get_report(), grants_revision_};
+      if (std::exchange(needs_claim_, false)) report.claim = lease_;
+      manager_.reporter_->set_report(mailbox_, std::move(report));
     }
     if (on_change_) on_change_();
   }
@@ -149,6 +153,8 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   }
 
   LeaseManager& manager_;
+  wire::Lease lease_;
+  bool needs_claim_ = false;
   qos::Settings qos_;
   ActivityHistory activity_history_;
   Revision grants_revision_{};

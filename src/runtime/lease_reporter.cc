@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/logger.h"
+#include "logging/log.h"
 
 namespace keel::runtime {
 namespace {
@@ -19,9 +19,7 @@ bool requests_swap(const wire::LeaseReport& report) {
 }  // namespace
 
 LeaseReporter::LeaseReporter(control::ControlClient& control_client)
-    : control_client_(control_client), thread_([this] { run_loop(); }) {
-  get_logger();  // Constructed now, it outlives a Client with static storage duration.
-}
+    : control_client_(control_client), thread_([this] { run_loop(); }) {}
 
 LeaseReporter::~LeaseReporter() {
   {
@@ -73,13 +71,13 @@ void LeaseReporter::run_loop() {
 bool LeaseReporter::try_send_reports(bool is_periodic) {
   try {
     send_reports(is_periodic);
-    if (std::exchange(failure_count_, 0) > 1) get_logger().info("lease reports have resumed");
+    if (std::exchange(failure_count_, 0) > 1) logging::log_info("lease reports have resumed");
     return true;
   } catch (const Error& error) {
     // Logs the second failure, because a shutdown that cancels the call causes one.
     if (++failure_count_ == 2) {
-      get_logger().warn("cannot report {} leases; I/O continues, and the report is retried: {}",
-                        entries_.size(), error.what());
+      logging::log_warning("cannot report the leases; I/O continues, and the report is retried",
+                           {{"lease_count", entries_.size()}, {"error", error.what()}});
     }
     return false;
   }
@@ -96,6 +94,7 @@ void LeaseReporter::apply_changes(std::vector<Change> changes) {
       reported_digests_.erase(change.listener->get_holder_name());
     Entry& entry = entries_[change.listener];
     entry.report.report = std::move(change.report->report);
+    if (change.report->claim) entry.report.claim = std::move(change.report->claim);
     entry.report.grants_revision =
         std::max(entry.report.grants_revision, change.report->grants_revision);
     entry.is_due = true;
@@ -154,10 +153,11 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
     Entry& entry = entries_.at(listeners[index]);
     entry.is_due = false;
     entry.report.activity.reset();
+    entry.report.claim.reset();
     entry.report.report.stripes.clear();  // They are recorded, so repetitions omit them.
     entry.report.grants_revision =
         control::get_grants_revision(update.grants, entry.report.grants_revision);
-    if (update.is_fenced || !update.grants.empty()) {
+    if (update.is_fenced || update.needs_claim || !update.grants.empty()) {
       listeners[index]->on_lease_update(std::move(update));
     }
   }

@@ -22,7 +22,7 @@ class LeaseListener {
   virtual ~LeaseListener() = default;
 
   virtual const std::string& get_holder_name() const = 0;
-  // Called only if `update` fences the lease or has grants.
+  // Called only if `update` fences the lease, needs a claim or has grants.
   virtual void on_lease_update(control::LeaseUpdate update) = 0;
   // Returns what the volume has done since the previous call, if anything.
   virtual std::optional<client::VolumeActivity> take_activity() = 0;

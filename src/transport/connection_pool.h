@@ -13,7 +13,9 @@ class ConnectionPool {
   struct Options {
     std::uint64_t random_seed = 0;
     Duration ping_timeout{};
-    bool skips_backoff = false;  // See client::EngineOptions.
+    // See client::EngineOptions for these two.
+    bool skips_backoff = false;
+    void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
   };
 
   ConnectionPool(io::Network& network, ConnectionSet& connection_set, TimerQueue& timers,
@@ -32,6 +34,11 @@ class ConnectionPool {
   void schedule_retry(Timer& timer, Backoff& backoff) {
     const Duration delay = options_.skips_backoff ? 0ns : backoff.draw_delay(random_);
     timers_.schedule(timer, timers_.get_time() + delay);
+  }
+
+  void report_version_mismatch(const Endpoint& shard, std::uint64_t protocol_version) const {
+    if (options_.on_version_mismatch != nullptr)
+      options_.on_version_mismatch(shard, protocol_version);
   }
 
   io::Network& get_network() { return network_; }

@@ -72,6 +72,7 @@ class ShardConnection final : public Connection {
   TimePoint protection_end_;
 
   bool is_established_ = false;
+  bool has_reported_version_ = false;
   wire::Challenge challenge_{};
   Health health_ = Health::kGood;
   std::uint32_t backlog_block_count_ = 0;

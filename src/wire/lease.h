@@ -55,6 +55,8 @@ struct Lease {
   bool is_takeover = false;
   std::vector<StripeGrant> stripes;
   std::string holder;
+  std::string volume_name;
+  std::string tenant;
   std::vector<BaseSnapshot> base_snapshots{};  // For Request::base_snapshot_id.
 };
 

@@ -49,6 +49,12 @@ def wait_until(get_value, description):
     return value
 
 
+def start_load(start_process, uri):
+    return start_process("fio", "--name=load", "--thread", "--ioengine=nbd", f"--uri={uri}",
+                         "--rw=randrw", "--iodepth=16", "--time_based", "--runtime=1h",
+                         "--output=/dev/null")
+
+
 def format_flags(options):
     """Turns {"limit_iops": 5} into ["--limit-iops=5"], and omits options that are None."""
     return [f"--{name.replace('_', '-')}={value}"
@@ -129,6 +135,17 @@ class DevCluster:
         path = self.get_config_path(process_name)
         path.write_text(f"{first_lines}\n{path.read_text()}\n{last_lines}\n")
         self.run_dev("start", process_name)
+
+    def run_etcdctl(self, *arguments):
+        """Returns the output of etcdctl, which gets the first controller's access."""
+        config_path = self.get_config_path("controller-0")
+        config = tomllib.loads(config_path.read_text())
+        flags = {"endpoints": config["etcd_urls"][0], "command_timeout": "1m", "dial_timeout": "1m"}
+        if flags["endpoints"].startswith("https"):
+            flags |= {"cacert": config["ca_file"], "cert": config["certificate_file"],
+                      "key": config["key_file"]}
+        return run_command(
+            "etcdctl", *format_flags(flags), *arguments, cwd=config_path.parent).stdout
 
     def get_store_path(self, node_name):
         """Returns the file of the node's first shard."""

@@ -2,13 +2,7 @@
 
 import json
 
-from harness import wait_until
-
-
-def start_load(start_process, uri):
-    return start_process("fio", "--name=load", "--thread", "--ioengine=nbd", f"--uri={uri}",
-                         "--rw=randrw", "--iodepth=16", "--time_based", "--runtime=1h",
-                         "--output=/dev/null")
+from harness import start_load, wait_until
 
 
 def wait_for_bottleneck(cluster, volume_name, bottleneck):

@@ -102,7 +102,7 @@ def call_lease_operations(call):
     report = {
         "volume_id": lease["volume_id"], "lease_epoch": lease["lease_epoch"], "report_number": 1,
         "is_releasable": False,
-        "stripes": [{"is_clean": True, "is_available": True, "lost_member_ids": []}]}
+        "stripes": [{"is_clean": True, "is_available": True, "lost_member_ids": [], "excluded_slot": 2}]}
     update, = call("report_leases", [{"report": report, "grants_revision": 0}])
     assert update["grants"]
     call("get_lease_digest", holder="test")
@@ -111,14 +111,17 @@ def call_lease_operations(call):
 
 def call_node_operations(call):
     call("send_heartbeat", {"node_name": "empty", "failure_domain": "", "instance_id": 1,
-                            "heartbeat_number": 1, "stores": [], "quarantined_endpoints": []})
+                            "heartbeat_number": 1, "stores": [], "quarantined_endpoints": [],
+                            "inventories": []})
     call("report_usage", {"start_time_us": 0, "leases": []})
-    for operation_id in "drain_node", "activate_node", "remove_node":
+    for operation_id in "maintain_node", "drain_node", "activate_node", "remove_node":
         call(operation_id, {"name": "empty"})
 
 
 def call_cluster_operations(call):
     call("update_recovery_settings", {"limit_percent": 30})
+    call("finish_restore")
+    call("discard_orphans")
 
 
 def call_access_operations(call):

@@ -44,7 +44,7 @@ class Nemesis:
             self.kill_agent: 3, self.pause_agent: 2, self.kill_control_process: 3,
             self.pause_control_process: 2, self.kill_group: 2, self.pause_group: 1,
             self.force_takeover: 5, self.move_volume: 2, self.drain_node: 2,
-            self.change_rates: 2, self.grow_volume: 2}
+            self.maintain_node: 3, self.change_rates: 2, self.grow_volume: 2}
         if cluster.network:
             self.node_faults[self.isolate_node] = 4
             self.other_faults |= {self.isolate_process: 3, self.cut_links: 4, self.split_cluster: 2}
@@ -317,6 +317,21 @@ class Nemesis:
             is_complete = self.generator.random() < 0.5
             self.commands.append(self.executor.submit(
                 drain_and_activate, node, ["--wait=30"] * is_complete))
+
+    def maintain_node(self):
+        """Other faults may delay the maintenance, or hit the two members that it relies on."""
+        nodes = self.choose_targets(["drain"]) and self.choose_targets(self.cluster.nodes)
+        if not nodes:
+            return None
+        self.count_fault("maintain_node", *nodes)
+        is_unused = self.cluster.try_keel("node", "maintain", *nodes, "--wait=3").returncode == 0
+        restart_node = self.kill_processes("stop_maintained_node", nodes * is_unused)
+
+        def end_maintenance():
+            if restart_node:
+                restart_node()
+            self.commands.append(self.executor.submit(self.repeat_keel, "node", "activate", *nodes))
+        return end_maintenance
 
 
 def apply_to_processes(method_name, processes):

@@ -14,6 +14,8 @@ void ActivityTable::record_reports(const Context& context,
                             control::summarize_interval(*report.activity, volume->qos)};
     Entry& entry = entries_.try_emplace(volume->volume_id, Entry{interval, interval}).first->second;
     entry.latest = interval;
+    entry.promises.record_interval(*report.activity, volume->get_granted_qos(),
+                                   volume->tier.p99_budget_us, context.now);
     if (entry.worst.report_time < oldest_time ||
         interval.summary.get_p99_us() >= entry.worst.summary.get_p99_us()) {
       entry.worst = interval;
@@ -32,19 +34,38 @@ control::ActivityInfo ActivityTable::describe_volume(const Context& context,
   return describe_entry(item == entries_.end() ? nullptr : &item->second, volume, context.now);
 }
 
-control::ClusterActivity ActivityTable::describe_cluster(const Context& context) const {
+void ActivityTable::visit_active_volumes(const Context& context, auto&& visitor) const {
   const std::scoped_lock lock(mutex_);
-  control::ClusterActivity cluster;
   for (const auto& [volume_id, entry] : entries_) {
     if (context.now - entry.latest.report_time > kIdleTimeout) continue;
-    const VolumeRecord* volume = context.state.find_volume(volume_id);
-    if (volume == nullptr) continue;
+    if (const VolumeRecord* volume = context.state.find_volume(volume_id)) visitor(entry, *volume);
+  }
+}
+
+control::ClusterActivity ActivityTable::describe_cluster(const Context& context) const {
+  control::ClusterActivity cluster;
+  visit_active_volumes(context, [&](const Entry& entry, const VolumeRecord& volume) {
     cluster.iops += entry.latest.summary.iops;
     cluster.bytes_per_second += entry.latest.summary.bytes_per_second;
-    cluster.volumes.push_back(describe_entry(&entry, *volume, context.now));
-  }
+    cluster.volumes.push_back(describe_entry(&entry, volume, context.now));
+  });
   cluster.active_volume_count = cluster.volumes.size();
   return cluster;
+}
+
+std::map<std::string, TierActivity> ActivityTable::describe_tiers(const Context& context) const {
+  std::map<std::string, TierActivity> tiers;
+  for (const control::Tier& tier : context.policy.tiers) tiers.try_emplace(tier.name);
+  visit_active_volumes(context, [&](const Entry& entry, const VolumeRecord& volume) {
+    TierActivity& tier = tiers[volume.tier.name];
+    ++tier.volume_count;
+    tier.iops += entry.latest.summary.iops;
+    tier.bytes_per_second += entry.latest.summary.bytes_per_second;
+    tier.busy_per_second += entry.latest.summary.busy_per_second;
+    for (const control::Promise promise : entry.promises.list_missed_promises())
+      ++tier.missing_volume_counts.at(to_integer(promise));
+  });
+  return tiers;
 }
 
 control::ActivityInfo ActivityTable::describe_entry(const Entry* entry, const VolumeRecord& volume,
@@ -55,6 +76,7 @@ control::ActivityInfo ActivityTable::describe_entry(const Entry* entry, const Vo
   if (entry != nullptr) {
     info.current = entry->latest.get_summary(now, kIdleTimeout);
     info.worst = entry->worst.get_summary(now, kRetention);
+    if (info.current) info.missed_promises = entry->promises.list_missed_promises();
   }
   return info;
 }

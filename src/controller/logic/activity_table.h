@@ -8,8 +8,18 @@
 #include "control/activity.h"
 #include "control/lease.h"
 #include "controller/logic/context.h"
+#include "controller/logic/promise_monitor.h"
 
 namespace keel::controller {
+
+// Sums over the active volumes of one tier.
+struct TierActivity {
+  std::uint64_t volume_count = 0;
+  std::uint64_t iops = 0;
+  std::uint64_t bytes_per_second = 0;
+  std::uint64_t busy_per_second = 0;
+  std::array<std::uint64_t, control::kPromises.size()> missing_volume_counts{};  // By promise.
+};
 
 // The activity that lease holders have reported to this controller. It is only in memory, and has
 // no entry for a volume that has been idle for long. Thread-safe.
@@ -24,6 +34,7 @@ class ActivityTable {
 
   control::ActivityInfo describe_volume(const Context& context, const VolumeRecord& volume) const;
   control::ClusterActivity describe_cluster(const Context& context) const;
+  std::map<std::string, TierActivity> describe_tiers(const Context& context) const;
 
  private:
   struct Interval {
@@ -36,8 +47,11 @@ class ActivityTable {
   struct Entry {
     Interval latest;
     Interval worst;
+    PromiseMonitor promises;
   };
 
+  // Calls visitor(entry, volume) for each volume that is not idle.
+  void visit_active_volumes(const Context& context, auto&& visitor) const;
   static control::ActivityInfo describe_entry(const Entry* entry, const VolumeRecord& volume,
                                               TimePoint now);
 

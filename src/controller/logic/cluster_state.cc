@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include <numeric>
 #include "base/assert.h"
 #include "base/checksum.h"
 #include "keel/status.h"
@@ -45,6 +46,15 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
   return first->get_booked_allocation() == second->get_booked_allocation() &&
          first->stripes[stripe_index].members == second->stripes[stripe_index].members &&
          first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
+}
+
+void update_sync_rate(StoreEntry& store, const node::ShardStatistics& next) {
+  const node::ShardStatistics& previous = store.record.heartbeat.statistics;
+  if (next.time_us <= previous.time_us || next.synced_bytes < previous.synced_bytes) return;
+  const std::uint64_t rate =
+      1e6 * (next.synced_bytes - previous.synced_bytes) / (next.time_us - previous.time_us);
+  std::uint64_t& average = store.sync_bytes_per_second;
+  average = average == 0 || rate == 0 ? rate : std::midpoint(average, rate);
 }
 
 template <typename Counter>
@@ -205,6 +215,14 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     tokens_[token->info.sha256] = *token;
   } else if (const auto* cluster_key = std::get_if<ClusterKeyRecord>(&record)) {
     cluster_key_ = *cluster_key;
+  } else if (const auto* restore = std::get_if<RestoreRecord>(&record)) {
+    restore_ = *restore;
+  } else if (const auto* orphan = std::get_if<OrphanRecord>(&record)) {
+    orphans_.insert_record(key, *orphan);
+  } else if (key.starts_with(kOrphanKeyPrefix)) {
+    const OrphanRecord erased = orphans_.erase_record(key);
+    get_or_create_store(erased.store_id)
+        .member_log.record_change(revision, erased.entry.record.member_id);
   } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
     leader_ = *leader;
   } else if (const auto* admission = std::get_if<AdmissionRecord>(&record)) {
@@ -216,6 +234,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
   NodeEntry& node = nodes_[record.name];
   resolve_revision(record.start_revision, revision);
   if (now && record.instance_id != node.record.instance_id) node.start_time = *now;
+  if (record.state != node.record.state) node.state_time = now;
   if (record.instance_id != node.record.instance_id ||
       record.heartbeat_number != node.record.heartbeat_number) {
     node.heartbeat_time = now;
@@ -225,6 +244,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       StoreRecord& store_record = (*stores)[index];
       resolve_revision(store_record.grant_revision, revision);
       StoreEntry& store = get_or_create_store(store_record.heartbeat.store_id);
+      update_sync_rate(store, store_record.heartbeat.statistics);
       store.record = store_record;
       store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
       store.node_name = record.name;
@@ -283,6 +303,7 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
     unsettled_volume_ids_.erase(volume.volume_id);
     repair_volume_ids_.erase(volume.volume_id);
     unconfirmed_volume_ids_.erase(volume.volume_id);
+    unverified_volume_ids_.erase(volume.volume_id);
     std::set<VolumeId>& held_ids = held_volume_ids_[volume.lease.holder];
     held_ids.erase(volume.volume_id);
     if (held_ids.empty()) held_volume_ids_.erase(volume.lease.holder);
@@ -291,6 +312,7 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   if (volume.lease.holder_kind != HolderKind::kNone)
     held_volume_ids_[volume.lease.holder].insert(volume.volume_id);
   if (volume.lease.holder_kind == HolderKind::kRepair) repair_volume_ids_.insert(volume.volume_id);
+  if (volume.provenance != Provenance::kVerified) unverified_volume_ids_.insert(volume.volume_id);
   if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
   for (const StripeRecord& stripe : volume.stripes)
     for (const Member& member : stripe.members)

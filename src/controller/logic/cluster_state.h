@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "controller/logic/booking.h"
 #include "controller/logic/member_log.h"
+#include "controller/logic/orphan_table.h"
 #include "controller/logic/records.h"
 
 namespace keel::controller {
@@ -37,6 +38,7 @@ struct StoreEntry {
   // Replicas that are being copied to and from the store.
   std::uint32_t incoming_rebuild_count = 0;
   std::uint32_t outgoing_rebuild_count = 0;
+  std::uint64_t sync_bytes_per_second = 0;  // What it has pulled over its last few heartbeats.
 
   StoreId get_id() const { return record.heartbeat.store_id; }
 };
@@ -59,6 +61,7 @@ struct NodeEntry {
   NodeRecord record;
   TimePoint start_time;
   std::optional<TimePoint> heartbeat_time;  // Absent if none was applied since the snapshot.
+  std::optional<TimePoint> state_time;      // Of the last change of record.state, likewise.
 };
 
 struct VolumeTotals {
@@ -143,6 +146,12 @@ class ClusterState {
     });
   }
 
+  const RestoreRecord& get_restore() const { return restore_; }
+  bool is_restoring() const { return restore_.phase != control::RestorePhase::kFinished; }
+  bool precedes_restore(Revision revision) const { return revision < restore_.base_revision; }
+  const std::set<VolumeId>& get_unverified_volume_ids() const { return unverified_volume_ids_; }
+  const OrphanTable& get_orphans() const { return orphans_; }
+
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
   const AdmissionRecord& get_admission() const { return admission_; }
 
@@ -174,6 +183,9 @@ class ClusterState {
   absl::node_hash_map<StoreId, StoreEntry> stores_;
   std::vector<StoreId> store_ids_;
   absl::flat_hash_map<std::string, DeletionsRecord> deletions_;  // By key.
+  RestoreRecord restore_;
+  std::set<VolumeId> unverified_volume_ids_;
+  OrphanTable orphans_;
   std::optional<LeaderRecord> leader_;
   AdmissionRecord admission_;
 };

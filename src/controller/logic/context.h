@@ -64,6 +64,14 @@ struct Context {
     return store.is_current && is_recent(store.heartbeat_time);
   }
   bool is_reachable(const Member& member) const { return is_up(state.get_store(member.store_id)); }
+  bool is_live(const Member& member) const { return is_reachable(member) && !member.is_lost; }
+
+  // After holder_timeout, a holder that has not confirmed is taken to be gone. Its last report is
+  // then the best information there is.
+  bool awaits_confirmation(const VolumeRecord& volume, const StoreEntry& store) const {
+    return is_unconfirmed(volume, store) &&
+           get_observed_time(store.start_time) < policy.holder_timeout;
+  }
 
  private:
   bool is_recent(std::optional<TimePoint> heartbeat_time) const {

@@ -5,6 +5,9 @@
 #include <fmt/format.h>
 
 #include "base/geometry.h"
+#include "control/protocol_version.h"
+#include "controller/logic/lease_claims.h"
+#include "controller/logic/maintenance.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -41,6 +44,8 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.signature = wire::sign_capability(context.cluster_secret, grant.capability);
   grant.membership_version = stripe.membership_version;
   grant.needs_inspection = needs_inspection(context.state, stripe);
+  grant.avoided_slot = find_avoided_slot(context.state, stripe);
+  grant.p99_budget_us = volume.tier.p99_budget_us;
   return grant;
 }
 
@@ -101,6 +106,7 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
   stripe.is_clean = report.is_clean && !report.swap_membership_version &&
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
   stripe.is_available = report.is_available;
+  stripe.excluded_slot = report.excluded_slot;
 }
 
 void apply_report(const ClusterState& state, const wire::LeaseReport& report,
@@ -123,6 +129,7 @@ bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
 
 Transaction plan_attach(const Context& context, const control::AttachRequest& request) {
   control::validate_name("holder", request.holder);
+  control::check_protocol_version(request.holder, request.protocol_version.value());
   control::validate_name("request_id", request.request_id.value_or(""));
   VolumeRecord volume = context.get_volume(request.volume_name);
   LeaseRecord& lease = volume.lease;
@@ -151,7 +158,9 @@ wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
                     .size_bytes = volume.get_granted_allocation().size_bytes,
                     .volume_key = context.cluster_keys->unwrap_key(volume.volume_key),
                     .is_takeover = volume.lease.is_takeover,
-                    .holder = volume.lease.holder};
+                    .holder = volume.lease.holder,
+                    .volume_name = volume.name,
+                    .tenant = volume.tenant};
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
     lease.stripes.push_back(build_grant(context, volume, index));
   return lease;
@@ -164,9 +173,12 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
                 fmt::format("the batch has {} reports; expected at most {}", reports.size(),
                             control::kBatchReportCountMax));
   }
-  Transaction transaction;
+  Transaction transaction = plan_claims(context, reports);
+  if (!transaction.empty()) return transaction;
   std::set<VolumeId> written_volume_ids;
-  for (const auto& [report, grants_revision, activity] : reports) {
+  for (const auto& [report, grants_revision, activity, claim] : reports) {
+    // The holder repeats its whole report once it has the grants of the verified volume.
+    if (state.precedes_restore(grants_revision)) continue;
     const VolumeRecord* current = find_held_volume(state, report);
     if (current == nullptr || report.report_number < current->lease.report_number) continue;
     const bool is_new = report.report_number != current->lease.report_number;
@@ -191,12 +203,17 @@ control::LeaseUpdate build_lease_update(const Context& context,
   const ClusterState& state = context.state;
   control::LeaseUpdate update{report.report.volume_id, report.report.lease_epoch};
   // The holder knows a later revision than this state, which therefore proves nothing.
-  if (report.grants_revision > state.get_revision()) return update;
+  // Neither does an empty database, which has replaced a lost one.
+  if (report.grants_revision > state.get_revision() || state.get_nodes().empty()) return update;
+  if (state.is_restoring()) {
+    update.needs_claim = !report.claim && needs_claim(state, update.volume_id, update.lease_epoch);
+    return update;
+  }
 
   const VolumeRecord* volume = find_held_volume(state, report.report);
   if (volume == nullptr) {
     volume = state.find_volume(update.volume_id);
-    update.is_fenced = volume == nullptr || volume->lease.epoch >= update.lease_epoch;
+    update.is_fenced = volume == nullptr || volume->lease.get_last_epoch() >= update.lease_epoch;
     return update;
   }
   for (std::uint32_t index = 0; index < volume->stripes.size(); ++index)
@@ -207,7 +224,7 @@ control::LeaseUpdate build_lease_update(const Context& context,
 
 // A confirmation raises confirmed_revision, so the inputs never return to earlier values.
 control::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder) {
-  std::size_t digest = 0;
+  std::size_t digest = state.is_restoring() ? 1 : 0;
   for (const VolumeId volume_id : state.get_held_volume_ids(holder)) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     Revision grants_revision{};
@@ -230,13 +247,13 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
 
 void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder) {
   LeaseRecord& lease = volume.lease;
-  if (lease.epoch == kLeaseEpochMax) {
+  if (lease.get_last_epoch() == kLeaseEpochMax) {
     throw Error(StatusCode::kConflict,
                 fmt::format("volume \"{}\" has reached the limit of {} attaches", volume.name,
                             to_integer(kLeaseEpochMax)));
   }
   lease.is_takeover |= lease.holder_kind != HolderKind::kNone;
-  lease.epoch = get_successor(lease.epoch);
+  lease.epoch = get_successor(lease.get_last_epoch());
   lease.holder_kind = holder_kind;
   lease.holder = holder;
   lease.report_number.reset();

@@ -3,8 +3,12 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "control/protocol_version.h"
 #include "controller/logic/capacity.h"
+#include "controller/logic/maintenance.h"
 #include "controller/logic/recovery.h"
+#include "controller/logic/restore.h"
+#include "controller/logic/volume_verification.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -34,6 +38,7 @@ bool lists_store(const Heartbeat& heartbeat, const StoreRecord& record) {
 
 void validate_heartbeat(const Heartbeat& heartbeat) {
   control::validate_name("node_name", heartbeat.node_name);
+  control::check_protocol_version(heartbeat.node_name, heartbeat.protocol_version.value());
   control::validate_name("failure_domain", get_failure_domain(heartbeat));
   std::set<StoreId> store_ids;
   for (const StoreHeartbeat& store : heartbeat.stores) {
@@ -66,22 +71,30 @@ bool is_rolled_back(const ClusterState& state, const StoreHeartbeat& store) {
   return entry != nullptr && store.generation < entry->record.heartbeat.generation;
 }
 
+// After a restore, a holder's claim can name a store before its node has.
+const StoreEntry* find_reported_store(const ClusterState& state, StoreId store_id) {
+  const StoreEntry* entry = state.find_store(store_id);
+  return entry == nullptr || entry->node_name.empty() ? nullptr : entry;
+}
+
 Revision get_node_revision(const ClusterState& state, const std::string& node_name) {
   return state.get_key_revision(std::string{kNodeKeyPrefix} + node_name);
 }
 
 // Accepting a foreign store would send it a list without its members, and so delete its data. The
 // bound is the revision of the node's record, which a refused node does not raise. The revision of
-// a database that was restored from a backup would catch up by itself.
+// a database that was rolled back would catch up by itself.
 void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat) {
   for (const StoreHeartbeat& store : heartbeat.stores) {
-    const StoreEntry* entry = state.find_store(store.store_id);
+    const StoreEntry* entry = find_reported_store(state, store.store_id);
     const std::string subject = fmt::format("has store {:016x}", to_integer(store.store_id));
     if (entry != nullptr && entry->node_name != heartbeat.node_name) {
       refuse_node(heartbeat.node_name,
                   fmt::format("{}, which belongs to node \"{}\"; use that name or empty the device",
                               subject, entry->node_name));
     }
+    // A store that is newer than the backup is accepted, because all its members are kept.
+    if (state.is_restoring() && state.precedes_restore(store.reconciled_revision)) continue;
     if (store.reconciled_revision >
         (entry == nullptr ? Revision{} : get_node_revision(state, entry->node_name))) {
       refuse_node(heartbeat.node_name,
@@ -118,14 +131,15 @@ NodeState check_known_node(const Context& context, const NodeEntry& node,
   const NodeRecord& record = node.record;
   const std::uint64_t member_count = context.state.count_members(record);
   check_duplicate_name(context, node, heartbeat);
-  if (record.failure_domain != get_failure_domain(heartbeat) && member_count > 0) {
+  if (record.failure_domain != get_failure_domain(heartbeat) && member_count > 0 &&
+      !context.state.is_restoring()) {
     refuse_node(record.name, fmt::format("has {} members in failure domain \"{}\"; drain it before "
                                          "changing its failure domain",
                                          member_count, record.failure_domain));
   }
   if (record.state != NodeState::kRemoved) return record.state;
   const bool is_emptied = absl::c_none_of(heartbeat.stores, [&](const StoreHeartbeat& store) {
-    return context.state.find_store(store.store_id) != nullptr;
+    return find_reported_store(context.state, store.store_id) != nullptr;
   });
   if (is_emptied) return NodeState::kActive;
   // While it has members, it may hold the last copy of something.
@@ -133,13 +147,18 @@ NodeState check_known_node(const Context& context, const NodeEntry& node,
   return NodeState::kRemoved;
 }
 
-StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& heartbeat) {
+StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& heartbeat,
+                               std::span<const control::StoreInventory> inventories) {
   StoreRecord record{heartbeat};
   std::vector<MemberId>& corrupt_ids = record.heartbeat.statistics.corrupt_member_ids;
   absl::c_sort(corrupt_ids);
   corrupt_ids.resize(std::min(corrupt_ids.size(), control::kCorruptMemberCountMax));
   const StoreEntry* entry = state.find_store(heartbeat.store_id);
-  if (entry != nullptr && entry->record.heartbeat.endpoint == heartbeat.endpoint &&
+  if (entry == nullptr) return record;
+  record.is_inventoried =
+      entry->record.is_inventoried ||
+      std::ranges::count(inventories, heartbeat.store_id, &control::StoreInventory::store_id) > 0;
+  if (entry->record.heartbeat.endpoint == heartbeat.endpoint &&
       entry->record.heartbeat.statistics.corrupt_member_ids == corrupt_ids) {
     record.grant_revision = entry->record.grant_revision;
   }
@@ -163,8 +182,8 @@ std::vector<StoreRecord> get_former_stores(const ClusterState& state, const Node
   return stores;
 }
 
-node::MemberList build_member_list(const StoreEntry& store, Revision reconciled_revision,
-                                   Revision revision) {
+node::MemberList build_member_list(const ClusterState& state, const StoreEntry& store,
+                                   Revision reconciled_revision, Revision revision) {
   node::MemberList list{.revision = revision};
   const auto add_record = [&](const store::MemberRecord& record) {
     list.records.emplace_back(record).known_revision = revision;
@@ -173,6 +192,8 @@ node::MemberList build_member_list(const StoreEntry& store, Revision reconciled_
   // A crash may have lost the deletions of the last list, but not its revision.
   if (!changed_ids || reconciled_revision < store.start_revision) {
     for (const auto& [member_id, record] : store.members) add_record(record);
+    state.get_orphans().visit_store_members(
+        store.get_id(), [&](const store::MemberRecord& record) { list.records.push_back(record); });
     return list;
   }
   list.deleted_member_ids.emplace();
@@ -200,9 +221,11 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
     directive.refusal_reason =
         fmt::format("its generation={} is below the recorded generation={}, so it was rolled back",
                     store.generation, entry->record.heartbeat.generation);
+  } else if (state.is_restoring() || needs_inventory(state, *entry)) {
+    directive.needs_inventory = needs_inventory(state, *entry);
   } else if (const Revision change_revision = entry->member_log.get_last_revision();
              store.reconciled_revision < change_revision && change_revision <= revision) {
-    directive.members = build_member_list(*entry, store.reconciled_revision, revision);
+    directive.members = build_member_list(state, *entry, store.reconciled_revision, revision);
   }
   return directive;
 }
@@ -226,6 +249,9 @@ bool is_redundant(const ClusterState& state, const StoreEntry& former) {
 // there is none, the store may belong to another cluster.
 bool may_format_quarantined(const ClusterState& state, const Heartbeat& heartbeat) {
   if (heartbeat.quarantined_endpoints.empty() || !is_recorded(state, heartbeat)) return false;
+  // After a restore, it may hold any member that was not found.
+  const StoreEntry* missing = state.find_store(kMissingStoreId);
+  if (state.is_restoring() || (missing != nullptr && !is_redundant(state, *missing))) return false;
   const auto& former_stores = state.get_node(heartbeat.node_name).record.former_stores;
   return !former_stores.empty() && absl::c_all_of(former_stores, [&](const StoreRecord& record) {
     return is_redundant(state, state.get_store(record.heartbeat.store_id));
@@ -254,13 +280,14 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   if (is_recorded(state, heartbeat)) return {};
   for (const StoreHeartbeat& store : heartbeat.stores)
     if (is_rolled_back(state, store)) return {};
+  if (Transaction writes = plan_inventories(state, heartbeat); !writes.empty()) return writes;
 
   NodeRecord record{.name = heartbeat.node_name,
                     .failure_domain = get_failure_domain(heartbeat),
                     .instance_id = heartbeat.instance_id,
                     .heartbeat_number = heartbeat.heartbeat_number};
   for (const StoreHeartbeat& store : heartbeat.stores)
-    record.stores.push_back(build_store_record(state, store));
+    record.stores.push_back(build_store_record(state, store, heartbeat.inventories));
 
   Transaction transaction;
   if (const NodeEntry* node = state.find_node(record.name)) {
@@ -300,7 +327,10 @@ Transaction plan_node_state(const Context& context, const std::string& node_name
                                        "wait until it has none",
                                        member_count));
   }
+  if (node_state == NodeState::kMaintenance) check_maintenance(context, node);
   NodeRecord record = node.record;
+  if (node_state == NodeState::kMaintenance || record.state == NodeState::kMaintenance)
+    for (StoreRecord& store : record.stores) store.grant_revision = kCommitRevision;
   record.state = node_state;
   return {state.make_write(std::move(record)), state.make_admission_write()};
 }

@@ -12,7 +12,7 @@ Transaction plan_heartbeat(const Context& context, const control::Heartbeat& hea
 control::HeartbeatReply build_heartbeat_reply(const Context& context,
                                               const control::Heartbeat& heartbeat);
 
-// Drains, activates or removes a node. The reply is describe_node.
+// Drains, activates or removes a node, or starts its maintenance. The reply is describe_node.
 Transaction plan_node_state(const Context& context, const std::string& node_name,
                             control::NodeState node_state);
 

@@ -47,6 +47,7 @@ struct StripeRecord {
   Revision grant_revision = kCommitRevision;  // The last change of the lease or the membership.
   bool is_clean = true;
   bool is_available = true;
+  std::uint32_t excluded_slot = wire::kWitnessSlot;  // From the last report.
 
   bool has_destination() const {
     return std::ranges::any_of(members,
@@ -92,6 +93,9 @@ struct LeaseRecord {
   bool is_report_requested = false;
   // The update of the volume's settings that the holder has not yet reported to have received.
   std::optional<Revision> unconfirmed_update_revision;
+  LeaseEpoch epoch_floor{};  // A lost database may have issued the epochs up to it.
+
+  LeaseEpoch get_last_epoch() const { return std::max(epoch, epoch_floor); }
 };
 
 // Returns a volume's name in the whole cluster. No name contains a tab, so the result is unique,
@@ -99,6 +103,9 @@ struct LeaseRecord {
 inline std::string qualify_name(std::string_view tenant, std::string_view name) {
   return std::string{tenant}.append("\t").append(name);
 }
+
+// What a volume's lease and members rest on. See restore.h.
+enum class Provenance : std::uint8_t { kVerified, kBackup, kClaim };
 
 struct VolumeRecord {
   std::string name;
@@ -116,6 +123,7 @@ struct VolumeRecord {
   std::optional<control::Allocation> interim_allocation;
   LeaseRecord lease;
   std::vector<StripeRecord> stripes;
+  Provenance provenance = Provenance::kVerified;
 
   control::Allocation get_booked_allocation() const { return {size_bytes, qos.reservation_iops}; }
   control::Allocation get_granted_allocation() const {
@@ -148,9 +156,10 @@ inline void append_request_id(std::vector<std::string>& request_ids,
 
 struct StoreRecord {
   control::StoreHeartbeat heartbeat;
-  // The last change of what grants say about the store: its endpoint and its corrupt members. For a
-  // former store, the heartbeat that first omitted it.
+  // The last change of what grants say about the store: its endpoint, its corrupt members and its
+  // maintenance. For a former store, the heartbeat that first omitted it.
   Revision grant_revision = kCommitRevision;
+  bool is_inventoried = false;  // It has reported its members since the last restore.
 };
 
 struct NodeRecord {
@@ -196,9 +205,22 @@ struct ClusterKeyRecord {
   security::ClusterKeyId current_id{};  // It wraps the keys of new volumes.
 };
 
+struct RestoreRecord {
+  // Is added to etcd's revisions. It is above every revision from before the restore.
+  Revision base_revision{};
+  control::RestorePhase phase = control::RestorePhase::kFinished;
+};
+
+// A member that a store has reported since a restore, and that no verified volume has.
+struct OrphanRecord {
+  StoreId store_id{};
+  node::InventoryEntry entry;
+};
+
 // std::monostate deletes the key.
 using Record = std::variant<std::monostate, VolumeRecord, NodeRecord, LeaderRecord, AdmissionRecord,
-                            DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord>;
+                            DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord,
+                            RestoreRecord, OrphanRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
@@ -206,6 +228,8 @@ inline constexpr std::string_view kDeletionsKeyPrefix = "deletions/";
 inline constexpr std::string_view kTenantKeyPrefix = "tenants/";
 inline constexpr std::string_view kTokenKeyPrefix = "tokens/";
 inline constexpr std::string_view kClusterKeyKey = "cluster-key";
+inline constexpr std::string_view kOrphanKeyPrefix = "orphans/";
+inline constexpr std::string_view kRestoreKey = "restore";
 inline constexpr std::string_view kLeaderKey = "leader";
 inline constexpr std::string_view kAdmissionKey = "admission";
 

@@ -2,6 +2,7 @@
 
 #include "controller/logic/leases.h"
 #include "controller/logic/replacement.h"
+#include "controller/logic/restore.h"
 #include "controller/logic/status.h"
 
 namespace keel::controller {
@@ -22,6 +23,7 @@ constexpr std::size_t kVisitedVolumeCountMax = 1000;
 
 RepairPlan RepairPlanner::plan_repairs(const Context& context) {
   const ClusterState& state = context.state;
+  if (state.is_restoring()) return {plan_restore_step(context)};
   const std::set<VolumeId> volume_ids = select_volumes(context);
   std::size_t lease_count = std::ranges::count_if(
       state.get_repair_volume_ids(),
@@ -105,7 +107,7 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
   // A previous leader's lease is taken even without work, in order to release it.
   if (!progress.observation.has_work && lease.holder_kind != HolderKind::kRepair)
     return std::nullopt;
-  if (lease.epoch == kLeaseEpochMax) return std::nullopt;
+  if (lease.get_last_epoch() == kLeaseEpochMax) return std::nullopt;
   // A client has half of holder_timeout before the request for a report, and half to answer it.
   const Duration delay = is_client ? context.policy.holder_timeout / 2 : kDetachedDelay;
   if (context.get_observed_time(progress.since) < delay) return std::nullopt;

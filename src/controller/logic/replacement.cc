@@ -3,18 +3,17 @@
 #include <absl/algorithm/container.h>
 
 #include "controller/logic/leases.h"
+#include "controller/logic/maintenance.h"
 
 namespace keel::controller {
 namespace {
 
-Urgency get_member_urgency(const Context& context, const Member& member) {
-  if (member.is_lost) return Urgency::kLoss;
-  return std::max(get_urgency(context, context.state.get_store(member.store_id)),
-                  member.destination ? Urgency::kMove : Urgency::kNone);
-}
-
 // A holder replaces only the member outside its acknowledgement pair, so it needs the other two.
+// Only a loss justifies the use of one that is in maintenance.
 bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
+  if (find_avoided_slot(context.state, stripe) &&
+      get_member_urgency(context, stripe.members[slot]) != Urgency::kLoss)
+    return false;
   return context.is_reachable(stripe.members[(slot + 1) % wire::kMemberCount]) &&
          context.is_reachable(stripe.members[(slot + 2) % wire::kMemberCount]);
 }
@@ -32,7 +31,7 @@ const Member* find_conflicting_member(const ClusterState& state, const StripeRec
 
 // Returns whether a store can no longer be expected to receive a member.
 bool is_unsuitable(const Context& context, const StoreEntry& store) {
-  return get_urgency(context, store) != Urgency::kNone ||
+  return get_urgency(context, store) != Urgency::kNone || is_in_maintenance(store) ||
          context.get_observed_time(store.heartbeat_time) >= context.policy.holder_timeout;
 }
 
@@ -114,10 +113,17 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
 }  // namespace
 
 Urgency get_urgency(const Context& context, const StoreEntry& store) {
+  if (is_in_maintenance(store)) return Urgency::kNone;
   const Duration silence = context.get_observed_time(store.heartbeat_time);
   if (!store.is_current || silence >= context.policy.replacement_timeout) return Urgency::kLoss;
   if (store.node_state == control::NodeState::kActive) return Urgency::kNone;
   return silence >= context.policy.node_timeout ? Urgency::kLoss : Urgency::kDrain;
+}
+
+Urgency get_member_urgency(const Context& context, const Member& member) {
+  if (member.is_lost) return Urgency::kLoss;
+  return std::max(get_urgency(context, context.state.get_store(member.store_id)),
+                  member.destination ? Urgency::kMove : Urgency::kNone);
 }
 
 std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
@@ -156,9 +162,9 @@ bool has_repair_work(const Context& context, const VolumeRecord& volume) {
              can_replace(context, stripe, candidate->replaced_slot);
     }
     return (!stripe.is_clean || needs_inspection(context.state, stripe)) &&
-           absl::c_all_of(stripe.members, [&](const Member& member) {
-             return context.is_reachable(member) && !member.is_lost;
-           });
+           !find_avoided_slot(context.state, stripe) &&
+           absl::c_all_of(stripe.members,
+                          [&](const Member& member) { return context.is_live(member); });
   });
 }
 

@@ -14,6 +14,7 @@ enum class Urgency : std::uint8_t {
 };
 
 Urgency get_urgency(const Context& context, const StoreEntry& store);
+Urgency get_member_urgency(const Context& context, const Member& member);
 
 // Returns the volume with obsolete candidates cancelled and with a candidate for each stripe that
 // needs one and can have one now, or nothing if that changes no stripe.

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include "controller/logic/leases.h"
+#include "controller/logic/maintenance.h"
 #include "controller/logic/placement.h"
+#include "controller/logic/recovery_progress.h"
+#include "controller/logic/restore.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -15,12 +18,6 @@ using control::NodeState;
 
 constexpr std::size_t kProblemCountMax = 20;
 
-// After holder_timeout, a holder that has not confirmed is taken to be gone. Its last report is
-// then the best information there is.
-bool has_started_recently(const Context& context, const StoreEntry& store) {
-  return context.get_observed_time(store.start_time) < context.policy.holder_timeout;
-}
-
 Health get_stripe_health(const Context& context, const VolumeRecord& volume,
                          const StripeRecord& stripe) {
   std::uint32_t live_count = 0;
@@ -28,7 +25,7 @@ Health get_stripe_health(const Context& context, const VolumeRecord& volume,
   for (const Member& member : stripe.members) {
     const StoreEntry& store = context.state.get_store(member.store_id);
     live_count += context.is_up(store) && !member.is_lost;
-    is_confirmed &= !is_unconfirmed(volume, store) || !has_started_recently(context, store);
+    is_confirmed &= !context.awaits_confirmation(volume, store);
   }
   if (live_count < 2 || !stripe.is_available) return Health::kUnavailable;
   if (live_count < wire::kMemberCount || !stripe.is_clean || stripe.is_repairing() ||
@@ -83,6 +80,8 @@ void count_nodes(const Context& context, ClusterStatus& status) {
     // Without this, a drain would look healthy before and between its batches of replacements.
     if (node.record.state == NodeState::kDraining && context.state.count_members(node.record) > 0)
       add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
+    if (node.record.state == NodeState::kMaintenance)
+      add_problem(status, fmt::format("node \"{}\" is in maintenance", name));
     if (context.is_up(node)) {
       ++status.up_node_count;
     } else {
@@ -186,6 +185,8 @@ control::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
                          .is_up = context.is_up(node),
                          .instance_id = record.instance_id,
                          .member_count = context.state.count_members(record)};
+  if (record.state == NodeState::kMaintenance)
+    info.dependent_stripe_count = count_dependent_stripes(context, node);
   for (const StoreRecord& store_record : record.stores) {
     const StoreEntry& store = context.state.get_store(store_record.heartbeat.store_id);
     info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
@@ -212,9 +213,12 @@ ClusterStatus get_cluster_status(const Context& context) {
                        .stripe_count = totals.stripe_count,
                        .reserved_iops = totals.reserved_iops};
   if (state.get_leader()) status.leader = state.get_leader()->name;
+  status.restore = describe_restore(state);
+  if (state.is_restoring()) add_problem(status, "the restore from a backup has not finished");
   count_nodes(context, status);
   count_stripes(context, status);
   sum_capacities(context, status);
+  status.recovery = estimate_recovery_progress(context);
   status.is_healthy = status.problems.empty();
   return status;
 }

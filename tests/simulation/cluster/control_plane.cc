@@ -4,6 +4,7 @@
 
 #include "controller/logic/leases.h"
 #include "controller/logic/nodes.h"
+#include "controller/logic/restore.h"
 #include "keel/status.h"
 
 namespace keel::simulation {
@@ -47,7 +48,11 @@ void ControlPlane::send_heartbeat(const Caller& caller, const control::Heartbeat
 void ControlPlane::attach(const Caller& caller, const control::AttachRequest& request,
                           ReplyHandler<wire::Lease> on_reply) {
   start_call(
-      caller, [=](const auto& logic) { return controller::plan_attach(logic, request); },
+      caller,
+      [=](const auto& logic) {
+        controller::check_not_restoring(logic.state);
+        return controller::plan_attach(logic, request);
+      },
       [name = request.volume_name](const auto& logic) {
         return controller::build_lease(logic, logic.state.get_volume(name));
       },
@@ -68,7 +73,11 @@ void ControlPlane::report(const Caller& caller, const control::HolderReport& rep
 void ControlPlane::detach(const Caller& caller, const wire::LeaseReport& report,
                           ReplyHandler<bool> on_reply) {
   start_call(
-      caller, [=](const auto& logic) { return controller::plan_detach(logic, report); },
+      caller,
+      [=](const auto& logic) {
+        controller::check_not_restoring(logic.state);
+        return controller::plan_detach(logic, report);
+      },
       [](const auto& /*logic*/) { return true; }, std::move(on_reply));
 }
 
@@ -87,6 +96,21 @@ void ControlPlane::submit_transaction(controller::Transaction transaction,
         commit(transaction);
         on_result();
       });
+}
+
+void ControlPlane::restore_backup(const Backup& backup) {
+  context_.trace("controller: restored");
+  context_.record_probe(Probe::kDatabaseRestored, kControllerHost);
+  const Revision base_revision = get_successor(state_.get_revision());
+  records_ = {{std::string{controller::kRestoreKey},
+               controller::RestoreRecord{base_revision, control::RestorePhase::kCollecting}}};
+  for (const auto& [key, record] : backup) {
+    controller::Record restored = controller::prepare_restored_record(record);
+    if (!std::holds_alternative<std::monostate>(restored)) records_[key] = std::move(restored);
+  }
+  state_ = {};
+  for (const auto& [key, record] : records_) state_.load_record(key, base_revision, record);
+  state_.finish_snapshot(base_revision, context_.loop.get_time());
 }
 
 void ControlPlane::set_available(bool is_available) {
@@ -125,9 +149,10 @@ void ControlPlane::commit(const controller::Transaction& transaction) {
     return context_.record_probe(Probe::kTransactionConflict, kControllerHost);
   }
   for (const controller::Write& write : transaction) {
+    records_[write.key] = write.record;
     const auto* after = std::get_if<controller::VolumeRecord>(&write.record);
     const auto* before = after == nullptr ? nullptr : state_.find_volume(after->volume_id);
-    if (before != nullptr) observe_change(*before, *after);
+    if (before != nullptr && !state_.is_restoring()) observe_change(*before, *after);
   }
   state_.apply_writes(get_successor(state_.get_revision()), transaction, context_.loop.get_time());
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include <map>
 #include "control/lease.h"
 #include "controller/logic/repair_planner.h"
 #include "simulation/cluster/context.h"
@@ -54,6 +55,11 @@ class ControlPlane {
   // Applies `transaction` after a delay, unless it conflicts by then.
   void submit_transaction(controller::Transaction transaction, std::function<void()> on_result);
 
+  using Backup = std::map<std::string, controller::Record>;
+  const Backup& get_records() const { return records_; }
+  // Replaces the database, as `keel controller restore` does. Replies in flight still arrive.
+  void restore_backup(const Backup& backup);
+
   void set_faults(const ControlFaults& faults) { faults_ = faults; }
   // Transactions in flight when the controller goes down still reach the database.
   void set_available(bool is_available);
@@ -81,6 +87,7 @@ class ControlPlane {
   const std::shared_ptr<security::ClusterKeys> cluster_keys_ =
       std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});
   controller::ClusterState state_;
+  Backup records_;
   ControlFaults faults_;
   bool is_available_ = true;
 };

@@ -34,6 +34,7 @@ void LeaseSession::start_holding(const wire::Lease& lease) {
   context_.trace("{} epoch {}: held by host {}", volume_.name, to_integer(lease.lease_epoch),
                  to_integer(get_host()));
   lease_epoch_ = lease.lease_epoch;
+  lease_ = lease;
   grants_revision_ = control::get_grants_revision(lease.stripes);
   attached_ = environment_.engine.attach(lease, environment_.volume_options, *this);
   if (attach_attempt_count_ == 0) repeat_calls();
@@ -44,8 +45,11 @@ bool LeaseSession::is_holding() const {
 }
 
 bool LeaseSession::is_current() const {
-  return environment_.control_plane.get_state().get_volume(volume_.name).lease.epoch ==
-         lease_epoch_;
+  const controller::VolumeRecord& record =
+      environment_.control_plane.get_state().get_volume(volume_.name);
+  return record.provenance == controller::Provenance::kVerified &&
+         record.lease.epoch == lease_epoch_ &&
+         record.lease.holder_kind != controller::HolderKind::kNone;
 }
 
 bool LeaseSession::is_clean() const {
@@ -118,8 +122,10 @@ void LeaseSession::call_controller() {
     control_plane.detach(get_caller(), attached_->get_report(),
                          bind_weakly([this](bool /*reply*/) { is_finished_ = true; }));
   } else {
+    control::HolderReport report{attached_->get_report(), grants_revision_};
+    if (needs_claim_) report.claim = lease_;
     control_plane.report(
-        get_caller(), {attached_->get_report(), grants_revision_},
+        get_caller(), report,
         bind_weakly([this](const control::LeaseUpdate& update) { handle_update(update); }));
   }
 }
@@ -134,6 +140,8 @@ void LeaseSession::repeat_calls() {
 void LeaseSession::handle_update(const control::LeaseUpdate& update) {
   if (update.is_fenced) return attached_->fence();
   grants_revision_ = control::get_grants_revision(update.grants, grants_revision_);
+  needs_claim_ = update.needs_claim;
+  control::merge_grants(lease_, update.grants);
   attached_->update_grants(update.grants);
 }
 

@@ -68,6 +68,8 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   TrackedVolume& volume_;
   control::AttachRequest attach_request_;
   LeaseEpoch lease_epoch_{};
+  wire::Lease lease_;
+  bool needs_claim_ = false;
   Revision grants_revision_{};
   std::uint64_t attach_attempt_count_ = 0;
   std::uint64_t failover_count_ = 0;

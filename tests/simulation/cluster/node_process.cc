@@ -120,6 +120,9 @@ void NodeProcess::send_heartbeat() {
       .reconciled_revision = store_->get_reconciled_revision(),
       .statistics = shard_ ? shard_->get_statistics() : node::ShardStatistics{},
   }};
+  heartbeat_.inventories.clear();
+  if (needs_inventory_)
+    heartbeat_.inventories = {{store_->get_store_id(), node::list_inventory(*store_)}};
   // The daemon gives up on a call before it makes the next one.
   control_plane_.send_heartbeat({host_, process_.get_poster()}, heartbeat_,
                                 [this, generation, number = heartbeat_.heartbeat_number](
@@ -139,6 +142,7 @@ void NodeProcess::apply_directive(const control::StoreDirective& directive,
     context_.record_probe(Probe::kStoreRefused, host_);
     return format_store();
   }
+  needs_inventory_ = directive.needs_inventory;
   if (!first_accepted_generation_) {
     first_accepted_generation_ = reported_generation;
     heartbeat_time_ = kImmediately;

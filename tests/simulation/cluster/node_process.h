@@ -71,6 +71,7 @@ class NodeProcess final : private io::Poller {
   TimePoint heartbeat_time_ = kImmediately;
   std::optional<store::CommitIndex> generation_commit_index_;
   std::optional<std::uint64_t> first_accepted_generation_;
+  bool needs_inventory_ = false;
   bool has_failed_ = false;
 };
 

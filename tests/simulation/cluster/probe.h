@@ -42,6 +42,8 @@ namespace keel::simulation {
   X(kSwapRequested, "swap requested")                                              \
   X(kSwapApplied, "swap applied")                                                  \
   X(kMemberMoved, "member moved to its destination")                               \
+  X(kMaintenance, "maintenance started")                                           \
+  X(kDatabaseRestored, "database restored from a backup")                          \
   X(kVolumeGrown, "volume grown")                                                  \
   X(kIncreaseAfterMoves, "increase granted after moves")                           \
   X(kTransactionConflict, "control transaction conflicted")                        \

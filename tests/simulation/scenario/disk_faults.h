@@ -20,6 +20,8 @@ class DiskFaults {
   bool has_damaged_any() const { return !affected_stores_.empty(); }
   // Whether a store with this identifier was wiped or rolled back.
   bool is_lost(StoreId store_id) const { return lost_store_ids_.contains(store_id); }
+  // A restored database lacks the generations that expose a rollback, so such a store may stay.
+  void accept_lost_stores() { lost_store_ids_.clear(); }
 
   // Remembers the disks' contents, for rollbacks and to tell which blocks are old.
   void take_snapshots();

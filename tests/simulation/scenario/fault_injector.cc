@@ -45,7 +45,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::stop_controller,    &Self::pause_client,
                               &Self::crash_client,       &Self::detach_volume,
                               &Self::force_takeover,     &Self::force_partitioned_takeover,
-                              &Self::move_member,        &Self::change_rates}) {
+                              &Self::move_member,        &Self::change_rates,
+                              &Self::maintain_node}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }

@@ -63,6 +63,7 @@ class FaultInjector {
   void corrupt_disk();
   void fail_device_reads();
   void drain_node();
+  void maintain_node();
   void move_member();
   void change_rates();
   void grow_volume();
@@ -85,6 +86,7 @@ class FaultInjector {
   std::optional<HostId> focus_;  // The host whose probe triggered the fault being injected.
   std::map<std::uint64_t, std::function<void()>> pending_undos_;
   std::uint64_t undo_count_ = 0;
+  std::uint32_t maintenance_count_ = 0;
   bool is_draining_ = false;
   bool is_stopped_ = false;
 };

@@ -130,7 +130,8 @@ void FaultInjector::fail_device_reads() {
 }
 
 void FaultInjector::drain_node() {
-  if (cluster_.get_nodes().size() <= wire::kMemberCount || std::exchange(is_draining_, true))
+  if (cluster_.get_nodes().size() <= wire::kMemberCount + maintenance_count_ ||
+      std::exchange(is_draining_, true))
     return;
   SimulatedNode& node = choose_node();
   cluster_.set_node_state(node, control::NodeState::kDraining);
@@ -138,6 +139,28 @@ void FaultInjector::drain_node() {
   schedule_undo([this, &node] {
     is_draining_ = false;
     cluster_.set_node_state(node, control::NodeState::kActive);
+  });
+}
+
+// The operator does not wait until the node is unused.
+void FaultInjector::maintain_node() {
+  SimulatedNode& node = choose_node();
+  try {
+    cluster_.set_node_state(node, control::NodeState::kMaintenance);
+  } catch (const Error& refusal) {
+    return context_.trace("{}", refusal.what());
+  }
+  context_.record_probe(Probe::kMaintenance, node.get_host());
+  ++maintenance_count_;
+  schedule_undo([this, &node] {
+    if (!is_stopped_ && random_.draw_chance(0.5)) {
+      node.crash(draw_crash_kind(random_));
+      schedule_restart(node);
+    }
+    schedule_undo([this, &node] {
+      --maintenance_count_;
+      cluster_.set_node_state(node, control::NodeState::kActive);
+    });
   });
 }
 

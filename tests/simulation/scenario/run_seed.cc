@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "controller/logic/restore.h"
 #include "simulation/scenario/fault_injector.h"
 #include "simulation/scenario/progress_checker.h"
 
@@ -24,6 +25,7 @@ class Run {
     if (context_.get_violation()) return;
     create_volumes();
     if (scenario_.has_old_data) write_old_data();
+    const ControlPlane::Backup backup = cluster_.get_control_plane().get_records();
     workload_.start(scenario_.fault_period);
     fault_injector_.start();
     cluster_.run_for(scenario_.fault_period);
@@ -31,7 +33,12 @@ class Run {
     fault_injector_.stop();
     // Trims free a full store only while two members can still accept a view.
     if (scenario_.exceeds_space_reserve || disk_faults_.has_damaged_any()) add_space();
-    if (context_.random.draw_chance(0.3) && !check_service_without_one_node()) return;
+    if (context_.random.draw_chance(0.15) && !scenario_.has_small_stores &&
+        !scenario_.has_bit_rot) {
+      if (!restore_database(backup)) return;
+    } else if (context_.random.draw_chance(0.35) && !check_service_without_one_node()) {
+      return;
+    }
     // A full store may need trims before its replicas can catch up.
     const bool is_service_first = scenario_.has_small_stores || context_.random.draw_chance(0.7);
     if (is_service_first && !progress_checker_.check_service()) return;
@@ -73,6 +80,32 @@ class Run {
     for (SimulatedNode& node : cluster_.get_nodes()) {
       node.get_image().set_size_limit(ClusterOptions{}.disk_limit_bytes);
     }
+  }
+
+  // The backup is from before the faults, and the cluster has only begun to recover from them.
+  bool restore_database(const ControlPlane::Backup& backup) {
+    Random& random = context_.random;
+    ControlPlane& control_plane = cluster_.get_control_plane();
+    SimulatedNode& node = cluster_.get_nodes()[random.draw_below(cluster_.get_nodes().size())];
+    if (random.draw_chance(0.3) && disk_faults_.wipe(node)) node.start();
+    for (SimulatedClient& client : cluster_.get_clients())
+      if (random.draw_chance(0.5)) client.crash(CrashKind::kPowerLoss);
+    cluster_.set_controller_available(false);
+    control_plane.restore_backup(backup);
+    disk_faults_.accept_lost_stores();
+    cluster_.set_controller_available(true);
+    workload_.submit_burst();
+
+    const controller::ClusterState& state = control_plane.get_state();
+    const auto has_all_nodes = [&] { return describe_restore(state).unreported_node_count == 0; };
+    if (!cluster_.expect_progress("every node reports its members", has_all_nodes)) return false;
+    control_plane.execute(controller::plan_restore_confirmation);
+    if (!cluster_.expect_progress("the restore finishes", [&] { return !state.is_restoring(); }))
+      return false;
+    // Only a holder knows of a resize since the backup.
+    for (const TrackedVolume& volume : cluster_.get_volumes())
+      cluster_.update_volume(volume, {.size_bytes = volume.layout.get_volume_bytes()});
+    return true;
   }
 
   // A write waits for a full witness, so small stores are not required to serve without a node.

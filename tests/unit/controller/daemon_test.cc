@@ -231,8 +231,7 @@ TEST_F(DaemonTest, UnreadableRecordStopsMemberListsUntilItIsRestored) {
   etcd_client.commit_writes(std::vector<EtcdWrite>{
       {"/keel/volumes/default\ta", R"({"format_version": 2})"}, {"/keel/head", "1"}});
   wait_until([&] {
-    return send_http({"GET", "/v1/nodes"}).body.find("upgrade this controller") !=
-           std::string::npos;
+    return send_http({"GET", "/v1/nodes"}).body.find("no format version") != std::string::npos;
   });
   etcd_client.commit_writes(
       std::vector<EtcdWrite>{{"/keel/volumes/default\ta", value}, {"/keel/head", "1"}});

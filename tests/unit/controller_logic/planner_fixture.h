@@ -27,8 +27,9 @@ class PlannerTest : public LogicTest {
       if (grant.capability.has_candidate())
         report.stripes[grant.capability.stripe_index].swap_membership_version =
             grant.membership_version;
-    send_report(report);
-    send_report(make_clean_report(lease, ++report_number));
+    const Revision grants_revision = control::get_grants_revision(lease.stripes);
+    send_report(report, grants_revision);
+    send_report(make_clean_report(lease, ++report_number), grants_revision);
   }
 
   void repair_until(const std::function<bool()>& is_done) {

@@ -76,7 +76,7 @@ class FakeController {
   std::string answer_batch(const std::string& body) {
     state_.batches.push_back(control::decode_json<std::vector<control::HolderReport>>(body));
     std::vector<control::LeaseUpdate> updates;
-    for (const auto& [report, grants_revision, activity] : state_.batches.back()) {
+    for (const auto& [report, grants_revision, activity, claim] : state_.batches.back()) {
       updates.push_back({report.volume_id, report.lease_epoch, state_.is_fenced});
       if (control::get_grants_revision(state_.grants) > grants_revision) {
         updates.back().grants = state_.grants;

@@ -1,0 +1,65 @@
+#include "controller/logic/recovery_progress.h"
+
+#include "base/geometry.h"
+#include "controller/logic/replacement.h"
+#include "controller/logic/status.h"
+
+namespace keel::controller {
+namespace {
+
+const node::MemberSizes& get_member_sizes(const StoreEntry& store) {
+  return store.record.heartbeat.statistics.member_sizes;
+}
+
+std::uint64_t estimate_replica_bytes(const Context& context, const VolumeRecord& volume,
+                                     const StripeRecord& stripe, std::uint32_t slot) {
+  // The sums of a store that is down still include the members that have been replaced since.
+  const Member& replica = stripe.members[context.is_live(stripe.members[slot]) ? slot : 1 - slot];
+  const StoreEntry& store = context.state.get_store(replica.store_id);
+  return static_cast<double>(get_member_sizes(store).replica_bytes) *
+         get_demand(volume, slot).bytes / store.booking.get_replica_bytes();
+}
+
+// Returns what the pending copies transfer from their start to their end.
+std::uint64_t estimate_copy_bytes(const Context& context) {
+  const ClusterState& state = context.state;
+  const auto is_replaced = [&](const StoreEntry& store) {
+    return get_urgency(context, store) != Urgency::kNone;
+  };
+  std::uint64_t copy_bytes = 0;
+  std::set<StoreId> witness_store_ids;
+  for (const VolumeId volume_id : find_affected_volumes(state, is_replaced)) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    for (const StripeRecord& stripe : volume.stripes) {
+      for (const std::uint32_t slot : {0, 1}) {
+        if (get_member_urgency(context, stripe.members[slot]) != Urgency::kNone) {
+          copy_bytes += estimate_replica_bytes(context, volume, stripe, slot);
+        } else if (stripe.excluded_slot == slot) {
+          witness_store_ids.insert(stripe.members[wire::kWitnessSlot].store_id);
+        }
+      }
+    }
+  }
+  for (const StoreId store_id : witness_store_ids)
+    copy_bytes += get_member_sizes(state.get_store(store_id)).witness_bytes;
+  return copy_bytes;
+}
+
+}  // namespace
+
+control::RecoveryProgress estimate_recovery_progress(const Context& context) {
+  control::RecoveryProgress progress{.remaining_bytes = estimate_copy_bytes(context)};
+  for (const StoreId store_id : context.state.get_store_ids()) {
+    const StoreEntry& store = context.state.get_store(store_id);
+    if (!context.is_up(store)) continue;
+    progress.remaining_bytes -=
+        std::min(progress.remaining_bytes, get_member_sizes(store).syncing_bytes);
+    progress.bytes_per_second += store.sync_bytes_per_second;
+  }
+  if (progress.bytes_per_second > 0)
+    progress.remaining_seconds =
+        divide_rounding_up(progress.remaining_bytes, progress.bytes_per_second);
+  return progress;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,241 @@
+# Run by `promtool test rules`. Samples are a minute apart. Each alert is first quiet, then fires.
+rule_files: [../../monitoring/alerts.yml]
+
+tests:
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_degraded_stripes
+        values: 3x60
+      - series: keel_cluster_node_up{state="maintenance"}
+        values: 0x20 stale
+    alert_rule_test:
+      - {alertname: KeelRedundancyReduced, eval_time: 30m}
+      - alertname: KeelRedundancyReduced
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P1}
+            exp_annotations: {summary: 3 stripes lack a current member}
+
+  - interval: 1m
+    input_series:
+      - series: keel_shard_repaired_blocks_total{node="n", shard="0"}
+        values: 0x5 1x5
+    alert_rule_test:
+      - {alertname: KeelCorruptBlocks, eval_time: 5m}
+      - alertname: KeelCorruptBlocks
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P1, node: "n", shard: "0"}
+            exp_annotations: {summary: Shard 0 of n has found corrupt blocks}
+
+  - interval: 1m
+    input_series:
+      - series: keel_shard_serving{node="n", shard="0"}
+        values: 0 1x4 0x5
+    alert_rule_test:
+      - {alertname: KeelStoreNotServing, eval_time: 2m}
+      - alertname: KeelStoreNotServing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, promise: P2, node: "n", shard: "0"}
+            exp_annotations: {summary: Shard 0 of n is quarantined or not accepted}
+
+  - interval: 1m
+    input_series:
+      - series: keel_agent_volumes{state="fenced"}
+        values: 0x10 2x10
+      - series: keel_agent_volumes{state="attached"}
+        values: 9x20
+    alert_rule_test:
+      - {alertname: KeelVolumeFenced, eval_time: 12m}
+      - alertname: KeelVolumeFenced
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P2, state: fenced}
+            exp_annotations: {summary: The agent exports 2 volumes whose lease is stale}
+
+  - interval: 1m
+    input_series:
+      - series: keel_tier_volumes_missing_promise{tier="premium", promise="cap"}
+        values: 0x10
+      - series: keel_controller_confinements_total
+        values: 4x5 5x5
+    alert_rule_test:
+      - {alertname: KeelCapExceeded, eval_time: 5m}
+      - alertname: KeelCapExceeded
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P3}
+            exp_annotations: {summary: A volume exceeds its caps}
+
+  - interval: 1m
+    input_series:
+      - series: keel_tier_volumes_missing_promise{tier="premium", promise="reservation"}
+        values: 0 1 0x3 2x5
+      - series: keel_tier_volumes_missing_promise{tier="premium", promise="cap"}
+        values: 1x10
+    alert_rule_test:
+      - {alertname: KeelReservationMissed, eval_time: 3m}
+      - alertname: KeelReservationMissed
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, promise: P4, tier: premium}
+            exp_annotations: {summary: 2 premium volumes get less than their reservation}
+
+  - interval: 1m
+    input_series:
+      - series: keel_shard_recovery_bytes_total{node="n", shard="0", direction="sent"}
+        values: 0+6000x20 129000+9000x20
+      - series: keel_shard_recovery_limit_bytes_per_second{node="n", shard="0"}
+        values: 100x40
+    alert_rule_test:
+      - {alertname: KeelRecoveryOverBudget, eval_time: 20m}
+      - alertname: KeelRecoveryOverBudget
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P5, node: "n", shard: "0"}
+            exp_annotations: {summary: Recovery exceeds its limit on shard 0 of n}
+
+  - interval: 1m
+    input_series:
+      - series: keel_shard_busy_total{node="n", shard="0"}
+        values: 0 9000x9 9000+6000x10
+    alert_rule_test:
+      - {alertname: KeelShardBusy, eval_time: 7m}
+      - alertname: KeelShardBusy
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P5, node: "n", shard: "0"}
+            exp_annotations: {summary: Shard 0 of n keeps answering busy}
+
+  - interval: 1m
+    input_series:
+      - series: keel_tier_volumes_missing_promise{tier="premium", promise="latency"}
+        values: 0 1 0x3 2x5
+    alert_rule_test:
+      - {alertname: KeelLatencyOverBudget, eval_time: 1m}
+      - alertname: KeelLatencyOverBudget
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, promise: P6, tier: premium}
+            exp_annotations: {summary: 2 well-behaved premium volumes exceed their p99 budget}
+
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_unavailable_stripes
+        values: 0 0 1 0 0 1x5
+    alert_rule_test:
+      - {alertname: KeelVolumeUnavailable, eval_time: 2m}
+      - alertname: KeelVolumeUnavailable
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: A volume cannot serve I/O}
+
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_node_up{node="n", state="active"}
+        values: 1x5 0x5
+      - series: keel_cluster_node_up{node="m", state="maintenance"}
+        values: 0x10
+    alert_rule_test:
+      - {alertname: KeelNodeDown, eval_time: 5m}
+      - alertname: KeelNodeDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "n"}
+            exp_annotations: {summary: n sends no heartbeats}
+
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_node_up{node="n", state="maintenance"}
+        values: 1 0x30 1x40
+    alert_rule_test:
+      - {alertname: KeelMaintenanceOverdue, eval_time: 59m}
+      - alertname: KeelMaintenanceOverdue
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "n"}
+            exp_annotations: {summary: n has been in maintenance for an hour}
+
+  - interval: 1m
+    input_series:
+      - series: keel_shard_report_age_seconds{node="n", shard="0"}
+        values: 12x10
+      - series: keel_node_heartbeat_age_seconds{node="n"}
+        values: 60x5 1x5
+    alert_rule_test:
+      - {alertname: KeelShardHung, eval_time: 5m}
+      - alertname: KeelShardHung
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, node: "n", shard: "0"}
+            exp_annotations: {summary: Shard 0 of n completes no commit}
+
+  - interval: 1m
+    input_series:
+      - series: keel_shard_used_bytes{node="n", shard="0"}
+        values: 89x10 91x10
+      - series: keel_shard_capacity_bytes{node="n", shard="0"}
+        values: 100x20
+    alert_rule_test:
+      - {alertname: KeelShardNearlyFull, eval_time: 10m}
+      - alertname: KeelShardNearlyFull
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "n", shard: "0"}
+            exp_annotations: {summary: Shard 0 of n is over 90% full}
+
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_reserved_iops
+        values: 89x40 91x40
+      - series: keel_cluster_reservable_iops
+        values: 100x80
+    alert_rule_test:
+      - {alertname: KeelCapacityLow, eval_time: 40m}
+      - alertname: KeelCapacityLow
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Little IOPS or space is left for new volumes and rebuilds}
+
+  - interval: 1m
+    input_series:
+      - series: keel_controller_leader{instance="a"}
+        values: 1x5 stale
+      - series: keel_controller_leader{instance="b"}
+        values: 0x10
+    alert_rule_test:
+      - {alertname: KeelNoLeader, eval_time: 5m}
+      - alertname: KeelNoLeader
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No controller repairs the cluster}
+
+  - interval: 1m
+    input_series:
+      - series: keel_controller_database_up
+        values: 1x5 0x5
+    alert_rule_test:
+      - {alertname: KeelDatabaseUnavailable, eval_time: 5m}
+      - alertname: KeelDatabaseUnavailable
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The controller cannot read its records in etcd}
+
+  - interval: 1m
+    input_series:
+      - series: up{job="keel"}
+        values: 1x10 0x10
+      - series: up{job="other"}
+        values: 0x20
+    alert_rule_test:
+      - {alertname: KeelDaemonDown, eval_time: 10m}
+      - alertname: KeelDaemonDown
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: keel}
+            exp_annotations: {summary: Prometheus cannot reach the daemon}

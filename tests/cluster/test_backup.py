@@ -1,0 +1,190 @@
+"""A restore of the control plane from a backup that is older than the cluster's state."""
+
+import shutil
+
+import pytest
+
+from checked_disk import CheckedDisk
+from harness import run_keel, wait_until
+
+
+class Operator:
+    def __init__(self, cluster, backup_path):
+        self.cluster = cluster
+        self.backup_path = backup_path
+        self.disks = {}
+
+    def run_controller(self, command, *flags, **options):
+        return self.cluster.run_keel("controller", command, self.backup_path, "--config",
+                                     self.cluster.get_config_path("controller-0"), *flags, **options)
+
+    def run_restore(self, *flags, **options):
+        audit_path = self.cluster.directory / "controller-0/audit.log"
+        return self.run_controller("restore", "--audit-log", audit_path, *flags, **options)
+
+    def create_disk(self, name):
+        self.cluster.create_volume(name, "8MiB", stripes=4)
+        self.disks[name] = CheckedDisk(self.cluster.attach_volume(name))
+        self.disks[name].fill_volume()
+
+    def lose_database(self):
+        for name in "controller-0", "etcd-0":
+            self.cluster.run_dev("kill", name)
+        shutil.rmtree(self.cluster.directory / "etcd-0/data")
+        self.cluster.run_dev("start", "etcd-0")
+        self.cluster.run_etcdctl("endpoint", "health")
+
+    def restore_database(self):
+        self.lose_database()
+        self.run_restore()
+        self.cluster.run_dev("start", "controller-0")
+
+    def wait_for_restore_status(self, **expected):
+        wait_until(lambda: expected.items()
+                   <= self.cluster.query_json("cluster", "status")["restore"].items(),
+                   f"the restore has {expected}")
+
+    def get_volumes(self):
+        return {volume["name"]: volume for volume in self.cluster.query_json("volume", "list")}
+
+    def count_replica_bytes(self):
+        return sum(store["heartbeat"]["statistics"]["member_sizes"]["replica_bytes"]
+                   for node in self.cluster.query_json("node", "list") for store in node["stores"])
+
+
+@pytest.fixture
+def operator(start_cluster, tmp_path):
+    return Operator(start_cluster(media="ram"), tmp_path / "backup")
+
+
+def test_old_backup_loses_no_write_and_interrupts_no_holder(operator, tmp_path):
+    cluster, disks = operator.cluster, operator.disks
+    for name in "attached", "detached", "deleted":
+        operator.create_disk(name)
+    token = cluster.query_json("token", "create", "leaked", "--role=admin")["token"]
+    operator.run_controller("backup")
+
+    # Every kind of change follows the backup.
+    cluster.run_keel("token", "revoke", "leaked")
+    cluster.run_dev("add-node")
+    operator.create_disk("new")
+    for name in "detached", "deleted":
+        cluster.run_keel("volume", "detach", name)
+    cluster.run_keel("volume", "delete", "deleted")
+    disks["detached"].connect(cluster.attach_volume("detached"))
+    cluster.run_keel("node", "drain", "node-0", "--wait=120")
+    cluster.run_keel("volume", "resize", "attached", "--size=16MiB")
+    for name in "attached", "detached":
+        disks[name].write_random_blocks(100)
+    cluster.detach_and_wait_until_clean("detached")
+    before = operator.get_volumes()
+
+    operator.restore_database()
+    disks["attached"].write_random_blocks(100)
+    operator.wait_for_restore_status(unreported_node_count=0, claimed_volume_count=2)
+    wait_until(lambda: len(cluster.query_json("node", "list")) == 5, "the added node has joined")
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_keel("cluster", "finish-restore")
+
+    after = operator.get_volumes()
+    for name in "attached", "new":
+        for key in "volume_id", "lease_epoch", "holder", "size_bytes", "qos":
+            assert after[name][key] == before[name][key]
+        disks[name].write_random_blocks(100)
+        disks[name].verify_volume()
+        cluster.run_keel("volume", "detach", name)
+    # Its members are not created again, so it does not read as zeros.
+    assert after["deleted"]["health"] == "unavailable"
+    cluster.run_keel("volume", "delete", "deleted")
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", "node-1")
+    for name in "attached", "detached", "new":
+        disks[name].connect(cluster.attach_volume(name))
+        disks[name].verify_volume()
+        assert operator.get_volumes()[name]["lease_epoch"] > before[name]["lease_epoch"] + 1000
+
+    config_path = tmp_path / "leaked.toml"
+    config_path.write_text("".join(
+        f'token = "{token}"\n' if line.startswith("token") else line
+        for line in cluster.config_path.read_text().splitlines(keepends=True)))
+    assert "revoked" in run_keel("node", "list", config_path=config_path, expected_exit_code=1).stderr
+
+
+def test_orphans_outlive_a_restore_until_they_are_discarded(operator, tmp_path):
+    cluster = operator.cluster
+    operator.run_controller("backup")
+    operator.create_disk("new")
+    cluster.detach_and_wait_until_clean("new")
+    later_operator = Operator(cluster, tmp_path / "later-backup")
+    later_operator.run_controller("backup")
+
+    def restore_and_finish(restorer):
+        restorer.restore_database()
+        restorer.wait_for_restore_status(unreported_node_count=0)
+        return cluster.query_json("cluster", "finish-restore")
+
+    status = restore_and_finish(operator)
+    assert status["restore"]["orphan_member_count"] == 12
+    wait_until(lambda: all(node["stores"][0]["heartbeat"]["reconciled_revision"] > 1 << 40
+                           for node in cluster.query_json("node", "list")),
+               "every node has applied a member list of the restored database")
+    assert restore_and_finish(later_operator)["restore"]["orphan_member_count"] == 0
+    operator.disks["new"].connect(cluster.attach_volume("new"))
+    operator.disks["new"].verify_volume()
+    cluster.run_keel("volume", "detach", "new")
+
+    restore_and_finish(operator)
+    assert operator.count_replica_bytes() > 0
+    cluster.run_keel("cluster", "discard-orphans")
+    wait_until(lambda: operator.count_replica_bytes() == 0, "the nodes have deleted the orphans")
+
+
+def test_restore_after_an_outage_that_also_destroyed_a_node(operator):
+    cluster = operator.cluster
+    operator.create_disk("data")
+    operator.run_controller("backup")
+    cluster.run_keel("volume", "detach", "data")
+    disk = operator.disks["data"]
+    disk.connect(uri := cluster.attach_volume("data"))
+    # The stripes that have both nodes keep the next writes on one surviving member only.
+    cluster.run_dev("kill", "node-1")
+    disk.write_random_blocks(200)
+
+    for name in "agent", 0, 2, 3:
+        cluster.run_dev("kill", name)
+
+    operator.restore_database()
+    for name in 1, 2, 3, "agent":
+        cluster.run_dev("start", name)
+    operator.wait_for_restore_status(unreported_node_count=1)
+    assert "node-0" in cluster.run_keel("cluster", "finish-restore", expected_exit_code=1).stderr
+    wait_until(lambda: 'node "node-0" is down' in cluster.query_json("cluster", "status")["problems"],
+               "node-0 counts as down")
+    cluster.run_keel("node", "remove", "node-0")
+    cluster.run_keel("cluster", "finish-restore")
+
+    disk.connect(uri)
+    disk.verify_volume()
+    cluster.wait_until_healthy()
+
+
+def test_refusals_name_their_cause(operator):
+    cluster = operator.cluster
+    cluster.create_volume("data", "8MiB")
+    operator.run_controller("backup")
+    assert operator.backup_path.stat().st_mode & 0o077 == 0
+    assert "stop all controllers" in operator.run_restore("--force", expected_exit_code=1).stderr
+    cluster.run_dev("kill", "controller-0")
+    assert "use --force" in operator.run_restore(expected_exit_code=1).stderr
+
+    backup = operator.backup_path.read_text()
+    operator.lose_database()
+    assert "no complete cluster" in operator.run_controller("backup", expected_exit_code=1).stderr
+    for contents, cause in [
+            (backup[:-10], "truncated or damaged"), ("text", "is not a file of"),
+            (backup.replace('_version":1', '_version":99'), "has backup version 99")]:
+        operator.backup_path.write_text(contents)
+        assert cause in operator.run_restore(expected_exit_code=1).stderr
+    operator.backup_path.write_text(backup)
+    next(cluster.directory.rglob("cluster.keys")).write_text("0123456789abcdef" * 4)
+    assert "cluster key" in operator.run_restore(expected_exit_code=1).stderr

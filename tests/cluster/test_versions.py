@@ -1,0 +1,71 @@
+"""An unknown disk, record or wire version is refused, and the operator learns why."""
+
+import socket
+import struct
+import tomllib
+
+from checked_disk import BLOCK_BYTES, create_filled_volume
+from harness import TIMEOUT_SECONDS
+
+UNKNOWN_VERSION = 99
+
+
+def compute_crc32c(data):
+    checksum = 0xffffffff
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82f63b78 * (checksum & 1))
+    return checksum ^ 0xffffffff
+
+
+def test_store_of_an_unknown_version_stays_unchanged(cluster):
+    cluster.run_dev("kill", "node-0")
+    with cluster.get_store_path("node-0").open("r+b") as store:
+        superblock = store.read(BLOCK_BYTES)
+        contents = struct.pack("<I", UNKNOWN_VERSION) + superblock[16:]
+        superblocks = 2 * (superblock[:8] + struct.pack("<I", compute_crc32c(contents)) + contents)
+        store.seek(0)
+        store.write(superblocks)
+
+    error = cluster.run_dev("start", "node-0", expected_exit_code=1).stderr
+    assert f"format version {UNKNOWN_VERSION}" in error and "Keel that wrote it" in error
+    with cluster.get_store_path("node-0").open("rb") as store:
+        assert store.read(len(superblocks)) == superblocks
+
+
+def test_record_of_an_unknown_version_stops_the_controller_but_no_io(cluster):
+    disk = create_filled_volume(cluster)
+    key, record = cluster.run_etcdctl("get", "--prefix", "/keel/volumes/").splitlines()
+
+    cluster.run_etcdctl("put", key, f"[{UNKNOWN_VERSION},{record.partition(',')[2]}")
+    cluster.reconfigure_process("controller-0")
+    error = cluster.run_keel("volume", "list", expected_exit_code=1).stderr
+    assert f"format version {UNKNOWN_VERSION}" in error and "Keel that wrote it" in error
+    disk.verify_volume()
+
+    cluster.run_etcdctl("put", key, record)
+    cluster.wait_until_healthy()
+
+
+def test_shard_of_an_unknown_version_is_logged_once_and_gets_no_request(cluster):
+    disk = create_filled_volume(cluster)
+    node = cluster.get_stripe_nodes("data")[0]
+    shard, = tomllib.loads(cluster.get_config_path(node).read_text())["shard"]
+    address = ("127.0.0.1", int(shard["listen"].rpartition(":")[2]))
+    with socket.create_connection(address, TIMEOUT_SECONDS) as connection:
+        hello = bytearray(connection.recv(BLOCK_BYTES))
+    # The frame starts with its checksum, and ends with the version and a challenge of 16 bytes.
+    struct.pack_into("<Q", hello, -24, UNKNOWN_VERSION)
+    struct.pack_into("<I", hello, 0, compute_crc32c(hello[4:]))
+
+    cluster.run_dev("kill", node)
+    with socket.create_server(address) as listener:
+        listener.settimeout(TIMEOUT_SECONDS)
+        for _ in range(3):
+            with listener.accept()[0] as connection:
+                connection.sendall(hello)
+                assert connection.recv(1) == b""
+        disk.verify_volume()
+    log = (cluster.directory / "agent/log").read_text()
+    assert log.count(f'endpoint="{shard["listen"]}" protocol_version={UNKNOWN_VERSION} ') == 1

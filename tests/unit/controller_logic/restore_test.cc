@@ -1,0 +1,185 @@
+#include "controller/logic/restore.h"
+
+#include "controller/logic/volume_verification.h"
+#include "unit/controller_logic/planner_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+using enum store::MemberRole;
+using testing::UnorderedElementsAre;
+
+constexpr Revision kBaseRevision{1'000'000};
+constexpr LeaseEpoch kEpoch{7};
+
+// The backup has five nodes and the volume "a", which was never attached.
+class RestoreTest : public PlannerTest {
+ protected:
+  RestoreTest() {
+    add_nodes(5);
+    volume_id_ = create_small_volume("a").volume_id;
+    backup_ = state;
+  }
+
+  void restore_backup() {
+    state = {};
+    const auto load = [&](const Write& write) {
+      state.load_record(write.key, get_successor(kBaseRevision),
+                        prepare_restored_record(write.record));
+    };
+    for (const auto& [name, node] : backup_.get_nodes()) load(state.make_write(node.record));
+    for (const auto& [name, volume] : backup_.get_volumes()) load(state.make_write(*volume));
+    state.load_record(std::string{kRestoreKey}, kBaseRevision,
+                      RestoreRecord{kBaseRevision, control::RestorePhase::kCollecting});
+    state.finish_snapshot(get_successor(kBaseRevision), now);
+    for (control::Heartbeat& node : nodes) {
+      node.stores[0].reconciled_revision = Revision{500};
+      node.inventories = {{node.stores[0].store_id}};
+    }
+  }
+
+  // The member's identifier is `node_index` + 100, unless one is given.
+  void add_member(std::size_t node_index, store::MemberRole role, std::uint64_t view_number,
+                  std::uint64_t sequence, std::optional<MemberId> member_id = {}) {
+    const ViewId view_id{to_integer(get_first_of_epoch<ViewId>(kEpoch)) + view_number};
+    nodes[node_index].inventories[0].entries.push_back(
+        {{member_id.value_or(MemberId{node_index + 100}), volume_id_, 0, role},
+         {view_id, view_id, Sequence{sequence}},
+         Sequence{sequence}});
+  }
+
+  // Attaches the volume until its lease has kEpoch.
+  wire::Lease reach_epoch() {
+    wire::Lease lease;
+    while (lease.lease_epoch < kEpoch)
+      lease = attach_volume({.volume_name = "a", .holder = "host", .is_forced = true});
+    return lease;
+  }
+
+  void add_members_of(const wire::Lease& lease) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      const auto [member_id, store_id] = lease.stripes[0].capability.members[slot];
+      add_member(get_node_index(store_id), slot == wire::kWitnessSlot ? kWitness : kReplica, 1, 1,
+                 member_id);
+    }
+  }
+
+  void send_claim(const wire::Lease& lease) {
+    const control::HolderReport report{.report = make_clean_report(lease, 1), .claim = lease};
+    execute_plan([&](const Context& context) { return plan_reports(context, {&report, 1}); });
+  }
+
+  void finish_restore() {
+    advance_time(1s);
+    execute_plan(plan_restore_confirmation);
+    execute_plan(plan_restore_step);
+  }
+
+  std::vector<std::size_t> list_member_nodes() const {
+    std::vector<std::size_t> node_indexes;
+    for (const Member& member : get_stripe().members)
+      if (member.store_id != kMissingStoreId)
+        node_indexes.push_back(get_node_index(member.store_id));
+    return node_indexes;
+  }
+
+ private:
+  ClusterState backup_;
+  VolumeId volume_id_{};
+};
+
+TEST_F(RestoreTest, FormerReplicaIsNotChosenOverTheLastPair) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kWitness, 2, 15);
+  add_member(3, kReplica, 3, 20);
+  add_member(4, kReplica, 3, 20);
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(1, 3, 4));
+  EXPECT_EQ(get_status().restore.orphan_member_count, 1);
+}
+
+// With all three, a takeover from the two older members would lose writes 11 to 20.
+TEST_F(RestoreTest, EveryQuorumHasTheOnlyCurrentMember) {
+  for (const std::uint64_t stale_view_number : {1, 3}) {
+    restore_backup();
+    add_member(0, kReplica, stale_view_number, 10);
+    add_member(1, kWitness, 2, 10);
+    add_member(4, kReplica, 3, 20);
+    finish_restore();
+    EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 4));
+    EXPECT_ERROR(plan_orphan_deletion(get_context()), kConflict, "lacks a member");
+    repair_until([&] { return get_status().is_healthy; });
+  }
+}
+
+TEST_F(RestoreTest, NeitherOfTwoPossibleThirdMembersIsChosen) {
+  restore_backup();
+  add_member(0, kReplica, 3, 20);
+  add_member(1, kWitness, 3, 20);
+  add_member(2, kReplica, 1, 10);
+  add_member(3, kReplica, 0, 15);
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 1));
+}
+
+TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
+  restore_backup();
+  add_member(4, kReplica, 1, 10);
+  const auto inventories = std::exchange(nodes[4].inventories, {});
+  EXPECT_FALSE(send_heartbeat(0).stores[0].members);
+  silent_nodes = {4};
+  advance_time(policy.node_timeout);
+  EXPECT_ERROR(finish_restore(), kConflict, "node-4");
+
+  const control::StoreDirective directive = send_heartbeat(4).stores[0];
+  EXPECT_TRUE(directive.needs_inventory && !directive.members);
+  nodes[4].inventories = inventories;
+  nodes[4].inventories[0].entries[0].record.volume_id = VolumeId{1};
+  send_heartbeat(4);
+  finish_restore();
+  const node::MemberList list = send_heartbeat(4).stores[0].members.value();
+  ASSERT_EQ(list.records.size(), 1);
+  EXPECT_EQ(list.records[0].member_id, MemberId{104});
+  for (const std::size_t node_index : {0, 1, 2, 3})
+    EXPECT_TRUE(send_heartbeat(node_index).stores[0].members.value().records.empty());
+}
+
+TEST_F(RestoreTest, ClaimedLeaseContinuesAndNoEpochIsIssuedTwice) {
+  const wire::Lease lease = reach_epoch();
+  const wire::Lease unused_lease =
+      attach_volume({.volume_name = "a", .holder = "paused", .is_forced = true});
+  restore_backup();
+  add_members_of(lease);
+  EXPECT_TRUE(send_report(make_clean_report(lease, 1)).needs_claim);
+  send_claim(lease);
+  finish_restore();
+
+  const wire::StripeGrant grant = send_report(make_clean_report(lease, 1)).grants.at(0);
+  EXPECT_EQ(grant.capability.members, lease.stripes[0].capability.members);
+  EXPECT_TRUE(send_report(make_clean_report(unused_lease, 1)).is_fenced);
+  detach_volume(make_clean_report(lease, 2));
+  EXPECT_GT(attach_volume().lease_epoch, unused_lease.lease_epoch);
+}
+
+TEST_F(RestoreTest, AlteredOrSupersededClaimIsRefused) {
+  const wire::Lease superseded_lease = attach_volume();
+  wire::Lease lease = reach_epoch();
+  restore_backup();
+  add_members_of(lease);
+  ++lease.stripes[0].capability.qos.limit_iops;
+  EXPECT_ERROR(send_claim(lease), kInvalidArgument, "did not sign");
+  send_claim(superseded_lease);
+  finish_restore();
+  EXPECT_TRUE(send_report(make_clean_report(superseded_lease, 1)).is_fenced);
+}
+
+TEST_F(RestoreTest, EmptyDatabaseFencesNoHolder) {
+  const wire::Lease lease = attach_volume();
+  state = {};
+  state.finish_snapshot(kBaseRevision, now);
+  EXPECT_FALSE(send_report(make_clean_report(lease, 1)).is_fenced);
+}
+
+}  // namespace
+}  // namespace keel::controller
