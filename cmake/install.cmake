@@ -19,7 +19,7 @@ install(DIRECTORY ${generated_directory}/man1 TYPE MAN)
 install(FILES ${generated_directory}/keel.bash RENAME keel
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES ${generated_directory}/openapi.json DESTINATION ${CMAKE_INSTALL_DATADIR}/keel)
-install(DIRECTORY bench/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/keel)
+install(DIRECTORY bench/scenarios monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/keel)
 
 # The manual.
 install(FILES README.md TYPE DOC)
