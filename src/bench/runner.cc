@@ -12,6 +12,7 @@
 #include "bench/report/time_units.h"
 #include "bench/worker_pool.h"
 #include "config/units.h"
+#include "logging/progress.h"
 #include "reactor/thread.h"
 
 namespace keel::bench {
@@ -77,6 +78,7 @@ class Runner {
   const RunOptions& options_;
   const std::atomic<bool>& is_interrupted_;
   const TimePoint start_time_ = BootClock::now();
+  TimePoint phase_end_;
   RandomEngine random_;
   Report report_;
   Backend backend_;
@@ -199,6 +201,7 @@ void Runner::run_phase(const Phase& phase) {
     if (!phase.faults.front().restores_node()) schedule.failover_stall = kFailoverStall;
   }
   fault_time_ = kNever;
+  phase_end_ = schedule.end;
   workers_->start_loads(schedule);
   std::vector<FaultReport> faults = inject_faults(phase, schedule.measurement_start);
   const std::optional<RecoveryReport> recovery = measure_recovery(faults, schedule);
@@ -329,7 +332,13 @@ std::vector<VolumeResult> Runner::collect_results() {
 }
 
 void Runner::wait_for_workers() {
-  while (!workers_->wait_for_workers(BootClock::now() + kWaitStep)) check_interruption();
+  logging::ProgressLine progress;
+  while (!workers_->wait_for_workers(BootClock::now() + kWaitStep)) {
+    check_interruption();
+    const Duration remaining = phase_end_ - BootClock::now();
+    progress.show_text(remaining > 0s ? fmt::format("{} s of the phase left", remaining / 1s)
+                                      : "waiting for the workers");
+  }
 }
 
 void Runner::check_interruption() const {
