@@ -83,7 +83,15 @@ class Volume {
   // volume, and does nothing when it is repeated.
   void detach(std::chrono::milliseconds timeout = kDetachTimeout);
 
+  // Takes a snapshot that has every write which completed before the call. It is a control
+  // operation like detach(). Throws kConflict if the name exists, kInsufficientCapacity, or
+  // kUnavailable, after which the snapshot may still be taken.
+  void create_snapshot(const std::string& name);
+
   const std::string& get_name() const;
+  // An attached snapshot is read-only, and the older snapshots of its volume are its bases.
+  bool is_read_only() const;
+  const std::vector<Snapshot>& get_base_snapshots() const;
   // It rises during polling, within a second of a resize.
   std::uint64_t get_size_bytes() const;
   VolumeQos get_qos() const;
@@ -107,6 +115,7 @@ class IoContext {
 
   // Returns once the previous holder, if any, can no longer write. Throws kNotFound, kConflict if
   // another client holds the lease, kPermissionDenied, or kUnavailable after options.timeout.
+  // The name VOLUME@SNAPSHOT attaches a snapshot.
   Volume attach(const std::string& name, const AttachOptions& options = {});
   // Attaches the volumes concurrently and returns them in the order of `names`. If one fails, it
   // detaches the others and throws.

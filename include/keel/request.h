@@ -21,6 +21,11 @@ enum class Operation : std::uint8_t {
 // The longest read or write. Trim and block status may cover the whole volume.
 inline constexpr std::uint64_t kTransferBytesMax = std::uint64_t{32} << 20;
 
+struct Snapshot {
+  std::string name;
+  std::uint32_t id = 0;  // For Request::base_snapshot_id.
+};
+
 struct VolumeExtent {
   std::uint64_t length_bytes = 0;
   bool is_allocated = false;  // An unallocated extent reads as zeros.

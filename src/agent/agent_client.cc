@@ -9,6 +9,7 @@
 
 #include "agent/control_routes.h"
 #include "base/time.h"
+#include "control/snapshot.h"
 #include "control/volume.h"
 #include "keel/status.h"
 
@@ -88,7 +89,7 @@ void from_json(const nlohmann::json& json, AttachmentInfo& info) {
 }
 
 nlohmann::json AgentClient::make_selector(const std::string& volume_name) const {
-  control::validate_name("volume name", volume_name);
+  control::validate_attachment_name(volume_name);
   control::validate_name("tenant name", tenant_);
   return {{"volume_name", volume_name}, {"tenant", tenant_}};
 }

@@ -40,8 +40,8 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
 }
 
 AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease) {
-  return {volume_name.name, lease.volume_id, lease.lease_epoch, lease.size_bytes,
-          volume_name.tenant};
+  return {volume_name.name, lease.volume_id,    lease.lease_epoch,
+          lease.size_bytes, volume_name.tenant, lease.is_read_only()};
 }
 
 [[noreturn]] void throw_not_attached(const VolumeName& volume_name) {

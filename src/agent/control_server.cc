@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/control_routes.h"
+#include "control/snapshot.h"
 #include "control/volume.h"
 #include "reactor/socket_setup.h"
 
@@ -44,7 +45,7 @@ httplib::Server::Handler make_handler(CallerVerifier& verifier, Function functio
 
 VolumeName get_volume_name(const json& body) {
   VolumeName volume{body.at("volume_name"), body.value("tenant", control::kDefaultTenant)};
-  control::validate_name("volume_name", volume.name);
+  control::validate_attachment_name(volume.name);
   control::validate_name("tenant", volume.tenant);
   return volume;
 }

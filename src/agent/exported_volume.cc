@@ -19,6 +19,7 @@ ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
                                std::atomic<std::uint64_t>& size_bytes)
     : core_(core),
       shared_size_bytes_(size_bytes),
+      is_read_only_(record.is_read_only),
       info_{.volume_name = record.volume_name,
             .tenant = record.tenant,
             .uri = format_uri(socket_path),
@@ -52,6 +53,11 @@ VolumeSample ExportedVolume::get_sample() const {
   if (!held_volume_) return {info_};
   return {info_, held_volume_->get_qos(), held_volume_->get_statistics(),
           held_volume_->get_activity_history()};
+}
+
+std::span<const Snapshot> ExportedVolume::get_base_snapshots() const {
+  if (!held_volume_) return {};
+  return held_volume_->get_base_snapshots();
 }
 
 Status ExportedVolume::submit(Request& request) {

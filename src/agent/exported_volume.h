@@ -37,6 +37,8 @@ class ExportedVolume final : private nbd::Volume {
 
  private:
   std::uint64_t get_size_bytes() const override { return info_.size_bytes; }
+  bool is_read_only() const override { return is_read_only_; }
+  std::span<const Snapshot> get_base_snapshots() const override;
   bool is_fenced() const override { return info_.state == AttachmentState::kFenced; }
   Status submit(Request& request) override;
 
@@ -45,6 +47,7 @@ class ExportedVolume final : private nbd::Volume {
 
   Core& core_;
   std::atomic<std::uint64_t>& shared_size_bytes_;
+  const bool is_read_only_;
   AttachmentInfo info_;
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};

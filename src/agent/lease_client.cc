@@ -22,10 +22,17 @@ std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& rec
 
 std::optional<control::VolumeInfo> LeaseClient::find_held_volume(
     const VolumeName& volume_name) const {
-  control::VolumeInfo volume =
-      control_client_.with_tenant(volume_name.tenant).get_volume(volume_name.name);
-  if (volume.holder != holder_ || volume.is_held_for_repair) return std::nullopt;
-  return volume;
+  try {
+    control::VolumeInfo volume =
+        control_client_.with_tenant(volume_name.tenant).get_volume(volume_name.name);
+    if (volume.holder == holder_ && !volume.is_held_for_repair) return volume;
+  } catch (const Error& error) {
+    // A snapshot is known as a volume only while it is attached.
+    if (error.get_code() != StatusCode::kNotFound ||
+        !control::split_snapshot_name(volume_name.name))
+      throw;
+  }
+  return std::nullopt;
 }
 
 bool LeaseClient::release_unused_lease(const VolumeName& volume_name) const {

@@ -10,7 +10,7 @@
 
 #include "agent/export_address.h"
 #include "config/files.h"
-#include "control/volume.h"
+#include "control/snapshot.h"
 #include "keel/status.h"
 #include "logging/log.h"
 #include "security/secrets.h"
@@ -18,7 +18,7 @@
 namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
-                                   size_bytes, tenant)
+                                   size_bytes, tenant, is_read_only)
 
 namespace {
 
@@ -59,7 +59,7 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
     if (entry.path().extension() != kRecordExtension) continue;
     try {
       AttachmentRecord record = nlohmann::json::parse(config::read_text_file(entry.path()));
-      control::validate_name("volume_name", record.volume_name);
+      control::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));
     } catch (const std::exception& error) {
       logging::log_error("the record is damaged; attach its volume again",

@@ -19,6 +19,7 @@ struct AttachmentRecord {
   LeaseEpoch lease_epoch{};
   std::uint64_t size_bytes = 0;
   std::string tenant = control::kDefaultTenant;
+  bool is_read_only = false;
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;

@@ -14,6 +14,7 @@ int run_command_line(int argument_count, char** arguments);
 
 // Each function adds subcommands whose callbacks do the work, and throw if they fail.
 void add_volume_commands(CLI::App& app);
+void add_snapshot_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_setup_commands(CLI::App& cluster);
 void add_access_commands(CLI::App& app);
@@ -26,6 +27,17 @@ void add_dev_commands(CLI::App& app);
 void add_generate_commands(CLI::App& app);
 
 enum class Format;
+
+struct AttachFlags {
+  bool is_forced = false;
+  bool is_over_tcp = false;
+};
+
+// `flags` must outlive `command`.
+void add_attach_flags(CLI::App& command, AttachFlags& flags);
+// Both also take VOLUME@SNAPSHOT.
+void attach_volume(const std::string& name, const AttachFlags& flags, Format format);
+void detach_volume(const std::string& name, Format format);
 // Prints where the volume's requests spend their time.
 void explain_volume(const std::string& name, Format format);
 void print_cluster_status(const control::ClusterStatus& status, Format format);

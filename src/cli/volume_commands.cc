@@ -72,6 +72,9 @@ void print_volume(const VolumeInfo& volume, Format format) {
       {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
       {"Health:", std::string{to_string(volume.health)}},
       {"Attached to:", format_holder(volume)}};
+  if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
+  if (volume.snapshot_count > 0)
+    rows.push_back({"Snapshots:", format_count(volume.snapshot_count)});
   if (volume.is_update_pending) rows.push_back({"Pending:", format_pending_update(volume)});
   rows.emplace_back();
   print_table(rows);
@@ -106,9 +109,9 @@ CLI::App& add_volume_command(CLI::App& group, const std::string& command_name,
   return command;
 }
 
-void add_size_option(CLI::App& command, auto& size_bytes) {
-  add_parsed_option(command, "--size", size_bytes, config::parse_size,
-                    "Such as 50GiB, up to 16TiB; units are powers of 1024")
+CLI::Option* add_size_option(CLI::App& command, auto& size_bytes) {
+  return add_parsed_option(command, "--size", size_bytes, config::parse_size,
+                           "Such as 50GiB, up to 16TiB; units are powers of 1024")
       ->type_name("SIZE")
       ->required();
 }
@@ -154,6 +157,19 @@ void add_create_command(CLI::App& group) {
   add_rate_options(command, *request, [](control::Rate) {});
   add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
                      "From 1 to 32; the default follows the size and the caps");
+}
+
+void add_clone_command(CLI::App& group) {
+  const auto request = std::make_shared<control::CreateVolumeRequest>();
+  CLI::App& command = add_command(
+      group, "clone", "Create a thin volume from a snapshot, by default with its size and rates",
+      [request](Format format) {
+        print_volume(connect_to_controllers().create_volume(*request), format);
+      });
+  command.add_option("SNAPSHOT", request->origin, "VOLUME@SNAPSHOT")->required();
+  command.add_option("NAME", request->name, "The new volume's name")->required();
+  add_size_option(command, request->size_bytes)->required(false);
+  add_rate_options(command, *request, [](control::Rate) {});
 }
 
 struct UpdateOptions {
@@ -213,34 +229,62 @@ void add_resize_command(CLI::App& group) {
 }
 
 void add_attach_command(CLI::App& group) {
-  const auto is_forced = std::make_shared<bool>(false);
-  const auto is_over_tcp = std::make_shared<bool>(false);
+  const auto flags = std::make_shared<AttachFlags>();
   CLI::App& command = add_volume_command(
       group, "attach", "Export a volume through this host's agent, and print its NBD URI",
-      [is_forced, is_over_tcp](const std::string& name, Format format) {
-        const agent::AgentClient client = connect_to_agent();
-        agent::AttachmentInfo attachment = client.attach_volume(name, *is_forced);
-        if (*is_over_tcp) attachment = client.export_over_tcp(name);
-        if (format == Format::kJson) return print_json(attachment);
-        fmt::print("{}\n", attachment.uri);
-      });
-  command.add_flag("--force", *is_forced, "Take the volume from its holder, whose I/O then fails");
-  command.add_flag("--tcp", *is_over_tcp, "Also export it over TCP with TLS, and print that URI");
+      [flags](const std::string& name, Format format) { attach_volume(name, *flags, format); });
+  add_attach_flags(command, *flags);
+}
+
+void delete_volume(const std::string& name, bool deletes_snapshots, Format format) {
+  control::ControlClient client = connect_to_controllers();
+  // The controller refuses to delete an attached volume, which must then keep its snapshots.
+  if (deletes_snapshots && !client.get_volume(name).holder)
+    for (const control::SnapshotInfo& snapshot : client.list_snapshots(name))
+      client.delete_snapshot(snapshot);
+  client.delete_volume(name);
+  if (format == Format::kJson) print_json({{"deleted", name}});
+}
+
+void add_delete_command(CLI::App& group) {
+  const auto deletes_snapshots = std::make_shared<bool>(false);
+  add_volume_command(group, "delete", "Delete a detached volume and its data",
+                     [deletes_snapshots](const std::string& name, Format format) {
+                       delete_volume(name, *deletes_snapshots, format);
+                     })
+      .add_flag("--with-snapshots", *deletes_snapshots, "Delete its snapshots first");
 }
 
 }  // namespace
 
+void add_attach_flags(CLI::App& command, AttachFlags& flags) {
+  command.add_flag("--force", flags.is_forced, "Take it from its holder, whose I/O then fails");
+  command.add_flag("--tcp", flags.is_over_tcp,
+                   "Also export it over TCP with TLS, and print that URI");
+}
+
+void attach_volume(const std::string& name, const AttachFlags& flags, Format format) {
+  const agent::AgentClient client = connect_to_agent();
+  agent::AttachmentInfo attachment = client.attach_volume(name, flags.is_forced);
+  if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
+  if (format == Format::kJson) return print_json(attachment);
+  fmt::print("{}\n", attachment.uri);
+}
+
+void detach_volume(const std::string& name, Format format) {
+  connect_to_agent().detach_volume(name);
+  if (format == Format::kJson) print_json({{"detached", name}});
+}
+
 void add_volume_commands(CLI::App& app) {
   CLI::App& group = add_group(app, "volume", "Create, attach, inspect, change and delete volumes");
   add_create_command(group);
+  add_clone_command(group);
   add_update_command(group);
   add_resize_command(group);
   add_attach_command(group);
   add_volume_command(group, "detach", "Close a volume's NBD export and release its lease",
-                     [](const std::string& name, Format format) {
-                       connect_to_agent().detach_volume(name);
-                       if (format == Format::kJson) print_json({{"detached", name}});
-                     });
+                     detach_volume);
   add_volume_command(group, "show", "Print a volume's settings, health and placement",
                      [](const std::string& name, Format format) {
                        print_volume(connect_to_controllers().get_volume(name), format);
@@ -248,11 +292,7 @@ void add_volume_commands(CLI::App& app) {
   add_volume_command(group, "explain", "Print where a volume's requests spend their time",
                      explain_volume);
   add_command(group, "list", "Print every volume", list_volumes);
-  add_volume_command(group, "delete", "Delete a detached volume and its data",
-                     [](const std::string& name, Format format) {
-                       connect_to_controllers().delete_volume(name);
-                       if (format == Format::kJson) print_json({{"deleted", name}});
-                     });
+  add_delete_command(group);
   for (CLI::App* command : group.get_subcommands({})) add_tenant_option(*command);
 }
 

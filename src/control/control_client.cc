@@ -52,6 +52,12 @@ class ControlClient::Transport {
   Transport(const Transport& other, std::string tenant)
       : retry_timeout_(other.retry_timeout_), tenant_(std::move(tenant)), shared_(other.shared_) {}
 
+  std::string send_once(const HttpRequest& request) {
+    HttpResponse response = shared_->http.send_request(request);
+    if (response.status != 200) throw decode_error(response);
+    return std::move(response.body);
+  }
+
   // Returns the body of the first successful response.
   std::string send_with_retries(HttpRequest request) {
     request.query = add_tenant(std::move(request.query));
@@ -225,7 +231,7 @@ VolumeInfo ControlClient::update_volume(UpdateVolumeRequest request) {
 }
 
 VolumeInfo ControlClient::get_volume(const std::string& name) {
-  validate_name("volume name", name);
+  validate_attachment_name(name);
   return transport_->get_json<VolumeInfo>(kVolumePath, {{"name", name}});
 }
 
@@ -251,8 +257,37 @@ void ControlClient::delete_volume(const std::string& name) {
   transport_->send_with_retries({"DELETE", kVolumePath, "", {{"volume_id", volume_id}}});
 }
 
+SnapshotInfo ControlClient::create_snapshot(CreateSnapshotRequest request) {
+  validate_snapshot_name({request.volume_name, request.name});
+  if (!request.request_id) request.request_id = generate_request_id();
+  while (true) {
+    auto snapshot = transport_->post_json<SnapshotInfo>(kSnapshotsPath, request);
+    if (!snapshot.is_pending) return snapshot;
+  }
+}
+
+SnapshotInfo ControlClient::get_snapshot(const SnapshotName& name) {
+  validate_snapshot_name(name);
+  return transport_->get_json<SnapshotInfo>(
+      kSnapshotPath, {{"volume_name", name.volume_name}, {"name", name.name}});
+}
+
+std::vector<SnapshotInfo> ControlClient::list_snapshots(const std::string& volume_name) {
+  validate_name("volume name", volume_name);
+  return transport_->get_json<std::vector<SnapshotInfo>>(kSnapshotsPath,
+                                                         {{"volume_name", volume_name}});
+}
+
+void ControlClient::delete_snapshot(const SnapshotInfo& snapshot) {
+  transport_->send_with_retries(
+      {.method = "DELETE",
+       .path = kSnapshotPath,
+       .query = {{"volume_id", fmt::format("{:016x}", to_integer(snapshot.volume_id))},
+                 {"snapshot_id", std::to_string(to_integer(snapshot.snapshot_id))}}});
+}
+
 wire::Lease ControlClient::attach_volume(AttachRequest request) {
-  validate_name("volume name", request.volume_name);
+  validate_attachment_name(request.volume_name);
   if (!request.request_id) request.request_id = generate_request_id();
   return transport_->post_json<wire::Lease>(kAttachPath, request);
 }
@@ -263,6 +298,15 @@ std::vector<LeaseUpdate> ControlClient::report_leases(const std::vector<HolderRe
 
 LeaseDigest ControlClient::get_lease_digest(const std::string& holder) {
   return transport_->get_json<LeaseDigest>(kDigestPath, {{"holder", holder}});
+}
+
+LeaseEvents ControlClient::watch_leases(const std::string& holder, Revision after_revision) {
+  return decode_json<LeaseEvents>(transport_->send_once(
+      {.method = "GET",
+       .path = kWatchPath,
+       .query = {{"holder", holder},
+                 {"after_revision", std::to_string(to_integer(after_revision))}},
+       .hold_time = kWatchDuration}));
 }
 
 void ControlClient::detach_volume(const wire::LeaseReport& report) {

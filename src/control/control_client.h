@@ -13,6 +13,7 @@
 #include "control/heartbeat.h"
 #include "control/lease.h"
 #include "control/recovery.h"
+#include "control/snapshot.h"
 #include "control/volume.h"
 #include "keel/status.h"
 #include "qos/usage.h"
@@ -73,14 +74,24 @@ class ControlClient {
   VolumePage list_volume_page(const std::string& start_after,
                               std::uint32_t volume_count_max = kPageVolumeCountMax);
   std::vector<VolumeInfo> list_volumes();  // Reads every page.
-  // Throws kConflict while the volume is attached.
+  // Throws kConflict while the volume is attached or has snapshots.
   void delete_volume(const std::string& name);
+
+  // Returns once the snapshot is complete. Throws kInsufficientCapacity if admission refuses, and
+  // kConflict if the name exists or kSnapshotTimeout passes.
+  SnapshotInfo create_snapshot(CreateSnapshotRequest request);
+  SnapshotInfo get_snapshot(const SnapshotName& name);
+  std::vector<SnapshotInfo> list_snapshots(const std::string& volume_name);  // The oldest first.
+  // Throws kConflict while the snapshot is attached, or has the second copy of a clone.
+  void delete_snapshot(const SnapshotInfo& snapshot);
 
   // Throws kConflict if another holder has the lease, or an expected_* condition fails.
   wire::Lease attach_volume(AttachRequest request);
   // Returns one update for each report, in the same order.
   std::vector<LeaseUpdate> report_leases(const std::vector<HolderReport>& reports);
   LeaseDigest get_lease_digest(const std::string& holder);
+  // Makes one attempt, which lasts for up to kWatchDuration.
+  LeaseEvents watch_leases(const std::string& holder, Revision after_revision);
   // Ends the lease of `report`, and succeeds if it has already ended. `report.stripes` may be
   // empty if the holder never used the lease.
   void detach_volume(const wire::LeaseReport& report);

@@ -142,6 +142,7 @@ HttpResponse HttpClient::send_request(const HttpRequest& request,
   active_connections_.insert(connection.get());
 
   lock.unlock();
+  connection->set_read_timeout(options_.timeout + request.hold_time);
   exchange_messages(*connection, request, response);
   lock.lock();
 

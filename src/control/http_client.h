@@ -39,6 +39,7 @@ struct HttpRequest {
   std::multimap<std::string, std::string> query;
   // If set, receives the response body in pieces until it returns false.
   std::function<bool(std::string_view)> on_data;
+  Duration hold_time{};  // How long the server may delay its response on purpose.
 };
 
 struct HttpResponse {

@@ -4,6 +4,7 @@
 #include "control/json_fields.h"
 #include "control/lease.h"
 #include "control/protocol.h"
+#include "control/snapshot.h"
 
 namespace keel::control {
 
@@ -15,15 +16,25 @@ KEEL_JSON_ENUMERATORS(Promise, "availability", "cap", "reservation", "latency");
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
-                 limit_bytes_per_second, weight, stripe_count, request_id);
+                 limit_bytes_per_second, weight, stripe_count, request_id, origin);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, reset_rates, request_id);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
                  stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
-                 pending_allocation, is_update_pending, stripes);
+                 pending_allocation, is_update_pending, origin, snapshot_count, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
+
+KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id);
+KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
+                 creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder);
+KEEL_JSON_FIELDS(store::SnapshotSummary, snapshot_id, previous_snapshot_id, sequence,
+                 allocated_block_count, added_block_count);
+KEEL_JSON_FIELDS(store::SnapshotRetention, last_snapshot_id, kept_snapshot_ids);
+KEEL_JSON_FIELDS(node::MemberRetention, member_id, retention);
+KEEL_JSON_FIELDS(wire::BaseSnapshot, snapshot_id, sequences, name);
+KEEL_JSON_FIELDS(LeaseEvents, revision, volume_ids);
 
 KEEL_JSON_FIELDS(client::StageTimes, own_cap_us, client_queue_us, network_us, shard_queue_us,
                  media_us, failover_us);
@@ -36,14 +47,16 @@ KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, v
 
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
 KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
-                 stripe_count, replaced_slot, volume_block_count, qos, members);
+                 stripe_count, replaced_slot, volume_block_count, qos, members, origin,
+                 is_read_only);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
-                 needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us);
+                 needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
+                 is_snapshot_pending);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
-                 holder, volume_name, tenant);
+                 holder, volume_name, tenant, base_snapshots);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
-                 swap_membership_version, excluded_slot);
+                 swap_membership_version, excluded_slot, snapshot);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
                  expected_volume_id, request_id, protocol_version);
@@ -59,7 +72,7 @@ KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
 KEEL_JSON_FIELDS(qos::LeaseRestriction, volume_id, lease_epoch, restriction);
 KEEL_JSON_FIELDS(qos::UsageReport, start_time_us, leases);
 KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
-KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids);
+KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids, retentions);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
                  witness_space_bytes, needs_inventory);
@@ -87,6 +100,8 @@ template <>
 inline constexpr bool kRejectsUnknownKeys<UpdateVolumeRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<CreateSnapshotRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
 template <>
@@ -124,6 +139,10 @@ KEEL_JSON_INSTANTIATE(UpdateVolumeRequest);
 KEEL_JSON_INSTANTIATE(VolumeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<VolumeInfo>);
 KEEL_JSON_INSTANTIATE(VolumePage);
+KEEL_JSON_INSTANTIATE(CreateSnapshotRequest);
+KEEL_JSON_INSTANTIATE(SnapshotInfo);
+KEEL_JSON_INSTANTIATE(std::vector<SnapshotInfo>);
+KEEL_JSON_INSTANTIATE(LeaseEvents);
 KEEL_JSON_INSTANTIATE(ActivityInfo);
 KEEL_JSON_INSTANTIATE(ClusterActivity);
 KEEL_JSON_INSTANTIATE(AttachRequest);

@@ -77,10 +77,10 @@ std::string read_hexadecimal(const Json& json, const JsonPath& path, std::size_t
 std::uint64_t read_identifier(const Json& json, const JsonPath& path);
 Endpoint read_endpoint(const Json& json, const JsonPath& path);
 
-// Random 64-bit values are strings, because many JSON readers round numbers above 2^53.
+// Values that use all 64 bits are strings, because many JSON readers round numbers above 2^53.
 template <typename T>
-concept Identifier =
-    std::same_as<T, VolumeId> || std::same_as<T, StoreId> || std::same_as<T, MemberId>;
+concept Identifier = std::same_as<T, VolumeId> || std::same_as<T, StoreId> ||
+    std::same_as<T, MemberId> || std::same_as<T, Sequence>;
 template <typename T>
 concept NamedEnumeration = requires {
   JsonEnumerators<T>::kNames;

@@ -39,7 +39,9 @@ inline constexpr bool kRejectsUnknownKeys<TokenInfo> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<Quota> = true;
 KEEL_JSON_ENUMERATORS(store::MemberRole, "replica", "witness");
-KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, known_revision);
+KEEL_JSON_FIELDS(store::Origin, volume_id, sequence);
+KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, known_revision,
+                 origin);
 KEEL_JSON_FIELDS(store::MemberState, promised_view_id, accepted_view_id, settled_through,
                  delta_base);
 KEEL_JSON_FIELDS(node::InventoryEntry, record, state, last_sequence, allocated_bytes);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "client/volume_activity.h"
 #include "wire/lease.h"
 #include "wire/messages.h"
@@ -14,9 +15,12 @@ namespace keel::control {
 
 inline constexpr std::size_t kBatchReportCountMax = 10'000;
 
+// How long a controller holds a long poll without events. Its idle timeout is longer.
+inline constexpr Duration kWatchDuration = 20s;
+
 struct AttachRequest {
-  std::string volume_name;
-  std::string holder;  // Shown to operators, such as "agent@host-7". It grants no privilege.
+  std::string volume_name;  // Or VOLUME@SNAPSHOT, for a read-only lease of that snapshot.
+  std::string holder;       // Shown to operators, such as "agent@host-7". It grants no privilege.
   // Takes the lease from its current holder. A controller's repair is preempted without it.
   bool is_forced = false;
   // For a holder that restarts: succeeds, with a new epoch and without is_forced, if and only if
@@ -54,6 +58,12 @@ struct LeaseUpdate {
 // Changes whenever a lease of one holder needs a report, or would get another answer to one.
 struct LeaseDigest {
   std::string digest;
+};
+
+// The answer to a long poll.
+struct LeaseEvents {
+  Revision revision{};               // The after_revision of the next poll.
+  std::vector<VolumeId> volume_ids;  // Their grants have a pending snapshot.
 };
 
 // Returns the highest issued_revision in `grants`, or `previous` if that is higher. A stripe's

@@ -56,6 +56,46 @@ std::vector<Operation> list_volume_operations() {
   };
 }
 
+std::vector<Operation> list_snapshot_operations() {
+  constexpr QueryParameter kParentName{"volume_name", "The volume's name", /*is_required=*/true};
+  return {
+      {"post", kSnapshotsPath, "create_snapshot",
+       "Request a snapshot and wait up to 1 s for it; repeat the request while it is pending",
+       describe_json<CreateSnapshotRequest>, describe_json<SnapshotInfo>},
+      {"get",
+       kSnapshotsPath,
+       "list_snapshots",
+       "List a volume's snapshots, the oldest first",
+       nullptr,
+       describe_json<std::vector<SnapshotInfo>>,
+       {kParentName}},
+      {"get",
+       kSnapshotPath,
+       "get_snapshot",
+       "Show a snapshot",
+       nullptr,
+       describe_json<SnapshotInfo>,
+       {kParentName, {"name", "The snapshot's name", /*is_required=*/true}}},
+      {"delete",
+       kSnapshotPath,
+       "delete_snapshot",
+       "Delete a snapshot, unless it is already deleted",
+       nullptr,
+       nullptr,
+       {{"volume_id", "16 hexadecimal digits", /*is_required=*/true},
+        {"snapshot_id", "From SnapshotInfo", /*is_required=*/true, "integer"}}},
+      {"get",
+       kWatchPath,
+       "watch_leases",
+       "Wait up to 20 s until one of a holder's volumes may have a pending snapshot",
+       nullptr,
+       describe_json<LeaseEvents>,
+       {{"holder", "The holder's name", /*is_required=*/true},
+        {"after_revision", "The previous result's revision, or 0", /*is_required=*/true,
+         "integer"}}},
+  };
+}
+
 std::vector<Operation> list_lease_operations() {
   return {
       {"post", kAttachPath, "attach_volume", "Acquire a volume's lease",
@@ -150,6 +190,7 @@ std::vector<Operation> list_operations() {
   std::vector<Operation> operations;
   for (const std::vector<Operation>& group : {
            list_volume_operations(),
+           list_snapshot_operations(),
            list_lease_operations(),
            list_access_operations(),
            list_node_operations(),

@@ -43,6 +43,9 @@ struct CreateVolumeRequest {
   std::optional<std::uint32_t> stripe_count;  // Defaults to a function of the size and the caps.
   // A repeated request with the same value succeeds again. ControlClient chooses one if absent.
   std::optional<std::string> request_id;
+  // VOLUME@SNAPSHOT makes the volume a clone of that snapshot. A size_bytes of zero then stands for
+  // the snapshot's size, and without `tier` the clone starts from its parent's tier and overrides.
+  std::optional<std::string> origin;
 };
 
 // The rates that a volume can override.
@@ -132,6 +135,8 @@ struct VolumeInfo {
   std::optional<Allocation> pending_allocation;
   // There is a pending_allocation, or the holder has not confirmed the latest update.
   bool is_update_pending = false;
+  std::optional<std::string> origin;  // The snapshot of a clone, which may have been deleted since.
+  std::uint32_t snapshot_count = 0;
   std::vector<StripeInfo> stripes;  // Empty in a VolumePage.
 };
 

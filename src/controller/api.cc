@@ -107,14 +107,11 @@ std::string Api::list_volume_page(const ApiRequest& request) {
 }
 
 std::string Api::delete_volume(const ApiRequest& request) {
-  std::uint64_t volume_id = 0;
-  if (!absl::SimpleHexAtoi(get_parameter(request, "volume_id"), &volume_id))
-    throw Error(StatusCode::kInvalidArgument,
-                "the parameter volume_id must be 16 hexadecimal digits");
+  const VolumeId volume_id = get_volume_id_parameter(request);
   return execute_plan(request, [&](const Context& context) {
-    if (const VolumeRecord* volume = context.find_volume(VolumeId{volume_id}))
+    if (const VolumeRecord* volume = context.find_volume(volume_id))
       request.audit_object = volume->name;
-    return plan_delete(context, VolumeId{volume_id});
+    return plan_delete(context, volume_id);
   });
 }
 

@@ -13,6 +13,7 @@
 #include "controller/leader_loop.h"
 #include "controller/repair_runner.h"
 #include "controller/restore_api.h"
+#include "controller/snapshot_api.h"
 #include "logging/log.h"
 #include "metrics/metrics_server.h"
 
@@ -39,13 +40,16 @@ struct ControllerDaemon::Components {
   std::vector<Route> collect_routes() {
     std::vector<Route> routes = api.get_routes();
     std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
+    std::ranges::move(snapshot_api.get_routes(), std::back_inserter(routes));
     return metrics.measure_routes(
         add_description_routes(restore_api.add_routes(std::move(routes))));
   }
 
   const ControllerConfig config;
-  Database database{config};
+  SnapshotEvents snapshot_events;
+  Database database{config, std::bind_front(&SnapshotEvents::record_writes, &snapshot_events)};
   Api api{database, config.policy};
+  SnapshotApi snapshot_api{database, snapshot_events};
   Authenticator authenticator{database, config.tokens_file};
   AccessApi access_api{database, authenticator};
   RestoreApi restore_api{database};
@@ -61,7 +65,8 @@ struct ControllerDaemon::Components {
   const std::string name = config.name.empty() ? get_default_name(server.get_url()) : config.name;
   metrics::MetricsServer metrics_server{
       config.metrics_listen, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
-  LeaderLoop leader_loop{database, name, config.compaction_interval,
+  LeaderLoop leader_loop{database, snapshot_events.get_leader_signal(), name,
+                         config.compaction_interval,
                          std::bind_front(&RepairRunner::set_leases, &repair_runner)};
 };
 

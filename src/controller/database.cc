@@ -54,8 +54,9 @@ RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_pref
   return std::get<RestoreRecord>(decode_record(kRestoreKey, range.entries.front().value));
 }
 
-Database::Database(const ControllerConfig& config)
+Database::Database(const ControllerConfig& config, Observer on_writes)
     : config_(config),
+      on_writes_(std::move(on_writes)),
       head_key_(config.etcd_prefix + kHeadKey),
       end_key_(get_end_key(config.etcd_prefix)),
       cluster_keys_({config.cluster_keys_file},
@@ -263,6 +264,7 @@ bool Database::apply_revision(std::span<const EtcdEntry> entries) {
     state_.apply_writes(head.revision, writes, BootClock::now());
   }
   state_changed_.notify_all();
+  if (on_writes_) on_writes_(writes);
   return true;
 }
 

@@ -29,8 +29,11 @@ class Database {
   using Planner = std::function<Transaction(const Context&)>;
   using Reader = std::function<void(const Context&)>;
 
-  // `config` must outlive the database.
-  explicit Database(const ControllerConfig& config);
+  using Observer = std::function<void(const Transaction&)>;
+
+  // `config` must outlive the database. `on_writes` follows each transaction that the cache
+  // applies.
+  explicit Database(const ControllerConfig& config, Observer on_writes = {});
   ~Database();
 
   // Commits what `plan` returns until it returns nothing, then calls `read` on the same state.
@@ -70,6 +73,7 @@ class Database {
   bool apply_revision(std::span<const EtcdEntry> entries);
 
   const ControllerConfig& config_;
+  const Observer on_writes_;
   const std::string head_key_;
   const std::string end_key_;  // The first key above the prefix.
   ReloadingFile<security::ClusterKeys> cluster_keys_;

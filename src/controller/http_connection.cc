@@ -46,14 +46,37 @@ HttpConnection::HttpConnection(int socket, SSL_CTX* tls_context)
       stream_(create_stream(socket, tls_context)) {}
 
 bool HttpConnection::serve_input(const std::function<bool()>& serve_request) {
+  release_output();
   ERR_clear_error();
   while (true) {
     char byte = 0;
     if (BIO_buffer_peek(stream_.get(), &byte, 1) != 1) return BIO_should_read(stream_.get());
     deadline_ = BootClock::now() + kTransferTimeout;
     const bool stays_open = serve_request();
+    if (stays_open && start_hold()) return true;
     if (!flush_output() || !stays_open) return false;
   }
+}
+
+std::function<void()> HttpConnection::hold_output() {
+  const std::scoped_lock lock(hold_mutex_);
+  hold_ = Hold::kRequested;
+  return [weak_connection = weak_from_this()] {
+    if (const auto connection = weak_connection.lock()) connection->release_output();
+  };
+}
+
+bool HttpConnection::start_hold() {
+  const std::scoped_lock lock(hold_mutex_);
+  if (hold_ == Hold::kRequested) hold_ = Hold::kHeld;
+  return hold_ == Hold::kHeld;
+}
+
+void HttpConnection::release_output() {
+  const std::scoped_lock lock(hold_mutex_);
+  if (std::exchange(hold_, Hold::kNone) != Hold::kHeld) return;
+  deadline_ = BootClock::now();
+  if (!flush_output()) shutdown(socket_, SHUT_RDWR);
 }
 
 ssize_t HttpConnection::read(char* data, std::size_t size) {

@@ -3,6 +3,8 @@
 #include <httplib.h>
 
 #include <filesystem>
+#include <memory>
+#include <mutex>
 
 #include "base/time.h"
 #include "security/openssl.h"
@@ -15,7 +17,8 @@ security::TlsContext load_tls_context(const std::filesystem::path& certificate_f
 
 // The buffered byte stream of an accepted socket, which it does not own. httplib's own streams last
 // for one request, or occupy a thread for the whole of a TLS session.
-class HttpConnection final : public httplib::Stream {
+class HttpConnection final : public httplib::Stream,
+                             public std::enable_shared_from_this<HttpConnection> {
  public:
   // A null `tls_context` selects plaintext.
   HttpConnection(int socket, SSL_CTX* tls_context);
@@ -23,6 +26,10 @@ class HttpConnection final : public httplib::Stream {
   // Advances the handshake without blocking, and calls `serve_request` while there is input.
   // Returns whether the connection stays open, as `serve_request` does.
   bool serve_input(const std::function<bool()>& serve_request);
+
+  // Leaves the current response in the buffer, if it fits, until more input arrives or the returned
+  // function is called. That function never blocks, is thread-safe, and may outlive the connection.
+  std::function<void()> hold_output();
 
   bool is_readable() const override { return true; }
   bool is_writable() const override { return true; }
@@ -34,12 +41,20 @@ class HttpConnection final : public httplib::Stream {
 
  private:
   bool flush_output();
+  // Returns whether the response that was just written is now held.
+  bool start_hold();
+  void release_output();
 
   const int socket_;
   const std::string remote_address_;
   const security::BioChain stream_;
   TimePoint deadline_;  // For reading the request, and then for writing the response.
   bool has_output_ = false;
+
+  // Only with kHeld may a thread outside serve_input use the stream.
+  enum class Hold : std::uint8_t { kNone, kRequested, kHeld };
+  std::mutex hold_mutex_;
+  Hold hold_ = Hold::kNone;
 };
 
 }  // namespace keel::controller

@@ -24,6 +24,7 @@ constexpr std::size_t kBodyBytesMax = std::size_t{32} << 20;
 
 // The valid token of the request that this thread serves. httplib's handlers share no other state.
 thread_local std::optional<control::TokenInfo> request_token;
+thread_local HttpConnection* request_connection = nullptr;
 
 // httplib's own pool would occupy a thread with each open connection.
 struct InlineTaskQueue final : httplib::TaskQueue {
@@ -71,9 +72,10 @@ void run_route(const Route& route, const httplib::Request& request, httplib::Res
                std::string& audit_object) {
   try {
     std::string tenant = authorize_request(route, *request_token, request.params);
-    response.set_content(route.handle_request({request.body, request.params, *request_token,
-                                               std::move(tenant), audit_object}),
-                         "application/json");
+    response.set_content(
+        route.handle_request({request.body, request.params, *request_token, std::move(tenant),
+                              audit_object, [] { return request_connection->hold_output(); }}),
+        "application/json");
   } catch (const Error& error) {
     set_error(response, error.get_code(), error.what());
   } catch (const std::exception& error) {
@@ -170,7 +172,8 @@ class HttpServer::Listener : private httplib::Server {
     return true;
   }
 
-  bool serve_request(httplib::Stream& stream) {
+  bool serve_request(HttpConnection& stream) {
+    request_connection = &stream;
     bool is_closing = false;
     request_token.reset();
     return process_request(stream, /*close_connection=*/false, is_closing, nullptr) &&

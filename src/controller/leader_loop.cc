@@ -34,11 +34,8 @@ void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
 }
 
 // `run_step` returns whether more work may be ready at once.
-void repeat_step(const std::stop_token& stop, std::string_view task_name,
+void repeat_step(const std::stop_token& stop, std::string_view task_name, WakeSignal& signal,
                  const std::function<bool()>& run_step) {
-  std::mutex mutex;
-  std::condition_variable_any stop_signal;
-  std::unique_lock lock(mutex);
   bool is_failing = false;
   while (!stop.stop_requested()) {
     bool has_more_work = false;
@@ -50,21 +47,23 @@ void repeat_step(const std::stop_token& stop, std::string_view task_name,
       if (!std::exchange(is_failing, true) && !stop.stop_requested())
         logging::log_warning("a task is suspended", {{"task", task_name}, {"error", error.what()}});
     }
-    if (!has_more_work) stop_signal.wait_for(lock, stop, kStepInterval, [] { return false; });
+    if (!has_more_work) signal.wait_for(stop, kStepInterval);
   }
 }
 
 }  // namespace
 
-LeaderLoop::LeaderLoop(Database& database, std::string name, Duration compaction_interval,
-                       LeaseCallback on_leases)
+LeaderLoop::LeaderLoop(Database& database, WakeSignal& repair_signal, std::string name,
+                       Duration compaction_interval, LeaseCallback on_leases)
     : database_(database),
       name_(std::move(name)),
       compaction_interval_(compaction_interval),
       on_leases_(std::move(on_leases)),
       election_(name_),
-      election_thread_(repeat_step, "the election", [this] { return run_election_step(); }),
-      repair_thread_(repeat_step, "the repair planner", [this] { return run_repair_step(); }) {}
+      election_thread_(repeat_step, "the election", std::ref(election_signal_),
+                       [this] { return run_election_step(); }),
+      repair_thread_(repeat_step, "the repair planner", std::ref(repair_signal),
+                     [this] { return run_repair_step(); }) {}
 
 bool LeaderLoop::run_election_step() {
   return database_.execute_step(std::bind_front(&Election::plan_election, &election_));

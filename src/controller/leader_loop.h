@@ -7,6 +7,7 @@
 #include "controller/database.h"
 #include "controller/logic/election.h"
 #include "controller/logic/repair_planner.h"
+#include "controller/wake_signal.h"
 
 namespace keel::controller {
 
@@ -17,8 +18,8 @@ class LeaderLoop {
   // Receives RepairPlan::leases after each plan, and an empty list while not the leader.
   using LeaseCallback = std::function<void(std::vector<wire::Lease>)>;
 
-  LeaderLoop(Database& database, std::string name, Duration compaction_interval,
-             LeaseCallback on_leases);
+  LeaderLoop(Database& database, WakeSignal& repair_signal, std::string name,
+             Duration compaction_interval, LeaseCallback on_leases);
 
  private:
   // Both return whether more work may be ready at once.
@@ -28,6 +29,7 @@ class LeaderLoop {
   void compact_if_due(Revision revision);
 
   Database& database_;
+  WakeSignal election_signal_;  // Never notified.
   const std::string name_;
   const Duration compaction_interval_;
   const LeaseCallback on_leases_;

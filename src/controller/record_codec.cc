@@ -15,13 +15,19 @@ KEEL_JSON_FIELDS(security::WrappedKey, cluster_key_id, ciphertext);
 KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
-                 is_clean, is_available, excluded_slot);
+                 is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
+                 needs_origin);
+KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
                  unconfirmed_update_revision, epoch_floor);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
-                 lease, stripes, provenance);
+                 lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
+                 is_snapshot_pending);
+KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
+KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
+                 creation_time_ms, size_bytes, stripes);
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventoried);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores);
@@ -81,6 +87,11 @@ Record decode_value(std::string_view key, const std::string& value) {
                 absl::c_all_of(volume.stripes, is_valid_stripe),
             "its stripes are invalid");
     return volume;
+  }
+  if (key.starts_with(kSnapshotKeyPrefix)) {
+    auto snapshot = decode_envelope<SnapshotRecord>(value);
+    require(key == get_record_key(snapshot), "its identifiers differ from its key");
+    return snapshot;
   }
   if (key.starts_with(kNodeKeyPrefix)) {
     auto node = decode_envelope<NodeRecord>(value);

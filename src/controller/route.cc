@@ -1,5 +1,6 @@
 #include "controller/route.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "control/protocol.h"
@@ -11,6 +12,21 @@ std::string get_parameter(const Query& query, const std::string& name,
                           const std::string& fallback) {
   const auto entry = query.find(name);
   return entry == query.end() ? fallback : entry->second;
+}
+
+std::uint64_t get_integer_parameter(const ApiRequest& request, const std::string& name,
+                                    std::uint64_t maximum) {
+  std::uint64_t value = 0;
+  if (absl::SimpleAtoi(get_parameter(request, name), &value) && value <= maximum) return value;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("the parameter {} must be an integer from 0 to {}", name, maximum));
+}
+
+VolumeId get_volume_id_parameter(const ApiRequest& request) {
+  std::uint64_t value = 0;
+  if (absl::SimpleHexAtoi(get_parameter(request, "volume_id"), &value)) return VolumeId{value};
+  throw Error(StatusCode::kInvalidArgument,
+              "the parameter volume_id must be 16 hexadecimal digits");
 }
 
 std::string authorize_request(const Route& route, const control::TokenInfo& token,

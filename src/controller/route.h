@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "control/access.h"
 
 namespace keel::controller {
@@ -19,6 +20,8 @@ struct ApiRequest {
   std::string tenant;  // The one whose volumes the request names.
   // The handler may name the request's object here, if the request has only an identifier of it.
   std::string& audit_object;
+  // Keeps a short response from being sent until the returned function is called, on any thread.
+  std::function<std::function<void()>()> hold_response;
 };
 
 struct Route {
@@ -53,6 +56,11 @@ inline std::string get_parameter(const ApiRequest& request, const std::string& n
                                  const std::string& fallback = "") {
   return get_parameter(request.query, name, fallback);
 }
+
+// Both throw Error with kInvalidArgument.
+std::uint64_t get_integer_parameter(const ApiRequest& request, const std::string& name,
+                                    std::uint64_t maximum);
+VolumeId get_volume_id_parameter(const ApiRequest& request);
 
 // Returns the tenant of a request. Throws Error with kPermissionDenied if `token` has none of the
 // route's roles, or belongs to another tenant than the one that `query` names.

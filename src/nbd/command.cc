@@ -7,7 +7,8 @@
 namespace keel::nbd {
 namespace {
 
-// Room for 2,048 descriptors. A client asks again for the rest of its range.
+// Room for about 2,000 descriptors, which the selected contexts share equally. A client asks again
+// for the rest of its range.
 constexpr std::size_t kBlockStatusPayloadBytes = 16 << 10;
 
 // The source of the writes that fill a range with allocated zeros. It is never modified, so its
@@ -88,6 +89,11 @@ bool is_zero_fill(const RequestHeader& header) {
   return header.get_type() == CommandType::kWriteZeroes && (header.flags & kCommandNoHole) != 0;
 }
 
+std::uint32_t get_extent_state(const VolumeExtent& extent, std::uint32_t context_id) {
+  if (context_id != kAllocationContextId) return extent.is_changed ? kStateDirty : 0;
+  return extent.is_allocated ? 0 : kStateHole | kStateZero;
+}
+
 }  // namespace
 
 std::optional<CommandError> validate_request(const RequestHeader& header,
@@ -97,8 +103,12 @@ std::optional<CommandError> validate_request(const RequestHeader& header,
   if ((header.flags & ~*allowed_flags) != 0) {
     return CommandError{ErrorValue::kInvalid, "a flag is not valid for the command type"};
   }
-  if (header.get_type() == CommandType::kBlockStatus && !extensions.has_allocation_context) {
+  if (header.get_type() == CommandType::kBlockStatus && extensions.context_ids.empty()) {
     return CommandError{ErrorValue::kInvalid, "no metadata context was selected"};
+  }
+  if (const Operation operation = get_operation(header);
+      (operation == Operation::kWrite || operation == Operation::kTrim) && volume.is_read_only()) {
+    return CommandError{ErrorValue::kPermission, "a snapshot is read-only; clone it to write"};
   }
   if (auto error = validate_range(header, volume.get_size_bytes())) return error;
   if (is_zero_fill(header) && (header.flags & kCommandFastZero) != 0) {
@@ -125,6 +135,9 @@ Command::Command(const RequestHeader& header, Payload payload, const Extensions&
     : header_(header), payload_(std::move(payload)), extensions_(extensions), observer_(observer) {
   operation = get_operation(header);
   offset_bytes = header.offset_bytes;
+  if (operation == Operation::kBlockStatus && !extensions.context_ids.empty()) {
+    base_snapshot_id = extensions.context_ids.front();
+  }
   if (is_zero_fill(header)) {
     data = zero_source.data();
     advance_zero_fill();
@@ -141,7 +154,11 @@ bool Command::needs_submission() const {
 void Command::on_completion(Status status) {
   if (!status.is_ok()) return fail(translate_error(status.code));
   if (is_zero_fill(header_) && advance_zero_fill()) return observer_.on_resubmission(*this);
-  encode_success();
+  if (operation != Operation::kBlockStatus) {
+    encode_success();
+  } else if (advance_block_status()) {
+    return observer_.on_resubmission(*this);
+  }
   observer_.on_reply(*this);
 }
 
@@ -170,10 +187,7 @@ bool Command::advance_zero_fill() {
 }
 
 void Command::encode_success() {
-  if (header_.get_type() == CommandType::kBlockStatus) {
-    const BigEndian32 context_id = kAllocationContextId;
-    encode_chunk(kChunkBlockStatus, get_object_bytes(context_id), encode_block_descriptors());
-  } else if (header_.get_type() != CommandType::kRead) {
+  if (header_.get_type() != CommandType::kRead) {
     encode_simple_reply(0, {});
   } else if (extensions_.has_structured_replies) {
     // A read is always one chunk, which satisfies kCommandDontFragment.
@@ -183,19 +197,37 @@ void Command::encode_success() {
   }
 }
 
-Bytes Command::encode_block_descriptors() {
-  const MutableBytes payload = get_payload();
-  const std::size_t count_max =
-      (header_.flags & kCommandRequestOne) != 0 ? 1 : payload.size() / sizeof(BlockDescriptor);
-  const std::size_t count = std::min(extents.size(), count_max);
-  for (std::size_t index = 0; index < count; ++index) {
-    const BlockDescriptor descriptor{extents[index].length_bytes,
-                                     extents[index].is_allocated ? 0 : kStateHole | kStateZero};
-    std::memcpy(&payload[index * sizeof(descriptor)], &descriptor, sizeof(descriptor));
-  }
+// Encodes the result, and moves the Request to the next context. Returns false if there is none.
+bool Command::advance_block_status() {
+  const bool is_last = ++context_index_ == extensions_.context_ids.size();
+  append_block_status_chunk(is_last);
   // The memory limits count only the payload, so a reply that waits must not hold anything else.
   extents = std::vector<VolumeExtent>{};
-  return payload.first(count * sizeof(BlockDescriptor));
+  if (!is_last) base_snapshot_id = extensions_.context_ids[context_index_];
+  return !is_last;
+}
+
+void Command::append_block_status_chunk(bool is_last) {
+  const MutableBytes payload = get_payload();
+  const auto append_object = [&](const auto& object) {
+    std::memcpy(&payload[reply_body_.size()], &object, sizeof(object));
+    reply_body_ = payload.first(reply_body_.size() + sizeof(object));
+  };
+  const BigEndian32 context_id = base_snapshot_id;
+  const std::size_t descriptor_bytes_max =
+      payload.size() / extensions_.context_ids.size() - sizeof(ChunkHeader) - sizeof(context_id);
+  const std::size_t count_max = (header_.flags & kCommandRequestOne) != 0
+                                    ? 1
+                                    : descriptor_bytes_max / sizeof(BlockDescriptor);
+  const std::size_t count = std::min(extents.size(), count_max);
+  append_object(ChunkHeader{.flags = is_last ? kChunkDone : std::uint16_t{0},
+                            .type = kChunkBlockStatus,
+                            .cookie = header_.cookie,
+                            .length_bytes = sizeof(context_id) + count * sizeof(BlockDescriptor)});
+  append_object(context_id);
+  for (const VolumeExtent& extent : std::span{extents}.first(count)) {
+    append_object(BlockDescriptor{extent.length_bytes, get_extent_state(extent, context_id)});
+  }
 }
 
 void Command::encode_simple_reply(std::uint32_t error, Bytes body) {

@@ -58,7 +58,8 @@ class Command : public Request, public ListNode<> {
  private:
   bool advance_zero_fill();
   void encode_success();
-  Bytes encode_block_descriptors();
+  bool advance_block_status();
+  void append_block_status_chunk(bool is_last);
   void encode_simple_reply(std::uint32_t error, Bytes body);
   void encode_chunk(std::uint16_t type, Bytes prefix, Bytes body);
 
@@ -66,6 +67,7 @@ class Command : public Request, public ListNode<> {
   Payload payload_;
   const Extensions& extensions_;
   CommandObserver& observer_;
+  std::uint32_t context_index_ = 0;  // In extensions_.context_ids.
 
   std::array<std::byte, sizeof(ChunkHeader) + sizeof(BigEndian64)> reply_header_storage_;
   Bytes reply_header_;

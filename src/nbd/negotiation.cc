@@ -1,7 +1,9 @@
 #include "nbd/negotiation.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "base/geometry.h"
@@ -13,6 +15,9 @@ constexpr std::string_view kUnexpectedData = "the option takes no data";
 constexpr std::string_view kInconsistentLengths = "the option's length fields are inconsistent";
 constexpr std::string_view kUnknownExport =
     "this socket has no export with that name; use the empty default name";
+
+constexpr std::array<std::string_view, 3> kWildcardPrefixes{
+    "base:", "qemu:", kDirtyBitmapContextPrefix};
 
 Bytes get_text_bytes(std::string_view text) { return std::as_bytes(std::span{text}); }
 
@@ -29,19 +34,43 @@ std::optional<std::string_view> take_string(Bytes& bytes) {
   return text;
 }
 
-// Returns whether the query list in `data` matches base:allocation, or nothing if it is malformed.
-// An empty list and the bare namespace are wildcards, which only listing allows.
-std::optional<bool> match_allocation_context(Bytes data, bool allows_wildcards) {
+// Returns the sorted queries of a metadata context option, or nothing if they are malformed.
+std::optional<std::vector<std::string_view>> parse_queries(Bytes data) {
   const auto query_count = take_object<BigEndian32>(data);
   if (!query_count) return std::nullopt;
-  bool is_match = allows_wildcards && *query_count == 0;
-  for (std::uint32_t index = 0; index < *query_count; ++index) {
+  std::vector<std::string_view> queries;
+  while (queries.size() < *query_count) {
     const auto query = take_string(data);
     if (!query) return std::nullopt;
-    is_match |= *query == kAllocationContextName || (allows_wildcards && *query == "base:");
+    queries.push_back(*query);
   }
   if (!data.empty()) return std::nullopt;
-  return is_match;
+  std::ranges::sort(queries);
+  return queries;
+}
+
+// No query at all, and a prefix that ends with a colon, are wildcards.
+bool is_requested(std::string_view name, std::span<const std::string_view> queries,
+                  bool allows_wildcards) {
+  if (std::ranges::binary_search(queries, name)) return true;
+  if (!allows_wildcards) return false;
+  for (const std::string_view prefix : kWildcardPrefixes) {
+    if (name.starts_with(prefix) && std::ranges::binary_search(queries, prefix)) return true;
+  }
+  return queries.empty();
+}
+
+struct MetaContext {
+  std::uint32_t id = 0;
+  std::string name;
+};
+
+std::vector<MetaContext> list_contexts(const Volume& volume) {
+  std::vector<MetaContext> contexts{{kAllocationContextId, std::string{kAllocationContextName}}};
+  for (const Snapshot& snapshot : volume.get_base_snapshots()) {
+    contexts.push_back({snapshot.id, std::string{kDirtyBitmapContextPrefix} + snapshot.name});
+  }
+  return contexts;
 }
 
 }  // namespace
@@ -86,7 +115,7 @@ bool Negotiation::consume_option(Bytes& input) {
     return true;
   }
   // Even a failed selection replaces the previous one.
-  if (option_ == Option::kSetMetaContext) extensions_.has_allocation_context = false;
+  if (option_ == Option::kSetMetaContext) extensions_.context_ids.clear();
   if (is_too_big) {
     bytes_to_skip_ = header->length_bytes;
     input = remainder;
@@ -167,22 +196,30 @@ void Negotiation::handle_meta_context(Bytes data) {
     return send_error(OptionReply::kErrorInvalid, "negotiate structured replies first");
   }
   const auto name = take_string(data);
-  const auto is_match = match_allocation_context(data, is_listing);
-  if (!name || !is_match) return send_error(OptionReply::kErrorInvalid, kInconsistentLengths);
+  const auto queries = parse_queries(data);
+  if (!name || !queries) return send_error(OptionReply::kErrorInvalid, kInconsistentLengths);
   if (!is_export_name(*name)) return send_error(OptionReply::kErrorUnknown, kUnknownExport);
-  if (*is_match) {
-    const BigEndian32 context_id = is_listing ? 0 : kAllocationContextId;
+  std::vector<MetaContext> contexts = list_contexts(volume_);
+  std::erase_if(contexts, [&](const MetaContext& context) {
+    return !is_requested(context.name, *queries, is_listing);
+  });
+  if (!is_listing && contexts.size() > kSelectedContextCountMax) {
+    return send_error(OptionReply::kErrorTooBig, "select at most 8 metadata contexts");
+  }
+  for (const MetaContext& context : contexts) {
+    const BigEndian32 context_id = is_listing ? 0 : context.id;
     send_reply(OptionReply::kMetaContext,
-               {get_object_bytes(context_id), get_text_bytes(kAllocationContextName)});
-    if (!is_listing) extensions_.has_allocation_context = true;
+               {get_object_bytes(context_id), get_text_bytes(context.name)});
+    if (!is_listing) extensions_.context_ids.push_back(context.id);
   }
   send_reply(OptionReply::kAck);
 }
 
 ExportDescription Negotiation::describe_export() const {
-  std::uint16_t flags = kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
-                        kExportSendWriteZeroes | kExportCanMultiConn | kExportSendCache |
-                        kExportSendFastZero;
+  std::uint16_t flags =
+      kExportHasFlags | kExportSendFlush | kExportSendFua | kExportCanMultiConn | kExportSendCache;
+  flags |= volume_.is_read_only() ? kExportReadOnly
+                                  : kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
   if (extensions_.has_structured_replies) flags |= kExportSendDontFragment;
   return {volume_.get_size_bytes(), flags};
 }

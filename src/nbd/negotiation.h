@@ -31,7 +31,8 @@ class Negotiation {
   // needs more input.
   bool consume_message(Bytes& input);
 
-  // Returns the bytes to send since the last call. One message causes less than kOptionBytesMax.
+  // Returns the bytes to send since the last call. One message causes less than kOptionBytesMax,
+  // plus 300 for each base snapshot.
   std::vector<std::byte> take_output();
 
   State get_state() const { return state_; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <boost/endian/arithmetic.hpp>
 #include <cstdint>
 #include <cstring>
@@ -67,6 +68,7 @@ inline constexpr std::uint16_t kInfoName = 1;
 inline constexpr std::uint16_t kInfoBlockSize = 3;
 
 inline constexpr std::uint16_t kExportHasFlags = 1U << 0;
+inline constexpr std::uint16_t kExportReadOnly = 1U << 1;
 inline constexpr std::uint16_t kExportSendFlush = 1U << 2;
 inline constexpr std::uint16_t kExportSendFua = 1U << 3;
 inline constexpr std::uint16_t kExportSendTrim = 1U << 5;
@@ -77,7 +79,12 @@ inline constexpr std::uint16_t kExportSendCache = 1U << 10;
 inline constexpr std::uint16_t kExportSendFastZero = 1U << 11;
 
 inline constexpr std::string_view kAllocationContextName = "base:allocation";
-inline constexpr std::uint32_t kAllocationContextId = 1;  // The server's choice.
+// QEMU's namespace, which backup tools already understand.
+inline constexpr std::string_view kDirtyBitmapContextPrefix = "qemu:dirty-bitmap:";
+// The server chooses the identifiers. Each is the Request::base_snapshot_id that yields the
+// context.
+inline constexpr std::uint32_t kAllocationContextId = 0;
+inline constexpr std::size_t kSelectedContextCountMax = 8;
 
 struct Greeting {
   BigEndian64 magic = kGreetingMagic;
@@ -133,6 +140,7 @@ inline constexpr std::uint16_t kCommandRequestOne = 1U << 3;
 inline constexpr std::uint16_t kCommandFastZero = 1U << 4;
 
 enum class ErrorValue : std::uint32_t {
+  kPermission = 1,
   kIo = 5,
   kInvalid = 22,
   kNoSpace = 28,
@@ -147,6 +155,7 @@ inline constexpr std::uint16_t kChunkError = (1U << 15) + 1;
 
 inline constexpr std::uint32_t kStateHole = 1U << 0;
 inline constexpr std::uint32_t kStateZero = 1U << 1;
+inline constexpr std::uint32_t kStateDirty = 1U << 0;  // In a dirty bitmap.
 
 struct RequestHeader {
   BigEndian32 magic = kRequestMagic;
@@ -191,7 +200,7 @@ static_assert(sizeof(ChunkHeader) == 20 && sizeof(ErrorChunkPrefix) == 6);
 // What a client enabled in the handshake.
 struct Extensions {
   bool has_structured_replies = false;
-  bool has_allocation_context = false;
+  boost::container::static_vector<std::uint32_t, kSelectedContextCountMax> context_ids;
 };
 
 }  // namespace keel::nbd

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "keel/request.h"
 
@@ -14,6 +15,10 @@ class Volume {
 
   // It never decreases.
   virtual std::uint64_t get_size_bytes() const = 0;
+
+  virtual bool is_read_only() const = 0;
+  // The values for Request::base_snapshot_id. Each is offered as a dirty bitmap.
+  virtual std::span<const Snapshot> get_base_snapshots() const = 0;
 
   // Whether all I/O fails with kFenced. Commands that need no Request then fail too.
   virtual bool is_fenced() const = 0;

@@ -214,7 +214,23 @@ void Volume::detach(std::chrono::milliseconds timeout) {
   if (const std::optional<Error> error = state_->finish_detach()) throw Error(*error);
 }
 
+void Volume::create_snapshot(const std::string& name) {
+  IoContext::State& context = state_->context;
+  context.check_outside_completion();
+  std::future<void> creation = std::async(std::launch::async, [&] {
+    context.client.control_client.create_snapshot({state_->name, name});
+  });
+  context.poll_until([&] { return creation.wait_for(0s) == std::future_status::ready; });
+  creation.get();
+}
+
 const std::string& Volume::get_name() const { return state_->name; }
+
+bool Volume::is_read_only() const { return state_->held_volume.is_read_only(); }
+
+const std::vector<Snapshot>& Volume::get_base_snapshots() const {
+  return state_->held_volume.get_base_snapshots();
+}
 
 std::uint64_t Volume::get_size_bytes() const { return state_->held_volume.get_size_bytes(); }
 

@@ -68,6 +68,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
             const client::VolumeOptions& options) {
     mailbox_ = std::make_shared<Mailbox>(reactor, weak_from_this(), lease.holder);
     volume_ = engine.attach(lease, options, *this);
+    manager_.reporter_->watch_holder(lease.holder);
     on_volume_change();
   }
 
@@ -135,7 +136,10 @@ class HeldVolume::Holder final : public client::VolumeObserver,
     } else {
       control::HolderReport report{volume_->get_report(), grants_revision_};
       if (std::exchange(needs_claim_, false)) report.claim = lease_;
-      manager_.reporter_->set_report(mailbox_, std::move(report));
+      const SnapshotId snapshot_id =
+          std::max(snapshot_id_, report.report.get_complete_snapshot_id());
+      const bool is_urgent = std::exchange(snapshot_id_, snapshot_id) != snapshot_id;
+      manager_.reporter_->set_report(mailbox_, std::move(report), is_urgent);
     }
     if (on_change_) on_change_();
   }
@@ -158,6 +162,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   qos::Settings qos_;
   ActivityHistory activity_history_;
   Revision grants_revision_{};
+  SnapshotId snapshot_id_{};  // The last one that a report had on every stripe.
   std::function<void()> on_change_;
   DetachCallback on_detached_;
   bool is_change_posted_ = false;
@@ -183,7 +188,10 @@ void HeldVolume::Mailbox::on_lease_update(control::LeaseUpdate update) {
 HeldVolume::HeldVolume(LeaseManager& manager, reactor::Reactor& reactor, client::Engine& engine,
                        const wire::Lease& lease, const client::VolumeOptions& options,
                        std::function<void()> on_change)
-    : holder_(std::make_shared<Holder>(manager, lease, std::move(on_change))) {
+    : holder_(std::make_shared<Holder>(manager, lease, std::move(on_change))),
+      is_read_only_(lease.is_read_only()) {
+  for (const wire::BaseSnapshot& base : lease.base_snapshots)
+    base_snapshots_.push_back({base.name, static_cast<std::uint32_t>(base.snapshot_id)});
   holder_->open(reactor, engine, lease, options);
 }
 

@@ -34,8 +34,7 @@ class LeaseManager {
  public:
   // `control_client` must outlive the manager.
   explicit LeaseManager(control::ControlClient& control_client);
-  // Every HeldVolume must already be destroyed. Waits for calls to a controller in progress, which
-  // ControlClient::cancel_calls shortens.
+  // Every HeldVolume must already be destroyed. Calls ControlClient::cancel_calls.
   ~LeaseManager();
 
  private:
@@ -77,6 +76,8 @@ class HeldVolume {
   wire::LeaseReport get_report() const;
 
   std::uint64_t get_size_bytes() const;
+  bool is_read_only() const { return is_read_only_; }
+  const std::vector<Snapshot>& get_base_snapshots() const { return base_snapshots_; }
   // Returns the settings of the latest grant.
   const qos::Settings& get_qos() const;
 
@@ -90,6 +91,8 @@ class HeldVolume {
   class Mailbox;
 
   std::shared_ptr<Holder> holder_;
+  bool is_read_only_;
+  std::vector<Snapshot> base_snapshots_;
 };
 
 }  // namespace keel::runtime

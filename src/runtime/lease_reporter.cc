@@ -31,20 +31,29 @@ LeaseReporter::~LeaseReporter() {
 }
 
 void LeaseReporter::set_report(std::shared_ptr<LeaseListener> listener,
-                               control::HolderReport report) {
-  add_change({std::move(listener), std::move(report)});
+                               control::HolderReport report, bool is_urgent) {
+  is_urgent |= requests_swap(report.report);
+  add_change({std::move(listener), std::move(report)}, is_urgent);
 }
 
 void LeaseReporter::remove_report(std::shared_ptr<LeaseListener> listener) {
-  add_change({std::move(listener), std::nullopt});
+  add_change({std::move(listener), std::nullopt}, /*is_urgent=*/false);
 }
 
-void LeaseReporter::add_change(Change change) {
+void LeaseReporter::add_change(Change change, bool is_urgent) {
   {
     const std::scoped_lock lock(mutex_);
-    if (change.report)
-      schedule_.record_change(BootClock::now(), requests_swap(change.report->report));
+    if (change.report) schedule_.record_change(BootClock::now(), is_urgent);
     changes_.push_back(std::move(change));
+  }
+  condition_.notify_one();
+}
+
+void LeaseReporter::request_reports(const std::vector<VolumeId>& volume_ids) {
+  {
+    const std::scoped_lock lock(mutex_);
+    schedule_.record_change(BootClock::now(), /*is_urgent=*/true);
+    requested_volume_ids_.insert(volume_ids.begin(), volume_ids.end());
   }
   condition_.notify_one();
 }
@@ -59,8 +68,10 @@ void LeaseReporter::run_loop() {
     }
     const bool is_periodic = schedule_.start_call(now);
     std::vector<Change> changes = std::exchange(changes_, {});
+    const std::set<VolumeId> requested_volume_ids = std::exchange(requested_volume_ids_, {});
     lock.unlock();
     apply_changes(std::move(changes));
+    mark_due(requested_volume_ids);
     const bool is_sent = try_send_reports(is_periodic);
     lock.lock();
     is_sent ? schedule_.record_success(BootClock::now())
@@ -99,6 +110,12 @@ void LeaseReporter::apply_changes(std::vector<Change> changes) {
         std::max(entry.report.grants_revision, change.report->grants_revision);
     entry.is_due = true;
   }
+}
+
+void LeaseReporter::mark_due(const std::set<VolumeId>& volume_ids) {
+  if (volume_ids.empty()) return;
+  for (auto& [listener, entry] : entries_)
+    entry.is_due |= volume_ids.contains(entry.report.report.volume_id);
 }
 
 LeaseReporter::Digests LeaseReporter::fetch_digests() {

@@ -7,11 +7,13 @@
 #include <mutex>
 #include <optional>
 #include <random>
+#include <set>
 #include <thread>
 #include <vector>
 
 #include "base/time.h"
 #include "control/control_client.h"
+#include "runtime/lease_watcher.h"
 #include "runtime/report_schedule.h"
 
 namespace keel::runtime {
@@ -36,8 +38,11 @@ class LeaseReporter {
   explicit LeaseReporter(control::ControlClient& control_client);
   ~LeaseReporter();
 
+  // Pending snapshots reach the leases of the latest `holder` at once, and others periodically.
+  void watch_holder(const std::string& holder) { watcher_.set_holder(holder); }
   // Starts to report the lease of `listener`, or replaces its report.
-  void set_report(std::shared_ptr<LeaseListener> listener, control::HolderReport report);
+  void set_report(std::shared_ptr<LeaseListener> listener, control::HolderReport report,
+                  bool is_urgent);
   // A report that is being sent may still cause one call to `listener`.
   void remove_report(std::shared_ptr<LeaseListener> listener);
 
@@ -53,9 +58,11 @@ class LeaseReporter {
 
   using Digests = absl::flat_hash_map<std::string, std::string>;  // By holder.
 
-  void add_change(Change change);
+  void add_change(Change change, bool is_urgent);
+  void request_reports(const std::vector<VolumeId>& volume_ids);
   void run_loop();
   void apply_changes(std::vector<Change> changes);
+  void mark_due(const std::set<VolumeId>& volume_ids);
   bool try_send_reports(bool is_periodic);
   void send_reports(bool is_periodic);
   Digests fetch_digests();
@@ -70,9 +77,11 @@ class LeaseReporter {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<Change> changes_;
+  std::set<VolumeId> requested_volume_ids_;
   ReportSchedule schedule_{std::random_device{}()};
   bool is_stopping_ = false;
 
+  LeaseWatcher watcher_{control_client_, std::bind_front(&LeaseReporter::request_reports, this)};
   std::thread thread_;
 };
 

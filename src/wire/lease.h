@@ -42,6 +42,7 @@ using VolumeKey = std::array<std::uint8_t, 64>;  // AES-256-XTS
 struct BaseSnapshot {
   SnapshotId snapshot_id{};
   std::vector<Sequence> sequences;  // By stripe.
+  std::string name{};
 };
 
 // The result of an attach.
@@ -58,6 +59,10 @@ struct Lease {
   std::string volume_name;
   std::string tenant;
   std::vector<BaseSnapshot> base_snapshots{};  // For Request::base_snapshot_id.
+
+  bool is_read_only() const {
+    return !stripes.empty() && stripes.front().capability.is_read_only != 0;
+  }
 };
 
 struct StripeReport {
@@ -88,6 +93,13 @@ struct LeaseReport {
   bool is_releasable = false;
   std::vector<StripeReport> stripes;
 
+  // Returns the snapshot that every stripe reports, or zero if they differ.
+  SnapshotId get_complete_snapshot_id() const {
+    const SnapshotId id = stripes.empty() ? SnapshotId{} : stripes.front().snapshot.snapshot_id;
+    for (const StripeReport& stripe : stripes)
+      if (stripe.snapshot.snapshot_id != id) return {};
+    return id;
+  }
   bool operator==(const LeaseReport&) const = default;
 };
 

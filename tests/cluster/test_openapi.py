@@ -102,11 +102,25 @@ def call_lease_operations(call):
     report = {
         "volume_id": lease["volume_id"], "lease_epoch": lease["lease_epoch"], "report_number": 1,
         "is_releasable": False,
-        "stripes": [{"is_clean": True, "is_available": True, "lost_member_ids": [], "excluded_slot": 2}]}
+        "stripes": [{"is_clean": True, "is_available": True, "lost_member_ids": [],
+                     "excluded_slot": 2,
+                     "snapshot": {"snapshot_id": 0, "previous_snapshot_id": 0, "sequence": "0" * 16,
+                                  "allocated_block_count": 0, "added_block_count": 0}}]}
     update, = call("report_leases", [{"report": report, "grants_revision": 0}])
     assert update["grants"]
     call("get_lease_digest", holder="test")
     call("detach_volume", {**report, "report_number": 2, "is_releasable": True})
+
+
+def call_snapshot_operations(call):
+    call("create_volume", {"name": "clone", "size_bytes": MIB})
+    lease = call("attach_volume", {"volume_name": "clone", "holder": "silent"})
+    assert call("create_snapshot", {"volume_name": "clone", "name": "first"})["is_pending"]
+    events = call("watch_leases", holder="silent", after_revision=0)
+    assert events["volume_ids"] == [lease["volume_id"]]
+    first, = call("list_snapshots", volume_name="clone")
+    assert call("get_snapshot", volume_name="clone", name="first") == first
+    call("delete_snapshot", volume_id=first["volume_id"], snapshot_id=first["snapshot_id"])
 
 
 def call_node_operations(call):

@@ -16,26 +16,42 @@ namespace {
 constexpr std::uint64_t kHeadroomPercentMin = 45;
 
 // A map takes 16 bytes a block and a few interior pages, twice that while a checkpoint copies it.
-std::uint64_t add_map_bytes(std::uint64_t data_bytes) { return data_bytes + data_bytes / 125; }
+std::uint64_t get_map_bytes(std::uint64_t data_bytes) { return data_bytes / 125; }
+
+// Each block that a snapshot adds may need its own path of map pages, up to a whole map.
+std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord& stripe,
+                                 std::uint64_t stripe_data_bytes) {
+  constexpr std::uint64_t kMapHeightMax = 5;
+  const std::uint64_t data_bytes = stripe.snapshot_block_count * kBlockBytes;
+  const std::uint64_t map_bytes =
+      get_map_bytes(stripe_data_bytes) / 2 + kMapHeightMax * kBlockBytes;
+  return data_bytes + std::min(kMapHeightMax * data_bytes, volume.snapshot_ids.size() * map_bytes);
+}
 
 }  // namespace
 
-Demand get_demand(const VolumeRecord& volume, std::uint32_t slot) {
+std::uint64_t get_stripe_block_count(std::uint64_t size_bytes, const VolumeRecord& volume) {
+  return divide_rounding_up(size_bytes, volume.stripes.size() * kChunkBytes) * kChunkBlockCount;
+}
+
+Demand get_demand(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) {
+  if (volume.is_reader) return {.is_witness = slot == wire::kWitnessSlot};
   const std::uint64_t stripe_count = volume.stripes.size();
   const std::uint64_t base_iops = divide_rounding_up(volume.qos.reservation_iops, stripe_count);
-  const std::uint64_t stripe_bytes = add_map_bytes(
-      divide_rounding_up(volume.size_bytes, stripe_count * kChunkBytes) * kChunkBytes);
+  const std::uint64_t data_bytes = get_stripe_block_count(volume.size_bytes, volume) * kBlockBytes;
+  const std::uint64_t stripe_bytes = data_bytes + get_map_bytes(data_bytes);
+  const std::uint64_t snapshot_bytes = get_snapshot_bytes(volume, stripe, data_bytes);
   const std::uint64_t reserved_bytes = node::kReservedBlocksPerMember * kBlockBytes;
   if (slot == wire::kWitnessSlot) {
     const std::uint64_t quota_bytes = stripe_bytes / node::kWitnessQuotaDivisor;
     return {.is_witness = true,
             .base_iops = base_iops,
             .bytes = quota_bytes + reserved_bytes,
-            .failover_bytes = stripe_bytes - quota_bytes};
+            .failover_bytes = stripe_bytes + snapshot_bytes - quota_bytes};
   }
   return {.base_iops = base_iops,
           .shifted_iops = volume.qos.reservation_iops - base_iops,
-          .bytes = stripe_bytes + reserved_bytes};
+          .bytes = stripe_bytes + snapshot_bytes + reserved_bytes};
 }
 
 void FailoverLoads::set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor) {

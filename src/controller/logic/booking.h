@@ -28,8 +28,11 @@ struct Demand {
   std::uint64_t failover_bytes = 0;
 };
 
-// Returns the demand of the member in `slot` of any of the volume's stripes, without its domains.
-Demand get_demand(const VolumeRecord& volume, std::uint32_t slot);
+// Returns the most blocks of the volume's first size_bytes that one stripe holds.
+std::uint64_t get_stripe_block_count(std::uint64_t size_bytes, const VolumeRecord& volume);
+
+// Returns the demand of the stripe's member in `slot`, without its domains.
+Demand get_demand(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
 
 // How much more a store's members need of one resource after the loss of each failure domain.
 class FailoverLoads {

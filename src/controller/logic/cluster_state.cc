@@ -8,6 +8,7 @@
 #include <numeric>
 #include "base/assert.h"
 #include "base/checksum.h"
+#include "control/snapshot.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -33,7 +34,8 @@ std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revis
 }
 
 bool is_unsettled(const VolumeRecord& volume) {
-  return volume.lease.holder_kind == HolderKind::kRepair ||
+  return volume.lease.holder_kind == HolderKind::kRepair || volume.is_reader ||
+         volume.is_snapshot_pending ||
          std::any_of(volume.stripes.begin(), volume.stripes.end(), [](const StripeRecord& stripe) {
            return !stripe.is_clean || stripe.candidate || stripe.has_destination();
          });
@@ -44,6 +46,8 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
                          std::uint32_t stripe_index) {
   if (first == nullptr || second == nullptr || first->volume_id != second->volume_id) return false;
   return first->get_booked_allocation() == second->get_booked_allocation() &&
+         first->snapshot_ids == second->snapshot_ids &&
+         first->is_snapshot_pending == second->is_snapshot_pending &&
          first->stripes[stripe_index].members == second->stripes[stripe_index].members &&
          first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
 }
@@ -60,6 +64,24 @@ void update_sync_rate(StoreEntry& store, const node::ShardStatistics& next) {
 template <typename Counter>
 void adjust_counter(Counter& counter, std::uint64_t amount, bool is_added) {
   counter = is_added ? counter + amount : counter - amount;
+}
+
+template <typename Map>
+void adjust_index(Map& index, const typename Map::key_type& key, VolumeId volume_id,
+                  bool is_added) {
+  std::set<VolumeId>& volume_ids = index[key];
+  if (is_added) {
+    volume_ids.insert(volume_id);
+  } else if (volume_ids.erase(volume_id); volume_ids.empty()) {
+    index.erase(key);
+  }
+}
+
+template <typename Map>
+const typename Map::mapped_type& get_or_empty(const Map& map, const typename Map::key_type& key) {
+  static const typename Map::mapped_type kEmpty{};
+  const auto entry = map.find(key);
+  return entry == map.end() ? kEmpty : entry->second;
 }
 
 }  // namespace
@@ -102,18 +124,23 @@ Write ClusterState::make_write(VolumeRecord volume) const {
   return make_write(key, std::move(volume));
 }
 
+Write ClusterState::make_write(SnapshotRecord snapshot) const {
+  const std::string key = get_record_key(snapshot);
+  return make_write(key, std::move(snapshot));
+}
+
 Write ClusterState::make_write(NodeRecord node) const {
   const std::string key = std::string{kNodeKeyPrefix} + node.name;
   return make_write(key, std::move(node));
 }
 
-Transaction ClusterState::make_deletion(const VolumeRecord& volume) const {
-  const std::string qualified_id = qualify_name(volume.tenant, volume.create_request_id);
+Transaction ClusterState::make_deletion(std::string_view record_key, std::string_view tenant,
+                                        std::string_view create_request_id) const {
+  const std::string qualified_id = qualify_name(tenant, create_request_id);
   const std::string key = get_deletions_key(qualified_id);
   DeletionsRecord deletions = deletions_.contains(key) ? deletions_.at(key) : DeletionsRecord{};
   append_request_id(deletions.create_request_ids, qualified_id);
-  return {make_write(get_record_key(volume), std::monostate{}),
-          make_write(key, std::move(deletions))};
+  return {make_write(record_key, std::monostate{}), make_write(key, std::move(deletions))};
 }
 
 bool ClusterState::is_deleted_creation(std::string_view tenant, std::string_view request_id) const {
@@ -135,7 +162,7 @@ const VolumeRecord* ClusterState::find_volume(VolumeId volume_id) const {
 }
 
 const VolumeRecord& ClusterState::get_volume(std::string_view name, std::string_view tenant) const {
-  control::validate_name("volume name", name);
+  control::validate_attachment_name(name);
   if (const VolumeRecord* volume = find_volume(name, tenant)) return *volume;
   throw Error(StatusCode::kNotFound,
               fmt::format("volume \"{}\" does not exist; see `keel volume list`", name));
@@ -183,7 +210,7 @@ const StoreEntry* ClusterState::find_store(StoreId store_id) const {
 
 Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
                                        std::uint32_t slot) const {
-  Demand demand = get_demand(volume, slot);
+  Demand demand = get_demand(volume, stripe, slot);
   for (const std::uint32_t replica_slot : {0, 1}) {
     const StoreEntry* replica = find_store(stripe.members[replica_slot].get_final_store_id());
     if (replica != nullptr && replica_slot != slot)
@@ -202,6 +229,8 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
   if (key.starts_with(kVolumeKeyPrefix)) {
     apply_volume(std::string_view{key}.substr(kVolumeKeyPrefix.size()),
                  std::get_if<VolumeRecord>(&record), revision);
+  } else if (const auto* snapshot = std::get_if<SnapshotRecord>(&record)) {
+    snapshots_[snapshot->volume_id][snapshot->snapshot_id] = *snapshot;
   } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
     apply_node(*node, revision, now);
   } else if (const auto* deletions = std::get_if<DeletionsRecord>(&record)) {
@@ -272,6 +301,7 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
     for (std::uint32_t index = 0; index < previous->stripes.size(); ++index)
       if (!has_same_membership(previous.get(), next.get(), index))
         index_stripe(*previous, index, false);
+    drop_deleted_snapshots(*previous, next.get());
     volumes_by_id_.erase(previous->volume_id);
     volumes_.erase(entry);
   }
@@ -284,33 +314,64 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
   }
 }
 
-const std::set<VolumeId>& ClusterState::get_held_volume_ids(const std::string& holder) const {
-  static const std::set<VolumeId> kNoVolumeIds;
-  const auto entry = held_volume_ids_.find(holder);
-  return entry == held_volume_ids_.end() ? kNoVolumeIds : entry->second;
+void ClusterState::drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next) {
+  if (previous.snapshot_ids.empty()) return;
+  if (next == nullptr || next->snapshot_ids.empty()) {
+    snapshots_.erase(previous.volume_id);
+  } else if (next->snapshot_ids != previous.snapshot_ids) {
+    std::erase_if(snapshots_[previous.volume_id], [&](const auto& entry) {
+      return !std::ranges::binary_search(next->snapshot_ids, entry.first);
+    });
+  }
 }
 
-void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
+const std::set<VolumeId>& ClusterState::get_held_volume_ids(const std::string& holder) const {
+  return get_or_empty(held_volume_ids_, holder);
+}
+
+const ClusterState::SnapshotMap& ClusterState::get_snapshots(VolumeId volume_id) const {
+  return get_or_empty(snapshots_, volume_id);
+}
+
+const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId volume_id) const {
+  return get_or_empty(clone_ids_, volume_id);
+}
+
+std::uint64_t ClusterState::get_family_size(VolumeId family_id) const {
+  return get_or_empty(family_sizes_, family_id);
+}
+
+void ClusterState::index_usage(const VolumeRecord& volume, bool is_added) {
+  adjust_counter(volume_totals_.volume_count, 1, is_added);
+  adjust_counter(volume_totals_.snapshot_count, volume.snapshot_ids.size(), is_added);
   adjust_counter(volume_totals_.attached_count, volume.lease.holder_kind == HolderKind::kClient,
                  is_added);
-  adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
   adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
   control::TenantUsage& usage = tenant_usages_[volume.tenant];
   adjust_counter(usage.volume_count, 1, is_added);
   adjust_counter(usage.size_bytes, volume.size_bytes, is_added);
   adjust_counter(usage.reservation_iops, volume.qos.reservation_iops, is_added);
+  adjust_counter(usage.snapshot_count, volume.snapshot_ids.size(), is_added);
+  std::uint64_t& family_size = family_sizes_[volume.get_family_id()];
+  adjust_counter(family_size, 1 + volume.snapshot_ids.size(), is_added);
+  if (family_size == 0) family_sizes_.erase(volume.get_family_id());
+}
+
+void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
+  if (!volume.is_reader) index_usage(volume, is_added);
+  adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
+  if (volume.origin) adjust_index(clone_ids_, volume.origin->volume_id, volume.volume_id, is_added);
+  if (volume.lease.holder_kind != HolderKind::kNone)
+    adjust_index(held_volume_ids_, volume.lease.holder, volume.volume_id, is_added);
   if (!is_added) {
+    snapshotting_volume_ids_.erase(volume.volume_id);
     unsettled_volume_ids_.erase(volume.volume_id);
     repair_volume_ids_.erase(volume.volume_id);
     unconfirmed_volume_ids_.erase(volume.volume_id);
     unverified_volume_ids_.erase(volume.volume_id);
-    std::set<VolumeId>& held_ids = held_volume_ids_[volume.lease.holder];
-    held_ids.erase(volume.volume_id);
-    if (held_ids.empty()) held_volume_ids_.erase(volume.lease.holder);
     return;
   }
-  if (volume.lease.holder_kind != HolderKind::kNone)
-    held_volume_ids_[volume.lease.holder].insert(volume.volume_id);
+  if (volume.is_snapshot_pending) snapshotting_volume_ids_.insert(volume.volume_id);
   if (volume.lease.holder_kind == HolderKind::kRepair) repair_volume_ids_.insert(volume.volume_id);
   if (volume.provenance != Provenance::kVerified) unverified_volume_ids_.insert(volume.volume_id);
   if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
@@ -335,7 +396,11 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
     if (is_added) {
       const auto role =
           slot == wire::kWitnessSlot ? store::MemberRole::kWitness : store::MemberRole::kReplica;
-      store.members[member.member_id] = {member.member_id, volume.volume_id, stripe_index, role};
+      store.members[member.member_id] = {.member_id = member.member_id,
+                                         .volume_id = volume.volume_id,
+                                         .stripe_index = stripe_index,
+                                         .role = role,
+                                         .origin = volume.get_origin(stripe)};
     } else {
       store.members.erase(member.member_id);
     }

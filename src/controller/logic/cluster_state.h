@@ -64,7 +64,10 @@ struct NodeEntry {
   std::optional<TimePoint> state_time;      // Of the last change of record.state, likewise.
 };
 
+// Readers count only in stripe_count.
 struct VolumeTotals {
+  std::uint64_t volume_count = 0;
+  std::uint64_t snapshot_count = 0;
   std::uint64_t attached_count = 0;
   std::uint64_t stripe_count = 0;
   std::uint64_t reserved_iops = 0;
@@ -76,6 +79,7 @@ class ClusterState {
  public:
   // By qualify_name.
   using VolumeMap = std::map<std::string, std::shared_ptr<const VolumeRecord>, std::less<>>;
+  using SnapshotMap = std::map<SnapshotId, SnapshotRecord>;
 
   // Applies the writes of one transaction, which this controller learned of at `now`.
   void apply_writes(Revision revision, const Transaction& writes, TimePoint now);
@@ -95,10 +99,15 @@ class ClusterState {
   // Return writes that are conditional on this state's version of the key.
   Write make_write(std::string_view key, Record record) const;
   Write make_write(VolumeRecord volume) const;
+  Write make_write(SnapshotRecord snapshot) const;
   Write make_write(NodeRecord node) const;
   Write make_admission_write() const { return make_write(kAdmissionKey, admission_); }
-  Transaction make_deletion(const VolumeRecord& volume) const;
-  // Returns whether the volume that this request created has been deleted recently.
+  Transaction make_deletion(const VolumeRecord& volume) const {
+    return make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
+  }
+  Transaction make_deletion(std::string_view record_key, std::string_view tenant,
+                            std::string_view create_request_id) const;
+  // Returns whether what this request created has been deleted recently.
   bool is_deleted_creation(std::string_view tenant, std::string_view request_id) const;
 
   const VolumeMap& get_volumes() const { return volumes_; }
@@ -108,13 +117,21 @@ class ClusterState {
   // Throws Error with kNotFound.
   const VolumeRecord& get_volume(std::string_view name,
                                  std::string_view tenant = control::kDefaultTenant) const;
-  // Volumes that are held for repair, or have a stripe that is not clean or is being changed.
+  // Readers, and volumes that are held for repair, have a pending snapshot, or have a stripe that
+  // is not clean or is being changed.
   const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
   const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
   // Volumes with a member for which is_unconfirmed holds.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
   const std::set<VolumeId>& get_held_volume_ids(const std::string& holder) const;
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
+
+  const SnapshotMap& get_snapshots(VolumeId volume_id) const;
+  const std::set<VolumeId>& get_snapshotting_volume_ids() const { return snapshotting_volume_ids_; }
+  // The clones and readers of the volume's own snapshots.
+  const std::set<VolumeId>& get_clone_ids(VolumeId volume_id) const;
+  // Counts volumes and snapshots.
+  std::uint64_t get_family_size(VolumeId family_id) const;
 
   const std::map<std::string, TenantRecord>& get_tenants() const { return tenants_; }
   // Throws Error with kNotFound.
@@ -161,6 +178,8 @@ class ClusterState {
   void apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now);
   void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision);
   void index_volume(const VolumeRecord& volume, bool is_added);
+  void index_usage(const VolumeRecord& volume, bool is_added);
+  void drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next);
   void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
   void index_node_start(const StoreEntry& store);
   StoreEntry& get_or_create_store(StoreId store_id);
@@ -175,6 +194,10 @@ class ClusterState {
   std::set<VolumeId> unconfirmed_volume_ids_;
   absl::flat_hash_map<std::string, std::set<VolumeId>> held_volume_ids_;  // By holder.
   VolumeTotals volume_totals_;
+  absl::node_hash_map<VolumeId, SnapshotMap> snapshots_;
+  std::set<VolumeId> snapshotting_volume_ids_;
+  absl::flat_hash_map<VolumeId, std::set<VolumeId>> clone_ids_;  // By parent.
+  absl::flat_hash_map<VolumeId, std::uint64_t> family_sizes_;
   std::map<std::string, TenantRecord> tenants_{{control::kDefaultTenant, {}}};
   absl::flat_hash_map<std::string, control::TenantUsage> tenant_usages_;
   std::map<security::Sha256, TokenRecord> tokens_;

@@ -6,8 +6,10 @@
 
 #include "base/geometry.h"
 #include "control/protocol_version.h"
+#include "controller/logic/clones.h"
 #include "controller/logic/lease_claims.h"
 #include "controller/logic/maintenance.h"
+#include "controller/logic/snapshots.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -27,6 +29,8 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
                               std::uint32_t stripe_index) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
   wire::StripeGrant grant{.volume_size_bytes = volume.get_granted_allocation().size_bytes};
+  grant.last_snapshot_id = volume.last_snapshot_id;
+  grant.is_snapshot_pending = volume.is_snapshot_pending;
   grant.capability = {
       .volume_id = volume.volume_id,
       .issued_revision = get_issued_revision(context.state, stripe),
@@ -35,7 +39,9 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
       .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
       .replaced_slot = stripe.candidate ? stripe.candidate->replaced_slot : 0,
       .volume_block_count = divide_rounding_up(grant.volume_size_bytes, kBlockBytes),
-      .qos = volume.get_granted_qos()};
+      .qos = volume.get_granted_qos(),
+      .origin = volume.get_origin(stripe),
+      .is_read_only = volume.is_reader};
   std::size_t index = 0;
   visit_members(stripe, [&](const Member& member, std::uint32_t) {
     grant.capability.members[index] = {member.member_id, member.store_id};
@@ -47,6 +53,19 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
   grant.p99_budget_us = volume.tier.p99_budget_us;
   return grant;
+}
+
+// Returns the snapshots that are older than the reader's.
+std::vector<wire::BaseSnapshot> list_base_snapshots(const ClusterState& state,
+                                                    const VolumeRecord& reader) {
+  std::vector<wire::BaseSnapshot> bases;
+  for (const auto& [snapshot_id, snapshot] : state.get_snapshots(reader.origin->volume_id)) {
+    if (snapshot_id == reader.origin->snapshot_id) break;
+    bases.push_back({.snapshot_id = snapshot_id, .name = snapshot.name});
+    for (const SnapshotStripe& stripe : snapshot.stripes)
+      bases.back().sequences.push_back(stripe.sequence);
+  }
+  return bases;
 }
 
 void check_attach_conditions(const VolumeRecord& volume, const control::AttachRequest& request) {
@@ -107,10 +126,13 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
   stripe.is_available = report.is_available;
   stripe.excluded_slot = report.excluded_slot;
+  stripe.needs_origin &= !stripe.is_clean;
 }
 
-void apply_report(const ClusterState& state, const wire::LeaseReport& report,
-                  VolumeRecord& volume) {
+// Adds the writes of other records than `volume` to `transaction`.
+void apply_report(const ClusterState& state, const wire::LeaseReport& report, VolumeRecord& volume,
+                  Transaction& transaction) {
+  complete_snapshot(state, report, volume, transaction);
   for (std::size_t index = 0; index < report.stripes.size(); ++index)
     apply_stripe_report(state, report.stripes[index], volume.stripes[index]);
   volume.lease.report_number = report.report_number;
@@ -131,10 +153,12 @@ Transaction plan_attach(const Context& context, const control::AttachRequest& re
   control::validate_name("holder", request.holder);
   control::check_protocol_version(request.holder, request.protocol_version.value());
   control::validate_name("request_id", request.request_id.value_or(""));
-  VolumeRecord volume = context.get_volume(request.volume_name);
+  VolumeRecord volume = get_attachment_record(context, request);
+  const bool is_new_reader = context.state.find_volume(volume.volume_id) == nullptr;
   LeaseRecord& lease = volume.lease;
   std::vector<std::string>& request_ids = lease.attach_request_ids;
-  if (absl::c_linear_search(request_ids, *request.request_id)) {
+  if (absl::c_linear_search(request_ids, *request.request_id) ||
+      (is_new_reader && context.state.is_deleted_creation(volume.tenant, *request.request_id))) {
     if (lease.holder_kind == HolderKind::kClient && request_ids.back() == *request.request_id)
       return {};
     throw Error(StatusCode::kConflict,
@@ -149,7 +173,10 @@ Transaction plan_attach(const Context& context, const control::AttachRequest& re
   start_lease(volume, HolderKind::kClient, request.holder);
   lease.attach_epoch = lease.epoch;
   append_request_id(request_ids, *request.request_id);
-  return {context.state.make_write(std::move(volume))};
+  Transaction transaction;
+  if (is_new_reader) add_parent_condition(context.state, volume, transaction);
+  transaction.push_back(context.state.make_write(std::move(volume)));
+  return transaction;
 }
 
 wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
@@ -163,6 +190,7 @@ wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
                     .tenant = volume.tenant};
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
     lease.stripes.push_back(build_grant(context, volume, index));
+  if (volume.is_reader) lease.base_snapshots = list_base_snapshots(context.state, volume);
   return lease;
 }
 
@@ -189,11 +217,11 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
 
     VolumeRecord volume = *current;
     if (confirms_update) volume.lease.unconfirmed_update_revision.reset();
-    if (is_new) apply_report(state, report, volume);
+    if (is_new) apply_report(state, report, volume, transaction);
     volume.lease.confirmed_revision = kCommitRevision;
     volume.lease.is_report_requested = false;
     transaction.push_back(state.make_write(std::move(volume)));
-    if (transaction.size() == kTransactionVolumeCountMax) break;
+    if (transaction.size() >= kTransactionVolumeCountMax) break;
   }
   return transaction;
 }
@@ -236,13 +264,27 @@ control::LeaseDigest compute_lease_digest(const ClusterState& state, const std::
   return {fmt::format("{:016x}", digest)};
 }
 
+control::LeaseEvents list_lease_events(const ClusterState& state, const std::string& holder,
+                                       Revision after_revision) {
+  control::LeaseEvents events{.revision = state.get_revision()};
+  for (const VolumeId volume_id : state.get_snapshotting_volume_ids()) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    if (volume.lease.holder == holder && volume.stripes.front().grant_revision > after_revision)
+      events.volume_ids.push_back(volume_id);
+  }
+  return events;
+}
+
 Transaction plan_detach(const Context& context, const wire::LeaseReport& report) {
   const VolumeRecord* current = find_held_volume(context.state, report);
   if (current == nullptr) return {};
+  if (current->is_reader) return context.state.make_deletion(*current);
   VolumeRecord volume = *current;
-  apply_report(context.state, report, volume);
+  Transaction transaction;
+  apply_report(context.state, report, volume, transaction);
   end_lease(volume, report.is_releasable);
-  return {context.state.make_write(std::move(volume))};
+  transaction.push_back(context.state.make_write(std::move(volume)));
+  return transaction;
 }
 
 void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder) {

@@ -7,7 +7,8 @@
 
 namespace keel::controller {
 
-// `request` must have a request_id. The reply is build_lease of the volume.
+// `request` must have a request_id. The reply is build_lease of the volume, or of the snapshot's
+// reader, which has the same name.
 Transaction plan_attach(const Context& context, const control::AttachRequest& request);
 wire::Lease build_lease(const Context& context, const VolumeRecord& volume);
 
@@ -17,6 +18,8 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
 control::LeaseUpdate build_lease_update(const Context& context,
                                         const control::HolderReport& report);
 control::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder);
+control::LeaseEvents list_lease_events(const ClusterState& state, const std::string& holder,
+                                       Revision after_revision);
 
 Transaction plan_detach(const Context& context, const wire::LeaseReport& report);
 

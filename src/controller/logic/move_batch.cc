@@ -64,8 +64,8 @@ bool MoveBatch::is_movable(const VolumeRecord& volume, const StripeRecord& strip
     const StoreEntry& store = context_.state.get_store(member.store_id);
     return context_.is_up(store) && get_urgency(context_, store) == Urgency::kNone;
   };
-  return !volume.interim_allocation && !volume.lease.is_report_requested && stripe.is_clean &&
-         !stripe.candidate && !stripe.has_destination() &&
+  return !volume.is_reader && !volume.interim_allocation && !volume.lease.is_report_requested &&
+         stripe.is_clean && !stripe.candidate && !stripe.has_destination() &&
          !needs_inspection(context_.state, stripe) &&
          std::ranges::all_of(stripe.members, is_intact);
 }

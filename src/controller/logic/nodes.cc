@@ -187,6 +187,9 @@ node::MemberList build_member_list(const ClusterState& state, const StoreEntry& 
   node::MemberList list{.revision = revision};
   const auto add_record = [&](const store::MemberRecord& record) {
     list.records.emplace_back(record).known_revision = revision;
+    const VolumeRecord& volume = *state.find_volume(record.volume_id);
+    if (volume.last_snapshot_id != SnapshotId{})
+      list.retentions.push_back({record.member_id, {volume.last_snapshot_id, volume.snapshot_ids}});
   };
   const auto changed_ids = store.member_log.list_changes(reconciled_revision);
   // A crash may have lost the deletions of the last list, but not its revision.

@@ -25,7 +25,7 @@ double get_marginal_cost(std::uint64_t booked, std::uint64_t amount, double capa
 
 // The first replica of a new stripe is chosen before the domain of the second is known.
 Demand get_first_replica_demand(const VolumeRecord& volume, const StoreEntry& second_replica) {
-  Demand demand = get_demand(volume, 0);
+  Demand demand = get_demand(volume, volume.stripes.front(), 0);
   demand.replica_domains = {second_replica.domain_id};
   return demand;
 }
@@ -89,23 +89,64 @@ Placer::Placer(const Context& context)
 
 void Placer::place_volume(VolumeRecord& volume) {
   for (StripeRecord& stripe : volume.stripes) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-      const Search search = start_search(volume, stripe, slot);
-      Target* target = find_target(search, [&](const Target& option) {
-        return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0) &&
-               (slot != 1 || has_free_iops(get_target(stripe.members[0].store_id),
-                                           get_first_replica_demand(volume, *option.store)));
-      });
-      if (target == nullptr) refuse_member(volume, stripe, search);
-      stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
-    }
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      place_member(volume, stripe, slot);
     book_stripes(volume, {&stripe, 1}, &Booking::add_demand);
+  }
+}
+
+void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot) {
+  const Search search = start_search(volume, stripe, slot);
+  Target* target = find_target(search, [&](const Target& option) {
+    return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0) &&
+           (slot != 1 || has_free_iops(get_target(stripe.members[0].store_id),
+                                       get_first_replica_demand(volume, *option.store)));
+  });
+  if (target == nullptr) refuse_member(volume, stripe, search);
+  stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
+}
+
+void Placer::place_clone(VolumeRecord& clone) {
+  for (StripeRecord& stripe : clone.stripes) {
+    place_member(clone, stripe, wire::kWitnessSlot);
+    book_stripes(clone, {&stripe, 1}, &Booking::add_demand);
+  }
+  require_space(clone, "a clone starts on its parent's shards, and");
+  move_excess_members(clone);
+  if (clone.has_destination()) clone.interim_allocation = {.size_bytes = clone.size_bytes};
+}
+
+void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume) {
+  book_stripes(previous, previous.stripes, &Booking::remove_demand);
+  book_stripes(volume, volume.stripes, &Booking::add_demand);
+  require_space(volume, "a snapshot books the volume's size until it is taken, and");
+}
+
+void Placer::require_space(const VolumeRecord& volume, std::string_view purpose) {
+  for (const StripeRecord& stripe : volume.stripes) {
+    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand&) {
+      const Target& target = get_target(store_id);
+      if (!target.store->is_current || !exceeds_bytes(target)) return;
+      using config::format_size;
+      refuse_volume(
+          context_, volume,
+          fmt::format("{} would raise the booked space of shard {} of node \"{}\" from {} to {}, "
+                      "above its limit of {}; delete snapshots or volumes, or add nodes",
+                      purpose, target.store->shard_index, target.store->node_name,
+                      format_size(target.store->booking.get_bytes()),
+                      format_size(target.get_booking().get_bytes()),
+                      format_size(get_bookable_bytes(context_.policy, *target.store))));
+    });
   }
 }
 
 void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
   book_stripes(previous, previous.stripes, &Booking::remove_demand);
   book_stripes(volume, volume.stripes, &Booking::add_demand);
+  move_excess_members(volume);
+}
+
+void Placer::move_excess_members(VolumeRecord& volume) {
   const auto is_exceeded = [&](const Target& target) {
     return exceeds_iops(target) || exceeds_bytes(target);
   };

@@ -22,6 +22,14 @@ class Placer {
   // kInsufficientCapacity and the numbers of the closest store if admission refuses.
   void place_volume(VolumeRecord& volume);
 
+  // Fills in the witnesses of a clone, whose replicas are already on its parent's stores. Those
+  // must admit its space. If they lack the IOPS, the clone starts without its reservation and
+  // moves. Throws like place_volume.
+  void place_clone(VolumeRecord& clone);
+
+  // Throws like place_volume unless the stores admit the snapshot that `volume` adds to `previous`.
+  void admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume);
+
   // Books `volume` instead of `previous`, and gives destinations to as many members as must leave
   // their stores for that. Throws like place_volume.
   void refit_volume(const VolumeRecord& previous, VolumeRecord& volume);
@@ -61,6 +69,8 @@ class Placer {
   };
   struct Search;
 
+  void place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot);
+  void move_excess_members(VolumeRecord& volume);
   Search start_search(const VolumeRecord& volume, const StripeRecord& stripe,
                       std::uint32_t slot) const;
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
@@ -79,6 +89,9 @@ class Placer {
   StoreId count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target);
   void book_stripes(const VolumeRecord& volume, std::span<const StripeRecord> stripes,
                     void (Booking::*change)(const Demand&));
+
+  // Throws unless the volume's stores have the space that this transaction books for `purpose`.
+  void require_space(const VolumeRecord& volume, std::string_view purpose);
 
   [[noreturn]] void refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
                                   const Search& search);

@@ -1,5 +1,7 @@
 #include "controller/logic/rebalancer.h"
 
+#include "controller/logic/clones.h"
+
 #include <absl/algorithm/container.h>
 
 namespace keel::controller {
@@ -45,10 +47,22 @@ std::vector<SampledMember> sample_quiet_members(const Context& context, const St
     };
     if (absl::c_any_of(heartbeat.demand.busiest_members, is_busy)) continue;
     const std::uint32_t slot = member.role == store::MemberRole::kWitness ? wire::kWitnessSlot : 0;
+    const VolumeRecord& volume = *context.state.find_volume(member.volume_id);
     members.push_back(
-        {member.member_id, get_demand(*context.state.find_volume(member.volume_id), slot)});
+        {member.member_id, get_demand(volume, volume.stripes[member.stripe_index], slot)});
   }
   return members;
+}
+
+// Moving a replica that shares blocks duplicates them. That pays only where new clones, which start
+// on their parent's stores, could soon be refused.
+bool is_worth_moving(const Context& context, const StoreEntry& store, const SampledMember& member,
+                     const Booking& booking) {
+  const VolumeRecord& volume =
+      *context.state.find_volume(store.members.at(member.member_id).volume_id);
+  return member.demand.is_witness || !shares_blocks(context.state, volume) ||
+         2 * booking.get_iops() > get_bookable_iops(context, store) ||
+         2 * booking.get_bytes() > get_bookable_bytes(context.policy, store);
 }
 
 }  // namespace
@@ -190,6 +204,7 @@ void Rebalancer::fill_stores(const Context& context, Stores stores, const LoadSc
   sources.resize(std::min(sources.size(), kSourceCountMax));
 
   const auto try_move = [&](const StoreEntry& source, const SampledMember& member) {
+    if (!is_worth_moving(context, source, member, batch.get_booking(source))) return false;
     const auto get_load = [&](const StoreEntry& store, double fraction) {
       return scale.get_weighted_load(store, batch.get_booking(store), member.demand, fraction);
     };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <optional>
@@ -48,6 +50,10 @@ struct StripeRecord {
   bool is_clean = true;
   bool is_available = true;
   std::uint32_t excluded_slot = wire::kWitnessSlot;  // From the last report.
+  std::uint64_t snapshot_block_count = 0;  // The sum of its snapshots' booked_block_count.
+  Sequence origin_sequence{};              // Of a clone: see store::Origin.
+  // The clone's stripe has never been clean, so one replica may still have to fork the origin.
+  bool needs_origin = false;
 
   bool has_destination() const {
     return std::ranges::any_of(members,
@@ -107,6 +113,14 @@ inline std::string qualify_name(std::string_view tenant, std::string_view name) 
 // What a volume's lease and members rest on. See restore.h.
 enum class Provenance : std::uint8_t { kVerified, kBackup, kClaim };
 
+// The snapshot from which a clone started. It and its volume may have been deleted.
+struct OriginRecord {
+  std::string name;  // VOLUME@SNAPSHOT
+  VolumeId volume_id{};
+  SnapshotId snapshot_id{};
+  VolumeId family_id{};  // The first ancestor.
+};
+
 struct VolumeRecord {
   std::string name;
   std::string tenant = control::kDefaultTenant;
@@ -124,6 +138,19 @@ struct VolumeRecord {
   LeaseRecord lease;
   std::vector<StripeRecord> stripes;
   Provenance provenance = Provenance::kVerified;
+  std::optional<OriginRecord> origin;
+  bool is_reader = false;  // See clones.h.
+  SnapshotId last_snapshot_id{};
+  std::vector<SnapshotId> snapshot_ids;  // Of its SnapshotRecords, ascending.
+  bool is_snapshot_pending = false;      // That of last_snapshot_id.
+
+  bool is_pending(SnapshotId snapshot_id) const {
+    return is_snapshot_pending && snapshot_id == last_snapshot_id;
+  }
+  VolumeId get_family_id() const { return origin ? origin->family_id : volume_id; }
+  store::Origin get_origin(const StripeRecord& stripe) const {
+    return {origin ? origin->volume_id : VolumeId{}, stripe.origin_sequence};
+  }
 
   control::Allocation get_booked_allocation() const { return {size_bytes, qos.reservation_iops}; }
   control::Allocation get_granted_allocation() const {
@@ -144,6 +171,24 @@ struct VolumeRecord {
     if (lease.holder_kind == HolderKind::kClient)
       lease.unconfirmed_update_revision = kCommitRevision;
   }
+};
+
+struct SnapshotStripe {
+  Sequence sequence{};
+  // Upper bounds of its data blocks: all, and those that the previous snapshot does not share. Both
+  // cover the whole stripe while the snapshot is pending.
+  std::uint64_t allocated_block_count = 0;
+  std::uint64_t booked_block_count = 0;
+};
+
+struct SnapshotRecord {
+  VolumeId volume_id{};
+  SnapshotId snapshot_id{};
+  std::string name;
+  std::string create_request_id;
+  std::uint64_t creation_time_ms = 0;
+  std::uint64_t size_bytes = 0;
+  std::vector<SnapshotStripe> stripes;
 };
 
 // Keeps enough identifiers that a request which was delayed behind its own retry is recognized.
@@ -218,11 +263,12 @@ struct OrphanRecord {
 };
 
 // std::monostate deletes the key.
-using Record = std::variant<std::monostate, VolumeRecord, NodeRecord, LeaderRecord, AdmissionRecord,
-                            DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord,
-                            RestoreRecord, OrphanRecord>;
+using Record = std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
+                            AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord,
+                            ClusterKeyRecord, RestoreRecord, OrphanRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
+inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kDeletionsKeyPrefix = "deletions/";
 inline constexpr std::string_view kTenantKeyPrefix = "tenants/";
@@ -235,6 +281,11 @@ inline constexpr std::string_view kAdmissionKey = "admission";
 
 inline std::string get_record_key(const VolumeRecord& volume) {
   return std::string{kVolumeKeyPrefix} + qualify_name(volume.tenant, volume.name);
+}
+
+inline std::string get_record_key(const SnapshotRecord& snapshot) {
+  return fmt::format("{}{:016x}/{}", kSnapshotKeyPrefix, to_integer(snapshot.volume_id),
+                     to_integer(snapshot.snapshot_id));
 }
 
 inline std::string get_record_key(const TokenRecord& token) {

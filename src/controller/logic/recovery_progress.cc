@@ -17,7 +17,8 @@ std::uint64_t estimate_replica_bytes(const Context& context, const VolumeRecord&
   const Member& replica = stripe.members[context.is_live(stripe.members[slot]) ? slot : 1 - slot];
   const StoreEntry& store = context.state.get_store(replica.store_id);
   return static_cast<double>(get_member_sizes(store).replica_bytes) *
-         get_demand(volume, slot).bytes / store.booking.get_replica_bytes();
+         get_demand(volume, stripe, slot).bytes /
+         std::max<std::uint64_t>(store.booking.get_replica_bytes(), 1);
 }
 
 // Returns what the pending copies transfer from their start to their end.

@@ -3,6 +3,7 @@
 #include "controller/logic/leases.h"
 #include "controller/logic/replacement.h"
 #include "controller/logic/restore.h"
+#include "controller/logic/snapshots.h"
 #include "controller/logic/status.h"
 
 namespace keel::controller {
@@ -30,6 +31,7 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
       [&](VolumeId volume_id) { return is_own_lease(state.find_volume(volume_id)->lease); });
 
   RepairPlan plan;
+  Transaction deletion;  // Two could write the same DeletionsRecord, so a plan has at most one.
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     Progress& progress =
@@ -38,13 +40,21 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
     if (is_own_lease(volume.lease)) {
       changed = plan_own_lease(context, volume, progress);
       if (!progress.is_stopped) plan.leases.push_back(build_lease(context, volume));
-    } else if (lease_count < context.policy.repair_lease_count_max) {
+    } else if (lease_count < context.policy.repair_lease_count_max || volume.is_snapshot_pending) {
       changed = plan_takeover(context, volume, progress);
       lease_count += changed && is_own_lease(changed->lease);
     }
-    if (changed && plan.transaction.size() < kTransactionVolumeCountMax)
+    if (volume.is_snapshot_pending &&
+        context.get_observed_time(progress.snapshot_time) >= control::kSnapshotTimeout) {
+      deletion = plan_snapshot_deletion(context.with_tenant(volume.tenant), volume_id,
+                                        progress.snapshot_id);
+    } else if (changed && volume.is_reader && is_own_lease(changed->lease)) {
+      deletion = state.make_deletion(volume);  // It has nothing to repair without its holder.
+    } else if (changed && plan.transaction.size() < kTransactionVolumeCountMax) {
       plan.transaction.push_back(state.make_write(std::move(*changed)));
+    }
   }
+  if (!deletion.empty()) plan.transaction = std::move(deletion);
   if (plan.transaction.empty()) plan_candidates(context, plan.transaction);
   if (plan.transaction.empty()) plan.transaction = rebalancer_.plan_moves(context);
   return plan;
@@ -63,6 +73,7 @@ std::set<VolumeId> RepairPlanner::select_volumes(const Context& context) {
                   [&](const auto& entry) { return !unvisited_volume_ids_.contains(entry.first); });
   }
   std::set<VolumeId> volume_ids = state.get_repair_volume_ids();
+  volume_ids.merge(std::set{state.get_snapshotting_volume_ids()});
   std::copy_n(unvisited_volume_ids_.begin(),
               std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax),
               std::inserter(volume_ids, volume_ids.end()));
@@ -78,21 +89,31 @@ bool RepairPlanner::is_own_lease(const LeaseRecord& lease) const {
 RepairPlanner::Progress RepairPlanner::update_progress(const Context& context,
                                                        const VolumeRecord& volume) const {
   const LeaseRecord& lease = volume.lease;
+  // A snapshot does not justify fencing a silent client.
+  const bool has_work = has_repair_work(context, volume) ||
+                        (volume.is_snapshot_pending && lease.holder_kind != HolderKind::kClient);
   const Observation observation{lease.epoch, lease.holder_kind, lease.confirmed_revision,
-                                lease.is_report_requested, has_repair_work(context, volume)};
+                                lease.is_report_requested, has_work};
   const auto entry = progress_.find(volume.volume_id);
-  if (entry == progress_.end()) return {observation, context.now};
-  const Progress& previous = entry->second;
-  if (previous.observation == observation) return previous;
-  return {observation, context.now,
-          previous.is_stopped && previous.observation.epoch == lease.epoch};
+  Progress progress = entry == progress_.end() ? Progress{observation, context.now} : entry->second;
+  progress.is_stopped &= progress.observation.epoch == lease.epoch;
+  if (std::exchange(progress.observation, observation) != observation) progress.since = context.now;
+  if (volume.is_snapshot_pending) {
+    progress.snapshot_epoch = lease.epoch;
+    if (std::exchange(progress.snapshot_id, volume.last_snapshot_id) != volume.last_snapshot_id)
+      progress.snapshot_time = context.now;
+  }
+  return progress;
 }
 
 std::optional<VolumeRecord> RepairPlanner::plan_own_lease(const Context& context,
                                                           const VolumeRecord& volume,
                                                           Progress& progress) const {
   const Duration elapsed = context.get_observed_time(progress.since);
-  progress.is_stopped |= !progress.observation.has_work && elapsed >= kIdleLeaseTimeout;
+  // An attach often follows a snapshot, and would have to wait for this lease's read lease.
+  const bool is_due = elapsed >= kIdleLeaseTimeout ||
+                      (progress.snapshot_epoch == volume.lease.epoch && !volume.lease.is_takeover);
+  progress.is_stopped |= !progress.observation.has_work && is_due;
   if (!progress.is_stopped || elapsed < kReleaseTimeout) return std::nullopt;
   VolumeRecord changed = volume;
   end_lease(changed, false);
@@ -110,7 +131,8 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
   if (lease.get_last_epoch() == kLeaseEpochMax) return std::nullopt;
   // A client has half of holder_timeout before the request for a report, and half to answer it.
   const Duration delay = is_client ? context.policy.holder_timeout / 2 : kDetachedDelay;
-  if (context.get_observed_time(progress.since) < delay) return std::nullopt;
+  const bool is_urgent = volume.is_snapshot_pending && lease.holder_kind == HolderKind::kNone;
+  if (!is_urgent && context.get_observed_time(progress.since) < delay) return std::nullopt;
 
   VolumeRecord changed = volume;
   if (is_client && !lease.is_report_requested) {

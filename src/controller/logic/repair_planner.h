@@ -18,8 +18,8 @@ struct RepairPlan {
 };
 
 // The leader's state machine: it orders replacements and moves, and takes the lease of volumes that
-// have repair work and no holder to do it. Every change is conditional, so a deposed leader that
-// keeps planning wastes work but is not unsafe.
+// have repair work or a pending snapshot, and no holder for it. Every change is conditional, so a
+// deposed leader that keeps planning wastes work but is not unsafe.
 class RepairPlanner {
  public:
   // `holder` must be unique to this object, because a lease epoch can be used only once.
@@ -43,9 +43,14 @@ class RepairPlanner {
     Observation observation;
     TimePoint since;
     bool is_stopped = false;  // A plan has omitted this planner's lease of observation.epoch.
+    // The last snapshot that was seen pending, since when, and under which lease epoch at the end.
+    SnapshotId snapshot_id{};
+    TimePoint snapshot_time;
+    LeaseEpoch snapshot_epoch{};
   };
 
-  // Returns the volumes that are held for repair, and the next ones of the pass.
+  // Returns the volumes that are held for repair or have a pending snapshot, and the next ones of
+  // the pass.
   std::set<VolumeId> select_volumes(const Context& context);
   bool is_own_lease(const LeaseRecord& lease) const;
   Progress update_progress(const Context& context, const VolumeRecord& volume) const;

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "controller/logic/clones.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/maintenance.h"
 
@@ -82,6 +83,12 @@ bool is_candidate_obsolete(const Context& context, const StripeRecord& stripe) {
   return slot && get_member_urgency(context, stripe.members[*slot]) > urgency;
 }
 
+void add_candidate(const Context& context, StripeRecord& stripe, std::uint32_t slot,
+                   StoreId store_id) {
+  stripe.candidate = {{context.generate_id<MemberId>(), store_id}, slot};
+  stripe.raise_membership_version();
+}
+
 void cancel_candidate(StripeRecord& stripe) {
   stripe.candidate.reset();
   stripe.raise_membership_version();
@@ -89,11 +96,14 @@ void cancel_candidate(StripeRecord& stripe) {
 
 // Returns the changed stripe, if it can start a replacement or must give up a move.
 std::optional<StripeRecord> start_replacement(const Context& context, const VolumeRecord& volume,
-                                              StripeRecord stripe, Placer& placer) {
+                                              std::size_t stripe_index, Placer& placer) {
+  StripeRecord stripe = volume.stripes[stripe_index];
   const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
   if (!slot) return std::nullopt;
   Member& member = stripe.members[*slot];
   const Urgency urgency = get_member_urgency(context, member);
+  if (urgency != Urgency::kLoss && is_needed_by_clone(context.state, volume, stripe_index))
+    return std::nullopt;
   std::optional<StoreId> store_id;
   if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, *slot)) {
     store_id = placer.start_move(stripe, *slot);
@@ -105,9 +115,33 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
   }
   if (!store_id) return std::nullopt;
   if (member.destination) member.destination = store_id;
-  stripe.candidate = {{context.generate_id<MemberId>(), *store_id}, *slot};
-  stripe.raise_membership_version();
+  add_candidate(context, stripe, *slot, *store_id);
   return stripe;
+}
+
+// Returns the reader's changed stripe, if it is not on the way to its parent's stores.
+std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRecord& reader,
+                                          std::size_t stripe_index) {
+  const auto& parent_members =
+      context.state.find_volume(reader.origin->volume_id)->stripes[stripe_index].members;
+  StripeRecord stripe = reader.stripes[stripe_index];
+  if (stripe.candidate) {
+    const auto& [member, slot] = *stripe.candidate;
+    if (!member.is_lost && member.store_id == parent_members[slot].store_id &&
+        context.is_reachable(member) && can_replace(context, stripe, slot))
+      return std::nullopt;
+    cancel_candidate(stripe);
+    return stripe;
+  }
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    const Member& member = stripe.members[slot];
+    if ((member.is_lost || member.store_id != parent_members[slot].store_id) &&
+        context.is_reachable(parent_members[slot]) && can_replace(context, stripe, slot)) {
+      add_candidate(context, stripe, slot, parent_members[slot].store_id);
+      return stripe;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -132,8 +166,10 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
     const StripeRecord& stripe = volume.stripes[index];
     std::optional<StripeRecord> changed_stripe;
-    if (!stripe.candidate) {
-      changed_stripe = start_replacement(context, changed ? *changed : volume, stripe, placer);
+    if (volume.is_reader) {
+      changed_stripe = follow_parent(context, volume, index);
+    } else if (!stripe.candidate) {
+      changed_stripe = start_replacement(context, changed ? *changed : volume, index, placer);
     } else if (is_candidate_obsolete(context, stripe)) {
       cancel_candidate(changed_stripe.emplace(stripe));
     }

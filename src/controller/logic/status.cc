@@ -61,6 +61,8 @@ control::VolumeInfo summarize_volume(const Context& context, const VolumeRecord&
                            .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
                            .lease_epoch = volume.lease.epoch,
                            .overrides = volume.overrides};
+  if (volume.origin) info.origin = volume.origin->name;
+  info.snapshot_count = volume.snapshot_ids.size();
   if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
   info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
   if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;
@@ -172,7 +174,8 @@ control::VolumePage list_volumes(const Context& context, std::string_view start_
     return entry != volumes.end() && entry->second->tenant == context.tenant;
   };
   for (; has_entry() && page.volumes.size() < volume_count_max; ++entry)
-    page.volumes.push_back(summarize_volume(context, *entry->second));
+    if (!entry->second->is_reader)
+      page.volumes.push_back(summarize_volume(context, *entry->second));
   if (has_entry()) page.next_start_after = page.volumes.back().name;
   return page;
 }
@@ -208,7 +211,7 @@ ClusterStatus get_cluster_status(const Context& context) {
   const ClusterState& state = context.state;
   const VolumeTotals& totals = state.get_volume_totals();
   ClusterStatus status{.revision = state.get_revision(),
-                       .volume_count = state.get_volumes().size(),
+                       .volume_count = totals.volume_count,
                        .attached_volume_count = totals.attached_count,
                        .stripe_count = totals.stripe_count,
                        .reserved_iops = totals.reserved_iops};

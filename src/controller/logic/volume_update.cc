@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "controller/logic/clones.h"
 #include "controller/logic/placement.h"
 #include "controller/logic/replacement.h"
 #include "controller/logic/tenants.h"
@@ -80,6 +81,7 @@ Transaction plan_update(const Context& context, const UpdateVolumeRequest& reque
   const ClusterState& state = context.state;
   control::validate_name("request_id", request.request_id.value_or(""));
   const VolumeRecord& previous = context.get_volume(request.name);
+  check_writable(previous);
   if (absl::c_linear_search(previous.update_request_ids, *request.request_id)) return {};
 
   VolumeRecord volume = previous;

@@ -5,7 +5,9 @@
 #include <map>
 
 #include "base/geometry.h"
+#include "controller/logic/clones.h"
 #include "controller/logic/placement.h"
+#include "controller/logic/snapshots.h"
 #include "controller/logic/status.h"
 #include "controller/logic/tenants.h"
 #include "controller/logic/volume_keys.h"
@@ -33,7 +35,8 @@ std::uint32_t choose_stripe_count(const ClusterState& state, const VolumeRecord&
 }
 
 // Returns the validated record of a new volume, without its members.
-VolumeRecord build_volume(const Context& context, const control::CreateVolumeRequest& request) {
+VolumeRecord build_empty_volume(const Context& context,
+                                const control::CreateVolumeRequest& request) {
   validate_size(request.size_bytes);
   VolumeRecord volume{.name = request.name,
                       .tenant = std::string{context.tenant},
@@ -52,6 +55,33 @@ VolumeRecord build_volume(const Context& context, const control::CreateVolumeReq
   return volume;
 }
 
+// Returns the validated record of a new clone, without its witnesses.
+VolumeRecord build_clone(const Context& context, control::CreateVolumeRequest request) {
+  const SnapshotRecord& snapshot =
+      get_complete_snapshot(context, control::parse_snapshot_name(request.origin.value()));
+  const VolumeRecord& parent = *context.find_volume(snapshot.volume_id);
+  if (request.size_bytes == 0) request.size_bytes = snapshot.size_bytes;
+  validate_range("size_bytes", request.size_bytes, snapshot.size_bytes, kVolumeBytesMax);
+  if (request.stripe_count) {
+    throw Error(StatusCode::kInvalidArgument,
+                "a clone has its parent's stripes; omit stripe_count");
+  }
+  if (!request.tier) {
+    request.tier = parent.tier.name;
+    const auto inherit_override = [](auto& value, const auto& parent_value) {
+      if (!value) value = parent_value;
+    };
+    inherit_override(request.reservation_iops, parent.overrides.reservation_iops);
+    inherit_override(request.limit_iops, parent.overrides.limit_iops);
+    inherit_override(request.limit_bytes_per_second, parent.overrides.limit_bytes_per_second);
+    inherit_override(request.weight, parent.overrides.weight);
+  }
+  check_family_size(context.state, parent);
+  VolumeRecord clone = build_empty_volume(context, request);
+  inherit_snapshot(context, snapshot, clone);
+  return clone;
+}
+
 // Returns the volume that an earlier attempt of the request has created, or null.
 const VolumeRecord* find_created_volume(const Context& context,
                                         const control::CreateVolumeRequest& request) {
@@ -63,6 +93,10 @@ const VolumeRecord* find_created_volume(const Context& context,
         fmt::format(
             "request_id \"{}\" created a volume that has since been deleted; use a new request_id",
             *request.request_id));
+  }
+  if (find_snapshot(context, request.name) != nullptr) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("\"{}\" is the name of a snapshot; choose another name", request.name));
   }
   const VolumeRecord* volume = context.find_volume(request.name);
   if (volume == nullptr || volume->create_request_id == request.request_id) return volume;
@@ -89,18 +123,23 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
         creation->volume = describe_volume(context, *volume);
         continue;
       }
-      VolumeRecord volume = build_volume(tenant_context, creation->request);
+      VolumeRecord volume = creation->request.origin
+                                ? build_clone(tenant_context, creation->request)
+                                : build_empty_volume(tenant_context, creation->request);
       control::TenantUsage& increase = increases[volume.tenant];
       increase = {increase.volume_count + 1, increase.size_bytes + volume.size_bytes,
                   increase.reservation_iops + volume.qos.reservation_iops};
       check_quota(state, volume.tenant, increase);
-      if (state.get_volumes().size() + names.size() >= kVolumeCountMax) {
+      if (state.get_volume_totals().volume_count + names.size() >= kVolumeCountMax) {
         throw Error(StatusCode::kInsufficientCapacity,
                     fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
       }
-      (placer ? *placer : placer.emplace(context)).place_volume(volume);
+      if (!placer) placer.emplace(context);
+      volume.origin ? placer->place_clone(volume) : placer->place_volume(volume);
+      if (volume.origin) add_parent_condition(state, volume, transaction);
       transaction.push_back(state.make_write(std::move(volume)));
       names.insert(name);
+      if (transaction.size() >= kTransactionVolumeCountMax) break;
     } catch (const Error& error) {
       // A refusal must rest on committed bookings alone.
       if (!transaction.empty()) break;
@@ -123,11 +162,19 @@ Transaction plan_create(const Context& context, const control::CreateVolumeReque
 Transaction plan_delete(const Context& context, VolumeId volume_id) {
   const VolumeRecord* volume = context.find_volume(volume_id);
   if (volume == nullptr) return {};
+  check_writable(*volume);
   if (volume->lease.holder_kind == HolderKind::kClient) {
     throw Error(StatusCode::kConflict,
                 fmt::format("volume \"{}\" is attached to \"{}\"; detach it first, after "
                             "`keel volume attach --force` if that holder is gone",
                             volume->name, volume->lease.holder));
+  }
+  if (!volume->snapshot_ids.empty()) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("volume \"{}\" has snapshot_count={}; delete its snapshots first, or use "
+                    "--with-snapshots",
+                    volume->name, volume->snapshot_ids.size()));
   }
   return {context.state.make_deletion(*volume)};
 }

@@ -158,6 +158,12 @@ keel_code keel_detach(keel_volume* volume, keel_error* error) {
   return call_guarded(error, [&] { volume->volume.detach(); });
 }
 
+keel_code keel_create_snapshot(keel_volume* volume, const char* name, keel_error* error) {
+  return call_guarded(error, [&] {
+    require_non_null(volume, "volume")->volume.create_snapshot(require_non_null(name, "name"));
+  });
+}
+
 keel_volume_info keel_get_volume_info(const keel_volume* volume) {
   const keel::VolumeQos qos = volume->volume.get_qos();
   return {.size_bytes = volume->volume.get_size_bytes(),

@@ -1,5 +1,6 @@
 #include <atomic>
 #include <deque>
+#include <future>
 #include <thread>
 
 #include "config/files.h"
@@ -288,6 +289,26 @@ TEST_F(DaemonTest, PortInUseIsAnError) {
   config.listen =
       parse_endpoint(controllers.back().daemon.get_url().substr(std::strlen("http://")));
   EXPECT_ERROR(ControllerDaemon{config}, kUnavailable, "Address already in use");
+}
+
+TEST_F(DaemonTest, LongPollAtAnotherControllerEndsWithASnapshotRequest) {
+  start_more_controllers(1);
+  ControlClient& holder = controllers.front().client;
+  holder.create_volume({.name = "a", .size_bytes = kGiB, .stripe_count = 1});
+  const wire::Lease lease = holder.attach_volume({.volume_name = "a", .holder = "host"});
+  auto poll = std::async(std::launch::async, [&] { return holder.watch_leases("host", {}); });
+  EXPECT_EQ(poll.wait_for(200ms), std::future_status::timeout);
+
+  auto creation = std::async(std::launch::async, [&] {
+    return get_client().create_snapshot({"a", "first"});
+  });
+  EXPECT_EQ(poll.wait_for(control::kWatchDuration - 1s), std::future_status::ready);
+  EXPECT_THAT(holder.watch_leases("host", {}).volume_ids, testing::ElementsAre(lease.volume_id));
+  wire::LeaseReport report = make_clean_report(lease, 1);
+  report.stripes[0].snapshot.snapshot_id = SnapshotId{1};
+  holder.report_leases({{report}});
+  EXPECT_FALSE(creation.get().is_pending);
+  EXPECT_EQ(start_controller().list_snapshots("a").size(), 1);
 }
 
 }  // namespace

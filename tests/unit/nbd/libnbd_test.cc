@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -42,6 +43,15 @@ class LibnbdTest : public testing::Test {
 
   void connect() { ASSERT_EQ(nbd_connect_unix(handle_, path_.c_str()), 0) << nbd_get_error(); }
 
+  // Makes the volume a snapshot with the bases "1", "2" and so on.
+  void add_base_snapshots(std::uint32_t count) {
+    const auto add_snapshots = [&] {
+      for (std::uint32_t id = 1; id <= count; ++id)
+        volume_.base_snapshots.push_back({std::to_string(id), id});
+    };
+    reactor_.call(add_snapshots).get();
+  }
+
   void write_bytes(std::uint64_t offset, const std::vector<char>& bytes) {
     ASSERT_EQ(nbd_pwrite(handle_, bytes.data(), bytes.size(), offset, LIBNBD_CMD_FLAG_FUA), 0)
         << nbd_get_error();
@@ -63,12 +73,18 @@ class LibnbdTest : public testing::Test {
     EXPECT_EQ(nbd_shutdown(handle_, 0), 0);
   }
 
-  // Returns alternating lengths and states.
+  // Alternating lengths and states, by context.
+  using BlockStatus = std::map<std::string, std::vector<std::uint32_t>>;
+
   std::vector<std::uint32_t> get_block_status(std::uint64_t length, std::uint32_t flags = 0) {
-    std::vector<std::uint32_t> result;
-    const auto store_entries = [](void* result, const char*, std::uint64_t, std::uint32_t* entries,
-                                  std::size_t count, int*) {
-      static_cast<std::vector<std::uint32_t>*>(result)->assign(entries, entries + count);
+    return query_contexts(length, flags)[LIBNBD_CONTEXT_BASE_ALLOCATION];
+  }
+
+  BlockStatus query_contexts(std::uint64_t length, std::uint32_t flags = 0) {
+    BlockStatus result;
+    const auto store_entries = [](void* result, const char* context, std::uint64_t,
+                                  std::uint32_t* entries, std::size_t count, int*) {
+      (*static_cast<BlockStatus*>(result))[context].assign(entries, entries + count);
       return 0;
     };
     EXPECT_EQ(nbd_block_status(handle_, length, 0, {store_entries, &result}, flags), 0);
@@ -139,6 +155,47 @@ TEST_F(LibnbdTest, ZeroingMakesAHoleUnlessTheClientForbidsIt) {
   EXPECT_THAT(get_block_status(3 * kLength),
               ElementsAre(kLength, kHole, kLength, 0, kLength, kHole));
   EXPECT_THAT(get_block_status(3 * kLength, LIBNBD_CMD_FLAG_REQ_ONE), ElementsAre(kLength, kHole));
+}
+
+TEST_F(LibnbdTest, SnapshotRefusesEveryChange) {
+  add_base_snapshots(1);
+  nbd_set_strict_mode(handle_, 0);
+  connect();
+  EXPECT_EQ(nbd_is_read_only(handle_), 1);
+  const auto expect_refusal = [](int result) {
+    EXPECT_EQ(result, -1);
+    EXPECT_EQ(nbd_get_errno(), EPERM);
+  };
+  expect_refusal(nbd_pwrite(handle_, "x", 1, 0, 0));
+  expect_refusal(nbd_trim(handle_, 4096, 0, 0));
+  expect_refusal(nbd_zero(handle_, 4096, 0, LIBNBD_CMD_FLAG_NO_HOLE));
+  EXPECT_THAT(read_bytes(0, 1), ElementsAre(0));
+}
+
+TEST_F(LibnbdTest, BlockStatusAnswersEachSelectedContext) {
+  add_base_snapshots(3);
+  for (const char* context :
+       {"qemu:dirty-bitmap:2", "qemu:dirty-bitmap:3", "qemu:dirty-bitmap:4", "qemu:"})
+    nbd_add_meta_context(handle_, context);
+  connect();
+  EXPECT_EQ(query_contexts(3 * 4096),
+            (BlockStatus{{"base:allocation", {3 * 4096, kHole}},
+                         {"qemu:dirty-bitmap:2", {4096, 1, 4096, 0, 4096, 1}},
+                         {"qemu:dirty-bitmap:3", {4096, 1, 8192, 0}}}));
+  // Both bitmaps have more extents than fit one reply.
+  EXPECT_EQ(query_contexts(kVolumeBytes).size(), 3);
+}
+
+TEST_F(LibnbdTest, ListsABitmapForEachBaseButSelectsAtMostEightContexts) {
+  add_base_snapshots(256);
+  nbd_set_opt_mode(handle_, true);
+  connect();
+  nbd_add_meta_context(handle_, "qemu:dirty-bitmap:");
+  EXPECT_EQ(nbd_opt_list_meta_context(handle_, {[](void*, const char*) { return 0; }}), 257);
+  for (int id = 1; id <= 8; ++id)
+    nbd_add_meta_context(handle_, ("qemu:dirty-bitmap:" + std::to_string(id)).c_str());
+  ASSERT_EQ(nbd_opt_go(handle_), 0);
+  EXPECT_NE(nbd_can_meta_context(handle_, LIBNBD_CONTEXT_BASE_ALLOCATION), 1);
 }
 
 TEST_F(LibnbdTest, StructuredErrorLeavesTheConnectionUsable) {

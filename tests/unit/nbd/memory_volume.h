@@ -20,6 +20,8 @@ class MemoryVolume : public Volume, public io::Poller {
       : bytes(size_bytes), allocated_blocks_(divide_rounding_up(size_bytes, kBlockBytes)) {}
 
   std::uint64_t get_size_bytes() const override { return bytes.size(); }
+  bool is_read_only() const override { return !base_snapshots.empty(); }
+  std::span<const Snapshot> get_base_snapshots() const override { return base_snapshots; }
   bool is_fenced() const override { return completion_code == StatusCode::kFenced; }
 
   Status submit(Request& request) override {
@@ -52,6 +54,8 @@ class MemoryVolume : public Volume, public io::Poller {
   std::size_t submission_count = 0;
 
   std::size_t request_count_max = std::numeric_limits<std::size_t>::max();
+  // Makes it a snapshot. A block has changed since a base if the base's id divides its index.
+  std::vector<Snapshot> base_snapshots;
   bool is_paused = false;
   StatusCode completion_code = StatusCode::kOk;
 
@@ -73,7 +77,7 @@ class MemoryVolume : public Volume, public io::Poller {
                     false);
         break;
       case Operation::kBlockStatus:
-        request.extents = list_extents(request.offset_bytes, end);
+        request.extents = list_extents(request.offset_bytes, end, request.base_snapshot_id);
         break;
     }
   }
@@ -84,13 +88,16 @@ class MemoryVolume : public Volume, public io::Poller {
     }
   }
 
-  std::vector<VolumeExtent> list_extents(std::uint64_t offset, std::uint64_t end) const {
+  std::vector<VolumeExtent> list_extents(std::uint64_t offset, std::uint64_t end,
+                                         std::uint32_t base_snapshot_id) const {
     std::vector<VolumeExtent> extents;
     while (offset < end) {
       const bool is_allocated = allocated_blocks_[offset / kBlockBytes];
       const std::uint64_t length = std::min(kBlockBytes - offset % kBlockBytes, end - offset);
-      if (extents.empty() || extents.back().is_allocated != is_allocated) {
-        extents.push_back({0, is_allocated});
+      const bool is_changed = base_snapshot_id != 0 && offset / kBlockBytes % base_snapshot_id == 0;
+      if (extents.empty() || extents.back().is_allocated != is_allocated ||
+          extents.back().is_changed != is_changed) {
+        extents.push_back({0, is_allocated, is_changed});
       }
       extents.back().length_bytes += length;
       offset += length;

@@ -1,0 +1,95 @@
+#include "controller/logic/clones.h"
+
+#include <fmt/format.h>
+
+#include "controller/logic/snapshots.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+Member create_member_beside(const Context& context, const Member& parent_member) {
+  return {context.generate_id<MemberId>(), parent_member.store_id};
+}
+
+VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot,
+                          const control::AttachRequest& request) {
+  const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
+  VolumeRecord reader{.name = request.volume_name,
+                      .tenant = parent.tenant,
+                      .volume_id = context.generate_id<VolumeId>(),
+                      .size_bytes = snapshot.size_bytes,
+                      .tier = parent.tier,
+                      .qos = parent.qos,
+                      .create_request_id = request.request_id.value(),
+                      .overrides = parent.overrides,
+                      .is_reader = true};
+  reader.overrides.reservation_iops = reader.qos.reservation_iops = 0;
+  inherit_snapshot(context, snapshot, reader);
+  for (std::size_t index = 0; index < reader.stripes.size(); ++index) {
+    reader.stripes[index].members[wire::kWitnessSlot] =
+        create_member_beside(context, parent.stripes[index].members[wire::kWitnessSlot]);
+  }
+  return reader;
+}
+
+}  // namespace
+
+void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone) {
+  const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
+  clone.origin = {.name = to_string(control::SnapshotName{parent.name, snapshot.name}),
+                  .volume_id = parent.volume_id,
+                  .snapshot_id = snapshot.snapshot_id,
+                  .family_id = parent.get_family_id()};
+  clone.volume_key = parent.volume_key;
+  // The clone's sequences must be higher than those in the snapshot.
+  clone.lease.epoch = parent.lease.epoch;
+  clone.stripes.assign(parent.stripes.size(), {});
+  for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
+    const StripeRecord& parent_stripe = parent.stripes[index];
+    StripeRecord& stripe = clone.stripes[index];
+    stripe.origin_sequence = snapshot.stripes[index].sequence;
+    stripe.is_clean = parent_stripe.is_clean;
+    for (const std::uint32_t slot : {0, 1}) {
+      stripe.members[slot] = create_member_beside(context, parent_stripe.members[slot]);
+      stripe.is_clean &= context.is_reachable(stripe.members[slot]);
+    }
+    stripe.needs_origin = !stripe.is_clean && !clone.is_reader;
+  }
+}
+
+void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,
+                          Transaction& transaction) {
+  const VolumeRecord& parent = *state.find_volume(clone.origin->volume_id);
+  if (std::ranges::count(transaction, get_record_key(parent), &Write::key) == 0)
+    transaction.push_back(state.make_write(parent));
+}
+
+VolumeRecord get_attachment_record(const Context& context, const control::AttachRequest& request) {
+  if (const VolumeRecord* volume = context.find_volume(request.volume_name)) return *volume;
+  const std::optional<control::SnapshotName> name =
+      control::split_snapshot_name(request.volume_name);
+  if (!name || context.find_volume(name->volume_name) == nullptr)
+    return context.get_volume(request.volume_name);
+  return build_reader(context, get_complete_snapshot(context, *name), request);
+}
+
+void check_writable(const VolumeRecord& volume) {
+  if (!volume.is_reader) return;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("\"{}\" is a snapshot, and not a volume; see `keel snapshot --help`",
+                          volume.name));
+}
+
+bool is_needed_by_clone(const ClusterState& state, const VolumeRecord& volume,
+                        std::size_t stripe_index) {
+  return std::ranges::any_of(state.get_clone_ids(volume.volume_id), [&](VolumeId clone_id) {
+    return state.find_volume(clone_id)->stripes[stripe_index].needs_origin;
+  });
+}
+
+bool shares_blocks(const ClusterState& state, const VolumeRecord& volume) {
+  return state.get_family_size(volume.get_family_id()) > 1 + volume.snapshot_ids.size();
+}
+
+}  // namespace keel::controller

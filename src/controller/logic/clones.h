@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control/lease.h"
+#include "controller/logic/context.h"
+
+// A clone is a volume whose replicas start on the stores of its parent's, where they share the
+// blocks of a snapshot. A reader is a read-only clone with the name VOLUME@SNAPSHOT, which exists
+// only while a client has the snapshot attached. It books nothing, and each of its members follows
+// the parent's member in the same slot.
+
+namespace keel::controller {
+
+// Gives `clone` the key, the stripes and the replicas' stores of the snapshot's volume.
+void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone);
+
+// Makes the transaction that creates `clone` fail if its snapshot is deleted or its parent moves.
+void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,
+                          Transaction& transaction);
+
+// Returns the volume or the reader that `request` names. The reader may be a new one.
+VolumeRecord get_attachment_record(const Context& context, const control::AttachRequest& request);
+
+// Throws Error with kInvalidArgument if `volume` is a reader.
+void check_writable(const VolumeRecord& volume);
+
+// Returns whether the stripe's replicas have the second copy of a clone, and so should not move.
+bool is_needed_by_clone(const ClusterState& state, const VolumeRecord& volume,
+                        std::size_t stripe_index);
+
+// Returns whether moving a replica of `volume` may copy blocks that stay on its store.
+bool shares_blocks(const ClusterState& state, const VolumeRecord& volume);
+
+}  // namespace keel::controller

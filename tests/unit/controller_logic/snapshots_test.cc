@@ -1,0 +1,304 @@
+#include "controller/logic/snapshots.h"
+
+#include "base/geometry.h"
+#include "controller/logic/tenants.h"
+#include "controller/logic/volume_update.h"
+#include "unit/controller_logic/planner_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Has the attached volume "a", with two stripes.
+class SnapshotTest : public PlannerTest {
+ protected:
+  SnapshotTest() {
+    add_nodes(5);
+    create_small_volume("a", 2);
+    lease = attach_volume();
+  }
+
+  void request_snapshot(const std::string& name, const std::string& volume_name = "a") {
+    execute_plan([&](const Context& context) {
+      return plan_snapshot_creation(context, {volume_name, name, "request " + name}, 0);
+    });
+  }
+
+  // Returns the report of a holder that has taken the pending snapshot, with 100 blocks a stripe.
+  wire::LeaseReport make_snapshot_report(std::uint64_t added_block_count = 100) {
+    const SnapshotId id = state.find_volume(lease.volume_id)->last_snapshot_id;
+    wire::LeaseReport report = make_clean_report(lease, ++report_number);
+    for (wire::StripeReport& stripe : report.stripes) {
+      stripe.snapshot = {id, static_cast<SnapshotId>(to_integer(id) - 1), Sequence{++sequence}, 100,
+                         added_block_count};
+    }
+    return report;
+  }
+
+  void take_snapshot(const std::string& name, std::uint64_t added_block_count = 100) {
+    request_snapshot(name);
+    send_report(make_snapshot_report(added_block_count));
+  }
+
+  control::SnapshotInfo get_info(const std::string& name) {
+    return describe_snapshot(state, get_snapshot(get_context(), {"a", name}));
+  }
+
+  Transaction plan_deletion(const std::string& name) {
+    return plan_snapshot_deletion(get_context(), lease.volume_id, get_info(name).snapshot_id);
+  }
+  void delete_snapshot(const std::string& name) {
+    ASSERT_TRUE(commit_transaction(plan_deletion(name)));
+  }
+
+  const VolumeRecord& create_clone(control::CreateVolumeRequest request = {.name = "clone"}) {
+    request.origin = "a@first";
+    return create_volume(request);
+  }
+
+  std::vector<StoreId> list_store_ids(const std::string& name, std::uint32_t slot_count = 2) const {
+    std::vector<StoreId> store_ids;
+    for (const StripeRecord& stripe : state.get_volume(name).stripes)
+      for (std::uint32_t slot = 0; slot < slot_count; ++slot)
+        store_ids.push_back(stripe.members[slot].store_id);
+    return store_ids;
+  }
+
+  wire::Lease lease;
+  std::uint64_t sequence = 0;
+};
+
+TEST_F(SnapshotTest, IsPendingUntilOneReportHasItOnEveryStripe) {
+  const Revision revision = state.get_revision();
+  request_snapshot("first");
+  EXPECT_THAT(list_lease_events(state, "host", revision).volume_ids, ElementsAre(lease.volume_id));
+  EXPECT_THAT(list_lease_events(state, "host", state.get_revision()).volume_ids, IsEmpty());
+  EXPECT_ERROR(request_snapshot("second"), kBusy, "is pending");
+  EXPECT_ERROR(create_clone(), kConflict, "is pending");
+  EXPECT_ERROR(attach_volume("a@first"), kConflict, "is pending");
+
+  for (const std::size_t missing_index : {0, 1}) {
+    wire::LeaseReport report = make_snapshot_report();
+    report.stripes[missing_index].snapshot = {};
+    EXPECT_TRUE(send_report(report, revision).grants.at(1).is_snapshot_pending);
+  }
+  lease = attach_volume({.volume_name = "a", .holder = "other", .is_forced = true});
+  EXPECT_TRUE(lease.stripes[0].is_snapshot_pending);
+  detach_volume(make_snapshot_report());
+  EXPECT_FALSE(get_info("first").is_pending);
+}
+
+TEST_F(SnapshotTest, LeaderHoldsADetachedVolumeOnlyUntilTheSnapshotIsTaken) {
+  wire::LeaseReport release = make_clean_report(lease, ++report_number);
+  release.is_releasable = true;
+  detach_volume(release);
+  request_snapshot("first");
+  lease = run_planner().at(0);
+  send_report(make_snapshot_report());
+  EXPECT_FALSE(get_info("first").is_pending);
+  EXPECT_THAT(run_planner(), IsEmpty());
+}
+
+TEST_F(SnapshotTest, SilentHolderKeepsItsLeaseAndLosesTheSnapshot) {
+  const std::uint64_t booked_bytes = get_status().booked_bytes;
+  policy.is_rebalancing = false;
+  request_snapshot("first");
+  run_planner(control::kSnapshotTimeout - 1s);
+  EXPECT_TRUE(get_info("first").is_pending);
+  run_planner(1s);
+  EXPECT_ERROR(request_snapshot("first"), kConflict, "within 30 s");
+  EXPECT_THAT(list_snapshots(state, state.get_volume("a")), IsEmpty());
+  EXPECT_EQ(get_status().booked_bytes, booked_bytes);
+  EXPECT_FALSE(send_report(make_snapshot_report()).is_fenced);
+  EXPECT_THAT(state.get_volume("a").snapshot_ids, IsEmpty());
+}
+
+TEST_F(SnapshotTest, BooksTheBlocksThatNoOlderSnapshotBooks) {
+  constexpr std::uint64_t kBytesPerBlock = 2 * kBlockBytes;  // Of both stripes.
+  const std::uint64_t booked_bytes = get_status().booked_bytes;
+  take_snapshot("first");
+  take_snapshot("second", 10);
+  take_snapshot("third", 20);
+  EXPECT_EQ(get_info("third").booked_bytes, 20 * kBytesPerBlock);
+  EXPECT_GT(get_status().booked_bytes, booked_bytes + 2 * 130 * kBytesPerBlock);
+  delete_snapshot("second");
+  EXPECT_EQ(get_info("third").booked_bytes, 30 * kBytesPerBlock);
+  delete_snapshot("first");
+  EXPECT_EQ(get_info("third").booked_bytes, 100 * kBytesPerBlock);
+
+  request_snapshot("fourth");
+  EXPECT_EQ(get_info("fourth").booked_bytes, kGiB);
+  const wire::LeaseReport report = make_snapshot_report(1);
+  delete_snapshot("third");
+  send_report(report);
+  EXPECT_EQ(get_info("fourth").booked_bytes, 100 * kBytesPerBlock);
+  delete_snapshot("fourth");
+  EXPECT_EQ(get_status().booked_bytes, booked_bytes);
+}
+
+TEST_F(SnapshotTest, NeitherSnapshotNorCloneTakesBookedSpace) {
+  take_snapshot("first");
+  for (std::uint64_t size_bytes = 64 * kGiB; size_bytes >= kGiB / 4; size_bytes /= 4)
+    fill_cluster(
+        {.name = std::to_string(size_bytes), .size_bytes = size_bytes, .reservation_iops = 0});
+  EXPECT_ERROR(request_snapshot("second"), kInsufficientCapacity, "booked space");
+  EXPECT_ERROR(create_clone(), kInsufficientCapacity, "booked space");
+  expect_bookings_within_capacity();
+}
+
+TEST_F(SnapshotTest, HeartbeatsTellEachMemberWhichSnapshotsToKeep) {
+  take_snapshot("first");
+  take_snapshot("second");
+  const Member witness = get_stripe().members[wire::kWitnessSlot];
+  const std::size_t node_index = get_node_index(witness.store_id);
+  nodes[node_index].stores[0].reconciled_revision =
+      send_heartbeat(node_index).stores[0].members.value().revision;
+  delete_snapshot("first");
+  const node::MemberList list = send_heartbeat(node_index).stores[0].members.value();
+  EXPECT_TRUE(list.deleted_member_ids);
+  EXPECT_THAT(list.retentions,
+              testing::Contains(testing::FieldsAre(
+                  witness.member_id, store::SnapshotRetention{SnapshotId{2}, {SnapshotId{2}}})));
+}
+
+TEST_F(SnapshotTest, NamesAreUnambiguousAndCountsAreLimited) {
+  take_snapshot("first");
+  create_small_volume("a@b");
+  EXPECT_ERROR(request_snapshot("b"), kConflict, "volume \"a@b\" already");
+  EXPECT_ERROR(request_snapshot("b@c"), kInvalidArgument, "must not contain");
+  EXPECT_ERROR(create_small_volume("a@first"), kConflict, "name of a snapshot");
+  request_snapshot("c", "a@b");
+
+  for (std::uint32_t index = 1; index < store::kSnapshotCountMax; ++index)
+    take_snapshot(std::to_string(index));
+  EXPECT_ERROR(request_snapshot("last"), kInsufficientCapacity, "maximum of 256");
+}
+
+TEST_F(SnapshotTest, TenantHasAQuotaAndSeesOnlyItsOwnSnapshots) {
+  take_snapshot("first");
+  commit_transaction(
+      plan_tenant_update(get_context(), {control::kDefaultTenant, {.snapshot_count = 1}, "id"}));
+  EXPECT_ERROR(request_snapshot("second"), kInsufficientCapacity, "quota");
+
+  commit_transaction(plan_tenant_creation(get_context(), {"other", {}, "id"}));
+  const Context context = get_context().with_tenant("other");
+  EXPECT_ERROR(plan_snapshot_creation(context, {"a", "second", "id"}, 0), kNotFound,
+               "does not exist");
+  EXPECT_ERROR(plan_create(context, {.name = "b", .request_id = "id", .origin = "a@first"}),
+               kNotFound, "does not exist");
+  EXPECT_ERROR(plan_attach(context, {.volume_name = "a@first", .holder = "h", .request_id = "id"}),
+               kNotFound, "does not exist");
+  EXPECT_THAT(plan_snapshot_deletion(context, lease.volume_id, SnapshotId{1}), IsEmpty());
+}
+
+TEST_F(SnapshotTest, CloneStartsBesideItsParentAndOutlivesIt) {
+  take_snapshot("first");
+  EXPECT_ERROR(create_clone({.name = "clone", .size_bytes = 512}), kInvalidArgument, "size_bytes");
+  expect_three_domains(create_clone());
+  EXPECT_EQ(list_store_ids("clone"), list_store_ids("a"));
+  for (const wire::Lease& repair : run_planner(1min)) finish_repair(repair);
+  EXPECT_EQ(list_store_ids("clone"), list_store_ids("a")) << "rebalancing duplicates blocks";
+
+  detach_volume(make_clean_report(lease, ++report_number));
+  EXPECT_ERROR(plan_delete(get_context(), lease.volume_id), kConflict, "snapshot_count=1");
+  delete_snapshot("first");
+  ASSERT_TRUE(commit_transaction(plan_delete(get_context(), lease.volume_id)));
+
+  const wire::Lease clone = attach_volume("clone");
+  EXPECT_EQ(clone.volume_key, lease.volume_key);
+  EXPECT_GT(clone.lease_epoch, lease.lease_epoch);
+  EXPECT_FALSE(clone.is_takeover || clone.is_read_only());
+  EXPECT_EQ(clone.stripes.at(1).capability.origin, (store::Origin{lease.volume_id, Sequence{2}}));
+}
+
+TEST_F(SnapshotTest, DeletionConflictsWithAConcurrentCloneOrAttach) {
+  take_snapshot("first");
+  const Transaction creation =
+      plan_create(get_context(), {.name = "clone", .request_id = "id", .origin = "a@first"});
+  const Transaction attach =
+      plan_attach(get_context(), {.volume_name = "a@first", .holder = "h", .request_id = "id"});
+  const Transaction deletion = plan_deletion("first");
+  const ClusterState initial_state = state;
+  for (const auto& [winner, loser] : {std::pair{creation, deletion},
+                                      {attach, deletion},
+                                      {deletion, creation},
+                                      {deletion, attach}}) {
+    state = initial_state;
+    EXPECT_TRUE(commit_transaction(winner));
+    EXPECT_FALSE(commit_transaction(loser));
+  }
+}
+
+TEST_F(SnapshotTest, CloneOfADegradedStripePinsTheSnapshotUntilItIsClean) {
+  take_snapshot("first");
+  wire::LeaseReport report = make_clean_report(lease, ++report_number);
+  report.stripes[1].is_clean = false;
+  send_report(report);
+  create_clone();
+  EXPECT_ERROR(delete_snapshot("first"), kConflict, "second copy");
+  finish_repair(run_planner(1s).at(0));
+  delete_snapshot("first");
+}
+
+TEST_F(SnapshotTest, CloneMovesIfItsParentsStoresLackTheIops) {
+  take_snapshot("first");
+  add_nodes(5);
+  control::CreateVolumeRequest request{.name = "clone", .tier = "premium"};
+  while (!create_clone(request).interim_allocation) request.name += "x";
+  EXPECT_EQ(state.get_volume(request.name).get_granted_qos().reservation_iops, 0);
+  repair_until([&] { return !state.get_volume(request.name).interim_allocation; });
+  expect_bookings_within_capacity();
+}
+
+TEST_F(SnapshotTest, ReaderIsHiddenAndEndsWithItsLease) {
+  for (const char* name : {"first", "second", "third"}) take_snapshot(name);
+  const control::ClusterStatus status = get_status();
+  const control::AttachRequest request{
+      .volume_name = "a@second", .holder = "backup", .request_id = "id"};
+  const wire::Lease reader = attach_volume(request);
+  EXPECT_TRUE(reader.is_read_only());
+  EXPECT_THAT(reader.base_snapshots,
+              ElementsAre(testing::FieldsAre(SnapshotId{1}, ElementsAre(Sequence{1}, Sequence{2}),
+                                             "first")));
+  EXPECT_EQ(get_info("second").holder, "backup");
+  EXPECT_EQ(list_volumes(get_context(), "", 10).volumes.size(), 1);
+  EXPECT_EQ(get_status().volume_count, 1);
+  EXPECT_EQ(get_status().booked_bytes, status.booked_bytes);
+  EXPECT_ERROR(delete_snapshot("second"), kConflict, "attached to \"backup\"");
+  EXPECT_ERROR(request_snapshot("x", "a@second"), kInvalidArgument, "is a snapshot");
+  EXPECT_ERROR(plan_update(get_context(), {.name = "a@second", .request_id = "id"}),
+               kInvalidArgument, "is a snapshot");
+
+  detach_volume(make_clean_report(reader, 1));
+  EXPECT_ERROR(attach_volume(request), kConflict, "has already ended");
+  EXPECT_EQ(state.get_volumes().size(), 1);
+  delete_snapshot("second");
+}
+
+TEST_F(SnapshotTest, ReaderFollowsItsParentThroughADrain) {
+  take_snapshot("first");
+  attach_volume("a@first");
+  const StoreId store_id = get_stripe().members[0].store_id;
+  set_node_state(get_node_index(store_id), control::NodeState::kDraining);
+  for (int round = 0; round < 4; ++round) {
+    run_planner(1s);
+    for (const char* name : {"a@first", "a"})
+      finish_repair(build_lease(get_context(), state.get_volume(name)));
+  }
+  EXPECT_THAT(state.get_store(store_id).members, IsEmpty());
+  EXPECT_EQ(list_store_ids("a@first", 3), list_store_ids("a", 3));
+}
+
+TEST_F(SnapshotTest, ReaderOfASilentHolderDoesNotBlockADrain) {
+  take_snapshot("first");
+  attach_volume("a@first");
+  const StoreId store_id = get_stripe().members[0].store_id;
+  set_node_state(get_node_index(store_id), control::NodeState::kDraining);
+  repair_until([&] { return state.get_store(store_id).members.empty(); });
+  EXPECT_FALSE(get_info("first").holder);
+}
+
+}  // namespace
+}  // namespace keel::controller
