@@ -17,6 +17,8 @@ constexpr Duration kInputAgeMax = 500us;
 // Consecutive steps that drain the sockets. A client that never stops sending must not get them
 // all.
 constexpr unsigned kDrainStepCountMax = 4;
+// Consecutive steps that send. Pings cause output without any dispatch, so it may never end.
+constexpr unsigned kFlushStepCountMax = 16;
 constexpr unsigned kTimersPerPollMax = 16;
 // Bulk work gets a further step for each this many system calls with priority, so it cannot starve.
 constexpr unsigned kPriorityCallsPerStep = 3;
@@ -142,7 +144,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
     const auto run_tasks = [&] { return context_.dispatcher.run_tasks(); };
     has_refilled_ = !has_refilled_ && flush_step_count_ <= 1 && run_tasks();
     if (has_refilled_) return true;
-    const bool has_flushed = context_.connections.flush_step(now, /*is_idle=*/false);
+    const bool has_flushed = flush_step_count_ < kFlushStepCountMax &&
+                             context_.connections.flush_step(now, /*is_idle=*/false);
     flush_step_count_ = has_flushed ? flush_step_count_ + 1 : 0;
     return has_flushed ||
            steps_.run_next_step(

@@ -27,7 +27,8 @@ class FailureDetector {
     update_stall_score(now - check_time_, was_stalled);
     has_received_ = false;
     check_time_ = now;
-    silence_ = {};
+    silence_ = next_pause_ = {};
+    pause_end_ = {};
   }
   // Returns the silence that this ends.
   Duration record_receive() { return std::exchange(has_received_, true) ? Duration{} : silence_; }
@@ -41,6 +42,16 @@ class FailureDetector {
     round_trip_expiry_ = check_time_ + kRoundTripLifetime;
   }
 
+  // The shard has answered a ping and no request, so those wait in its scheduler. Silence does not
+  // count for a time that doubles with each such ping, up to `pause_max`. Otherwise the pings of a
+  // few thousand waiting clients would take the shard's whole core.
+  void pause_pings(Duration pause_max) {
+    pause_end_ = check_time_ + std::min(next_pause_, pause_max);
+    next_pause_ = std::min(2 * (next_pause_ + check_interval_), pause_max);
+  }
+  void record_request() { pause_end_ = {}; }
+  void record_reply() { next_pause_ = {}; }
+
   // Returns whether the shard has been silent for long enough to be pinged.
   bool check(TimePoint now) {
     // A late check means that this core stalled, which says nothing about the shard.
@@ -48,7 +59,7 @@ class FailureDetector {
     check_time_ = now;
     if (now >= round_trip_expiry_) round_trip_ = round_trip_min_;
     if (has_received_) has_last_reply_stalled_ = is_stalled();
-    silence_ = has_received_ ? Duration{} : silence_ + elapsed;
+    silence_ = has_received_ || now < pause_end_ ? Duration{} : silence_ + elapsed;
     // One outage, however long, is a single stall.
     if (!has_timed_out()) update_stall_score(elapsed, is_stalled());
     has_received_ = false;
@@ -94,6 +105,8 @@ class FailureDetector {
   Duration round_trip_min_{};
   Duration stall_score_{};
   Duration silence_{};
+  Duration next_pause_{};
+  TimePoint pause_end_;
   TimePoint check_time_;
   TimePoint round_trip_expiry_;
   bool has_round_trip_ = false;

@@ -67,6 +67,7 @@ std::uint32_t ShardConnection::get_backlog() const {
 
 void ShardConnection::record_request(std::uint32_t credit) {
   unanswered_credit_ += credit;
+  detector_.record_request();
   start_checks();
 }
 
@@ -97,6 +98,7 @@ bool ShardConnection::on_frame(const wire::Frame& frame) {
     set_health(is_slow ? Health::kSlow : Health::kGood);
   }
   if (header.type == wire::MessageType::kPing) return handle_ping_reply(frame);
+  detector_.record_reply();
   backlog_block_count_ = header.shard_times.backlog_block_count;
   backlog_time_ = pool_.get_timers().get_time();
   // The replies to a channel that has been closed or reset are dropped.
@@ -124,6 +126,7 @@ bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
   if (!reply || !ping_time_) return false;
   probe_interval_ = std::min(reply->connection_count, kProbeSharerCountMax) * kSharedProbeInterval;
   detector_.record_round_trip(pool_.get_timers().get_time() - *ping_time_);
+  detector_.pause_pings(probe_interval_);
   ping_time_.reset();
   connect_backoff_.reset();
   return true;

@@ -34,26 +34,26 @@ TEST(CongestionTest, FailoversAreRareWhileAllShardsAnswerLateAndAreFastAgainAfte
 class IdleClient final : public io::Poller {
  public:
   IdleClient(io::Network& network, std::uint64_t random_seed, TimePoint now)
-      : pool_(network, connections_, timers_, {random_seed, 40ms}) {
+      : pool_(network, connections, timers_, {random_seed, 40ms}) {
     timers_.set_time(now);
     pool_.get_connection({TestCluster::get_endpoint(0)});
   }
 
   bool poll(TimePoint now) override {
     timers_.set_time(now);
-    const bool has_received = connections_.receive(now);
+    const bool has_received = connections.receive(now);
     reply_count += has_received ? 1 : 0;
-    return timers_.run_due_timers(1) || connections_.flush(now) || has_received;
+    return timers_.run_due_timers(1) || connections.flush(now) || has_received;
   }
   TimePoint get_next_deadline() const override {
-    return std::min(connections_.get_next_deadline(), timers_.get_next_deadline());
+    return std::min(connections.get_next_deadline(), timers_.get_next_deadline());
   }
 
+  transport::ConnectionSet connections;
   int reply_count = 0;
 
  private:
   TimerQueue timers_;
-  transport::ConnectionSet connections_;
   transport::ConnectionPool pool_;
 };
 
@@ -77,6 +77,39 @@ TEST(CongestionTest, ClientsOfAnUnhealthyShardShareItsProbes) {
     reply_count += client.reply_count;
   }
   EXPECT_LT(reply_count, 1500) << "expected 250 probes a second, and two replies for a connection";
+}
+
+// Answers each frame with a ping.
+class PingingConnection final : public transport::Connection {
+ public:
+  using Connection::attach_socket;
+  using Connection::Connection;
+
+ private:
+  bool on_frame(const wire::Frame& /*frame*/) override {
+    send({.type = wire::MessageType::kPing});
+    return true;
+  }
+  void on_disconnect() override {}
+};
+
+TEST(CongestionTest, AFloodOfPingsDoesNotStopAShardsOtherWork) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1, {.reservation_iops = 1000})};
+  simulation::Process process{cluster.loop};
+  simulation::NetworkInterface interface { cluster.network, kClientHost };
+  IdleClient flood{interface, 1, cluster.loop.get_time()};
+  process.add_poller(interface);
+  process.add_poller(flood);
+  std::deque<PingingConnection> connections;
+  while (connections.size() < 300) {
+    connections.emplace_back(flood.connections, SIZE_MAX)
+        .attach_socket(interface.connect(TestCluster::get_endpoint(0)));
+  }
+  // After this priority request, the shard works in steps.
+  client.run(Operation::kWrite, 0, kBlockBytes, 1);
+  cluster.loop.run_for(100ms);
+  EXPECT_GT(cluster.get_node(0).shard->get_statistics().connection_count, connections.size());
 }
 
 class PullAdmissionTest : public testing::Test {

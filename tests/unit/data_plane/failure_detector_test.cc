@@ -36,6 +36,24 @@ TEST_F(FailureDetectorTest, ConsecutiveStallsMakeAnIdleConnectionPing) {
   EXPECT_TRUE(detector.has_recent_stalls());
 }
 
+TEST_F(FailureDetectorTest, ALongWaitTakesFewPingsAndANewRequestHasTheUsualTimeout) {
+  detector.restart(now);
+  const TimePoint start_time = now;
+  for (int ping_count = 0; ping_count < 10; ++ping_count) {
+    while (!detector.check(now += detector.get_check_interval())) {
+    }
+    detector.record_receive();
+    detector.pause_pings(1s);
+  }
+  EXPECT_GT(now - start_time, 3s);
+  EXPECT_LT(now - start_time, 4s);
+
+  detector.record_request();
+  const TimePoint request_time = now;
+  while (!detector.has_timed_out()) detector.check(now += detector.get_check_interval());
+  EXPECT_LE(now - request_time, 50ms);
+}
+
 // Returns the timeout after `late_count` connections have each answered after 100 ms, ten times.
 Duration learn_timeout(std::size_t late_count, std::size_t connection_count) {
   const TimePoint now{1h};
