@@ -1,0 +1,64 @@
+# Packages, generated files and the test guest
+
+The problem: an installation consists of files that nothing executes during development (units, man
+pages, an API description, dependency lists), so they go wrong unnoticed. The aim was to generate
+each from the code or to execute it in CI, without a second compile.
+
+## The API description
+
+| Option | Result |
+|---|---|
+| A hand-written document, checked against responses | Not built. It repeats some 50 structs, and a test sees only the optional fields that its requests produce |
+| Schemas from the codec's field lists, and a table of operations | Chosen. A new field needs nothing, and a new route one entry and one call in the test |
+| The same, with the descriptions in the server's route table | Not built. The document could then not be written at build time, because routes need a database |
+
+The table is separate from the routes, so the controller also lists what it serves (`/v1/routes`), and
+the test compares the two sets. The price of generation: fields have names and ranges but no prose.
+
+## The package in CI
+
+| Build of the package | Wall time | CPU time |
+|---|---|---|
+| Debian's flags, no cached object, 5 jobs | 357 s | 18 min |
+| The development flags, first attempt, 6 jobs | 201 s | 15 min |
+| The same, with the cache working | 28 s | 27 s |
+
+One run each, on CPUs that other builds shared. The first attempt had identical command lines and
+still missed the cache: debhelper sets `LC_ALL`, which ccache hashes. CI therefore runs the real
+`debian/rules`, but without the stack protector and `_FORTIFY_SOURCE`.
+
+The main job outside the checkout, one run each, on 12 CPUs:
+
+| Program | Worst p99 | With a node failure | IOPS per storage core |
+|---|---|---|---|
+| From the hardened package, with its installed scenario | 395 µs | 436 µs | 99,400 |
+| Built in a clone of a `file://` URL | 354 µs | 502 µs | 98,100 |
+
+Single runs differ by more than that, so they show no cost of the hardening flags.
+
+## The guest
+
+| Option | Result |
+|---|---|
+| A busybox initramfs | Not built. It could test the kernel's client, but not the package, its dependencies or its units |
+| A minimal Debian from mmdebstrap | Chosen. 66 s once, 504 MiB |
+| KVM where `/dev/kvm` exists | Debian's kernel printed nothing for 60 s: this machine's KVM is the `kvm_pvm` module. Emulated, it reaches the root mount in 2 s. The test always emulates |
+
+The first version took 11 minutes with 3 to 4 runnable tasks on each CPU, three of them a timeout that the test
+itself caused. With QEMU's default CPU instead of `max`, block devices without flushes instead of store
+files, smaller files and less polling of the guest agent, it takes 6. These changes were not timed
+separately.
+
+## What real clients showed
+
+- The kernel's client with `nbd-client`'s defaults waits for a stalled server: a write to an agent that
+  was stopped for 40 s completed after 41 s. After a restart of the agent, the next write fails at once.
+  `qemu-nbd` with `reconnect-delay` between the two held writes through a restart of every daemon that
+  took 30 s. The direct alternative is for Keel to configure the device over netlink, with a dead
+  connection timeout, and to hand it a new socket after each restart. That needs `CAP_SYS_ADMIN`, which
+  the agent does not have, and is not built.
+- The first plan gave the group `keel` both the configuration and the NBD sockets. A QEMU user in that
+  group could then read the host's token. The configuration now belongs to the user alone.
+- debhelper's `--no-restart-after-upgrade` still starts `keel.target` on an upgrade, and so a node that
+  the operator had stopped. `--no-start` also drops the reload and the stop on removal, which is why
+  `debian/` has two maintainer scripts.
