@@ -54,8 +54,11 @@ struct ShardContext {
       dispatcher.get_scheduler().add_cost(flow, page_count * options.cost_model.get_write_cost(1));
     }
     if (task.phase != qos::Phase::kWeight) return;
-    const Duration delay = std::max(store.get_write_delay(), member.get_store().get_write_delay());
-    qos::Scheduler::pause(flow, task.block_count * delay, timers.get_time());
+    const TimePoint now = timers.get_time();
+    const Duration shared_delay = dispatcher.get_scheduler().scale_pause(
+        flow, task.block_count * store.get_write_delay(), now);
+    const Duration own_delay = task.block_count * member.get_store().get_write_delay();
+    qos::Scheduler::pause(flow, std::max(shared_delay, own_delay), now);
   }
 
   // Queues work on `member` that is not part of an application request.

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kCredit = 100ms;
 // Pauses that are shorter than an iteration of the polling loop add up, instead of each taking one.
 constexpr Duration kPauseCredit = 200us;
+// A light flow resumes this soon after the heavier ones have stopped.
+constexpr Duration kScaledPauseMax = 50ms;
 
 // How far service outside a phase can postpone that phase. The bounds keep a false counter from
 // overflowing a tag, and past excess from starving a volume whose load moves. The first is below
@@ -143,6 +145,16 @@ void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
 
 void Scheduler::pause(Flow& flow, Duration duration, TimePoint now) {
   flow.pause_end_ = std::max(flow.pause_end_, now - kPauseCredit) + duration;
+}
+
+Duration Scheduler::scale_pause(const Flow& flow, Duration duration, TimePoint now) {
+  if (duration == Duration{}) return duration;
+  if (flow.weight_scale_ <= paused_weight_scale_ || now >= paused_weight_end_) {
+    paused_weight_scale_ = flow.weight_scale_;
+    paused_weight_end_ = now + kScaledPauseMax;
+  }
+  const Duration scaled = duration * flow.weight_scale_ / paused_weight_scale_;
+  return std::max(duration, std::min(scaled, kScaledPauseMax));
 }
 
 ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {

@@ -113,6 +113,9 @@ class Scheduler {
   void add_cost(Flow& flow, Duration cost) const { add_weight_debt(flow, cost, cost); }
   // Keeps the flow out of Phase::kWeight for a further `duration`, even if nobody competes.
   static void pause(Flow& flow, Duration duration, TimePoint now);
+  // Returns the pause that gives `flow` its weighted share of a throttled resource, if `duration`
+  // is that of the heaviest flow which has recently used it.
+  Duration scale_pause(const Flow& flow, Duration duration, TimePoint now);
 
   // Removes and returns the next request that is eligible in a phase up to `last_phase`, or null.
   ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
@@ -154,6 +157,8 @@ class Scheduler {
   TimePoint turn_time_;                   // Of the last dispatch.
   std::uint32_t shifted_run_length_ = 0;  // Since the last turn of Phase::kWeight.
   std::uint64_t arrival_count_ = 0;
+  std::uint64_t paused_weight_scale_ = 0;  // Of the heaviest flow that scale_pause has seen,
+  TimePoint paused_weight_end_;            // until this time.
   Algorithm algorithm_ = Algorithm::kKeel;
 };
 

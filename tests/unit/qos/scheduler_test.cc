@@ -84,6 +84,16 @@ TEST_F(SchedulerTest, PausedFlowGetsOnlyItsReservation) {
   EXPECT_GT(serve_backlog(100ms)[&flow], 10'000);
 }
 
+TEST_F(SchedulerTest, PausesAreScaledByTheHeaviestRecentFlow) {
+  const Flow& light = add_flow({.settings = {.weight = 2}});
+  const Flow& heavy = add_flow({.settings = {.weight = 16}});
+  EXPECT_EQ(scheduler_.scale_pause(light, 1ms, now_), 1ms);
+  EXPECT_EQ(scheduler_.scale_pause(heavy, 1ms, now_), 1ms);
+  EXPECT_EQ(scheduler_.scale_pause(light, 1ms, now_), 8ms);
+  EXPECT_EQ(scheduler_.scale_pause(light, 30ms, now_), 50ms);
+  EXPECT_EQ(scheduler_.scale_pause(light, 1ms, now_ + 50ms), 1ms);
+}
+
 TEST_F(SchedulerTest, BaseShareServesFewerReadsThanWritesWhenReadsCostMore) {
   const FlowPolicy policy = make_shard_policy({.reservation_iops = 8000}, 0.25, 75);
   const Flow& reader = add_backlogged_flow(policy);
