@@ -10,6 +10,8 @@ const VolumeLoad& Generator::add_load(const Workload& workload, BlockLedger& led
 }
 
 void Generator::start(const Schedule& schedule) {
+  if (std::ranges::none_of(loads_, &VolumeLoad::is_open_loop))
+    poll_block_count_max_ = kPollBlockCount * std::min(loads_.size(), kClosedLoopCountMax);
   for (ScheduledLoad& load : loads_) {
     load.start(schedule, random_, completed_loads_);
     schedule_load(load);
@@ -24,7 +26,7 @@ void Generator::poll(TimePoint now) {
     schedule_load(load);
   }
   poll_block_count_ = 0;
-  while (poll_block_count_ < kPollBlockCount && timers_.run_due_timers(1)) {
+  while (poll_block_count_ < poll_block_count_max_ && timers_.run_due_timers(1)) {
   }
 }
 

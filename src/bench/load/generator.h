@@ -13,6 +13,9 @@ class Generator {
  public:
   // poll() starts no further slice once it has filled or checked this many blocks.
   static constexpr std::uint32_t kPollBlockCount = 64;
+  // If all loads are closed loops, up to this many of them get that each. Otherwise a client could
+  // issue more in one poll than they submit, and their queues would be here instead of in it.
+  static constexpr std::size_t kClosedLoopCountMax = 4;
 
   explicit Generator(std::uint64_t random_seed) : random_(random_seed) {}
 
@@ -48,6 +51,7 @@ class Generator {
   std::deque<ScheduledLoad> loads_;
   std::size_t finished_load_count_ = 0;
   std::uint32_t poll_block_count_ = 0;
+  std::uint32_t poll_block_count_max_ = kPollBlockCount;
 };
 
 }  // namespace keel::bench

@@ -118,6 +118,7 @@ class VolumeLoad : public ListNode<> {
 
   // Returns when run_slice() has work if no request completes.
   TimePoint get_next_deadline() const;
+  bool is_open_loop() const { return workload_.rate_iops > 0; }
   bool is_finished() const {
     return used_slot_count_ == 0 && next_arrival_ == kNever && is_receiving_;
   }
@@ -143,7 +144,6 @@ class VolumeLoad : public ListNode<> {
     std::array<std::byte, kBlockBytes> bytes;
   };
 
-  bool is_open_loop() const { return workload_.rate_iops > 0; }
   void schedule_arrival(TimePoint previous_arrival);
   MutableBytes get_block(const Slot& slot, std::uint32_t index) const;
   TimePoint get_request_deadline() const;
