@@ -15,6 +15,8 @@ namespace {
 
 constexpr auto kAttachTimeout = 60s;
 constexpr int kResumeDelayMillisecondsMax = 1000;
+// About the least that a saturated core serves. See journal/reservable-iops.md.
+constexpr std::uint64_t kCoreIops = 60'000;
 // Concurrent resumptions share the commits of etcd and of the file system.
 constexpr std::size_t kResumeThreadCount = 8;
 
@@ -40,8 +42,13 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
 }
 
 AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease) {
-  return {volume_name.name, lease.volume_id,    lease.lease_epoch,
-          lease.size_bytes, volume_name.tenant, lease.is_read_only()};
+  return {volume_name.name,
+          lease.volume_id,
+          lease.lease_epoch,
+          lease.size_bytes,
+          volume_name.tenant,
+          lease.is_read_only(),
+          lease.stripes.front().capability.qos.reservation_iops};
 }
 
 [[noreturn]] void throw_not_attached(const VolumeName& volume_name) {
@@ -83,7 +90,7 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       lease_client_(control_client_,
                     fmt::format("agent@{}/{}", config.name, state_store_.get_agent_id())),
       lease_manager_(control_client_),
-      attachment_counts_(cores_.size()) {
+      core_balancer_(cores_.size()) {
   for (const AttachmentRecord& record : state_store_.load_records()) add_attachment(record);
   background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     resume_all_attachments(stop_token);
@@ -239,12 +246,17 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const VolumeName& vo
 
 std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRecord& record) {
   const std::lock_guard lock(mutex_);
-  const std::size_t core_index =
-      std::ranges::min_element(attachment_counts_) - attachment_counts_.begin();
+  const std::size_t core_index = core_balancer_.select_core(record.reservation_iops);
   auto attachment = std::make_shared<Attachment>(
       *cores_[core_index], record, get_socket_path(socket_directory_, record.volume_id));
   entries_[record.get_name()] = {attachment, core_index};
-  ++attachment_counts_[core_index];
+  core_balancer_.add_volume(core_index, record.reservation_iops);
+  if (const std::uint64_t iops = core_balancer_.get_reserved_iops(core_index); iops > kCoreIops) {
+    logging::log_warning(
+        "a core may be too slow for its volumes' reservations; give the agent more cores, or "
+        "attach volumes on other hosts",
+        {{"core_index", core_index}, {"reserved_iops", iops}});
+  }
   return attachment;
 }
 
@@ -252,7 +264,7 @@ void AttachmentManager::remove_attachment(const Attachment& attachment) {
   state_store_.remove_record(attachment.get_record().volume_id);
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.extract(attachment.get_record().get_name());
-  --attachment_counts_[entry.mapped().core_index];
+  core_balancer_.remove_volume(entry.mapped().core_index, attachment.get_record().reservation_iops);
 }
 
 std::shared_ptr<Attachment> AttachmentManager::find_attachment(

@@ -11,6 +11,7 @@
 
 #include "agent/agent_daemon.h"
 #include "agent/attachment.h"
+#include "agent/core_balancer.h"
 #include "agent/lease_client.h"
 #include "agent/tls/session.h"
 
@@ -73,7 +74,7 @@ class AttachmentManager {
   std::condition_variable_any condition_;
   std::set<VolumeName> locked_volume_names_;
   std::map<VolumeName, Entry> entries_;
-  std::vector<std::size_t> attachment_counts_;  // By core.
+  CoreBalancer core_balancer_;
 
   std::jthread background_thread_;
 };

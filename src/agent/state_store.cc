@@ -18,7 +18,7 @@
 namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
-                                   size_bytes, tenant, is_read_only)
+                                   size_bytes, tenant, is_read_only, reservation_iops)
 
 namespace {
 

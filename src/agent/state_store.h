@@ -20,6 +20,7 @@ struct AttachmentRecord {
   std::uint64_t size_bytes = 0;
   std::string tenant = control::kDefaultTenant;
   bool is_read_only = false;
+  std::uint64_t reservation_iops = 0;  // At the attach. It selects the core.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;
