@@ -85,6 +85,9 @@ void add_up_command(CLI::App& group) {
                      dev::kControllerCountMax, "Controllers, and etcd members (default: 1)");
   add_seconds_option(command, "--repair-delay", options->repair_delay,
                      "Rebuild a silent node's data after this long (default: 600)");
+  add_integer_option(command, "--capacity-iops-min", options->capacity_iops_min, 0,
+                     dev::kCapacityIopsMax,
+                     "Book this much of a slower shard, which breaks reservations (default: 0)");
   command
       .add_option("--qos-algorithm", options->qos_algorithm,
                   "A weaker scheduler, for benchmarks only (default: keel)")

@@ -15,8 +15,6 @@
 namespace keel::dev {
 namespace {
 
-// Four nodes then admit four premium volumes, however slow their disk is.
-constexpr std::int64_t kCapacityIopsMin = 40'000;
 constexpr Duration kNodeTimeout = 5s;
 
 std::string format_toml(const toml::table& table) {
@@ -104,7 +102,7 @@ std::string format_node_config(const Layout& layout, const Service& node) {
                   {"cluster_secret_file", format_credential_path(setup::kClusterSecretFileName)},
                   {"media", layout.settings.media},
                   {"device_profile", layout.settings.device_profile},
-                  {"capacity_iops_min", kCapacityIopsMin},
+                  {"capacity_iops_min", layout.settings.capacity_iops_min},
                   {"disk_shard_count", layout.count_shards()},
                   {"calibration_file", format_shared_path(kCalibrationFileName)},
                   {"shard", std::move(shards)}});

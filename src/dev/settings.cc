@@ -76,6 +76,8 @@ void apply_options(const Options& options, ClusterState state, Settings& setting
   apply_option("--agent-cores", options.agent_core_count, settings.agent_core_count, in_use);
   apply_option("--polling", options.polling, settings.polling, in_use);
   apply_option("--repair-delay", options.repair_delay, settings.repair_delay, in_use);
+  apply_option("--capacity-iops-min", options.capacity_iops_min, settings.capacity_iops_min,
+               in_use);
   if (settings.repair_delay < kRepairDelayMin) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("--repair-delay must be at least {} s", kRepairDelayMin / 1s));
@@ -129,6 +131,7 @@ Settings load_settings(const std::filesystem::path& path) {
   settings.agent_core_count = table.get_integer("agent_cores", 0, kCoreCountMax);
   settings.polling = table.get_string("polling");
   settings.repair_delay = table.get_duration("repair_delay");
+  settings.capacity_iops_min = table.get_integer("capacity_iops_min", 0, kCapacityIopsMax);
   for (const config::Table& node : table.get_tables("added_nodes")) {
     settings.added_nodes.push_back(
         {static_cast<std::uint16_t>(node.get_integer("base_port", 1, UINT16_MAX)),
@@ -151,6 +154,7 @@ void save_settings(const Settings& settings, const std::filesystem::path& path) 
                     {"has_explicit_cpus", settings.has_explicit_cpus},
                     {"agent_cores", settings.agent_core_count},
                     {"polling", settings.polling},
+                    {"capacity_iops_min", settings.capacity_iops_min},
                     {"repair_delay", config::format_duration(settings.repair_delay)}};
   for (const AddedNode& node : settings.added_nodes) {
     toml::table entry{{"base_port", node.base_port}};

@@ -15,7 +15,8 @@ inline constexpr unsigned kNodeCountMax = 1000;
 inline constexpr unsigned kCoreCountMax = 256;  // Of one node, and of the agent.
 inline constexpr unsigned kShardCountMax = 4096;
 inline constexpr unsigned kControllerCountMax = 7;
-inline constexpr Duration kRepairDelayMin = 2s;  // Two heartbeat intervals.
+inline constexpr unsigned kCapacityIopsMax = 10'000'000;  // Of one shard.
+inline constexpr Duration kRepairDelayMin = 2s;           // Two heartbeat intervals.
 
 // The options of `keel dev up`. An absent one keeps the value that the cluster has.
 struct Options {
@@ -30,6 +31,7 @@ struct Options {
   std::optional<unsigned> agent_core_count;
   std::optional<std::string> polling;
   std::optional<Duration> repair_delay;
+  std::optional<unsigned> capacity_iops_min;
 };
 
 // A node from `keel dev add-node`.
@@ -56,6 +58,7 @@ struct Settings {
   unsigned agent_core_count = 0;   // Zero follows the CPUs.
   std::string polling = "auto";    // Or "block".
   Duration repair_delay = 10min;
+  unsigned capacity_iops_min = 0;  // See NodeConfig::capacity_iops_min.
 
   std::vector<AddedNode> added_nodes;  // Their numbers start at node_count.
 };

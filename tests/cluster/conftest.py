@@ -17,7 +17,9 @@ def run_cluster(directory, **options):
     cluster = DevCluster(directory)
     try:
         # Several clusters run at once, and each would pin its cores to the same CPUs.
-        cluster.run_dev("up", *format_flags({"polling": "block", **options}))
+        # They also share the disk, which must not decide what admission accepts.
+        defaults = {"polling": "block", "capacity_iops_min": 40_000}
+        cluster.run_dev("up", *format_flags(defaults | options))
         yield cluster
     finally:
         cluster.destroy()

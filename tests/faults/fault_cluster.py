@@ -76,7 +76,8 @@ class FaultCluster(DevCluster):
         self.processes = []
 
     def start(self, **options):
-        self.run_dev("up", *format_flags({"polling": "block", "controllers": 3, **options}))
+        defaults = {"polling": "block", "controllers": 3, "capacity_iops_min": 40_000}
+        self.run_dev("up", *format_flags(defaults | options))
         for name, status in reversed(self.get_processes().items()):
             arguments = Path(f"/proc/{status['pid']}/cmdline").read_text().split("\0")[:-1]
             self.add_process(self.directory / name, arguments)
