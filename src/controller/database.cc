@@ -14,6 +14,8 @@ namespace {
 
 // Below the attempt_timeout of ControlClient, so that it receives the reason for a failure.
 constexpr Duration kRequestTimeout = 2500ms;
+// A request waits for the running batch, and then for its own.
+constexpr Duration kCacheTimeout = kRequestTimeout / 2;
 // The leader loop synchronizes several times a second. A longer gap means that this controller was
 // paused or without etcd, and may have missed heartbeats and reports.
 constexpr Duration kObservationGapMax = 2s;
@@ -62,9 +64,10 @@ Database::Database(const ControllerConfig& config, Observer on_writes)
       cluster_keys_({config.cluster_keys_file},
                     std::bind_front(security::ClusterKeys::load_file, config.cluster_keys_file)),
       etcd_(config.etcd_urls, config.etcd_tls),
-      head_reads_([this](std::monostate) { return etcd_.read_range(head_key_); },
+      head_reads_([this](std::monostate) { catch_up_with_head(); },
                   [](std::monostate, std::monostate) { return true; }),
       commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
+      node_commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
       follower_([this](const std::stop_token& stop) { follow_etcd(stop); }) {}
 
 Database::~Database() { cancel_calls(); }
@@ -76,7 +79,7 @@ void Database::cancel_calls() {
 
 void Database::execute_request(const Planner& plan, const Reader& read) {
   const TimePoint deadline = BootClock::now() + kRequestTimeout;
-  synchronize_cache(deadline);
+  synchronize_cache();
   run_plan(plan, read, deadline);
 }
 
@@ -91,7 +94,7 @@ void Database::execute_write(const Planner& plan, const Reader& read) {
     // Only an up-to-date state can refuse a request.
   }
   if (transaction.empty()) return execute_request(plan, read);
-  commit_and_synchronize(transaction, now + kRequestTimeout);
+  commit_and_synchronize(transaction);
   run_plan(plan, read, now + kRequestTimeout);
 }
 
@@ -106,16 +109,12 @@ void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadl
     if (context.now > deadline)
       throw Error(StatusCode::kUnavailable,
                   "etcd is slow, or other requests change the same records");
-    commit_and_synchronize(transaction, deadline);
+    commit_and_synchronize(transaction);
   }
 }
 
-void Database::commit_and_synchronize(const Transaction& transaction, TimePoint deadline) {
-  if (const std::optional<Revision> revision = commit_transaction(transaction)) {
-    wait_for_revision(*revision, deadline);
-  } else {
-    synchronize_cache(deadline);
-  }
+void Database::commit_and_synchronize(const Transaction& transaction) {
+  if (!commit_transaction(transaction)) synchronize_cache();
 }
 
 void Database::read_recent_state(const Reader& read) {
@@ -135,21 +134,21 @@ void Database::read_cached_state(const std::function<void(const ClusterState&)>&
 bool Database::execute_step(const Planner& plan) {
   Transaction transaction;
   execute_request({}, [&](const Context& context) { transaction = plan(context); });
-  return !transaction.empty() && commit_transaction(transaction).has_value();
+  return !transaction.empty() && commit_transaction(transaction);
 }
 
-void Database::synchronize_cache(TimePoint deadline) {
+void Database::catch_up_with_head() {
   const Revision cached_revision = [&] {
     const std::shared_lock lock(mutex_);
     return state_.get_revision();
   }();
-  const EtcdRange head = head_reads_.submit_input({});
+  const EtcdRange head = etcd_.read_range(head_key_);
   if (head.revision < cached_revision) {
     needs_snapshot_ = true;
     throw Error(StatusCode::kUnavailable, "etcd was restored or replaced; the cache is reloading");
   }
   // A loaded snapshot has a revision of at least 1.
-  wait_for_revision(head.entries.empty() ? Revision{1} : head.entries.front().revision, deadline);
+  wait_for_revision(head.entries.empty() ? Revision{1} : head.entries.front().revision);
 
   const TimePoint now = BootClock::now();
   if (now - last_synchronization_time_.load() > kObservationGapMax) {
@@ -159,33 +158,35 @@ void Database::synchronize_cache(TimePoint deadline) {
   last_synchronization_time_ = now;
 }
 
-void Database::wait_for_revision(Revision revision, TimePoint deadline) {
+void Database::wait_for_revision(Revision revision) {
   std::shared_lock lock(mutex_);
   const auto is_reached = [&] { return state_.get_revision() >= revision; };
-  if (state_changed_.wait_for(lock, follower_.get_stop_token(), deadline - BootClock::now(),
-                              is_reached))
-    return;
+  if (state_changed_.wait_for(lock, follower_.get_stop_token(), kCacheTimeout, is_reached)) return;
   throw Error(StatusCode::kUnavailable,
               fmt::format("the controller's cache is at revision {}, behind etcd's {}{}",
                           to_integer(state_.get_revision()), to_integer(revision),
                           load_error_.empty() ? "" : ": " + load_error_));
 }
 
-std::optional<Revision> Database::commit_transaction(const Transaction& transaction) {
+bool Database::commit_transaction(const Transaction& transaction) {
   std::vector<EtcdWrite> writes;
   for (const Write& write : transaction)
     writes.push_back(
         {config_.etcd_prefix + write.key, encode_record(write.record), write.expected_revision});
-  // Other controllers contend for the admission record, and a failed condition fails a whole batch.
-  const bool is_contended =
-      absl::c_any_of(transaction, [](const Write& write) { return write.key == kAdmissionKey; });
-  return is_contended ? commit_with_head(std::move(writes))
-                      : commits_.submit_input(std::move(writes));
+  // Other controllers contend for these records, and a failed condition fails a whole batch.
+  const bool is_contended = absl::c_any_of(transaction, [](const Write& write) {
+    return write.key == kAdmissionKey || write.key == kLeaderKey;
+  });
+  if (is_contended) return commit_with_head(std::move(writes));
+  const bool is_node_write = transaction.front().key.starts_with(kNodeKeyPrefix);
+  return (is_node_write ? node_commits_ : commits_).submit_input(std::move(writes));
 }
 
-std::optional<Revision> Database::commit_with_head(std::vector<EtcdWrite> writes) {
+bool Database::commit_with_head(std::vector<EtcdWrite> writes) {
   writes.push_back({head_key_, std::to_string(writes.size())});
-  return etcd_.commit_writes(writes);
+  const std::optional<Revision> revision = etcd_.commit_writes(writes);
+  if (revision) wait_for_revision(*revision);
+  return revision.has_value();
 }
 
 Context Database::get_context() {

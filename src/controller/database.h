@@ -10,6 +10,7 @@
 #include "controller/etcd_client.h"
 #include "controller/logic/context.h"
 #include "controller/reloading_file.h"
+#include "controller/state_mutex.h"
 
 namespace keel::controller {
 
@@ -60,12 +61,14 @@ class Database {
  private:
   // Requires a cache that includes every transaction from before the request.
   void run_plan(const Planner& plan, const Reader& read, TimePoint deadline);
-  void commit_and_synchronize(const Transaction& transaction, TimePoint deadline);
+  void commit_and_synchronize(const Transaction& transaction);
   // Returns once the cache includes every transaction that was committed before the call.
-  void synchronize_cache(TimePoint deadline);
-  void wait_for_revision(Revision revision, TimePoint deadline);
-  std::optional<Revision> commit_transaction(const Transaction& transaction);
-  std::optional<Revision> commit_with_head(std::vector<EtcdWrite> writes);
+  void synchronize_cache() { head_reads_.submit_input({}); }
+  void catch_up_with_head();
+  void wait_for_revision(Revision revision);
+  // Both return false if a condition failed, and otherwise wait until the cache has the writes.
+  bool commit_transaction(const Transaction& transaction);
+  bool commit_with_head(std::vector<EtcdWrite> writes);
   Context get_context();
 
   void follow_etcd(const std::stop_token& stop);
@@ -78,11 +81,15 @@ class Database {
   const std::string end_key_;  // The first key above the prefix.
   ReloadingFile<security::ClusterKeys> cluster_keys_;
   EtcdClient etcd_;
-  // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs.
-  Batcher<std::monostate, EtcdRange> head_reads_;
-  Batcher<std::vector<EtcdWrite>, std::optional<Revision>> commits_;
+  // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. A batch
+  // also waits for the cache, so that few threads wait on state_changed_, and commits cannot outrun
+  // the watch. See journal/controller-overload.md.
+  Batcher<std::monostate, void> head_reads_;
+  Batcher<std::vector<EtcdWrite>, bool> commits_;
+  // Separate, because a node counts as down if its heartbeats wait behind the reports of a failure.
+  Batcher<std::vector<EtcdWrite>, bool> node_commits_;
 
-  std::shared_mutex mutex_;
+  StateMutex mutex_;
   std::condition_variable_any state_changed_;
   ClusterState state_;
   std::string load_error_;  // Why the last snapshot could not be loaded.
