@@ -94,15 +94,15 @@ concept Array = std::same_as<T, std::array<typename T::value_type, std::tuple_si
 template <typename T>
 concept ByteArray = Array<T> && std::same_as<typename T::value_type, std::uint8_t>;
 
-// A struct is an object, or an array of its fields in the order of KEEL_JSON_FIELDS, which is less
-// than half as long.
+// With kPositional, which is for storage, a struct is an array of its fields in the order of
+// KEEL_JSON_FIELDS, and an identifier is an integer.
 enum class Layout : std::uint8_t { kNamed, kPositional };
 
 template <Layout kLayout = Layout::kNamed, typename T>
 Json write_value(const T& value) {
   if constexpr (std::is_integral_v<T> || std::same_as<T, std::string>) {
     return value;
-  } else if constexpr (Identifier<T>) {
+  } else if constexpr (Identifier<T> && kLayout == Layout::kNamed) {
     return fmt::format("{:016x}", to_integer(value));
   } else if constexpr (NamedEnumeration<T>) {
     return JsonEnumerators<T>::kNames.at(to_integer(value));
@@ -119,7 +119,10 @@ Json write_value(const T& value) {
   } else if constexpr (Optional<T>) {
     return value ? write_value<kLayout>(*value) : Json{};
   } else if constexpr (kLayout == Layout::kPositional) {
-    Json array = Json::array();
+    std::size_t field_count = 0;
+    JsonFields<T>::visit(value, [&](const char*, const auto&) { ++field_count; });
+    Json::array_t array;
+    array.reserve(field_count);
     JsonFields<T>::visit(value, [&](const char*, const auto& field) {
       array.push_back(write_value<kLayout>(field));
     });
@@ -186,7 +189,7 @@ void read_value(const Json& json, const JsonPath& path, T& value) {
     value = read_integer(json, path, std::numeric_limits<T>::max());
   } else if constexpr (std::same_as<T, std::string>) {
     value = read_string(json, path);
-  } else if constexpr (Identifier<T>) {
+  } else if constexpr (Identifier<T> && kLayout == Layout::kNamed) {
     value = T{read_identifier(json, path)};
   } else if constexpr (NamedEnumeration<T>) {
     const auto& names = JsonEnumerators<T>::kNames;

@@ -48,7 +48,8 @@ namespace {
 using control::Json;
 using control::Layout;
 
-// Fields are stored by position, so any change of a record's fields needs a new version.
+// A record is CBOR. Fields are stored by position, so any change of a record's fields needs a new
+// version.
 constexpr std::uint32_t kFormatVersion = 1;
 
 void require(bool condition, std::string_view reason) {
@@ -57,8 +58,9 @@ void require(bool condition, std::string_view reason) {
 
 template <typename T>
 T decode_envelope(const std::string& value) {
-  const Json envelope = control::parse_json(value);
-  require(envelope.is_array() && envelope.size() == 2, "it has no format version");
+  const Json envelope = Json::from_cbor(value, /*strict=*/true, /*allow_exceptions=*/false);
+  require(envelope.is_array() && envelope.size() == 2 && envelope[0].is_number(),
+          "it has no format version");
   if (envelope[0] != kFormatVersion) {
     throw Error(StatusCode::kInternal,
                 fmt::format("it has format version {}, but this program supports version {}; run "
@@ -117,8 +119,11 @@ std::optional<std::string> encode_record(const Record& record) {
         if constexpr (std::same_as<T, std::monostate>) {
           return std::nullopt;
         } else {
-          return Json::array({kFormatVersion, control::write_value<Layout::kPositional>(value)})
-              .dump(-1, ' ', false, Json::error_handler_t::replace);
+          Json envelope = Json::array({kFormatVersion});
+          envelope.push_back(control::write_value<Layout::kPositional>(value));
+          std::string bytes;
+          Json::to_cbor(envelope, bytes);
+          return bytes;
         }
       },
       record);
