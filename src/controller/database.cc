@@ -94,7 +94,7 @@ void Database::execute_write(const Planner& plan, const Reader& read) {
     // Only an up-to-date state can refuse a request.
   }
   if (transaction.empty()) return execute_request(plan, read);
-  commit_and_synchronize(transaction);
+  if (!commit_transaction(transaction)) synchronize_cache();
   run_plan(plan, read, now + kRequestTimeout);
 }
 
@@ -109,12 +109,14 @@ void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadl
     if (context.now > deadline)
       throw Error(StatusCode::kUnavailable,
                   "etcd is slow, or other requests change the same records");
-    commit_and_synchronize(transaction);
+    if (commit_transaction(transaction)) continue;
+    // If the cache already has the conflicting write, the next attempt starts at once. That puts it
+    // ahead of the winner's next request, so that contending controllers take turns.
+    lock.lock();
+    const bool is_stale = state_.can_commit(transaction);
+    lock.unlock();
+    if (is_stale) synchronize_cache();
   }
-}
-
-void Database::commit_and_synchronize(const Transaction& transaction) {
-  if (!commit_transaction(transaction)) synchronize_cache();
 }
 
 void Database::read_recent_state(const Reader& read) {

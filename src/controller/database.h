@@ -61,7 +61,6 @@ class Database {
  private:
   // Requires a cache that includes every transaction from before the request.
   void run_plan(const Planner& plan, const Reader& read, TimePoint deadline);
-  void commit_and_synchronize(const Transaction& transaction);
   // Returns once the cache includes every transaction that was committed before the call.
   void synchronize_cache() { head_reads_.submit_input({}); }
   void catch_up_with_head();
