@@ -127,6 +127,11 @@ std::string Api::attach_volume(const ApiRequest& request) {
 
 std::string Api::report_leases(const ApiRequest& request) {
   const auto reports = decode_json<std::vector<control::HolderReport>>(request.body);
+  // An active volume reports again within a second, and an idle one only after its digest changes.
+  // Without a grants_revision, a stale cache could take a new lease for a deleted volume's.
+  const bool is_periodic = std::ranges::all_of(reports, [](const control::HolderReport& report) {
+    return report.activity && report.grants_revision != Revision{};
+  });
   return execute_request(
       request, [&](const Context& context) { return plan_reports(context, reports); },
       [&](const Context& context) {
@@ -136,13 +141,14 @@ std::string Api::report_leases(const ApiRequest& request) {
         for (const control::HolderReport& report : reports)
           updates.push_back(build_lease_update(context, report));
         return updates;
-      });
+      },
+      is_periodic ? &Database::execute_poll : &Database::execute_request);
 }
 
 // Every holder polls this. A stale digest only delays a report, and shards fence by themselves.
 std::string Api::show_lease_digest(const ApiRequest& request) {
   control::LeaseDigest digest;
-  database_.read_recent_state([&](const Context& context) {
+  database_.execute_poll({}, [&](const Context& context) {
     digest = compute_lease_digest(context.state, get_parameter(request, "holder"));
   });
   return control::encode_json(digest);

@@ -119,11 +119,13 @@ void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadl
   }
 }
 
-void Database::read_recent_state(const Reader& read) {
-  if (BootClock::now() - last_synchronization_time_.load() > kReadLagMax)
-    return execute_request({}, read);
-  const std::shared_lock lock(mutex_);
-  read(get_context());
+void Database::execute_poll(const Planner& plan, const Reader& read) {
+  if (BootClock::now() - last_synchronization_time_.load() <= kReadLagMax) {
+    const std::shared_lock lock(mutex_);
+    const Context context = get_context();
+    if (!plan || plan(context).empty()) return read(context);
+  }
+  execute_request(plan, read);
 }
 
 void Database::read_cached_state(const std::function<void(const ClusterState&)>& read) {

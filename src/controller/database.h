@@ -40,15 +40,16 @@ class Database {
   // Commits what `plan` returns until it returns nothing, then calls `read` on the same state.
   // Either may throw, and may be empty.
   void execute_request(const Planner& plan, const Reader& read);
-  // Reads a cache that may lag etcd by a second, and usually without any call to etcd.
-  void read_recent_state(const Reader& read);
-  // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
-  void read_cached_state(const std::function<void(const ClusterState&)>& read);
-
+  // The same for a request that is repeated periodically. Unless it writes, it reads a cache that
+  // may lag etcd by a second, and usually without any call to etcd.
+  void execute_poll(const Planner& plan, const Reader& read);
   // The same for a request that nearly always writes, and whose `plan` has no side effects. A
   // commit orders it after all earlier ones, which saves the round trip that brings the cache up to
   // date.
   void execute_write(const Planner& plan, const Reader& read);
+
+  // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
+  void read_cached_state(const std::function<void(const ClusterState&)>& read);
 
   // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
   bool execute_step(const Planner& plan);
