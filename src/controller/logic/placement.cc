@@ -15,7 +15,7 @@ namespace {
 // few stores in a random order, so its cost does not grow with the fleet, and visits all
 // of them before it gives up. See journal/controller-scale.md.
 constexpr std::size_t kSmallClusterStoreCount = 128;
-constexpr std::size_t kSampleStoreCount = 16;
+constexpr std::size_t kSampleStoreCount = 8;
 
 // Returns how much adding `amount` raises the square of a resource's utilization. Minimizing the
 // sum over IOPS and bytes balances both, and weights each by how much of it the member needs.
