@@ -148,7 +148,7 @@ std::string Api::report_leases(const ApiRequest& request) {
 // Every holder polls this. A stale digest only delays a report, and shards fence by themselves.
 std::string Api::show_lease_digest(const ApiRequest& request) {
   control::LeaseDigest digest;
-  database_.execute_poll({}, [&](const Context& context) {
+  database_.read_recent_state([&](const Context& context) {
     digest = compute_lease_digest(context.state, get_parameter(request, "holder"));
   });
   return control::encode_json(digest);

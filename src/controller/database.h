@@ -48,6 +48,7 @@ class Database {
   // date.
   void execute_write(const Planner& plan, const Reader& read);
 
+  void read_recent_state(const Reader& read) { execute_poll({}, read); }
   // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
   void read_cached_state(const std::function<void(const ClusterState&)>& read);
 

@@ -136,7 +136,7 @@ class DevCluster:
         path.write_text(f"{first_lines}\n{path.read_text()}\n{last_lines}\n")
         self.run_dev("start", process_name)
 
-    def run_etcdctl(self, *arguments):
+    def run_etcdctl(self, *arguments, **options):
         """Returns the output of etcdctl, which gets the first controller's access."""
         config_path = self.get_config_path("controller-0")
         config = tomllib.loads(config_path.read_text())
@@ -145,7 +145,7 @@ class DevCluster:
             flags |= {"cacert": config["ca_file"], "cert": config["certificate_file"],
                       "key": config["key_file"]}
         return run_command(
-            "etcdctl", *format_flags(flags), *arguments, cwd=config_path.parent).stdout
+            "etcdctl", *format_flags(flags), *arguments, cwd=config_path.parent, **options).stdout
 
     def get_store_path(self, node_name):
         """Returns the file of the node's first shard."""

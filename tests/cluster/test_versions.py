@@ -1,7 +1,10 @@
 """An unknown disk, record or wire version is refused, and the operator learns why."""
 
+import base64
+import json
 import socket
 import struct
+import tempfile
 import tomllib
 
 from checked_disk import BLOCK_BYTES, create_filled_volume
@@ -34,17 +37,27 @@ def test_store_of_an_unknown_version_stays_unchanged(cluster):
         assert store.read(len(superblocks)) == superblocks
 
 
+def put_record(cluster, key, record):
+    with tempfile.TemporaryFile() as file:
+        file.write(record)
+        file.seek(0)
+        cluster.run_etcdctl("put", key.decode(), stdin=file)
+
+
 def test_record_of_an_unknown_version_stops_the_controller_but_no_io(cluster):
     disk = create_filled_volume(cluster)
-    key, record = cluster.run_etcdctl("get", "--prefix", "/keel/volumes/").splitlines()
+    entry, = json.loads(
+        cluster.run_etcdctl("get", "--prefix", "/keel/volumes/", "--write-out=json"))["kvs"]
+    key, record = (base64.b64decode(entry[field]) for field in ("key", "value"))
 
-    cluster.run_etcdctl("put", key, f"[{UNKNOWN_VERSION},{record.partition(',')[2]}")
+    # In CBOR, the array's first element is one byte if it is below 24, and otherwise follows a 24.
+    put_record(cluster, key, record[:1] + bytes([24, UNKNOWN_VERSION]) + record[2:])
     cluster.reconfigure_process("controller-0")
     error = cluster.run_keel("volume", "list", expected_exit_code=1).stderr
     assert f"format version {UNKNOWN_VERSION}" in error and "Keel that wrote it" in error
     disk.verify_volume()
 
-    cluster.run_etcdctl("put", key, record)
+    put_record(cluster, key, record)
     cluster.wait_until_healthy()
 
 
