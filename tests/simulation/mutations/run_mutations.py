@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that the simulator detects each deliberate bug of mutations.toml.
+"""Checks that the simulator, or a named test, detects each deliberate bug of the TOML files here.
 
 The bugs are applied one at a time to a copy of the source, so the work tree is never modified.
 """
@@ -29,6 +29,7 @@ class Mutation:
     find: str
     replace: str
     schedule: str | None = None
+    cluster_test: str | None = None
 
     def apply(self, text: str) -> str:
         """Returns the mutated text. Exits unless `find` occurs exactly once in `text`."""
@@ -40,9 +41,10 @@ class Mutation:
 
 
 def load_mutations(names: list[str]) -> list[Mutation]:
-    definitions = tomllib.loads((SCRIPT_DIRECTORY / "mutations.toml").read_text())
+    definitions = tomllib.loads(
+        "".join(path.read_text() for path in sorted(SCRIPT_DIRECTORY.glob("*.toml"))))
     if unknown_names := set(names) - set(definitions):
-        sys.exit(f"mutations.toml does not define {', '.join(sorted(unknown_names))}")
+        sys.exit(f"no TOML file defines {', '.join(sorted(unknown_names))}")
     return [Mutation(name, **definitions[name]) for name in names or definitions]
 
 
@@ -73,6 +75,15 @@ def run_schedule(directory: Path, schedule: str, job_count: int) -> str | None:
     return f"schedule {schedule}" if result.returncode != 0 else None
 
 
+def run_cluster_test(directory: Path, name: str, job_count: int) -> str | None:
+    """Builds and runs a test of tests/cluster. Returns its name if it failed."""
+    build_program(directory, "test_bin/capabilities_test", job_count)
+    environment = os.environ | {"KEEL_BINARY": str(build_program(directory, "bin/keel", job_count))}
+    result = subprocess.run(["/usr/bin/python3", "-m", "pytest", "--exitfirst", "-k", name],
+                            cwd=directory / "tests/cluster", env=environment, capture_output=True)
+    return name if b"1 failed" in result.stdout else None
+
+
 def find_failure(directory: Path, options: argparse.Namespace) -> str | None:
     """Builds and runs the simulator. Returns the failure of the lowest seed, if any failed."""
     output = subprocess.run(
@@ -93,8 +104,12 @@ def detect_mutation(mutation: Mutation, directory: Path, options: argparse.Names
     original_text = path.read_text()
     path.write_text(mutation.apply(original_text))
     try:
-        failure = (run_schedule(directory, mutation.schedule, options.jobs) if mutation.schedule
-                   else find_failure(directory, options))
+        if mutation.cluster_test:
+            failure = run_cluster_test(directory, mutation.cluster_test, options.jobs)
+        elif mutation.schedule:
+            failure = run_schedule(directory, mutation.schedule, options.jobs)
+        else:
+            failure = find_failure(directory, options)
     finally:
         path.write_text(original_text)
     print(f"{mutation.name:30} {failure or 'NOT DETECTED'}", flush=True)

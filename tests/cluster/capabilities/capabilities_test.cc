@@ -1,0 +1,150 @@
+// Presents a controller's capabilities to a running shard, in ways that the client library never
+// does.
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "agent/tls/channel.h"
+#include "base/checksum.h"
+#include "control/control_client.h"
+#include "reactor/socket_setup.h"
+#include "wire/messages.h"
+
+namespace keel {
+namespace {
+
+using wire::MessageType;
+using wire::Result;
+
+constexpr Duration kTimeout = 120s;
+
+// A connection to the shard of a grant's first replica.
+class ShardClient {
+ public:
+  explicit ShardClient(const wire::StripeGrant& grant)
+      : grant_(grant), socket_(reactor::start_tcp_connection(grant.endpoints[0])) {
+    stream_.read_object<wire::FrameHeader>();
+    challenge_ = stream_.read_object<wire::Hello>().challenge;
+  }
+
+  wire::OpenRequest make_open_request() const {
+    return {grant_.capability.members[0].member_id, grant_.capability,
+            wire::compute_proof(grant_.signature, challenge_)};
+  }
+  Result open_channel(const wire::OpenRequest& request) {
+    return send_request({.type = MessageType::kOpen}, get_object_bytes(request));
+  }
+  Result open_channel() { return open_channel(make_open_request()); }
+
+  // Sends a request in the first view of `lease_epoch`.
+  Result send_request(MessageType type, LeaseEpoch lease_epoch, Bytes body = {}) {
+    return send_request(
+        {.type = type, .view_id = get_successor(get_first_of_epoch<ViewId>(lease_epoch))}, body);
+  }
+  Result accept_view(LeaseEpoch lease_epoch) {
+    return send_request(MessageType::kAccept, lease_epoch, get_object_bytes(wire::AcceptRequest{}));
+  }
+  Result read_block(LeaseEpoch lease_epoch) {
+    return send_request(MessageType::kRead, lease_epoch,
+                        get_object_bytes(wire::ReadRequest{.first_block = 0, .block_count = 1}));
+  }
+
+ private:
+  Result send_request(wire::FrameHeader header, Bytes body) {
+    header.body_bytes = body.size();
+    std::vector<std::byte> frame(sizeof(header) + body.size());
+    std::ranges::copy(body, std::ranges::copy(get_object_bytes(header), frame.begin()).out);
+    header.checksum = compute_checksum(Bytes{frame}.subspan(sizeof(header.checksum)));
+    std::ranges::copy(get_object_bytes(header), frame.begin());
+    stream_.write_bytes(frame);
+
+    const auto reply = stream_.read_object<wire::FrameHeader>();
+    frame.resize(reply.body_bytes + reply.data_block_count * kBlockBytes);
+    stream_.read_bytes(frame);
+    return reply.result;
+  }
+
+  const wire::StripeGrant grant_;
+  const reactor::FileDescriptor socket_;
+  agent::tls::Channel stream_{socket_.get(), BootClock::now() + kTimeout};
+  wire::Challenge challenge_{};
+};
+
+class CapabilityTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(holder.open_channel(), Result::kOk);
+    ASSERT_EQ(holder.accept_view(epoch), Result::kOk);
+    ASSERT_EQ(holder.read_block(epoch), Result::kOk);
+  }
+
+  wire::Lease attach_new_volume(const std::string& volume_name) {
+    control.create_volume({.name = volume_name, .size_bytes = 1 << 20, .stripe_count = 1});
+    return control.attach_volume({.volume_name = volume_name, .holder = "test"});
+  }
+
+  control::ControlClient control{control::make_client_options(config::load_client_config())};
+  const std::string name = security::generate_random_hex(8);
+  const wire::Lease lease = attach_new_volume(name);
+  const LeaseEpoch epoch = lease.lease_epoch;
+  const wire::StripeGrant& grant = lease.stripes.at(0);
+  ShardClient holder{grant};
+};
+
+TEST_F(CapabilityTest, ReplayedOpenIsRefused) {
+  ShardClient other{grant};
+  EXPECT_EQ(other.open_channel(holder.make_open_request()), Result::kDenied);
+  EXPECT_EQ(other.read_block(epoch), Result::kUnknownMember);
+}
+
+TEST_F(CapabilityTest, AlteredCapabilityIsRefused) {
+  ShardClient other{grant};
+  for (std::size_t index = 0; index < sizeof(wire::Capability); ++index) {
+    wire::OpenRequest request = other.make_open_request();
+    std::as_writable_bytes(std::span{&request.capability, 1})[index] ^= std::byte{1};
+    ASSERT_EQ(other.open_channel(request), Result::kDenied) << "byte " << index << " is not signed";
+    ASSERT_EQ(other.read_block(epoch), Result::kUnknownMember);
+    ASSERT_EQ(other.open_channel(), Result::kOk);
+  }
+}
+
+TEST_F(CapabilityTest, SupersededCapabilityIsRefused) {
+  const wire::Lease next_lease =
+      control.attach_volume({.volume_name = name, .holder = "next", .is_forced = true});
+  ShardClient next_holder{next_lease.stripes.at(0)};
+  ASSERT_EQ(next_holder.open_channel(), Result::kOk);
+  ASSERT_EQ(next_holder.accept_view(next_lease.lease_epoch), Result::kOk);
+
+  ShardClient reconnected_holder{grant};
+  reconnected_holder.open_channel();  // Its reply tells a holder that it is fenced.
+  for (ShardClient* client : {&holder, &reconnected_holder}) {
+    EXPECT_EQ(client->read_block(epoch), Result::kStaleView);
+    EXPECT_EQ(client->accept_view(epoch), Result::kStaleView);
+    EXPECT_EQ(client->send_request(MessageType::kAppend, epoch), Result::kStaleView);
+    EXPECT_EQ(client->read_block(next_lease.lease_epoch), Result::kInvalid);
+  }
+}
+
+TEST_F(CapabilityTest, CapabilityOfAnotherVolumeIsRefused) {
+  wire::StripeGrant other_grant = attach_new_volume(name + "-other").stripes.at(0);
+  other_grant.endpoints = grant.endpoints;
+  ShardClient other{other_grant};
+  wire::OpenRequest request = other.make_open_request();
+  request.member_id = grant.capability.members[0].member_id;
+  EXPECT_EQ(other.open_channel(request), Result::kUnknownMember);
+  EXPECT_EQ(other.read_block(epoch), Result::kUnknownMember);
+}
+
+TEST_F(CapabilityTest, CapabilityOfADeletedVolumeIsRefused) {
+  control.detach_volume({.volume_id = lease.volume_id, .lease_epoch = epoch});
+  control.delete_volume(name);
+  for (const TimePoint deadline = BootClock::now() + kTimeout;
+       holder.read_block(epoch) != Result::kUnknownMember; std::this_thread::sleep_for(50ms)) {
+    ASSERT_LT(BootClock::now(), deadline) << "the shard still serves the deleted volume";
+  }
+  EXPECT_EQ(ShardClient{grant}.open_channel(), Result::kUnknownMember);
+}
+
+}  // namespace
+}  // namespace keel

@@ -1,0 +1,72 @@
+#include "controller/http_server.h"
+
+#include <absl/strings/str_split.h>
+
+#include "config/files.h"
+#include "control/http_client.h"
+#include "controller/audit_log.h"
+#include "setup/credentials.h"
+#include "support/error_matchers.h"
+#include "support/temporary_directory.h"
+
+namespace keel::controller {
+namespace {
+
+using testing::HasSubstr;
+
+control::TokenInfo authenticate_token(std::string_view token) {
+  if (token == "tenant") return {.roles = {control::Role::kTenant}, .tenant = "acme"};
+  return {.roles = {control::Role::kAdmin}};
+}
+
+class HttpServerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    setup::Credentials{directory}.issue_certificate("127.0.0.1", directory);
+    const Route echo{Route::Method::kPost, "/echo",
+                     [](const ApiRequest& request) { return request.body; }, kDefaultCost,
+                     get_all_roles()};
+    server.emplace(options, std::vector{echo});
+  }
+
+  control::HttpResponse send_body(const std::string& token, std::string body) {
+    return control::HttpClient{
+        {{server->get_url()}, token, directory / setup::kAuthorityFileName, 60s}}
+        .send_request({"POST", "/echo", std::move(body)});
+  }
+
+  const test::TemporaryDirectory temporary_directory;
+  const std::filesystem::path directory = temporary_directory.get_path();
+  const HttpServerOptions options{parse_endpoint("127.0.0.1:0"), authenticate_token,
+                                  directory / setup::kCertificateFileName,
+                                  directory / setup::kPrivateKeyFileName, directory / "audit.log"};
+  std::optional<HttpServer> server;
+};
+
+TEST_F(HttpServerTest, BodiesThatExceedTheSocketBuffersArriveWhole) {
+  const std::string body = security::generate_random_hex(4 << 20);
+  EXPECT_TRUE(send_body("admin", body).body == body);
+}
+
+TEST_F(HttpServerTest, TenantCannotSendMoreThanTheAuditLogHolds) {
+  EXPECT_EQ(send_body("tenant", std::string(AuditLog::kBodyBytesMax, '[')).status, 200);
+  EXPECT_NE(send_body("tenant", std::string(AuditLog::kBodyBytesMax + 1, '[')).status, 200);
+}
+
+TEST_F(HttpServerTest, PlaintextNeedsALoopbackAddress) {
+  EXPECT_ERROR(HttpServer({parse_endpoint("0.0.0.0:0"), authenticate_token}, {}), kInvalidArgument,
+               "without TLS");
+}
+
+TEST_F(HttpServerTest, AuditLogCountsTheAnonymousEventsThatItOmits) {
+  AuditLog log{options.audit_log};
+  const Query query;
+  for (const Duration time : {0ms, 1ms, 999ms, 1000ms})
+    log.record_event({.path = "/a\nb", .query = query, .status = 401}, TimePoint{1h + time});
+  const std::vector<std::string> lines =
+      absl::StrSplit(config::read_text_file(options.audit_log), '\n', absl::SkipEmpty());
+  EXPECT_THAT(lines, testing::ElementsAre(HasSubstr("401"), HasSubstr(R"("omitted_count":2)")));
+}
+
+}  // namespace
+}  // namespace keel::controller
