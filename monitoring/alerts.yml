@@ -130,6 +130,13 @@ groups:
         annotations:
           summary: The controller cannot read its records in etcd
 
+      - alert: KeelCertificateExpiring
+        expr: keel_controller_certificate_validity_seconds < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The controller's certificate expires within 30 days
+
       - alert: KeelDaemonDown
         expr: up{job="keel"} == 0
         for: 5m

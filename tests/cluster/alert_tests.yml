@@ -239,3 +239,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: keel}
             exp_annotations: {summary: Prometheus cannot reach the daemon}
+
+  - interval: 1m
+    input_series:
+      - series: keel_controller_certificate_validity_seconds
+        values: 2592600-60x20
+    alert_rule_test:
+      - {alertname: KeelCertificateExpiring, eval_time: 10m}
+      - alertname: KeelCertificateExpiring
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The controller's certificate expires within 30 days}

@@ -115,12 +115,10 @@ unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsign
 
 security::TlsContext create_nbd_context() {
   security::TlsContext context = security::create_server_context();
-  // NBD requires TLS 1.2. These of its cipher suites have forward secrecy and are AEAD. In TLS 1.3,
-  // a pre-shared key implies SHA-256.
+  // NBD requires TLS 1.2, where only this suite has a pre-shared key, forward secrecy and AEAD. In
+  // TLS 1.3, a pre-shared key implies SHA-256.
   KEEL_ASSERT(SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) == 1 &&
-              SSL_CTX_set_cipher_list(
-                  context.get(), "ECDHE-PSK-CHACHA20-POLY1305:DHE-PSK-AES256-GCM-SHA384") == 1 &&
-              SSL_CTX_set_dh_auto(context.get(), 1) == 1 &&
+              SSL_CTX_set_cipher_list(context.get(), "ECDHE-PSK-CHACHA20-POLY1305") == 1 &&
               SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") == 1);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_read_ahead(context.get(), 1);
