@@ -58,11 +58,11 @@ std::string format_missed_promises(const ActivityInfo& volume) {
 void print_cluster_activity(const control::ClusterActivity& cluster) {
   fmt::print("{} active volumes, {} IOPS, {} MiB/s\n\n", format_count(cluster.active_volume_count),
              format_count(cluster.iops), format_rate(cluster.bytes_per_second));
-  std::vector<Row> rows{{"NAME", "IOPS", "RESERVED", "CAP", "MiB/s", "CAP", "READ P99", "WRITE P99",
-                         "BUDGET", "BUSY/s", "BOTTLENECK", "MISSED"}};
+  std::vector<Row> rows{{"NAME", "TENANT", "IOPS", "RESERVED", "CAP", "MiB/s", "CAP", "READ P99",
+                         "WRITE P99", "BUDGET", "BUSY/s", "BOTTLENECK", "MISSED"}};
   for (const ActivityInfo& volume : cluster.volumes) {
     const IntervalSummary& interval = volume.current.value();
-    rows.push_back({volume.name, format_count(interval.iops),
+    rows.push_back({volume.name, volume.tenant, format_count(interval.iops),
                     format_count(volume.qos.reservation_iops), format_count(volume.qos.limit_iops),
                     format_rate(interval.bytes_per_second),
                     format_rate(volume.qos.limit_bytes_per_second),

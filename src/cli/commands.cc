@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <cstdio>
@@ -21,6 +22,7 @@ constexpr int kUsageExitCode = 2;
 void print_error(std::string_view message) { std::cerr << fmt::format("keel: {}\n", message); }
 
 void configure_process() {
+  umask(umask(0) | S_IWOTH);  // Other users must not replace a configuration or a socket.
   std::signal(SIGPIPE, SIG_IGN);
   // There is a connection for each volume and shard, and the usual soft limit is 1,024.
   rlimit descriptor_limit{};

@@ -114,13 +114,13 @@ ActivityInfo merge_activity(std::vector<ActivityInfo> answers) {
 
 ClusterActivity merge_activity(std::vector<ClusterActivity> answers) {
   ClusterActivity merged;
-  std::map<std::string, std::vector<ActivityInfo>> answers_by_name;
+  std::map<std::pair<std::string, std::string>, std::vector<ActivityInfo>> answers_by_name;
   for (ClusterActivity& answer : answers) {
     merged.active_volume_count += answer.active_volume_count;
     merged.iops += answer.iops;
     merged.bytes_per_second += answer.bytes_per_second;
     for (ActivityInfo& volume : answer.volumes)
-      answers_by_name[volume.name].push_back(std::move(volume));
+      answers_by_name[{volume.tenant, volume.name}].push_back(std::move(volume));
   }
   for (auto& [name, volume_answers] : answers_by_name) {
     merged.volumes.push_back(merge_activity(std::move(volume_answers)));

@@ -58,6 +58,7 @@ IntervalSummary summarize_interval(const client::VolumeActivity& activity,
 
 struct ActivityInfo {
   std::string name;
+  std::string tenant;
   std::optional<std::string> holder;
   qos::Settings qos;
   std::uint64_t p99_budget_us = 0;

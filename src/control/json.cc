@@ -42,7 +42,8 @@ KEEL_JSON_FIELDS(client::VolumeActivity, duration_us, request_count, transferred
                  pending_request_count, read_p99_us, write_p99_us, times, slow_request_count);
 KEEL_JSON_FIELDS(IntervalSummary, age_ms, iops, bytes_per_second, busy_per_second,
                  pending_request_count, read_p99_us, write_p99_us, mean_latency, bottleneck);
-KEEL_JSON_FIELDS(ActivityInfo, name, holder, qos, p99_budget_us, current, worst, missed_promises);
+KEEL_JSON_FIELDS(ActivityInfo, name, tenant, holder, qos, p99_budget_us, current, worst,
+                 missed_promises);
 KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, volumes);
 
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);

@@ -11,13 +11,15 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr char kErrorDescription[] =
-    "The code is invalid_argument (400), permission_denied (401 for the token, 403 for its role or tenant), not_found (404), conflict (409), "
+    "The code is invalid_argument (400), permission_denied (401 for the token, 403 for its role or "
+    "tenant), not_found (404), conflict (409), "
     "insufficient_capacity (422), busy (429), internal (500) or unavailable (503). After busy, "
     "wait for retry_delay_ms. After unavailable or a lost reply, repeat the request at any "
     "controller, with the same request_id if it takes one.";
 
 constexpr QueryParameter kTenant{
-    kTenantParameter, "Whose volumes the request names. The default is the token's tenant, or else \"default\""};
+    kTenantParameter,
+    "Whose volumes the request names. The default is the token's tenant, or else \"default\""};
 
 Json describe_content(DescribeFunction describe_body, Json& schemas) {
   Json content;

@@ -53,7 +53,7 @@ struct ControllerDaemon::Components {
   Authenticator authenticator{database, config.tokens_file};
   AccessApi access_api{database, authenticator};
   RestoreApi restore_api{database};
-  ControllerMetrics metrics{database, api};
+  ControllerMetrics metrics{database, api, config.tls};
   HttpServer server{
       {config.listen, std::bind_front(&Authenticator::authenticate_token, &authenticator),
        config.tls.certificate_file, config.tls.key_file, config.audit_log},

@@ -4,6 +4,7 @@
 #include <prometheus/counter.h>
 #include <prometheus/histogram.h>
 
+#include "controller/http_connection.h"
 #include "controller/logic/status.h"
 
 namespace keel::controller {
@@ -74,6 +75,17 @@ void add_cluster_metrics(MetricSet& metrics, const Context& context) {
   }
 }
 
+double read_validity_seconds(const TlsFiles& tls) try {
+  const security::TlsContext context = load_tls_context(tls.certificate_file, tls.key_file);
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr,
+                 X509_get0_notAfter(SSL_CTX_get0_certificate(context.get())));
+  return (days * 24h + seconds * 1s) / 1.0s;
+} catch (const Error&) {
+  return 0;
+}
+
 }  // namespace
 
 std::vector<Route> ControllerMetrics::measure_routes(std::vector<Route> routes) {
@@ -109,6 +121,10 @@ void ControllerMetrics::collect_metrics(const std::string& controller_name,
   metrics.add_families(registry_.Collect());
   metrics.add_counter("keel_controller_confinements_total",
                       "Leases confined for exceeding their caps.", api_.get_confinement_count());
+  if (!tls_.certificate_file.empty()) {
+    metrics.add_gauge("keel_controller_certificate_validity_seconds",
+                      "Time until certificate_file expires.", read_validity_seconds(tls_));
+  }
   bool has_database = true;
   bool is_leader = false;
   try {

@@ -11,7 +11,8 @@ namespace keel::controller {
 class ControllerMetrics {
  public:
   // The arguments must outlive this object, which must outlive the routes that it returns.
-  ControllerMetrics(Database& database, const Api& api) : database_(database), api_(api) {}
+  ControllerMetrics(Database& database, const Api& api, const TlsFiles& tls)
+      : database_(database), api_(api), tls_(tls) {}
 
   // Returns the same routes, which now record their durations and errors.
   std::vector<Route> measure_routes(std::vector<Route> routes);
@@ -22,6 +23,7 @@ class ControllerMetrics {
  private:
   Database& database_;
   const Api& api_;
+  const TlsFiles& tls_;
   prometheus::Registry registry_;
 };
 

@@ -1,7 +1,6 @@
 #include "controller/http_server.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <httplib.h>
 #include <sys/resource.h>
@@ -123,12 +122,6 @@ void describe_http_error(const httplib::Request& request, httplib::Response& res
   }
 }
 
-std::string get_bearer_token(const httplib::Request& request) {
-  constexpr absl::string_view kScheme = "Bearer ";
-  const std::string value = request.get_header_value("Authorization");
-  return absl::StartsWithIgnoreCase(value, kScheme) ? value.substr(kScheme.size()) : "";
-}
-
 // Bounds the memory that a tenant can occupy, and keeps its requests whole in the audit log.
 void check_tenant_body(const httplib::Request& request) {
   if (!request.has_header("Transfer-Encoding") && !request.has_header("Content-Encoding") &&
@@ -214,7 +207,8 @@ class HttpServer::Listener : private httplib::Server {
   HandlerResponse authenticate_request(const httplib::Request& request,
                                        httplib::Response& response) {
     try {
-      control::TokenInfo token = options_.authenticate_token(get_bearer_token(request));
+      control::TokenInfo token = options_.authenticate_token(
+          control::parse_bearer_token(request.get_header_value("Authorization")));
       if (token.tenant) check_tenant_body(request);
       request_token = std::move(token);
       return HandlerResponse::Unhandled;

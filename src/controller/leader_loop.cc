@@ -11,9 +11,10 @@ namespace {
 constexpr Duration kStepInterval = 100ms;
 
 void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
-  const VolumeRecord& previous = state.get_volume(volume.name);
+  const VolumeRecord& previous = *state.find_volume(volume.volume_id);
   if (volume.lease.epoch != previous.lease.epoch) {
-    logging::log_info("taking a lease for repair", {{"volume", volume.name},
+    logging::log_info("taking a lease for repair", {{"tenant", volume.tenant},
+                                                    {"volume", volume.name},
                                                     {"lease_epoch", volume.lease.epoch},
                                                     {"previous_holder", previous.lease.holder}});
   }
@@ -22,13 +23,15 @@ void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
     if (candidate == previous.stripes[index].candidate) continue;
     if (candidate) {
       logging::log_info("replacing a member",
-                        {{"volume", volume.name},
+                        {{"tenant", volume.tenant},
+                         {"volume", volume.name},
                          {"stripe_index", index},
                          {"slot", candidate->replaced_slot},
                          {"node", state.get_store(candidate->member.store_id).node_name}});
     } else {
-      logging::log_info("cancelling a candidate",
-                        {{"volume", volume.name}, {"stripe_index", index}});
+      logging::log_info(
+          "cancelling a candidate",
+          {{"tenant", volume.tenant}, {"volume", volume.name}, {"stripe_index", index}});
     }
   }
 }

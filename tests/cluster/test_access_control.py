@@ -14,14 +14,16 @@ from harness import MIB
 CONTROLLER_INDEXES = range(3)
 
 COMMON_ROUTES = {"get /v1/tiers", "get /v1/token", "get /v1/routes", "get /v1/openapi"}
-VOLUME_READ_ROUTES = {"get /v1/volumes", "get /v1/volume", "get /v1/volume/activity"}
+TENANT_AND_HOST_ROUTES = {"get /v1/volumes", "get /v1/volume", "get /v1/volume/activity",
+                          "get /v1/snapshots", "get /v1/snapshot", "post /v1/snapshots"}
 LEASE_ROUTES = {"post /v1/leases/attach", "post /v1/leases/report", "get /v1/leases/digest",
-                "post /v1/leases/detach"}
+                "post /v1/leases/detach", "get /v1/leases/watch"}
 NODE_ROUTES = {"post /v1/nodes/heartbeat", "post /v1/nodes/usage"}
-HOST_ROUTES = VOLUME_READ_ROUTES | LEASE_ROUTES | {
+HOST_ROUTES = TENANT_AND_HOST_ROUTES | LEASE_ROUTES | {
     "get /v1/status", "get /v1/nodes", "get /v1/activity"}
-TENANT_ROUTES = VOLUME_READ_ROUTES | {
-    "post /v1/volumes", "post /v1/volume/update", "delete /v1/volume", "get /v1/tenant"}
+TENANT_ROUTES = TENANT_AND_HOST_ROUTES | {
+    "post /v1/volumes", "post /v1/volume/update", "delete /v1/volume", "delete /v1/snapshot",
+    "get /v1/tenant"}
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +92,19 @@ def test_only_a_host_attaches(cluster):
     for name, disk in disks.items():
         disk.connect(cluster.attach_volume("data", f"--tenant={name}"))
         disk.verify_volume()
+
+
+def test_volume_of_a_tenant_is_repaired(start_cluster):
+    cluster = start_cluster(media="ram")
+    volume = create_tenant(cluster, "acme").query_json("volume", "create", "data", "--size=1MiB")
+    disk = CheckedDisk(cluster.attach_volume("data", "--tenant=acme"))
+    disk.fill_volume()
+    cluster.run_keel("volume", "detach", "data", "--tenant=acme")
+    for member in volume["stripes"][0]["members"][:2]:
+        cluster.wipe_node(member["node_name"])
+        cluster.wait_until_healthy()
+    disk.connect(cluster.attach_volume("data", "--tenant=acme"))
+    disk.verify_volume()
 
 
 def test_node_token_speaks_only_for_its_node(cluster):

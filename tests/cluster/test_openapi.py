@@ -5,27 +5,23 @@ required parameters.
 """
 
 import json
-import ssl
-import tomllib
-import urllib.error
-import urllib.parse
-import urllib.request
 from pathlib import Path
 
 import jsonschema
 import pytest
 
-from harness import GIB, MIB, TIMEOUT_SECONDS
+from api_client import ApiClient
+from harness import GIB, MIB
 
 OPENAPI_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 
 
-class ValidatingClient:
+class ValidatingClient(ApiClient):
     """Knows the API only from the document, and validates each request and response."""
 
     def __init__(self, cluster):
-        self.config = tomllib.loads(cluster.config_path.read_text())
-        _, self.document = self.send_request("get", "/v1/openapi")
+        super().__init__(cluster)
+        _, self.document = self.call_api("get", "/v1/openapi")
         self.operations = {
             operation["operationId"]: {"method": method, "path": path, **operation}
             for path, methods in self.document["paths"].items()
@@ -34,24 +30,6 @@ class ValidatingClient:
         # Clients must tolerate unknown keys, but this controller must not send any.
         for schema in self.document["components"]["schemas"].values():
             schema["additionalProperties"] = False
-
-    def send_request(self, method, target, body=None):
-        """Returns the HTTP status and the decoded body."""
-        request = urllib.request.Request(
-            self.config["controllers"][0] + target, method=method.upper(),
-            data=None if body is None else json.dumps(body).encode(),
-            headers={"Authorization": f"Bearer {self.config['token']}",
-                     "Content-Type": "application/json"})
-        context = ssl.create_default_context(cafile=self.config["ca_file"])
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
-        try:
-            response = opener.open(request, timeout=TIMEOUT_SECONDS)
-        except urllib.error.HTTPError as error:
-            response = error
-        with response:
-            assert response.headers.get_content_type() == "application/json"
-            return response.status, json.load(response)
 
     def validate_body(self, body, description):
         resolver = jsonschema.RefResolver.from_schema(self.document)
@@ -67,8 +45,7 @@ class ValidatingClient:
                                     "required": list_required_parameters(operation)})
         if body is not None or "requestBody" in operation:
             self.validate_body(body, operation["requestBody"])
-        status, result = self.send_request(
-            operation["method"], f"{operation['path']}?{urllib.parse.urlencode(query)}", body)
+        status, result = self.call_api(operation["method"], operation["path"], body, **query)
         assert status == expected_status, (operation_id, result)
         responses = operation["responses"]
         self.validate_body(result, responses.get(str(status), responses["default"]))
@@ -178,7 +155,7 @@ def test_errors_are_valid_responses(client):
     rates = {"reservation_iops": 10**7, "limit_iops": 10**7, "limit_bytes_per_second": 64 * GIB}
     client.call_operation("create_volume", request | rates | {"name": "fast"}, expected_status=422)
     client.call_operation("get_volume", name="absent", expected_status=404)
-    client.config["token"] = "wrong"
+    client.token = "wrong"
     client.call_operation("list_tiers", expected_status=401)
 
 

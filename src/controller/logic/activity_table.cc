@@ -70,8 +70,10 @@ std::map<std::string, TierActivity> ActivityTable::describe_tiers(const Context&
 
 control::ActivityInfo ActivityTable::describe_entry(const Entry* entry, const VolumeRecord& volume,
                                                     TimePoint now) {
-  control::ActivityInfo info{
-      .name = volume.name, .qos = volume.qos, .p99_budget_us = volume.tier.p99_budget_us};
+  control::ActivityInfo info{.name = volume.name,
+                             .tenant = volume.tenant,
+                             .qos = volume.qos,
+                             .p99_budget_us = volume.tier.p99_budget_us};
   if (volume.lease.holder_kind != HolderKind::kNone) info.holder = volume.lease.holder;
   if (entry != nullptr) {
     info.current = entry->latest.get_summary(now, kIdleTimeout);
