@@ -71,12 +71,12 @@ std::string Api::create_volume(const ApiRequest& request) {
 }
 
 void Api::run_creations(const std::vector<Creation*>& creations) {
-  database_.execute_request(
-      [&](const Context& context) { return plan_creations(context, creations); }, {});
+  database_.execute_booking(
+      [&](const Context& context) { return plan_creations(context, creations); });
 }
 
 bool Api::try_merge_creations(std::vector<Creation*>& batch, std::vector<Creation*>& creations) {
-  if (batch.size() + creations.size() > kTransactionVolumeCountMax) return false;
+  if (batch.size() + creations.size() > kBatchCreationCountMax) return false;
   batch.insert(batch.end(), creations.begin(), creations.end());
   return true;
 }

@@ -21,10 +21,17 @@ constexpr Duration kCacheTimeout = kRequestTimeout / 2;
 constexpr Duration kObservationGapMax = 2s;
 constexpr Duration kRecentCacheAge = 250ms;
 constexpr Duration kReadLagMax = 1s;
+// After this long, the controller that has claimed admission is taken to have failed.
+constexpr Duration kAdmissionClaimTimeout = 300ms;
 constexpr Duration kReconnectDelay = 50ms;
 // Below etcd's limits of 128 operations and 1.5 MiB.
 constexpr std::size_t kBatchWriteCountMax = 100;
 constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
+
+void check_deadline(TimePoint deadline) {
+  if (BootClock::now() <= deadline) return;
+  throw Error(StatusCode::kUnavailable, "etcd is slow, or other requests change the same records");
+}
 
 std::uint64_t generate_secure_random() {
   std::uint64_t value = 0;
@@ -106,17 +113,35 @@ void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadl
     if (transaction.empty()) return read ? read(context) : void();
     lock.unlock();
 
-    if (context.now > deadline)
-      throw Error(StatusCode::kUnavailable,
-                  "etcd is slow, or other requests change the same records");
-    if (commit_transaction(transaction)) continue;
-    // If the cache already has the conflicting write, the next attempt starts at once. That puts it
-    // ahead of the winner's next request, so that contending controllers take turns.
-    lock.lock();
-    const bool is_stale = state_.can_commit(transaction);
-    lock.unlock();
-    if (is_stale) synchronize_cache();
+    check_deadline(deadline);
+    if (!commit_transaction(transaction)) synchronize_cache();
   }
+}
+
+void Database::execute_booking(const Planner& plan) {
+  const TimePoint deadline = BootClock::now() + kRequestTimeout;
+  const std::uint64_t claim_id = generate_secure_random();
+  while (!commit_transaction({wait_for_admission(claim_id)})) {
+    check_deadline(deadline);
+    synchronize_cache();
+  }
+  const auto plan_and_release = [&](const Context& context) {
+    Transaction transaction = plan(context);
+    if (transaction.empty() && context.state.get_admission().claim_id == claim_id)
+      transaction.push_back(context.state.make_admission_write());
+    return transaction;
+  };
+  run_plan(plan_and_release, {}, deadline);
+}
+
+Write Database::wait_for_admission(std::uint64_t claim_id) {
+  if (BootClock::now() - last_synchronization_time_.load() >= kRecentCacheAge) synchronize_cache();
+  std::shared_lock lock(mutex_);
+  state_changed_.wait_for(lock, follower_.get_stop_token(), kAdmissionClaimTimeout,
+                          [this] { return !state_.get_admission().claim_id; });
+  AdmissionRecord admission = state_.get_admission();
+  admission.claim_id = claim_id;
+  return state_.make_write(kAdmissionKey, admission);
 }
 
 void Database::execute_poll(const Planner& plan, const Reader& read) {

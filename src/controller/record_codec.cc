@@ -38,7 +38,7 @@ KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
 KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase);
 KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
-KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery);
+KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery, claim_id);
 
 }  // namespace keel::control
 

@@ -101,7 +101,9 @@ class ClusterState {
   Write make_write(VolumeRecord volume) const;
   Write make_write(SnapshotRecord snapshot) const;
   Write make_write(NodeRecord node) const;
-  Write make_admission_write() const { return make_write(kAdmissionKey, admission_); }
+  Write make_admission_write() const {
+    return make_write(kAdmissionKey, AdmissionRecord{admission_.recovery, /*claim_id=*/{}});
+  }
   Transaction make_deletion(const VolumeRecord& volume) const {
     return make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
   }

@@ -228,6 +228,8 @@ struct LeaderRecord {
 // therefore cannot both admit a volume into the same free capacity.
 struct AdmissionRecord {
   std::optional<control::RecoverySettings> recovery;  // Its reservation is booked on every store.
+  // Asks other controllers to postpone their creations. No safety property depends on it.
+  std::optional<std::uint64_t> claim_id;
 };
 
 // Keeps a creation that was delayed behind its own retry from bringing a deleted volume back.

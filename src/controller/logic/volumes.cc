@@ -139,7 +139,9 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
       if (volume.origin) add_parent_condition(state, volume, transaction);
       transaction.push_back(state.make_write(std::move(volume)));
       names.insert(name);
-      if (transaction.size() >= kTransactionVolumeCountMax) break;
+      // The record of a clone's parent may be much larger than a new one.
+      const bool has_parent = transaction.size() > names.size();
+      if (has_parent && transaction.size() >= kTransactionVolumeCountMax) break;
     } catch (const Error& error) {
       // A refusal must rest on committed bookings alone.
       if (!transaction.empty()) break;
