@@ -50,7 +50,7 @@ def make_load_phase(name: str, node_iops: float, seconds: int, **keys: object) -
 
 def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds: int) -> Json:
     """The operator causes each fault during the phase of its name. Those phases run at the first of
-    `node_iops`. The others follow, because an overload ends the run."""
+    `node_iops`. The others follow, and the last phase shows whether the fleet recovers."""
     def make_phase(name: str, iops: int, duration_seconds: int, **keys: object) -> Json:
         return make_load_phase(name, iops, duration_seconds, warm_up="5s", drain="4s", **keys)
 
@@ -59,8 +59,11 @@ def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds
               for name in ("contended", "node-restart", "leader-kill", "rack-loss")]
     ramp = [make_phase(f"load-{iops}", iops, seconds // 2, groups=list(TIERS))
             for iops in node_iops[1:]]
+    # The warm-ups let the rack rejoin, and the parts finish the backlog of an overload.
+    recovered, afterwards = (make_phase(name, node_iops[0], seconds // 2, groups=list(TIERS))
+                             | {"warm_up": "25s"} for name in ("recovered", "afterwards"))
     return {"group": make_tenants(node_count, workers) + make_aggressors(node_count, workers),
-            "phase": [alone, *faults, *ramp]}
+            "phase": [alone, *faults, recovered, *ramp, afterwards]}
 
 
 def make_peak(node_count: int, workers: str, _: Sequence[int], seconds: int) -> Json:
