@@ -227,11 +227,15 @@ std::uint64_t Scheduler::get_weight_credit(const Flow& flow) const {
 // Counters only ever postpone the tags of their own flow, and never its base tag.
 void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& request,
                                       TimePoint now) const {
-  if (const std::uint32_t block_count = flow.rho_.advance_to(request.counters.rho)) {
-    flow.shifted_tag_.charge_until(block_count,
+  const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta);
+  // A reservation is a minimum of the volume's total. With rho, a saturated shard would owe a
+  // volume what it already gets by weight elsewhere. See journal/reservable-iops.md.
+  const std::uint64_t reserved_block_count =
+      algorithm_ == Algorithm::kKeel ? block_count : flow.rho_.advance_to(request.counters.rho);
+  if (reserved_block_count > 0) {
+    flow.shifted_tag_.charge_until(reserved_block_count,
                                    now + get_shifted_debt_max(flow.shifted_tag_, request));
   }
-  const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta);
   // After a stall of this shard the counters jump, which would delay a client that paces.
   if (algorithm_ == Algorithm::kDmclock) {
     flow.request_limit_tag_.charge_until(

@@ -67,6 +67,24 @@ TEST(ClusterTest, VolumesAboveTheirReservationYieldToOneBelowIt) {
     EXPECT_GE(get_last_iops(cluster, *neighbor, 500ms), 50'000);
 }
 
+// The neighbor reads from an idle shard, so it needs the first one only for its writes.
+TEST(ClusterTest, SpareCapacityOnOtherShardsCountsTowardAReservation) {
+  ClusterModel cluster(8);
+  const auto add_volume = [&](std::uint64_t iops, std::size_t first_shard, double read_share) {
+    return &cluster.add_volume({.settings = {.reservation_iops = iops},
+                                .stripe_shares = {1, 0, 0, 0},
+                                .first_shard = first_shard,
+                                .depth = 256,
+                                .read_share = read_share,
+                                .is_read_balanced = false});
+  };
+  const VolumeModel* neighbor = add_volume(100'000, 7, 0.5);
+  const VolumeModel* reader = add_volume(185'000, 0, 1);
+  cluster.run_for(1s);
+  EXPECT_GE(get_last_iops(cluster, *reader, 500ms), 185'000);
+  EXPECT_GE(get_last_iops(cluster, *neighbor, 500ms), 100'000);
+}
+
 TEST(ClusterTest, FalseCountersTakeNoBaseShare) {
   ClusterModel cluster(8);
   // Each claims its whole reservation on every shard: together, 120% of a shard's capacity.
