@@ -15,6 +15,9 @@ constexpr Duration kSettlingTime = 2500ms;
 // Bounds the copying that a volume can cause by moving its skew.
 constexpr Duration kMoveIntervalMin = 10min;
 
+// The share of a store's delivered rate up to which its reservations hold in every second.
+constexpr double kSafeDemandShare = 0.8;
+
 // A store starts to fill when all its loads are below this, and continues until they are even.
 constexpr double kUnderusedLoad = 0.8;
 // With this fraction of a member moved, its source must still be the fuller store. Any value above
@@ -148,6 +151,7 @@ void Rebalancer::relieve_overloads(const Context& context, Stores stores, MoveBa
     const double utilization_max =
         std::min<double>(0.95 * demand.served_iops, get_bookable_iops(context, *source)) /
         source->record.heartbeat.capacity_iops;
+    const double safe_utilization = kSafeDemandShare * utilization_max;
     std::uint64_t moved_iops = 0;
     for (const node::MemberDemand& member : demand.busiest_members) {
       const auto try_move = [&](double utilization_limit, bool may_exceed_iops) {
@@ -165,10 +169,13 @@ void Rebalancer::relieve_overloads(const Context& context, Stores stores, MoveBa
       };
       // In a fully booked cluster the move is half of an exchange: the destination is overbooked
       // until relieve_overbookings returns a quiet member.
-      if (try_move(0.7 * utilization_max, false) || try_move(utilization_max, false) ||
-          try_move(utilization_max, true))
+      if (try_move(safe_utilization, false) ||
+          (moved_iops < demand.unmet_iops &&
+           (try_move(utilization_max, false) || try_move(utilization_max, true))))
         moved_iops += member.demand_iops;
-      if (moved_iops >= demand.unmet_iops) break;
+      if (demand.demand_iops <=
+          moved_iops + safe_utilization * source->record.heartbeat.capacity_iops)
+        break;
     }
     if (!batch.has_moved(*source)) overloaded_time = {};
   }
