@@ -16,7 +16,7 @@ namespace {
 constexpr auto kAttachTimeout = 60s;
 constexpr int kResumeDelayMillisecondsMax = 1000;
 // About the least that a saturated core serves. See journal/reservable-iops.md.
-constexpr std::uint64_t kCoreIops = 60'000;
+constexpr std::uint64_t kCoreIops = 45'000;
 // Concurrent resumptions share the commits of etcd and of the file system.
 constexpr std::size_t kResumeThreadCount = 8;
 

@@ -14,11 +14,11 @@ CpuPlan plan_cpus(const std::vector<unsigned>& cpus, const CpuDemand& demand) {
                 demand.agent_core_count.value_or(std::clamp(cpu_count / 2, 1U, shard_count))};
   }
 
-  // For each request the agent serves two sockets and encrypts, so it needs no fewer cores than the
-  // shards that it is to saturate.
+  // For each request the agent serves two sockets and encrypts, so it needs three cores for the
+  // reservations of two shards.
   const unsigned spare_count = cpu_count - shard_count;
   const unsigned agent_core_count = demand.agent_core_count.value_or(
-      demand.leaves_cpus_for_clients ? std::min(spare_count / 2, shard_count)
+      demand.leaves_cpus_for_clients ? std::min(spare_count / 2, shard_count * 3 / 2)
                                      : std::min(spare_count - 1, 2 * shard_count));
   // Polling cores take the highest CPUs, because CPU 0 handles the most interrupts.
   const auto first_shard_cpu = cpus.end() - shard_count;

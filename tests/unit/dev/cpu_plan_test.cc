@@ -16,7 +16,7 @@ std::string format_plan(std::string_view cpus, const CpuDemand& demand) {
 }
 
 TEST(CpuPlanTest, LargeMachineKeepsCpusForClients) {
-  EXPECT_EQ(format_plan("0-31", {.shard_count = 4}), "0-23 / 24-27 / 28-31 / 4");
+  EXPECT_EQ(format_plan("0-31", {.shard_count = 4}), "0-21 / 22-27 / 28-31 / 6");
   EXPECT_EQ(format_plan("0-7", {.shard_count = 4}), "0-1 / 2-3 / 4-7 / 2");
 }
 
