@@ -44,6 +44,8 @@ KEEL_JSON_FIELDS(store::MemberRecord, member_id, volume_id, stripe_index, role, 
                  origin);
 KEEL_JSON_FIELDS(store::MemberState, promised_view_id, accepted_view_id, settled_through,
                  delta_base);
-KEEL_JSON_FIELDS(node::InventoryEntry, record, state, last_sequence, allocated_bytes);
+KEEL_JSON_FIELDS(store::SnapshotSummary, snapshot_id, previous_snapshot_id, sequence,
+                 allocated_block_count, added_block_count);
+KEEL_JSON_FIELDS(node::InventoryEntry, record, state, last_sequence, allocated_bytes, snapshots);
 
 }  // namespace keel::control

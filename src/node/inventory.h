@@ -12,6 +12,7 @@ struct InventoryEntry {
   store::MemberState state;
   Sequence last_sequence{};  // Including the tail.
   std::uint64_t allocated_bytes = 0;
+  std::vector<store::SnapshotSummary> snapshots;
 
   bool is_witness() const { return record.role == store::MemberRole::kWitness; }
 };

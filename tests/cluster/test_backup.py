@@ -7,6 +7,9 @@ import pytest
 from checked_disk import CheckedDisk
 from harness import run_keel, wait_until
 
+# A restored database counts its revisions from the Unix time in microseconds.
+RESTORED_REVISION_MIN = 10**15
+
 
 class Operator:
     def __init__(self, cluster, backup_path):
@@ -15,8 +18,9 @@ class Operator:
         self.disks = {}
 
     def run_controller(self, command, *flags, **options):
-        return self.cluster.run_keel("controller", command, self.backup_path, "--config",
-                                     self.cluster.get_config_path("controller-0"), *flags, **options)
+        config_path = self.cluster.get_config_path("controller-0")
+        return self.cluster.run_keel(
+            "controller", command, self.backup_path, "--config", config_path, *flags, **options)
 
     def run_restore(self, *flags, **options):
         audit_path = self.cluster.directory / "controller-0/audit.log"
@@ -43,6 +47,11 @@ class Operator:
         wait_until(lambda: expected.items()
                    <= self.cluster.query_json("cluster", "status")["restore"].items(),
                    f"the restore has {expected}")
+
+    def wait_for_member_lists(self, revision):
+        wait_until(lambda: all(node["stores"][0]["heartbeat"]["reconciled_revision"] > revision
+                               for node in self.cluster.query_json("node", "list")),
+                   f"every node has applied a member list above revision {revision}")
 
     def get_volumes(self):
         return {volume["name"]: volume for volume in self.cluster.query_json("volume", "list")}
@@ -107,7 +116,8 @@ def test_old_backup_loses_no_write_and_interrupts_no_holder(operator, tmp_path):
     config_path.write_text("".join(
         f'token = "{token}"\n' if line.startswith("token") else line
         for line in cluster.config_path.read_text().splitlines(keepends=True)))
-    assert "revoked" in run_keel("node", "list", config_path=config_path, expected_exit_code=1).stderr
+    result = run_keel("node", "list", config_path=config_path, expected_exit_code=1)
+    assert "revoked" in result.stderr
 
 
 def test_orphans_outlive_a_restore_until_they_are_discarded(operator, tmp_path):
@@ -125,9 +135,7 @@ def test_orphans_outlive_a_restore_until_they_are_discarded(operator, tmp_path):
 
     status = restore_and_finish(operator)
     assert status["restore"]["orphan_member_count"] == 12
-    wait_until(lambda: all(node["stores"][0]["heartbeat"]["reconciled_revision"] > 1 << 40
-                           for node in cluster.query_json("node", "list")),
-               "every node has applied a member list of the restored database")
+    operator.wait_for_member_lists(RESTORED_REVISION_MIN)
     assert restore_and_finish(later_operator)["restore"]["orphan_member_count"] == 0
     operator.disks["new"].connect(cluster.attach_volume("new"))
     operator.disks["new"].verify_volume()
@@ -158,7 +166,7 @@ def test_restore_after_an_outage_that_also_destroyed_a_node(operator):
         cluster.run_dev("start", name)
     operator.wait_for_restore_status(unreported_node_count=1)
     assert "node-0" in cluster.run_keel("cluster", "finish-restore", expected_exit_code=1).stderr
-    wait_until(lambda: 'node "node-0" is down' in cluster.query_json("cluster", "status")["problems"],
+    wait_until(lambda: '"node-0" is down' in cluster.run_keel("cluster", "status").stdout,
                "node-0 counts as down")
     cluster.run_keel("node", "remove", "node-0")
     cluster.run_keel("cluster", "finish-restore")

@@ -81,7 +81,8 @@ class QemuLoad:
 
     def wait_for_progress(self):
         request_count = self.request_count + 200
-        wait_until(lambda: self.request_count >= request_count or self.result.done(), "I/O continues")
+        wait_until(lambda: self.request_count >= request_count or self.result.done(),
+                   "I/O continues")
 
 
 def test_rolling_restart_of_every_process_fails_no_request(start_cluster, start_process):

@@ -54,7 +54,8 @@ class Prometheus:
             "Prometheus listens")[1]
 
     def query_values(self, expression):
-        reply = read_url(f"http://{self.address}/api/v1/query?query={urllib.parse.quote(expression)}")
+        query = urllib.parse.urlencode({"query": expression})
+        reply = read_url(f"http://{self.address}/api/v1/query?{query}")
         return [float(sample["value"][1]) for sample in json.loads(reply)["data"]["result"]]
 
     def wait_for_values(self, expression):
@@ -68,7 +69,8 @@ def test_alert_rules_pass_their_tests_and_have_runbooks():
 
     alerts = set(re.findall(r"alert: (\w+)", RULES_PATH.read_text()))
     assert alerts == set(re.findall(r"alertname: (\w+)", tests_path.read_text()))
-    assert alerts == set(re.findall(r"## (Keel\w+)", (ROOT_DIRECTORY / "docs/runbooks.md").read_text()))
+    runbooks = (ROOT_DIRECTORY / "docs/runbooks.md").read_text()
+    assert alerts == set(re.findall(r"## (Keel\w+)", runbooks))
 
 
 def test_metrics_are_valid_documented_and_bounded(start_cluster):
@@ -76,7 +78,8 @@ def test_metrics_are_valid_documented_and_bounded(start_cluster):
     cluster.create_volume(UNUSUAL_NAME, "8MiB")
     cluster.attach_volume(UNUSUAL_NAME)
     cluster.run_keel("volume", "show", "missing", expected_exit_code=1)
-    wait_until(lambda: "keel_shard_reads_total" in scrape_daemons(cluster)["node-0"], "node-0 serves")
+    wait_until(lambda: "keel_shard_reads_total" in scrape_daemons(cluster)["node-0"],
+               "node-0 serves")
     scrapes = scrape_daemons(cluster)
 
     for text in scrapes.values():
@@ -136,7 +139,8 @@ def test_json_log_keeps_a_name_as_one_field(cluster, start_process, tmp_path):
     cluster.run_dev("kill", "controller-0")
 
     wait_until(lambda: "is the leader" in log_path.read_text(), "the controller is elected")
-    events = {event["message"]: event for event in map(json.loads, log_path.read_text().splitlines())}
+    events = {event["message"]: event
+              for event in map(json.loads, log_path.read_text().splitlines())}
     event = events["this controller is the leader"]
     assert (event["level"], event["controller"]) == ("info", UNUSUAL_NAME)
 

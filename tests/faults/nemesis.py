@@ -38,6 +38,7 @@ class Nemesis:
         self.executor = ThreadPoolExecutor(16)
         self.commands = []
         self.is_healthy = True  # No fault has happened since the last wait_until_healthy.
+        self.run_backup_command("backup")
 
         self.node_faults = {self.kill_node: 6, self.pause_node: 5}
         self.other_faults = {
@@ -51,21 +52,23 @@ class Nemesis:
 
     def run_episode(self):
         self.busy_targets.clear()
-        kind, = self.generator.choices(["single", "overlap", "loss"], [2, 7, 2])
+        kind, = self.generator.choices(["single", "overlap", "loss", "restore"], [2, 7, 2, 1])
         log_event("episode:", kind)
         if kind == "single":
             self.run_single_fault()
         elif kind == "overlap":
             self.run_overlapping_faults(self.generator.randint(2, 4))
-        else:
+        elif kind == "loss":
             self.run_loss()
+        else:
+            self.run_restore()
         self.is_healthy = False
         for command in self.commands:
             command.result()
         self.commands.clear()
         self.check_progress()
         # Mostly, the next episode begins while the cluster still recovers.
-        if kind == "loss" or self.generator.random() < 0.2:
+        if kind in ("loss", "restore") or self.generator.random() < 0.2:
             self.wait_until_healthy()
             run_recorder_command(self.volumes, "scan")
 
@@ -97,6 +100,26 @@ class Nemesis:
         self.run_overlapping_faults(self.generator.randint(0, 2))
         wait_until(lambda: store_ids.isdisjoint(self.get_store_ids(node) or store_ids),
                    f"{node} has new stores")
+
+    def run_backup_command(self, *arguments):
+        self.cluster.run_keel("controller", *arguments, self.cluster.directory / "backup",
+                              "--config", self.cluster.get_config_path("controller-0"))
+
+    def run_restore(self):
+        """Replaces the database with the backup from before the first fault."""
+        self.count_fault("restore_database")
+        for controller in self.cluster.controllers:
+            controller.stop()
+        self.cluster.run_etcdctl("endpoint", "health")
+        self.run_backup_command("restore", "--audit-log=/dev/null", "--force")
+        apply_to_processes("start", self.cluster.controllers)
+
+        def has_all_claims():
+            status = self.cluster.try_keel("cluster", "status", "--json").stdout
+            return status and (json.loads(status)["restore"]["claimed_volume_count"]
+                               == len(self.volumes))
+        wait_until(has_all_claims, "every holder has claimed its lease")
+        self.repeat_keel("cluster", "finish-restore")
 
     def hold_faults(self):
         time.sleep(self.generator.choices(

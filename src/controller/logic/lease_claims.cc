@@ -33,6 +33,16 @@ void validate_claim(const Context& context, const wire::Lease& claim) {
                   claim.volume_name));
 }
 
+// A grant does not name the snapshot of a clone, only its volume and its sequence.
+std::optional<OriginRecord> build_origin(const ClusterState& state, const wire::Lease& claim) {
+  const VolumeId parent_id = claim.stripes.front().capability.origin.volume_id;
+  if (parent_id == VolumeId{}) return std::nullopt;
+  const VolumeRecord* parent = state.find_volume(parent_id);
+  return OriginRecord{.name = "unknown",
+                      .volume_id = parent_id,
+                      .family_id = parent != nullptr ? parent->get_family_id() : parent_id};
+}
+
 // The backup may have given the name to a volume that has been deleted since.
 VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
   const bool is_name_free = context.state.find_volume(claim.volume_name, claim.tenant) == nullptr;
@@ -43,7 +53,8 @@ VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
           .tier = get_tier(context.policy, context.policy.default_tier),
           .volume_key = context.cluster_keys->wrap_key(claim.volume_key,
                                                        context.cluster_keys->get_newest_id()),
-          .create_request_id = restored_name};
+          .create_request_id = restored_name,
+          .origin = build_origin(context.state, claim)};
 }
 
 // A grant does not name its tier, but tiers differ in their budgets.
@@ -79,6 +90,8 @@ VolumeRecord apply_claim(const Context& context, const wire::Lease& claim, Volum
       stripe.members[slot] = {grant.capability.members[slot].member_id,
                               grant.capability.members[slot].store_id};
     stripe.membership_version = grant.membership_version;
+    stripe.grant_revision = grant.capability.issued_revision;
+    stripe.origin_sequence = grant.capability.origin.sequence;
   }
   return volume;
 }
@@ -114,6 +127,8 @@ Transaction plan_claims(const Context& context, std::span<const control::HolderR
         !volume_ids.insert(claim->volume_id).second)
       continue;
     validate_claim(context, *claim);
+    if (claim->stripes.front().capability.is_read_only)
+      continue;  // The reader of a snapshot is fenced.
     const VolumeRecord* volume = state.find_volume(claim->volume_id);
     if (volume == nullptr) return plan_volume_recovery(context, *claim);
     transaction.push_back(state.make_write(apply_claim(context, *claim, *volume)));

@@ -7,6 +7,8 @@
 
 namespace keel::controller {
 
+using Orphans = std::vector<const OrphanRecord*>;
+
 // The OrphanRecords by their keys, in which those of one stripe are adjacent.
 class OrphanTable {
  public:
@@ -28,10 +30,9 @@ class OrphanTable {
 
   const auto& get_records() const { return records_; }
 
-  std::vector<const OrphanRecord*> list_stripe_records(VolumeId volume_id,
-                                                       std::uint32_t stripe_index) const {
+  Orphans list_stripe_records(VolumeId volume_id, std::uint32_t stripe_index) const {
     const std::string prefix = get_key_prefix(volume_id, stripe_index);
-    std::vector<const OrphanRecord*> records;
+    Orphans records;
     for (auto entry = records_.lower_bound(prefix);
          entry != records_.end() && entry->first.starts_with(prefix); ++entry)
       records.push_back(&entry->second);

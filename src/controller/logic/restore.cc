@@ -48,7 +48,10 @@ Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
 }  // namespace
 
 Record prepare_restored_record(Record record) {
-  if (auto* volume = std::get_if<VolumeRecord>(&record)) prepare_volume(*volume);
+  if (auto* volume = std::get_if<VolumeRecord>(&record)) {
+    if (volume->is_reader) return std::monostate{};  // It has no data of its own.
+    prepare_volume(*volume);
+  }
   if (auto* node = std::get_if<NodeRecord>(&record)) prepare_node(*node);
   if (std::holds_alternative<LeaderRecord>(record) ||
       std::holds_alternative<RestoreRecord>(record) ||
@@ -77,7 +80,8 @@ Transaction plan_inventories(const ClusterState& state, const control::Heartbeat
         !needs_inventory(state, *store))
       continue;
     for (const node::InventoryEntry& entry : entries) {
-      if (transaction.size() + 1 == kWriteCountMax) break;
+      // With its snapshots, an entry may be as large as a volume's record.
+      if (transaction.size() == kTransactionVolumeCountMax) break;
       const std::string key = OrphanTable::get_key(entry.record);
       if (state.precedes_restore(entry.record.known_revision) &&
           state.get_key_revision(key) == Revision{})

@@ -3,15 +3,21 @@
 #include <tuple>
 
 #include "controller/logic/leases.h"
+#include "controller/logic/snapshot_verification.h"
 
 namespace keel::controller {
 namespace {
 
-using Orphans = std::vector<const OrphanRecord*>;
+// A lease or a snapshot that reached no member left no trace, so its counter skips far ahead. The
+// random part separates two restores of one backup.
+template <typename Counter>
+Counter skip_untraced_values(const Context& context, Counter highest_known) {
+  constexpr std::uint64_t kSkippedCountMin = 1 << 14;
+  return static_cast<Counter>(to_integer(highest_known) + kSkippedCountMin +
+                              context.generate_random() % kSkippedCountMin);
+}
 
-// Leases that reached no member left no trace, so the next epoch skips at least this many. A random
-// further distance separates two restores of one backup.
-constexpr std::uint64_t kSkippedEpochCount = 1 << 14;
+MemberId get_member_id(const OrphanRecord* member) { return member->entry.record.member_id; }
 
 Member make_missing_member(MemberId member_id) {
   return {member_id, kMissingStoreId, /*is_lost=*/true};
@@ -62,36 +68,33 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
   return chosen;
 }
 
-void assign_members(const Context& context, VolumeRecord& volume, std::uint32_t stripe_index,
-                    Transaction& transaction) {
-  const ClusterState& state = context.state;
-  auto& members = volume.stripes[stripe_index].members;
-  for (Member& member : members) member = make_missing_member(context.generate_id<MemberId>());
-  const Orphans found = state.get_orphans().list_stripe_records(volume.volume_id, stripe_index);
+Orphans list_claimed_members(Orphans found, const StripeRecord& stripe) {
+  std::erase_if(found, [&](const OrphanRecord* member) {
+    return std::ranges::count(stripe.members, get_member_id(member), &Member::member_id) == 0;
+  });
+  return found;
+}
+
+void assign_members(const Context& context, const Orphans& chosen, StripeRecord& stripe) {
+  for (Member& member : stripe.members)
+    member = make_missing_member(context.generate_id<MemberId>());
   std::uint32_t replica_count = 0;
-  for (const OrphanRecord* chosen : choose_members(state, found)) {
-    const node::InventoryEntry& entry = chosen->entry;
-    members[entry.is_witness() ? wire::kWitnessSlot : replica_count++] = {entry.record.member_id,
-                                                                          chosen->store_id};
-    transaction.push_back(state.make_write(OrphanTable::get_key(entry.record), std::monostate{}));
+  for (const OrphanRecord* member : chosen) {
+    const std::uint32_t slot = member->entry.is_witness() ? wire::kWitnessSlot : replica_count++;
+    stripe.members[slot] = {get_member_id(member), member->store_id};
   }
 }
 
 // A claimed member is gone if its store is, or if the answer to a swap was lost with the database.
-// But the holder may also have created it after the store's inventory, so it becomes an orphan.
-void confirm_members(const ClusterState& state, VolumeRecord& volume, std::uint32_t stripe_index,
-                     Transaction& transaction) {
-  for (Member& member : volume.stripes[stripe_index].members) {
-    const StoreEntry& store = state.get_store(member.store_id);
-    const store::MemberRecord& record = store.members.at(member.member_id);
-    const std::string key = OrphanTable::get_key(record);
-    if (state.get_key_revision(key) != Revision{}) {
-      transaction.push_back(state.make_write(key, std::monostate{}));
-      continue;
-    }
-    if (store.record.is_inventoried)
-      transaction.push_back(state.make_write(key, OrphanRecord{member.store_id, {record}}));
-    member = make_missing_member(member.member_id);
+// But a store that has no list as recent as the grant has not deleted it, and may yet create it.
+void drop_missing_members(const ClusterState& state, const Orphans& reported,
+                          StripeRecord& stripe) {
+  for (Member& member : stripe.members) {
+    const StoreRecord& store = state.get_store(member.store_id).record;
+    const bool may_be_new =
+        store.is_inventoried && store.heartbeat.reconciled_revision < stripe.grant_revision;
+    if (!may_be_new && std::ranges::count(reported, member.member_id, get_member_id) == 0)
+      member = make_missing_member(member.member_id);
   }
 }
 
@@ -109,23 +112,46 @@ bool verify_lease(const Context& context, VolumeRecord& volume) {
   if (!is_continued) end_lease(volume, /*is_releasable=*/false);
   // With attach_epoch, the agent that made the latest attach can resume it.
   if (epoch > lease.epoch) lease.epoch = lease.attach_epoch = epoch;
-  const std::uint64_t floor = to_integer(std::max(epoch, lease.epoch_floor)) + kSkippedEpochCount +
-                              context.generate_random() % kSkippedEpochCount;
-  lease.epoch_floor = std::min(static_cast<LeaseEpoch>(floor), kLeaseEpochMax);
+  lease.epoch_floor =
+      std::min(skip_untraced_values(context, lease.get_last_epoch()), kLeaseEpochMax);
   return is_continued;
 }
 
 }  // namespace
 
-Transaction plan_verification(const Context& context, VolumeRecord volume) {
+Transaction plan_verification(const Context& context, const VolumeRecord& restored) {
   const ClusterState& state = context.state;
+  VolumeRecord volume = restored;
   const bool is_claimed = verify_lease(context, volume);
+  std::vector<Orphans> stripe_members;
+  for (const StripeRecord& stripe : volume.stripes) {
+    const Orphans found =
+        state.get_orphans().list_stripe_records(volume.volume_id, stripe_members.size());
+    stripe_members.push_back(is_claimed ? list_claimed_members(found, stripe)
+                                        : choose_members(state, found));
+  }
+  // Otherwise a snapshot may only seem incomplete. Nodes keep those above last_snapshot_id.
+  if (std::ranges::all_of(stripe_members,
+                          [](const Orphans& members) { return members.size() >= 2; })) {
+    if (Transaction writes = plan_snapshot_correction(state, restored, stripe_members);
+        !writes.empty())
+      return writes;
+    volume.last_snapshot_id = skip_untraced_values(context, find_last_snapshot_id(state, volume));
+  }
+
   Transaction transaction;
-  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index) {
-    is_claimed ? confirm_members(state, volume, index, transaction)
-               : assign_members(context, volume, index, transaction);
-    volume.stripes[index].is_clean = false;
-    volume.stripes[index].raise_membership_version();
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    StripeRecord& stripe = volume.stripes[index];
+    const Orphans& members = stripe_members[index];
+    for (const OrphanRecord* member : members)
+      transaction.push_back(
+          state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
+    is_claimed ? drop_missing_members(state, members, stripe)
+               : assign_members(context, members, stripe);
+    stripe.is_clean = false;
+    // Each version took a revision, so this one is above all that the lost database issued.
+    stripe.membership_version = to_integer(state.get_restore().base_revision);
+    stripe.raise_membership_version();
   }
   volume.provenance = Provenance::kVerified;
   transaction.push_back(state.make_write(std::move(volume)));

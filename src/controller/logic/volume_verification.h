@@ -10,7 +10,7 @@ inline constexpr StoreId kMissingStoreId{UINT64_MAX};
 
 // Takes a restored volume's members and lease epoch from its holder's claim, or else from the
 // stores' inventories. The result is right if the inventories lack at most one current member of
-// each stripe. Members that it does not choose stay orphans.
-Transaction plan_verification(const Context& context, VolumeRecord volume);
+// each stripe. Members that it does not choose stay orphans. Call it until the volume is verified.
+Transaction plan_verification(const Context& context, const VolumeRecord& restored);
 
 }  // namespace keel::controller

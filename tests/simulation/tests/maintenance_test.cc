@@ -34,7 +34,9 @@ TEST_F(MaintenanceTest, SilentNodeStallsAWriteWithoutMaintenance) {
 
 TEST_F(MaintenanceTest, SilentNodeInMaintenanceStallsNoWrite) {
   start_maintenance_of_b();
-  cluster_.run_for(20s);  // It does not rejoin meanwhile.
+  const ViewId view_id = get_member(a_).get_state().accepted_view_id;
+  cluster_.run_for(20s);
+  EXPECT_EQ(get_member(a_).get_state().accepted_view_id, view_id);
   EXPECT_LT(time_write_without_b(), kStall);
 }
 

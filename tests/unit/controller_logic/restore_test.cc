@@ -174,6 +174,25 @@ TEST_F(RestoreTest, AlteredOrSupersededClaimIsRefused) {
   EXPECT_TRUE(send_report(make_clean_report(superseded_lease, 1)).is_fenced);
 }
 
+TEST_F(RestoreTest, SnapshotsComeFromTheNewestMembersAndNoIdIsIssuedTwice) {
+  restore_backup();
+  const auto add_snapshot = [&](std::size_t node_index, std::uint32_t number) {
+    nodes[node_index].inventories[0].entries[0].snapshots.push_back(
+        {.snapshot_id = SnapshotId{number}, .sequence = Sequence{number}});
+  };
+  add_member(0, kReplica, 3, 20);
+  add_member(1, kWitness, 3, 20);
+  add_member(2, kReplica, 1, 10);
+  add_snapshot(2, 5);  // The others have deleted it.
+  add_snapshot(0, 15);
+  add_snapshot(1, 21);
+  finish_restore();
+  const VolumeRecord& volume = state.get_volume("a");
+  EXPECT_THAT(volume.snapshot_ids, testing::ElementsAre(SnapshotId{15}, SnapshotId{21}));
+  EXPECT_EQ(state.get_snapshots(volume.volume_id).at(SnapshotId{21}).name, "restored-21");
+  EXPECT_GT(volume.last_snapshot_id, SnapshotId{1000});
+}
+
 TEST_F(RestoreTest, EmptyDatabaseFencesNoHolder) {
   const wire::Lease lease = attach_volume();
   state = {};

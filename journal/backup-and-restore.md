@@ -1,0 +1,71 @@
+# Restoring a control plane that is older than its nodes
+
+**Problem.** etcd has the only durable copy of the volume keys, so it needs a backup, and every backup is out of
+date. Writing old records back does this, by the rules that keep a normal cluster safe:
+
+| Since the backup | Result of a plain restore |
+|---|---|
+| A volume or a member was created | The next member list omits it, so its node deletes it |
+| A member was replaced, or a volume deleted | The list names it, so its node creates it *empty, under its old id*. Two such members are a quorum that reads zeros |
+| A volume was attached | The next lease repeats an epoch, and so repeats sequences |
+| A snapshot was taken | The next one repeats its id, and a retention deletes it |
+| etcd's revision rose | Nodes ignore lists, and holders ignore grants, until it has caught up |
+| A token was revoked | It works again |
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Result |
+|---|---|
+| Refuse each node that is ahead of the database, as before | Safe from deletion, but after one move the backup is useless, and epochs still repeat |
+| Derive keys from the cluster key, and rebuild everything from the nodes | Needs no backup, but names, tenants and rates are lost, and deleting a record no longer erases a key |
+| Stop all holders, and take members and epochs from the nodes | One mechanism, but the loss of etcd, which interrupts no I/O, would be repaired by an outage of every volume. It also discards the keys that only holders still have |
+| Holders claim their leases; the nodes decide for the other volumes (chosen) | No I/O stops, and attached volumes that are newer than the backup come back. A grant is signed, so a claim cannot invent members or rates |
+
+## Counters
+
+| Counter | Next value | Rejected |
+|---|---|---|
+| Revision, membership version | The time in microseconds, added to etcd's revisions | etcd 3.4 cannot raise its revision. The backup's plus a constant repeats when one backup is restored twice |
+| Lease epoch, snapshot id | The highest on any member or claim, plus 16,384, plus a random number up to as much | Plus one: a lease that was granted and has reached no member left no trace. The time: an epoch has 22 bits |
+
+So an epoch repeats only after 16,384 attaches in a row that reached no member. A volume survives about 170 restores.
+
+## Choosing members without a holder
+
+The nodes may have more than three members of a stripe: a candidate, or a former member whose node missed its deletion.
+They may also have fewer. The first idea was to keep the backup's members wherever they still exist. That is wrong when a
+former replica exists beside a stale witness: the two are a quorum without the last writes.
+
+The member with the highest accepted view has every acknowledged write, and any honest replica is safe beside it. So the rule
+is that *every quorum must contain a current member*. Three members are kept only if two are current. Otherwise the third is
+recorded as lost and rebuilt, on a store that does not exist, so that no list creates it. Nothing unchosen is deleted.
+
+The controller cannot know whether a node that joined after the backup is missing. That is why an operator confirms.
+
+Each reported member is one etcd key. One key for each store would exceed etcd's 1.5 MiB, and would need a second pass to remove
+the chosen members; with a key each, they go in the volume's own transaction.
+
+## What the simulator found
+
+About one run in eight ends with a restore of the backup from before its faults, while the cluster is still recovering.
+
+| Finding | Fix |
+|---|---|
+| A claim named a new store before its node had reported. The node was then refused as using another's store | Such an entry counts as unknown |
+| The claimed membership version plus one equalled a version that the lost database had issued. The holder kept a swap whose candidate was gone, and crashed | Versions restart at the revision base |
+| A new witness was created only after its store's inventory, joined the pair, and was then declared missing | A claimed member is missing only if its store has applied a list at least as recent as the grant. An earlier attempt kept it as an orphan, which saved the data and left the stripe unavailable |
+| A disk that was rolled back just before the restore was accepted, because its newer generation was lost with etcd | Not fixable by generation. The holder's checks and the rule above apply instead, and the simulator no longer expects that store to be replaced |
+
+Reusing epochs fails by seed 27, and keeping the backup's members by seed 348. Keeping *any* third member survived 4,000 seeds,
+because it needs a former member and a lost one at once; `EveryQuorumHasTheOnlyCurrentMember` covers it.
+
+## Limits
+
+- A holder that reaches nodes but no controller during the whole restore is not part of the choice. If its stripe has a fourth member
+  in use, it may keep a pair of its own. The procedure says to stop it.
+- A detached volume gets the backup's size and rates, because nodes store neither.
+- A volume that was created in the last second before the loss has no members yet, and looks deleted. It was empty.
+- Every detached volume is leased once afterwards, to confirm that it is clean.
+- Tokens rely on the audit logs. Creations are not replayed: with one log missing, that could revive a revoked token.
