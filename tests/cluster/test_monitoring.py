@@ -154,6 +154,8 @@ def test_drain_shows_its_progress_with_an_estimate(start_cluster, start_process,
     cluster.wait_until_healthy()
     cluster.run_keel("cluster", "recovery", "--reservation-percent=1", "--limit-percent=1",
                      "--limit-min=0")
+    wait_until(lambda: re.search(r"recovery_limit.* 409600\n", scrape_daemons(cluster)[source]),
+               "the source has received the limit")
 
     reader, writer = (exit_stack.enter_context(open(descriptor, "r+b", buffering=0))
                       for descriptor in pty.openpty())
