@@ -48,7 +48,7 @@ class ControlClient::Transport {
                                             std::move(options.ca_file),
                                             options.attempt_timeout,
                                             {{kCallerHeader, std::move(options.caller)}},
-                                            kTiersPath}}}) {}
+                                            /*probes_servers=*/true}}}) {}
   Transport(const Transport& other, std::string tenant)
       : retry_timeout_(other.retry_timeout_), tenant_(std::move(tenant)), shared_(other.shared_) {}
 

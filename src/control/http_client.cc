@@ -60,10 +60,19 @@ std::string describe_failure(const httplib::Client& connection, httplib::Error e
   }
 }
 
-void set_timeouts(httplib::Client& connection, Duration timeout) {
-  connection.set_connection_timeout(timeout);
-  connection.set_read_timeout(timeout);
-  connection.set_write_timeout(timeout);
+// A running server closes an empty connection. A request would need a TLS handshake, and those that
+// exceed `timeout` on a busy server would make it busier.
+bool answers_probe(const std::string& host, int port, Duration timeout) {
+  httplib::Error error{};
+  const auto timeout_us = timeout / 1us;
+  const int socket =
+      httplib::detail::create_client_socket(host, "", port, AF_UNSPEC, true, nullptr, 0, timeout_us,
+                                            0, timeout_us, 0, timeout_us, "", error);
+  if (socket < 0) return false;
+  char byte = 0;
+  const bool has_answered = shutdown(socket, SHUT_WR) == 0 && recv(socket, &byte, 1, 0) >= 0;
+  close(socket);
+  return has_answered;
 }
 
 void exchange_messages(httplib::Client& connection, const HttpRequest& request,
@@ -94,18 +103,23 @@ void exchange_messages(httplib::Client& connection, const HttpRequest& request,
 HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options)) {
   if (options_.urls.empty())
     throw Error(StatusCode::kInvalidArgument, "the list of server URLs is empty");
-  const std::regex pattern(R"(https?://(\[[0-9a-fA-F:]+\]|[\w.-]{1,255})(:\d{1,5})?)");
+  const std::regex pattern(R"(https?://(?:\[([0-9a-fA-F:]+)\]|([\w.-]{1,255}))(?::(\d{1,5}))?)");
   const std::regex loopback_pattern(R"(http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?)");
   for (const std::string& url : options_.urls) {
-    if (!std::regex_match(url, pattern)) {
+    std::smatch parts;
+    const bool uses_tls = url.starts_with("https:");
+    if (!std::regex_match(url, parts, pattern)) {
       throw Error(StatusCode::kInvalidArgument,
                   fmt::format("invalid URL \"{}\"; expected the form https://host:port", url));
     }
-    if (!url.starts_with("https:") && !std::regex_match(url, loopback_pattern)) {
+    if (!uses_tls && !std::regex_match(url, loopback_pattern)) {
       throw Error(
           StatusCode::kInvalidArgument,
           fmt::format("{} would send secrets over the network in plaintext; use https", url));
     }
+    const int default_port = uses_tls ? 443 : 80;
+    addresses_.emplace_back(parts.str(1) + parts.str(2),
+                            parts[3].matched ? std::stoi(parts[3]) : default_port);
   }
   // A missing file fails now, with its name, instead of in each handshake.
   for (const auto& path : {options_.ca_file, options_.certificate_file, options_.key_file})
@@ -121,16 +135,13 @@ HttpResponse HttpClient::send_request(const HttpRequest& request,
                                       std::optional<std::size_t> chosen_index) {
   const SigpipeBlocker sigpipe_blocker;
   std::unique_lock lock(mutex_);
-  if (!chosen_index && !has_answered_ && !is_cancelled_ && !options_.probe_path.empty() &&
+  if (!chosen_index && !has_answered_ && !is_cancelled_ && options_.probes_servers &&
       get_server_count() > 1) {
-    std::size_t live_index = server_index_;
+    const std::size_t first_index = server_index_;
     lock.unlock();
-    std::unique_ptr<httplib::Client> connection = find_live_server(live_index);
+    const std::optional<std::size_t> live_index = find_live_server(first_index);
     lock.lock();
-    if (connection && !std::exchange(has_answered_, true)) {
-      server_index_ = live_index;
-      idle_connections_.push_back(std::move(connection));
-    }
+    if (live_index && !std::exchange(has_answered_, true)) server_index_ = *live_index;
   }
   const std::size_t server_index = chosen_index.value_or(server_index_);
   HttpResponse response{.url = options_.urls[server_index], .body = "the request was cancelled"};
@@ -170,25 +181,22 @@ std::unique_ptr<httplib::Client> HttpClient::create_connection(std::size_t serve
   connection->set_keep_alive(true);
   connection->set_tcp_nodelay(true);
   connection->set_default_headers({options_.headers.begin(), options_.headers.end()});
-  set_timeouts(*connection, options_.timeout);
+  connection->set_connection_timeout(options_.timeout);
+  connection->set_write_timeout(options_.timeout);
   if (!options_.bearer_token.empty()) connection->set_bearer_token_auth(options_.bearer_token);
   if (!options_.ca_file.empty()) connection->set_ca_cert_path(options_.ca_file);
   return connection;
 }
 
-std::unique_ptr<httplib::Client> HttpClient::find_live_server(std::size_t& server_index) const {
+std::optional<std::size_t> HttpClient::find_live_server(std::size_t server_index) const {
   for (const Duration timeout : kProbeTimeouts) {
     for (std::size_t count = 0; count < get_server_count(); ++count) {
-      std::unique_ptr<httplib::Client> connection = create_connection(server_index);
-      set_timeouts(*connection, timeout);
-      if (connection->Get(options_.probe_path)) {
-        set_timeouts(*connection, options_.timeout);
-        return connection;
-      }
+      const auto& [host, port] = addresses_[server_index];
+      if (answers_probe(host, port, timeout)) return server_index;
       server_index = (server_index + 1) % get_server_count();
     }
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 }  // namespace keel::control

@@ -24,9 +24,9 @@ struct HttpClientOptions {
   std::filesystem::path ca_file;
   Duration timeout{};  // For connecting, and for each read and write.
   std::multimap<std::string, std::string> headers;
-  // If set, a server that has not answered yet is first asked for this path with a short timeout,
-  // so that a silent one costs much less than `timeout` and never receives the request.
-  std::string probe_path;
+  // If set, a server that has not answered yet is first probed with a short timeout, so that a
+  // silent one costs much less than `timeout` and never receives the request.
+  bool probes_servers = false;
   // The client's own certificate, if the servers need one. Each connection reads the files again.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
@@ -70,11 +70,11 @@ class HttpClient {
  private:
   std::unique_ptr<httplib::Client> create_connection(std::size_t server_index) const;
 
-  // Returns a connection to the first server from `server_index` on that answers a probe, and sets
-  // `server_index` to it. Returns null if none does.
-  std::unique_ptr<httplib::Client> find_live_server(std::size_t& server_index) const;
+  // Returns the first server from `server_index` on that answers a probe.
+  std::optional<std::size_t> find_live_server(std::size_t server_index) const;
 
   const HttpClientOptions options_;
+  std::vector<std::pair<std::string, int>> addresses_;  // The host and the port of each URL.
 
   std::mutex mutex_;
   bool is_cancelled_ = false;
