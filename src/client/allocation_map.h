@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <utility>
 #include <vector>
 
 #include "base/geometry.h"
@@ -13,6 +12,9 @@ namespace keel::client {
 // Combines the listings of a volume's stripes into the answer to one block status request.
 class AllocationMap {
  public:
+  // With `lists_changes`, the listings hold only what changed since a snapshot.
+  explicit AllocationMap(bool lists_changes) : lists_changes_(lists_changes) {}
+
   // `list` answers a listing of the stripe that ends at `end_stripe_block`.
   void add_listing(StripeLayout layout, std::uint32_t stripe_index, const wire::ReceivedList& list,
                    std::uint64_t end_stripe_block);
@@ -21,7 +23,14 @@ class AllocationMap {
   std::vector<VolumeExtent> get_extents(std::uint64_t offset_bytes, std::uint64_t length_bytes);
 
  private:
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> allocated_runs_;  // [first, end) blocks
+  struct Run {
+    std::uint64_t first_block = 0;
+    std::uint64_t end_block = 0;
+    bool is_allocated = false;
+  };
+
+  const bool lists_changes_;
+  std::vector<Run> runs_;
   std::uint64_t end_block_ = kStripeBlockCountMax;
 };
 

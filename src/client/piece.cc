@@ -25,6 +25,8 @@ Piece::Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& ho
       extent.first_block;
   if (operation_ == Operation::kTrim) extent.kind = store::ExtentKind::kTrim;
   if (operation_ == Operation::kBlockStatus) kind = Kind::kList;
+  if (pending.base_snapshot != nullptr)
+    extent.sequence = pending.base_snapshot->sequences[stripe_index];
   if (is_mutation_ && !is_read_modify_write_) kind = Kind::kWrite;
   if ((operation_ == Operation::kRead || operation_ == Operation::kWrite) &&
       length_bytes == std::uint64_t{extent.block_count} * kBlockBytes) {

@@ -64,6 +64,8 @@ RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& leas
       holders_(holders),
       accounting_(accounting),
       options_(options),
+      is_read_only_(lease.stripes.front().capability.is_read_only != 0),
+      base_snapshots_(lease.base_snapshots),
       size_bytes_(lease.size_bytes),
       active_block_count_max_(2 * wire::kCreditWindowMax * layout.stripe_count),
       submission_gate_(lease.stripes.front().capability.qos, qos::CapGate::kSubmissionBurst),
@@ -116,7 +118,8 @@ Status RequestPipeline::submit(Request& request) {
   }
   PendingRequest& pending = context_.requests.create(request);
   if (request.operation == Operation::kBlockStatus) {
-    pending.allocation_map = std::make_unique<AllocationMap>();
+    pending.base_snapshot = find_base_snapshot(request);
+    pending.allocation_map = std::make_unique<AllocationMap>(pending.base_snapshot != nullptr);
   }
   queued_.push_back(pending);
   ++request_count_;
@@ -126,7 +129,18 @@ Status RequestPipeline::submit(Request& request) {
   return {};
 }
 
+const wire::BaseSnapshot* RequestPipeline::find_base_snapshot(const Request& request) const {
+  const auto found = std::ranges::find(base_snapshots_, SnapshotId{request.base_snapshot_id},
+                                       &wire::BaseSnapshot::snapshot_id);
+  return found == base_snapshots_.end() ? nullptr : &*found;
+}
+
 bool RequestPipeline::is_valid(const Request& request) const {
+  if (request.operation == Operation::kBlockStatus) {
+    if (request.base_snapshot_id != 0 && find_base_snapshot(request) == nullptr) return false;
+  } else if (is_read_only_ && request.operation != Operation::kRead) {
+    return false;
+  }
   return request.operation <= Operation::kBlockStatus && request.length_bytes > 0 &&
          request.offset_bytes < size_bytes_ &&
          request.length_bytes <= size_bytes_ - request.offset_bytes &&

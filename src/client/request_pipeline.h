@@ -53,6 +53,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void on_piece_completion(Piece& piece) override;
 
   bool is_valid(const Request& request) const;
+  const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
   Status check_backlog() const;
   void record_arrivals();
   bool has_filled_windows(unsigned window_count) const;
@@ -65,6 +66,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::deque<replication::Holder>& holders_;
   VolumeAccounting& accounting_;
   const VolumeOptions options_;
+  const bool is_read_only_;
+  const std::vector<wire::BaseSnapshot> base_snapshots_;
   std::uint64_t size_bytes_;
   // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.
   const std::uint32_t active_block_count_max_;

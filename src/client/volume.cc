@@ -28,6 +28,7 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
                           lease.is_takeover);
     settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
   }
+  start_snapshot(lease.stripes.front());
   update_report();
 }
 
@@ -61,6 +62,7 @@ void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
       continue;
     }
     holders_[capability.stripe_index].update_grant(grant);
+    start_snapshot(grant);
     if (grant.volume_size_bytes > granted_sizes_bytes_[capability.stripe_index]) {
       granted_sizes_bytes_[capability.stripe_index] = grant.volume_size_bytes;
       on_stripe_change();
@@ -71,6 +73,16 @@ void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
       accounting_.set_p99_budget(grant.p99_budget_us * 1us);
     }
   }
+}
+
+// The markers are queued at one instant. So if a write is in the snapshot, so are all that
+// completed before its submission, on any stripe. A stripe that loses its marker loses all later
+// writes too, so the next holder's marker, which precedes its writes, completes the same snapshot.
+void LeasedVolume::start_snapshot(const wire::StripeGrant& grant) {
+  if (grant.last_snapshot_id <= last_snapshot_id_) return;
+  last_snapshot_id_ = grant.last_snapshot_id;
+  if (!grant.is_snapshot_pending || is_stopped()) return;
+  for (Holder& holder : holders_) holder.start_snapshot(last_snapshot_id_);
 }
 
 void LeasedVolume::fence() {

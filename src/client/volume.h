@@ -28,6 +28,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   bool is_stopped() const {
     return state_ == VolumeState::kDetached || state_ == VolumeState::kFenced;
   }
+  void start_snapshot(const wire::StripeGrant& grant);
   void step();
   void continue_detach();
   void stop(VolumeState state, StatusCode code);
@@ -45,6 +46,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeState notified_state_ = VolumeState::kAttaching;
   bool is_fenced_ = false;
   Revision settings_revision_{};
+  SnapshotId last_snapshot_id_{};
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
   Duration detach_timeout_{};
   std::optional<TimePoint> detach_deadline_;

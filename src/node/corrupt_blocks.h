@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "store/member_store.h"
 #include "wire/messages.h"
@@ -16,14 +18,17 @@ class CorruptBlocks {
   explicit CorruptBlocks(wire::CorruptionId first_id) : last_id_(first_id) {}
 
   bool is_empty() const { return entries_.empty(); }
-  bool contains(std::uint64_t block) const { return entries_.contains(block); }
-  // Sets the blocks of `read` to the first corrupt ones from `first_block`, if any.
-  void select_batch(std::uint64_t first_block, store::ReadOperation& read) const;
+  bool contains(std::uint64_t block, Sequence layer) const {
+    return entries_.contains({block, layer});
+  }
+  // Returns up to kChunkBlockCount blocks from `first_block` on that are corrupt in any layer.
+  std::vector<std::uint64_t> select_batch(std::uint64_t first_block) const;
 
   // Also replaces the checksum of each corrupt block in `read` with its CorruptionId.
   void record_read(store::ReadOperation& read);
   // Forgets the blocks for which `extent` is at least as new as the corrupt version.
-  void record_repair(const store::Extent& extent);
+  void record_repair(const store::Extent& extent, Sequence layer);
+  void forget_deleted_layers(const store::MemberStore& store);
 
  private:
   static constexpr std::size_t kEntryCountMax = 4096;
@@ -33,7 +38,7 @@ class CorruptBlocks {
     wire::CorruptionId id{};
   };
 
-  absl::btree_map<std::uint64_t, Entry> entries_;
+  absl::btree_map<std::pair<std::uint64_t, Sequence>, Entry> entries_;  // By block and layer.
   wire::CorruptionId last_id_;
 };
 

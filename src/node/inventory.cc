@@ -10,6 +10,8 @@ std::vector<InventoryEntry> list_inventory(store::Store& store) {
     entries.push_back({member->get_record(), member->get_state(),
                        replication::Member(*member).get_status().last_sequence,
                        member->get_allocated_block_count() * kBlockBytes});
+    for (std::size_t index = 0; index < member->get_snapshot_count(); ++index)
+      entries.back().snapshots.push_back(member->describe_snapshot(index));
   }
   return entries;
 }

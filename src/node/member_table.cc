@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/origin.h"
 #include "node/space_limits.h"
 
 namespace keel::node {
@@ -34,6 +35,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   create_if_new(member_id, capability);
   auto member = find_member(member_id);
   if (!member) return nullptr;
+  fork_from_origin(store_, member->get_store());
 
   if (!member->volume) {
     auto& entry = volumes_[capability.volume_id];
@@ -78,7 +80,8 @@ void MemberTable::create_if_new(MemberId member_id, const wire::Capability& capa
        .volume_id = capability.volume_id,
        .stripe_index = capability.stripe_index,
        .role = is_witness ? store::MemberRole::kWitness : store::MemberRole::kReplica,
-       .known_revision = capability.issued_revision});
+       .known_revision = capability.issued_revision,
+       .origin = capability.origin});
 }
 
 void MemberTable::reconcile(const MemberList& list) {
@@ -89,6 +92,15 @@ void MemberTable::reconcile(const MemberList& list) {
   for (const store::MemberRecord& record : records) {
     listed_ids.insert(record.member_id);
     if (store_.find_member(record.member_id) == nullptr) store_.create_member(record);
+  }
+  // Clones come first, because this list may also delete their origins.
+  if (!retentions.empty() || !deleted_member_ids || !deleted_member_ids->empty()) {
+    for (store::MemberStore* const member : store_.list_members())
+      fork_from_origin(store_, *member);
+  }
+  for (const auto& [member_id, retention] : retentions) {
+    if (store::MemberStore* const member = store_.find_member(member_id))
+      member->set_retention(retention);
   }
   // The revision precedes the deletions in the log. Otherwise a crash between them would let an old
   // capability create a deleted member again, without its promise.
@@ -164,9 +176,11 @@ void MemberTable::count_witness_blocks(HostedMember& member) {
   if (!member.get_protocol().is_witness()) return;
   const std::uint64_t quota = member.stripe_block_count / kWitnessQuotaDivisor;
   // The store counts an overwritten block twice until the next checkpoint.
+  const store::MemberStore& store = member.get_store();
+  const std::uint64_t block_count_max =
+      member.stripe_block_count * (store.get_snapshot_count() + 1);
   const std::uint64_t excess =
-      std::clamp(member.get_store().get_allocated_block_count(), quota, member.stripe_block_count) -
-      quota;
+      std::clamp(store.get_allocated_block_count(), quota, block_count_max) - quota;
   witness_block_count_ += excess - std::exchange(member.excess_block_count, excess);
 }
 

@@ -87,11 +87,12 @@ bool PullRequest::is_pulling() const {
          std::ssize(transfers_);
 }
 
-void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks, Sequence after_sequence) {
+void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
+                              const wire::PullBlocksRequest& body) {
   Transfer& transfer = *std::ranges::find(transfers_, Transfer::State::kFree, &Transfer::state);
   transfer.state = Transfer::State::kRequested;
   transfer.blocks.assign(blocks.begin(), blocks.end());
-  transfer.after_sequence = after_sequence;
+  transfer.body = body;
   if ((header_.flags & wire::kFlagUrgent) != 0) return transfer.send_request();
   get_context().pull_pacer.enqueue(transfer, blocks.size());
 }
@@ -102,8 +103,7 @@ void PullRequest::Transfer::send_request() {
       {.type = MessageType::kPullBlocks,
        .credit = static_cast<std::uint8_t>(blocks.size()),
        .request_id = static_cast<std::uint64_t>(this - request->transfers_.data())},
-      {get_object_bytes(wire::PullBlocksRequest{after_sequence}),
-       std::as_bytes(std::span{blocks})});
+      {get_object_bytes(body), std::as_bytes(std::span{blocks})});
 }
 
 // The pull repeats the holder's header, so the source settles that far even if the holder's own

@@ -33,7 +33,7 @@ class PullRequest : public Request,
   bool can_pull() const;
   bool is_pulling() const;
   // Requires can_pull() and 1 to kChunkBlockCount ascending blocks.
-  void pull_blocks(std::span<const std::uint64_t> blocks, Sequence after_sequence);
+  void pull_blocks(std::span<const std::uint64_t> blocks, const wire::PullBlocksRequest& body);
   void send_to_source(wire::FrameHeader header, std::initializer_list<Bytes> body);
 
   // The first result is the reply, which is sent when nothing is pending any more.
@@ -58,7 +58,7 @@ class PullRequest : public Request,
     PullRequest* request = nullptr;
     State state = State::kFree;
     std::vector<std::uint64_t> blocks;
-    Sequence after_sequence{};
+    wire::PullBlocksRequest body;
     std::vector<store::Write> writes;
   };
 

@@ -40,6 +40,7 @@ bool ReadRequest::parse_block_indexes(const wire::Frame& frame) {
   const std::size_t count = reader.count_remaining<std::uint64_t>();
   if (count == 0 || count > kChunkBlockCount) return false;
   after_sequence_ = body.after_sequence;
+  read_.layer = body.layer;
   read_.block_count = count;
   const std::span indexes{read_.block_indexes.data(), count};
   return reader.read_array(indexes) && indexes.back() < kStripeBlockCountMax &&
@@ -99,11 +100,9 @@ void ReadRequest::send_blocks() {
 
 void ListRequest::start(const wire::Frame& frame) {
   const auto body = wire::read_body<wire::ListRequest>(frame);
-  // A sync may have started before the volume grew, so the size does not bound pulls.
-  const std::uint64_t end_block_max =
-      header_.type == MessageType::kList ? session_->stripe_block_count : kStripeBlockCountMax;
+  // A sync may have started before the volume grew, so the size does not bound a listing.
   const bool is_valid =
-      body && body->first_block < body->end_block && body->end_block <= end_block_max;
+      body && body->first_block < body->end_block && body->end_block <= kStripeBlockCountMax;
   if (!admit(is_valid, 1)) return;
   after_sequence = body->after_sequence;
   first_block = body->first_block;
@@ -118,7 +117,14 @@ void ListRequest::execute() {
   if (result != Result::kOk) return finish_with_status(result);
   // The listing is complete only for what is settled when it starts.
   session_->copy_member_state(header_);
-  protocol.get_store().list(*this);
+  store::MemberStore& store = protocol.get_store();
+  if (header_.type == MessageType::kPullList) {
+    layer = get_successor(after_sequence);
+    snapshot_ = store.select_snapshot(layer);
+  } else if (store.get_snapshot_count() > 0) {
+    snapshot_ = store.describe_snapshot(store.get_snapshot_count() - 1);
+  }
+  store.list(*this);
 }
 
 void ListRequest::on_completion() {
@@ -127,8 +133,8 @@ void ListRequest::on_completion() {
                             ? Result::kUnknownMember
                             : get_member().get_protocol().check_pull(after_sequence);
   if (result != Result::kOk) return finish_with_status(result);
-  finish(Result::kOk,
-         {get_object_bytes(wire::ListReply{next_block}), std::as_bytes(std::span{extents})});
+  finish(Result::kOk, {get_object_bytes(wire::ListReply{next_block, snapshot_}),
+                       std::as_bytes(std::span{extents})});
 }
 
 }  // namespace keel::node

@@ -37,6 +37,8 @@ class ListRequest : public Request, private store::ListOperation {
  private:
   void execute() override;
   void on_completion() override;
+
+  store::SnapshotSummary snapshot_;
 };
 
 }  // namespace keel::node

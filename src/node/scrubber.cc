@@ -44,9 +44,10 @@ void Scrubber::step() {
   }
   has_listing_ = false;
   if (!unread_blocks_.empty()) return read_next_blocks();
-  if ((!member_ || next_block_ == kStripeBlockCountMax) && !select_member()) return start_pass();
+  if ((!member_ || next_block_ == kStripeBlockCountMax) && !select_layer()) return start_pass();
 
   store::ListOperation& list = list_.get_operation();
+  list.layer = layer_;
   list.first_block = next_block_;
   list.end_block = kStripeBlockCountMax;
   list.extents.clear();
@@ -66,9 +67,23 @@ void Scrubber::start_pass() {
   context_.timers.schedule(timer_, now);
 }
 
+// Of a snapshot, it reads what the previous one does not share. It reads all live blocks, which a
+// repair may have given copies of their own.
+bool Scrubber::select_layer() {
+  if (!member_ || layer_ == store::kLiveLayer) {
+    if (!select_member()) return false;
+    layer_ = {};
+  }
+  const Sequence next_layer = member_->get_store().select_snapshot(get_successor(layer_)).sequence;
+  const bool is_live = next_layer == Sequence{};
+  list_.get_operation().after_sequence = is_live ? Sequence{} : layer_;
+  layer_ = is_live ? store::kLiveLayer : next_layer;
+  next_block_ = 0;
+  return true;
+}
+
 bool Scrubber::select_member() {
   member_.reset();
-  next_block_ = 0;
   for (; !member_ && !remaining_member_ids_.empty(); remaining_member_ids_.pop_back()) {
     member_ = context_.members.find_member(remaining_member_ids_.back());
   }
@@ -77,6 +92,7 @@ bool Scrubber::select_member() {
 
 void Scrubber::read_next_blocks() {
   store::ReadOperation& read = read_.get_operation();
+  read.layer = layer_;
   read.block_count = std::min(kBlocksPerRead, unread_blocks_.size());
   std::copy_n(unread_blocks_.begin(), read.block_count, read.block_indexes.begin());
   unread_blocks_.erase(unread_blocks_.begin(), unread_blocks_.begin() + read.block_count);

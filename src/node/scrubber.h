@@ -17,6 +17,7 @@ class Scrubber {
   void step();
   void start_pass();
   // Returns false at the end of the pass.
+  bool select_layer();
   bool select_member();
   void read_next_blocks();
 
@@ -26,6 +27,7 @@ class Scrubber {
   TimePoint next_pass_time_ = kNever;
   std::vector<MemberId> remaining_member_ids_;
   std::shared_ptr<HostedMember> member_;
+  Sequence layer_{};
   std::uint64_t next_block_ = 0;
   bool has_listing_ = false;
   std::deque<std::uint64_t> unread_blocks_;

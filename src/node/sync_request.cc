@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/origin.h"
+
 namespace keel::node {
 namespace {
 
@@ -9,14 +11,38 @@ using wire::Result;
 
 // The next listing starts while this many blocks remain to be pulled, so the pipeline stays full.
 constexpr std::size_t kMissingBlockCountLow = 128;
+// How long a replica of a clone waits for a stale replica of its parent, instead of copying it all.
+constexpr Duration kOriginTimeout = 30s;
 
 }  // namespace
 
 SyncRequest::SyncRequest(Session& session, const wire::FrameHeader& header)
     : PullRequest(session, header),
       sync_number_(++session.member->sync_count),
-      after_sequence_(session.member->get_protocol().get_state().settled_through),
       local_list_(session.context, timer_) {}
+
+void SyncRequest::start(const wire::Frame& frame) {
+  if (must_wait_for_origin()) return finish_with_status(Result::kBehind);
+  start_pass(get_member().get_protocol().get_state().settled_through);
+  PullRequest::start(frame);
+}
+
+bool SyncRequest::must_wait_for_origin() {
+  HostedMember& member = get_member();
+  const bool has_stale_parent = fork_from_origin(get_context().store, member.get_store());
+  if (session_->capability.is_read_only != 0) return lacks_origin(member.get_store());
+  if (!has_stale_parent || (header_.flags & wire::kFlagUrgent) != 0) return false;
+  const TimePoint now = get_context().timers.get_time();
+  member.origin_deadline = std::min(member.origin_deadline, now + kOriginTimeout);
+  return now < member.origin_deadline;
+}
+
+void SyncRequest::start_pass(Sequence after_sequence) {
+  after_sequence_ = after_sequence;
+  complete_through_ = Sequence{UINT64_MAX};
+  snapshot_id_ = {};
+  listed_end_ = 0;
+}
 
 void SyncRequest::advance() {
   if (CommitWaiter::is_linked()) return;
@@ -28,6 +54,12 @@ void SyncRequest::advance() {
   if (!source_extents_.empty() || listed_end_ < kStripeBlockCountMax) return start_next_listing();
   if (is_pulling()) return;
 
+  if (snapshot_id_ != SnapshotId{}) {
+    get_member().get_store().advance_to_snapshot(
+        store::make_snapshot_marker(snapshot_id_, complete_through_));
+    start_pass(complete_through_);
+    return start_next_listing();
+  }
   get_member().get_store().advance(complete_through_);
   get_member().syncing_bytes = 0;
   reply_state_ = get_member().get_protocol().get_state();
@@ -63,7 +95,13 @@ void SyncRequest::start_next_listing() {
 void SyncRequest::handle_list_reply(const wire::Frame& frame) {
   const auto list = wire::parse_list(frame, make_list_request());
   if (!list || !std::exchange(is_source_listing_, false)) return set_result(Result::kSourceFailed);
-  complete_through_ = std::min(complete_through_, frame.header.settled_through);
+  const store::SnapshotSummary& snapshot = list->snapshot;
+  const Sequence listed_through =
+      snapshot.snapshot_id == SnapshotId{} ? frame.header.settled_through : snapshot.sequence;
+  if (listed_through < complete_through_) {
+    complete_through_ = listed_through;
+    snapshot_id_ = snapshot.snapshot_id;
+  }
   listed_end_ = list->next_block;
   reply_.listed_extent_count += list->extents.size();
   for (const store::Extent& extent : list->extents) {
@@ -97,7 +135,7 @@ void SyncRequest::pull_missing_blocks() {
     const std::size_t count = std::min(blocks.size(), missing_blocks_.size());
     std::copy_n(missing_blocks_.begin(), count, blocks.begin());
     missing_blocks_.erase(missing_blocks_.begin(), missing_blocks_.begin() + count);
-    pull_blocks({blocks.data(), count}, after_sequence_);
+    pull_blocks({blocks.data(), count}, {after_sequence_, get_successor(after_sequence_)});
   }
 }
 

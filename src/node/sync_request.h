@@ -10,9 +10,12 @@ namespace keel::node {
 // kSync, the one copy primitive: brings a member up to the source's settled_through. It lists what
 // changed at the source, compares that with what changed here, and pulls only the difference, so
 // forwarded writes and the progress of an interrupted sync are never copied again.
+//
+// It makes one pass for each snapshot that the member lacks, and a last one for the live blocks.
 class SyncRequest : public PullRequest, private CommitWaiter {
  public:
   SyncRequest(Session& session, const wire::FrameHeader& header);
+  void start(const wire::Frame& frame) override;
 
  private:
   void advance() override;
@@ -24,15 +27,18 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   bool store_write(store::Write write) override;
   void on_commit() override;
 
+  bool must_wait_for_origin();
+  void start_pass(Sequence after_sequence);
   wire::ListRequest make_list_request() const;
   void start_next_listing();
   void compare_listings();
   void pull_missing_blocks();
 
   const std::uint64_t sync_number_;
-  const Sequence after_sequence_;
-  // The lowest settled_through in the source's listings: they are complete up to it.
-  Sequence complete_through_{UINT64_MAX};
+  Sequence after_sequence_{};
+  // The source's listings of this pass are complete up to it.
+  Sequence complete_through_{};
+  SnapshotId snapshot_id_{};  // If complete_through_ is the sequence of a listed snapshot.
 
   // The source has listed the blocks below listed_end_; those of its extents that have not yet been
   // compared are in source_extents_.

@@ -18,7 +18,8 @@ void CommittedRequest::on_commit() { finish(Result::kOk, {get_object_bytes(statu
 void WriteRequest::start(const wire::Frame& frame) {
   const auto received = wire::parse_write(frame, session_->stripe_block_count);
   const bool is_valid =
-      received && get_epoch(received->request.extent.sequence) <= session_->capability.lease_epoch;
+      received && session_->capability.is_read_only == 0 &&
+      get_epoch(received->request.extent.sequence) <= session_->capability.lease_epoch;
   const std::uint32_t data_block_count = header_.data_block_count;
   if (!admit(is_valid, data_block_count)) return;
   write_ = {.extent = received->request.extent,
@@ -44,7 +45,10 @@ Result WriteRequest::apply_write() {
   }
   if (header_.type == MessageType::kStage)
     return protocol.stage(header_.view_id, std::move(write_));
-  if (protocol.is_witness()) return Result::kInvalid;
+  if (protocol.is_witness() || write_.extent.kind == store::ExtentKind::kSnapshot)
+    return Result::kInvalid;
+  // The live blocks must not get ahead of a snapshot that the member has yet to copy.
+  if (protocol.get_state().settled_through < previous_sequence_) return Result::kBehind;
   // A forwarded write is optional, so it does not take the space that is kept for sequenced ones.
   const std::size_t data_bytes = write_.data.get_bytes().size();
   if ((data_bytes > 0 && get_context().members.is_full(get_member())) ||

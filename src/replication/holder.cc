@@ -41,6 +41,8 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       recovery_(group_, repair_),
       reads_(group_, repair_, context.read_lease),
       writes_(group_, recovery_),
+      snapshots_([this](StripeOperation& operation) { submit(operation); },
+                 [this] { request_step(); }),
       takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
       exclusive_time_(must_wait ? kNever : kImmediately),
       rejoin_timeout_(kRejoinTimeoutMin) {
@@ -269,7 +271,8 @@ bool Holder::flush_members() {
 
 void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving(),
-                            .excluded_slot = group_.pair.excluded_slot};
+                            .excluded_slot = group_.pair.excluded_slot,
+                            .snapshot = snapshots_.get_summary()};
   if (group_.is_swap_requested)
     report.swap_membership_version = group_.get_grant().membership_version;
   report.is_clean = is_serving() && group_.pair.is_clean() &&

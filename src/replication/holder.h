@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/read_path.h"
+#include "replication/snapshot_taker.h"
 #include "replication/takeover.h"
 #include "replication/view_change.h"
 #include "replication/write_path.h"
@@ -43,6 +44,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // Sends what it can. The core's time must have been read after the application submitted the
   // queued reads, because the read lease is checked against it.
   void run();
+
+  // The snapshot holds every write that has completed, and none that is submitted later.
+  void start_snapshot(SnapshotId snapshot_id) { snapshots_.start_snapshot(snapshot_id); }
 
   void update_grant(const wire::StripeGrant& grant);
   const wire::StripeReport& get_report() const { return report_; }
@@ -100,6 +104,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   Recovery recovery_;
   ReadPath reads_;
   WritePath writes_;
+  SnapshotTaker snapshots_;
   std::unique_ptr<Takeover> takeover_;
   std::optional<ViewChange> view_change_;
 

@@ -12,6 +12,12 @@ bool fits_tail(std::size_t write_count, std::uint32_t block_count, const store::
          block_count + extent.get_data_block_count() <= store::kTailBlockCountMax;
 }
 
+// Twice the volume's limit, because the member may not have heard of the latest deletions.
+bool has_room_for_snapshot(const store::MemberStore& store, const store::Extent& extent) {
+  return extent.kind != store::ExtentKind::kSnapshot ||
+         store.get_snapshot_count() < 2 * std::size_t{store::kSnapshotCountMax};
+}
+
 }  // namespace
 
 wire::MemberStatus Member::get_status() const {
@@ -37,7 +43,7 @@ Result Member::append(ViewId view_id, Sequence previous_sequence, store::Write w
   if (view_id != get_state().accepted_view_id || previous_sequence != get_last_sequence()) {
     return Result::kBehind;
   }
-  if (write.extent.sequence <= previous_sequence ||
+  if (write.extent.sequence <= previous_sequence || !has_room_for_snapshot(store_, write.extent) ||
       !fits_tail(store_.get_tail_size(), store_.get_tail_block_count(), write.extent)) {
     return Result::kInvalid;
   }
@@ -47,6 +53,7 @@ Result Member::append(ViewId view_id, Sequence previous_sequence, store::Write w
 Result Member::stage(ViewId view_id, store::Write write) {
   const store::Extent extent = write.extent;
   if (view_id == get_state().accepted_view_id || extent.sequence <= staging_.last_sequence ||
+      !has_room_for_snapshot(store_, extent) ||
       !fits_tail(staging_.write_count, staging_.block_count, extent)) {
     return Result::kInvalid;
   }

@@ -7,7 +7,9 @@ namespace {
 
 wire::ListRequest make_list_request(const StripeOperation& operation) {
   const store::Extent& range = operation.write.extent;
-  return {.first_block = range.first_block, .end_block = range.get_end_block()};
+  return {.after_sequence = range.sequence,
+          .first_block = range.first_block,
+          .end_block = range.get_end_block()};
 }
 
 // Returns false if the reply is malformed.

@@ -14,6 +14,8 @@ constexpr Duration kErrorPenalty = 100ms;
 StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
                          const qos::ServiceCounters& counters, const wire::StripeGrant& grant)
     : view_id(get_first_of_epoch<ViewId>(grant.capability.lease_epoch)),
+      settled_through(grant.capability.origin.sequence),
+      delta_base(settled_through),
       pool_(pool),
       timers_(pool.get_timers()),
       observer_(observer),

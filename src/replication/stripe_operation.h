@@ -36,7 +36,8 @@ class StripeOperation : public ListNode<StripeOperation> {
   std::uint16_t slack_us = 0;  // See wire::FrameHeader.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;
-  // The range of any kind of operation, and the data of a write. The holder sets the sequence.
+  // The range of any kind of operation, and the data of a write. The holder sets the sequence
+  // of a write. A listing leaves out the blocks up to its sequence.
   store::Write write;
   // For on_completion: when the holder last sent the operation, and the times in its last reply.
   TimePoint send_time = kNever;

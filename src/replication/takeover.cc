@@ -69,6 +69,8 @@ bool Takeover::has_enough_promises() {
 
 Takeover::History Takeover::choose_history() const {
   History history;
+  // A replica of a clone may lack its origin.
+  history.settled_through = history.delta_base = group_.get_grant().capability.origin.sequence;
   ViewId highest_view_id{};
   for (const MemberProgress& member : members_) {
     if (!member.promise) continue;

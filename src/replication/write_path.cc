@@ -20,6 +20,9 @@ WritePath::WritePath(StripeGroup& group, Recovery& recovery)
 
 void WritePath::adopt(std::vector<store::Write> writes, TimePoint first_write_time) {
   first_write_time_ = first_write_time;
+  const wire::StripeGrant& grant = group_.get_grant();
+  snapshots_through_ = grant.last_snapshot_id == SnapshotId{} ? grant.capability.origin.sequence
+                                                              : group_.settled_through;
   for (store::Write& write : writes) {
     ++unsettled_write_count_;
     unsettled_block_count_ += write.extent.get_data_block_count();
@@ -34,12 +37,13 @@ bool WritePath::has_sequences_left() const {
 
 bool WritePath::start_next() {
   if (queued_.empty() || !has_sequences_left()) return false;
-  if (group_.get_time() < first_write_time_) {
+  StripeOperation& operation = queued_.front();
+  store::Extent& extent = operation.write.extent;
+  // A marker changes nothing that a previous holder can read.
+  if (group_.get_time() < first_write_time_ && extent.kind != store::ExtentKind::kSnapshot) {
     group_.step_at(first_write_time_);
     return false;
   }
-  StripeOperation& operation = queued_.front();
-  store::Extent& extent = operation.write.extent;
   if (!has_window(extent)) return false;
   const auto slots = group_.pair.get_slots();
   for (const std::uint32_t slot : slots) {
@@ -106,7 +110,7 @@ bool WritePath::handle_full(MemberLink& link) {
 
 bool WritePath::promote_trim() {
   const auto trim = std::find_if(queued_.begin(), queued_.end(), [](const auto& operation) {
-    return operation.write.extent.kind == store::ExtentKind::kTrim;
+    return operation.write.extent.kind != store::ExtentKind::kData;
   });
   const auto overlaps_trim = [&](const StripeOperation& earlier) {
     return earlier.write.extent.first_block < trim->write.extent.get_end_block() &&
@@ -149,8 +153,11 @@ void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_time
     unsettled_block_count_ -= operation.write.extent.get_data_block_count();
     group_.settled_through = operation.write.extent.sequence;
     has_trimmed |= operation.write.extent.kind == store::ExtentKind::kTrim;
-    if (MemberLink* const target = recovery_.get_forward_target()) {
-      group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write);
+    if (operation.write.extent.kind == store::ExtentKind::kSnapshot) {
+      snapshots_through_ = group_.settled_through;
+    } else if (MemberLink* const target = recovery_.get_forward_target()) {
+      group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write,
+                        snapshots_through_);
     }
     operation.shard_times = shard_times;
     operation.on_completion(StatusCode::kOk, phase);

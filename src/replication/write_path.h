@@ -48,7 +48,7 @@ class WritePath {
   bool has_window(const store::Extent& extent) const;
   // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
   bool handle_full(MemberLink& link);
-  // Moves the first queued trim ahead of the waiting writes, unless it overlaps one of them.
+  // Moves the first queued trim or marker ahead of the waiting writes, unless it overlaps one.
   bool promote_trim();
 
   StripeGroup& group_;
@@ -59,6 +59,7 @@ class WritePath {
   std::uint32_t unsettled_block_count_ = 0;
   bool has_refusal_ = false;
   Sequence last_assigned_;
+  Sequence snapshots_through_{};  // No settled snapshot marker is above it.
   std::array<Sequence, wire::kSlotCount> stored_through_{};
   TimePoint first_write_time_ = kNever;
   TimePoint last_trim_time_;

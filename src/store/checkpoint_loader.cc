@@ -66,19 +66,37 @@ Task load_bitmap(Components& store, const std::vector<BlockPointer>& pointers) {
   }
 }
 
+Task load_share_counts(Components& store, const std::vector<BlockPointer>& pointers) {
+  PageStream stream(store.cache, pointers);
+  for (std::size_t index = 0; index < pointers.size(); ++index) {
+    const PageCache::Pin page = stream.take_next();
+    if (!page.has_page()) continue;
+    while (!page.is_loaded()) co_await store.runner.wait();
+    store.allocator.claim(pointers[index].address);
+    store.share_counts.get_page(index) = {
+        std::make_unique<ShareCounts::Counts>(page.get<ShareCounts::Counts>()), pointers[index]};
+    co_await store.runner.charge(kPageCost);
+  }
+}
+
 void load_member(Components& store, Bucket& bucket, Decoder& decoder) {
-  const Subtree root = decoder.read_subtree();
   const auto header = decoder.read<MemberHeader>();
   const MemberRecord record = decode_member_record(header.record);
   if (store.directory.find_member(record.member_id) != nullptr) {
     throw make_damage("the checkpoint holds member_id={} twice", to_integer(record.member_id));
   }
   Member& member = store.directory.add_member(bucket, record);
-  member.restore(header.state, root);
+  member.restore_state(header.state);
+  member.apply_retention(decoder.read_retention());
   for (std::uint64_t index = 0; index < header.tail_size; ++index) {
     const StoredWrite write = decoder.read_write();
     for (const BlockPointer& pointer : write.get_pointers()) store.allocator.claim(pointer.address);
     member.apply_write(RecordType::kAppend, write);
+  }
+  for (Sequence sequence{}; sequence != kLiveLayer;) {
+    const StoredLayer layer = decoder.read_layer(sequence);
+    member.restore_layer(layer);
+    sequence = layer.sequence;
   }
 }
 
@@ -111,6 +129,7 @@ Task load_checkpoint(Components& store) {
   Decoder decoder(bytes);
   const auto header = decoder.read<RootHeader>();
   const std::vector<BlockPointer> bitmap_pages = read_pointers(decoder, header.bitmap_page_count);
+  const std::vector<BlockPointer> share_pages = read_pointers(decoder, header.share_page_count);
   const std::vector<BlockPointer> bucket_heads = read_pointers(decoder, header.bucket_count);
   while (store.garbage.size() < header.garbage_count) {
     store.garbage.push_back(decoder.read_subtree());
@@ -119,6 +138,7 @@ Task load_checkpoint(Components& store) {
   store.allocator.adjust_map_page_count(header.map_page_count);
 
   co_await load_bitmap(store, bitmap_pages);
+  co_await load_share_counts(store, share_pages);
   co_await load_buckets(store, bucket_heads);
 }
 

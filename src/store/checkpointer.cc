@@ -54,9 +54,8 @@ TimePoint Checkpointer::get_deadline() const {
   const Changes& changes = store_.member_context.changes;
   const LogWriter& log = store_.log_writer;
   const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
-                      changes.update_count >= get_update_count_target() ||
-                      changes.has_long_trim_list || !store_.garbage.empty() ||
-                      (changes.update_count > 0 && is_space_short());
+                      changes.update_count >= get_update_count_target() || changes.has_slow_delta ||
+                      !store_.garbage.empty() || (changes.update_count > 0 && is_space_short());
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
 
@@ -112,6 +111,7 @@ Task Checkpointer::write_checkpoint() {
   frozen_leaf_count_ = 0;
   co_await collect_garbage();
   co_await write_bitmap();
+  co_await write_share_counts();
   co_await write_root(state);
 
   while (store_.cache.has_unwritten_pages() || !store_.log_writer.is_flushed(position)) {
@@ -131,15 +131,19 @@ Task Checkpointer::write_bucket(std::size_t bucket_index) {
   chain_bytes_.clear();
   for (std::size_t member_index = 0; member_index < bucket.members.size();) {
     Member& member = *bucket.members[member_index];
-    const Member::Snapshot* snapshot = member.get_snapshot();
-    if (snapshot == nullptr) break;  // The remaining members are younger than the checkpoint.
+    const Member::Image* image = member.get_image();
+    if (image == nullptr) break;  // The remaining members are younger than the checkpoint.
     co_await tree_merger_.merge_member(bucket, member_index);
-    const Duration cost = 2 * kLookupCost + kPageCost * snapshot->encoding.size() / kBlockBytes;
-    if (snapshot->is_deleted) {
+    const Duration cost = kLookupCost + kPageCost * image->encoding.size() / kBlockBytes;
+    if (image->layers.empty()) {
       store_.directory.destroy_deleted_member(bucket_index, member_index);
     } else {
-      append_bytes(chain_bytes_, get_object_bytes(member.get_root()));
-      append_bytes(chain_bytes_, snapshot->encoding);
+      append_bytes(chain_bytes_, image->encoding);
+      for (const auto& [layer, snapshot_id, sequence] : image->layers) {
+        const StoredLayer stored{layer->get_root(), sequence, layer->get_merged_block_count(),
+                                 snapshot_id};
+        append_bytes(chain_bytes_, get_object_bytes(stored));
+      }
       ++member_index;
     }
     co_await store_.runner.charge(cost);
@@ -166,25 +170,43 @@ Task Checkpointer::write_bitmap() {
     Allocator::Region& region = store_.allocator.get_region(index);
     co_await store_.runner.charge(region.is_dirty ? kPageCost : kItemCost);
     if (!std::exchange(region.is_dirty, false)) continue;
-
-    if (region.pointer.address != 0) retire_page(std::exchange(region.pointer, {}).address);
-    if (region.mapped == Allocator::Bitmap{}) continue;
-    while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
-    region.pointer = store_.cache.write(store_.allocator.allocate(),
-                                        store_.buffer_pool.copy(get_object_bytes(region.mapped)));
+    co_await replace_table_page(region.pointer, get_object_bytes(region.mapped));
   }
+}
+
+Task Checkpointer::write_share_counts() {
+  for (std::size_t index = 0; index < store_.share_counts.get_page_count(); ++index) {
+    ShareCounts::Page& page = store_.share_counts.get_page(index);
+    co_await store_.runner.charge(page.is_dirty ? kPageCost : kItemCost);
+    if (!std::exchange(page.is_dirty, false)) continue;
+    co_await replace_table_page(page.pointer, get_object_bytes(*page.counts));
+    if (page.pointer.address == 0) page.counts.reset();
+  }
+}
+
+Task Checkpointer::replace_table_page(BlockPointer& pointer, Bytes bytes) {
+  static constexpr std::array<std::byte, kBlockBytes> kZeros{};
+  if (pointer.address != 0) retire_page(std::exchange(pointer, {}).address);
+  if (std::memcmp(bytes.data(), kZeros.data(), kBlockBytes) == 0) co_return;
+  while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
+  pointer = store_.cache.write(store_.allocator.allocate(), store_.buffer_pool.copy(bytes));
 }
 
 Task Checkpointer::write_root(StoreState state) {
   const RootHeader header{.state = state,
                           .map_page_count = store_.allocator.get_map_page_count(),
                           .bitmap_page_count = store_.allocator.get_region_count(),
+                          .share_page_count = store_.share_counts.get_page_count(),
                           .bucket_count = store_.directory.get_bucket_count(),
                           .garbage_count = store_.garbage.size()};
   chain_bytes_.clear();
   append_bytes(chain_bytes_, get_object_bytes(header));
   for (std::size_t index = 0; index < header.bitmap_page_count; ++index) {
     append_bytes(chain_bytes_, get_object_bytes(store_.allocator.get_region(index).pointer));
+    co_await store_.runner.charge(kItemCost);
+  }
+  for (std::size_t index = 0; index < header.share_page_count; ++index) {
+    append_bytes(chain_bytes_, get_object_bytes(store_.share_counts.get_page(index).pointer));
     co_await store_.runner.charge(kItemCost);
   }
   for (std::size_t index = 0; index < header.bucket_count; ++index) {

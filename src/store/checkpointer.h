@@ -37,6 +37,9 @@ class Checkpointer {
   Task write_bucket(std::size_t bucket_index);
   Task collect_garbage();
   Task write_bitmap();
+  Task write_share_counts();
+  // Points `pointer` to a copy of `bytes`, or to no page if they are all zero.
+  Task replace_table_page(BlockPointer& pointer, Bytes bytes);
   Task write_root(StoreState state);
   Task write_chain(Chain& chain);
   Task advance_log(LogPosition position);

@@ -6,6 +6,7 @@
 #include <memory_resource>
 
 #include "store/directory.h"
+#include "store/share_counts.h"
 
 namespace keel::store {
 
@@ -21,6 +22,7 @@ struct Components {
   IoQueue io_queue;
   PageCache cache;
   Allocator allocator{io_queue};
+  ShareCounts share_counts;
   LogWriter log_writer{io_queue, buffer_pool};
   Reader reader{io_queue, buffer_pool, cache, log_writer};
   // For the deltas and the tails.

@@ -9,10 +9,6 @@ namespace {
 
 Key get_leaf_key(Key key) { return key - key % kLeafEntryCount; }
 
-Version select_version(const Version& newer, const Version& older) {
-  return newer.supersedes(older.entry) ? newer : older;
-}
-
 }  // namespace
 
 Delta::Insertion Delta::add_block(Key key, const Version& version) {
@@ -117,16 +113,6 @@ std::size_t Delta::remove_some(std::size_t count_max) {
   const std::size_t trim_count = std::min(trims_.size(), count_max);
   trims_.erase(trims_.begin(), std::next(trims_.begin(), trim_count));
   return leaf_count + trim_count;
-}
-
-Version MapView::find_delta_version(Key key) const {
-  return select_version(active_delta.find_version(key), frozen_delta.find_version(key));
-}
-
-Run MapView::find_delta_run(Key key) const {
-  const Run active = active_delta.find_run(key);
-  const Run frozen = frozen_delta.find_run(key);
-  return {select_version(active.version, frozen.version), std::min(active.end_key, frozen.end_key)};
 }
 
 }  // namespace keel::store

@@ -14,10 +14,13 @@ struct Run {
   Key end_key = kKeyEnd;
 };
 
-// The updates of one member's map between two checkpoints. They lie over the map's tree, so that an
+// The updates of one layer between two checkpoints. They lie over the layer's tree, so that an
 // update never needs a page.
 class Delta {
  public:
+  // A trim takes time in proportion to the trims that it overlaps.
+  static constexpr std::size_t kTrimCountTarget = 1024;
+
   struct Trim {
     Key first_key = 0;
     Sequence sequence{};
@@ -62,19 +65,6 @@ class Delta {
   Map<LeafUpdates*> leaves_;  // Owned, not empty, and by their first key.
   std::size_t block_count_ = 0;
   Map<Trim> trims_;
-};
-
-// A member's settled blocks. It is valid until the next mutation or poll.
-struct MapView {
-  // Each returns what both deltas together hold at `key`.
-  Version find_delta_version(Key key) const;
-  Run find_delta_run(Key key) const;
-
-  const Delta& active_delta;
-  const Delta& frozen_delta;  // Older; the running checkpoint merges it into the tree.
-  const Subtree& root;
-  Sequence dropped_through;  // Versions up to it read as never written.
-  VolumeId volume_id;
 };
 
 }  // namespace keel::store

@@ -92,9 +92,13 @@ enum class RecordType : std::uint32_t {
   kStage,
   kMerge,
   kRepair,
+  kAdvanceToSnapshot,
   // Followed by a StoredMemberRecord.
   kCreateMember,
+  // Followed by a retention.
+  kSetRetention,
   // Followed by nothing.
+  kFork,
   kDeleteMember,
   kRaisePromise,
   kAdvance,
@@ -105,7 +109,7 @@ enum class RecordType : std::uint32_t {
 };
 
 constexpr bool has_write(RecordType type) {
-  return type >= RecordType::kAppend && type <= RecordType::kRepair;
+  return type >= RecordType::kAppend && type <= RecordType::kAdvanceToSnapshot;
 }
 
 struct RecordHeader {
@@ -115,7 +119,7 @@ struct RecordHeader {
   std::uint16_t staged_count = 0;
   std::uint16_t kept_count = 0;
   MemberId member_id{};
-  std::uint64_t value = 0;  // The view, sequence, generation or revision.
+  std::uint64_t value = 0;  // The view, sequence, layer, parent member, generation or revision.
 };
 static_assert(Packed<RecordHeader> && sizeof(RecordHeader) == 24);
 
@@ -139,24 +143,28 @@ struct StoredMemberRecord {
   std::uint32_t stripe_index = 0;
   std::uint32_t role = 0;
   Revision known_revision{};
+  Origin origin;
 };
-static_assert(Packed<StoredMemberRecord> && sizeof(StoredMemberRecord) == 32);
+static_assert(Packed<StoredMemberRecord> && sizeof(StoredMemberRecord) == 48);
+
+// A retention is this header and the kept identifiers.
+struct RetentionHeader {
+  SnapshotId last_snapshot_id{};
+  std::uint32_t kept_count = 0;
+};
 
 // ---- Block map ----
 
-// The layer above the block index, so that each layer is a range of a member's radix tree.
+// A block index of a stripe.
 using Key = std::uint64_t;
-inline constexpr std::uint32_t kLayerCountMax = 1 << 24;
-inline constexpr Key kKeyEnd = kLayerCountMax * kStripeBlockCountMax;
-
-constexpr Key make_key(std::uint32_t layer, std::uint64_t block) {
-  return layer * kStripeBlockCountMax + block;
-}
 
 inline bool is_valid(const Extent& extent) {
   const bool is_valid_data = extent.kind == ExtentKind::kData && extent.block_count > 0 &&
                              extent.block_count <= kChunkBlockCount;
-  return (is_valid_data || extent.kind == ExtentKind::kTrim) && extent.layer < kLayerCountMax &&
+  const bool is_valid_marker =
+      extent == make_snapshot_marker(extent.snapshot_id, extent.sequence) &&
+      extent.sequence != kLiveLayer;
+  return (is_valid_data || is_valid_marker || extent.kind == ExtentKind::kTrim) &&
          extent.first_block <= kStripeBlockCountMax &&
          extent.block_count <= kStripeBlockCountMax - extent.first_block;
 }
@@ -173,7 +181,7 @@ struct MapEntry {
 static_assert(Packed<MapEntry> && sizeof(MapEntry) == 16);
 
 inline constexpr unsigned kLeafLevel = 1;
-inline constexpr unsigned kLevelMax = 8;
+inline constexpr unsigned kLevelMax = 5;
 inline constexpr unsigned kLeafEntryCount = 256;
 inline constexpr unsigned kInteriorEntryCount = 128;
 
@@ -182,7 +190,8 @@ constexpr unsigned get_span_bits(unsigned level) {
   return level == 0 ? 0 : 1 + 7 * (level < kLevelMax ? level : kLevelMax);
 }
 constexpr Key get_span(unsigned level) { return Key{1} << get_span_bits(level); }
-static_assert(get_span(kLevelMax) >= kKeyEnd);
+inline constexpr Key kKeyEnd = get_span(kLevelMax);
+static_assert(kKeyEnd > kStripeBlockCountMax);
 
 // Returns the lowest level of a root that covers `key`.
 constexpr unsigned get_root_level(Key key) {
@@ -223,24 +232,34 @@ struct StoreState {
   Revision reconciled_revision{};
 };
 
-// Followed by a BlockPointer per bitmap page, a BlockPointer per bucket chain, and a Subtree per
-// unreferenced subtree whose blocks are not yet freed.
+// Followed by a BlockPointer per bitmap page, per share page and per bucket chain, and a Subtree
+// per unreferenced subtree whose blocks are not yet freed.
 struct RootHeader {
   StoreState state;
   std::uint64_t map_page_count = 0;
   std::uint64_t bitmap_page_count = 0;
+  std::uint64_t share_page_count = 0;
   std::uint64_t bucket_count = 0;
   std::uint64_t garbage_count = 0;
 };
-static_assert(Packed<RootHeader> && sizeof(RootHeader) == 48);
+static_assert(Packed<RootHeader> && sizeof(RootHeader) == 56);
 
-// A bucket's chain holds, per member: a Subtree (the root of its map), this header, and a
-// StoredWrite per write in its tail.
+struct StoredLayer {
+  Subtree root;
+  Sequence sequence{};
+  std::uint64_t added_block_count = 0;
+  SnapshotId snapshot_id{};
+  std::uint32_t reserved = 0;
+};
+static_assert(Packed<StoredLayer> && sizeof(StoredLayer) == 56);
+
+// A bucket's chain holds, per member: this header, its retention, a StoredWrite per write in its
+// tail, and a StoredLayer per layer in ascending order, which ends with kLiveLayer.
 struct MemberHeader {
   StoredMemberRecord record;
   MemberState state;
   std::uint64_t tail_size = 0;
 };
-static_assert(Packed<MemberHeader> && sizeof(MemberHeader) == 72);
+static_assert(Packed<MemberHeader> && sizeof(MemberHeader) == 88);
 
 }  // namespace keel::store

@@ -19,25 +19,29 @@ Key find_next_leaf_key(const Delta& delta, Key key) {
 
 }  // namespace
 
-Task LeafPrefetcher::load_leaves(Bucket& bucket, std::size_t member_index, Key key) {
+Task LeafPrefetcher::load_leaves(Layer& layer, Key key, Bucket& bucket, std::size_t member_index) {
   // More leaves would be evicted before they are merged.
-  std::size_t leaf_budget = std::min(kLeafCountMax, store_.cache.get_capacity() / 8);
-  for (; member_index < bucket.members.size() && leaf_budget > 0; ++member_index, key = 0) {
+  leaf_budget_ = std::min(kLeafCountMax, store_.cache.get_capacity() / 8);
+  co_await start_lookups(layer, key, bucket.members[member_index]->get_record().volume_id);
+  while (++member_index < bucket.members.size() && leaf_budget_ > 0) {
     Member& member = *bucket.members[member_index];
-    const Member::Snapshot* snapshot = member.get_snapshot();
+    const Member::Image* image = member.get_image();
     co_await store_.runner.charge(3 * kLookupCost + member.get_tail_size() * kItemCost);
-    if (snapshot == nullptr || snapshot->is_deleted) continue;
-
-    const Delta& delta = member.get_frozen_delta();
-    for (key = delta.find_next_key(key); key < kKeyEnd && leaf_budget > 0; --leaf_budget) {
-      TreeCursor cursor(store_.cache, member.get_root(), member.get_record().volume_id);
-      if (!cursor.find_run(key, Sequence{})) lookups_.push_back({std::move(cursor), key});
-      if (lookups_.size() == kPageLoadCountMax) co_await advance_lookups(kPageLoadCountMax - 1);
-      co_await store_.runner.charge(3 * kLookupCost);
-      key = find_next_leaf_key(delta, key);
-    }
+    if (image == nullptr || image->layers.empty()) continue;
+    co_await start_lookups(*image->layers.back().layer, 0, member.get_record().volume_id);
   }
   co_await advance_lookups(0);
+}
+
+Task LeafPrefetcher::start_lookups(Layer& layer, Key key, VolumeId volume_id) {
+  const Delta& delta = layer.get_frozen_delta();
+  for (key = delta.find_next_key(key); key < kKeyEnd && leaf_budget_ > 0; --leaf_budget_) {
+    TreeCursor cursor(store_.cache, layer.get_root(), volume_id);
+    if (!cursor.find_run(key, Sequence{})) lookups_.push_back({std::move(cursor), key});
+    if (lookups_.size() == kPageLoadCountMax) co_await advance_lookups(kPageLoadCountMax - 1);
+    co_await store_.runner.charge(3 * kLookupCost);
+    key = find_next_leaf_key(delta, key);
+  }
 }
 
 Task LeafPrefetcher::advance_lookups(std::size_t waiting_count_max) {

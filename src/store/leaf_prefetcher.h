@@ -14,8 +14,8 @@ class LeafPrefetcher {
  public:
   explicit LeafPrefetcher(Components& store) : store_(store) {}
 
-  // Starts at `key` of the member at `member_index`, and continues with the following members.
-  Task load_leaves(Bucket& bucket, std::size_t member_index, Key key);
+  // Starts at `key` of `layer`, and continues with the members after the one at `member_index`.
+  Task load_leaves(Layer& layer, Key key, Bucket& bucket, std::size_t member_index);
 
  private:
   struct Lookup {
@@ -23,10 +23,12 @@ class LeafPrefetcher {
     Key key;
   };
 
+  Task start_lookups(Layer& layer, Key key, VolumeId volume_id);
   Task advance_lookups(std::size_t waiting_count_max);
 
   Components& store_;
   std::vector<Lookup> lookups_;
+  std::size_t leaf_budget_ = 0;
 };
 
 }  // namespace keel::store

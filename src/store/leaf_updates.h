@@ -22,6 +22,10 @@ struct Version {
   }
 };
 
+inline Version select_version(const Version& newer, const Version& older) {
+  return newer.supersedes(older.entry) ? newer : older;
+}
+
 // The versions that a delta holds for one leaf. A bitmap tells which keys have one, and where it
 // is, so a lookup or an insertion touches few cache lines. Only the low bits of a key count.
 class LeafUpdates {

@@ -21,6 +21,7 @@ struct Record {
   RecordHeader header;
   StoredWrite write;
   MemberRecord member_record;
+  SnapshotRetention retention{};
 };
 
 Record read_record(Decoder& decoder) {
@@ -29,6 +30,8 @@ Record read_record(Decoder& decoder) {
     record.write = decoder.read_write();
   } else if (record.header.type == RecordType::kCreateMember) {
     record.member_record = decode_member_record(decoder.read<StoredMemberRecord>());
+  } else if (record.header.type == RecordType::kSetRetention) {
+    record.retention = decoder.read_retention();
   }
   return record;
 }
@@ -160,7 +163,14 @@ class LogReplay {
       case RecordType::kAppend:
       case RecordType::kMerge:
       case RecordType::kRepair:
-        apply_write(get_member(header), header.type, record.write);
+      case RecordType::kAdvanceToSnapshot:
+        apply_write(get_member(header), header.type, record.write, Sequence{header.value});
+        break;
+      case RecordType::kSetRetention:
+        get_member(header).apply_retention(record.retention);
+        break;
+      case RecordType::kFork:
+        fork_member(header);
         break;
       default:
         get_member(header).apply_record(header.type, header.value);
@@ -182,11 +192,19 @@ class LogReplay {
     store_.directory.create_member(record);
   }
 
-  void apply_write(Member& member, RecordType type, const StoredWrite& write) {
+  void fork_member(const RecordHeader& header) {
+    if (!get_member(header).apply_fork(get_member({.member_id = MemberId{header.value}}))) {
+      throw make_damage("the log forks member_id={} from member_id={}, whose states exclude that",
+                        to_integer(header.member_id), header.value);
+    }
+  }
+
+  void apply_write(Member& member, RecordType type, const StoredWrite& write,
+                   Sequence layer = kLiveLayer) {
     for (const BlockPointer& pointer : write.get_pointers()) {
       store_.allocator.claim(pointer.address);
     }
-    member.apply_write(type, write);
+    member.apply_write(type, write, layer);
   }
 
   // Earlier kStage records belong to an accept_view that a crash interrupted.

@@ -25,10 +25,10 @@ void LogWriter::add_record(const RecordHeader& header, Bytes body) {
   if (header.type != RecordType::kStage) ++mutation_count_;
 }
 
-void LogWriter::add_write(RecordType type, MemberId member_id, const StoredWrite& write,
-                          Buffer data, bool is_verified) {
-  add_record({.type = type, .member_id = member_id}, write.encode());
-  if (write.extent.kind == ExtentKind::kTrim) return;
+void LogWriter::add_write(const RecordHeader& header, const StoredWrite& write, Buffer data,
+                          bool is_verified) {
+  add_record(header, write.encode());
+  if (write.extent.kind != ExtentKind::kData) return;
 
   Group& group = *open_group_;
   group.data_block_count += data.get_block_count();

@@ -21,7 +21,7 @@ class LogWriter {
 
   void add_record(const RecordHeader& header, Bytes body = {});
   // `is_verified` means that the checksums of `write` are known to match `data`.
-  void add_write(RecordType type, MemberId member_id, const StoredWrite& write, Buffer data,
+  void add_write(const RecordHeader& header, const StoredWrite& write, Buffer data,
                  bool is_verified);
 
   CommitIndex request_commit() { return CommitIndex{requested_index_ = mutation_count_}; }

@@ -1,7 +1,6 @@
 #include "store/member.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/assert.h"
 #include "store/codec.h"
@@ -9,15 +8,6 @@
 
 namespace keel::store {
 namespace {
-
-constexpr Sequence kSequenceMax{std::numeric_limits<std::uint64_t>::max()};
-// A trim takes time in proportion to the trims of the delta that it overlaps.
-constexpr std::size_t kDeltaTrimCountTarget = 1024;
-
-// An update changes pages only on the paths to its first and last block.
-unsigned count_paths(const Extent& extent) {
-  return extent.first_block % kLeafEntryCount + extent.block_count > kLeafEntryCount ? 2 : 1;
-}
 
 bool is_same_write(const StoredWrite& stored, const Write& write) {
   return stored.extent == write.extent &&
@@ -33,27 +23,26 @@ Member::Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRe
       bucket_flags_(bucket_flags),
       record_(record),
       tail_(context.memory),
-      deltas_{Delta{context.memory}, Delta{context.memory}},
-      snapshot_checkpoint_count_(context.checkpoint_count),
+      layers_(context),
+      image_checkpoint_count_(context.checkpoint_count),
       creation_checkpoint_count_(context.checkpoint_count) {}
 
 std::uint64_t Member::get_allocated_block_count() const {
-  return root_.block_count + deltas_[0].get_block_count() + deltas_[1].get_block_count() +
-         tail_block_count_;
+  return layers_.count_blocks() + tail_block_count_;
 }
 
 Duration Member::get_write_delay() const {
-  return compute_write_delay(deltas_[active_index_].get_trims().size(), 2 * kDeltaTrimCountTarget,
-                             4 * kDeltaTrimCountTarget);
+  return compute_write_delay(layers_.get_live().get_active_trim_count(),
+                             2 * Delta::kTrimCountTarget, 4 * Delta::kTrimCountTarget);
 }
 
-MapView Member::get_map() const {
-  return {deltas_[active_index_], deltas_[active_index_ ^ 1], root_, get_dropped_through(),
-          record_.volume_id};
+MapView Member::select_map(Operation& operation) const {
+  const Layer& layer = layers_.select_layer(operation.layer);
+  operation.layer = layer.sequence;
+  return {layer, get_dropped_through(), record_.volume_id};
 }
 
 Sequence Member::get_dropped_through() const {
-  if (is_deleted_) return kSequenceMax;
   return record_.role == MemberRole::kWitness ? state_.delta_base : Sequence{};
 }
 
@@ -68,8 +57,16 @@ bool Member::is_in_tail(Sequence sequence) const {
 bool Member::has_space_for(const Write& write) const {
   KEEL_ASSERT(is_valid(write.extent));
   KEEL_ASSERT(write.data.get_block_count() == write.extent.get_data_block_count());
-  if (write.extent.kind == ExtentKind::kTrim) return context_.allocator.has_space_for_trim();
+  if (write.extent.kind != ExtentKind::kData) return context_.allocator.has_space_for_trim();
   return write.data.get_block_count() <= context_.allocator.get_usage().writable_block_count;
+}
+
+void Member::read(ReadOperation& operation) {
+  context_.reader.read(select_map(operation), operation);
+}
+
+void Member::list(ListOperation& operation) {
+  context_.reader.list(select_map(operation), operation);
 }
 
 void Member::read_tail(std::size_t tail_index, ReadOperation& operation) {
@@ -90,6 +87,13 @@ void Member::settle(Sequence sequence) {
 
 void Member::advance(Sequence sequence) {
   if (sequence > state_.settled_through) log_and_apply(RecordType::kAdvance, to_integer(sequence));
+}
+
+void Member::advance_to_snapshot(const Extent& marker) {
+  KEEL_ASSERT(is_valid(marker) && marker.kind == ExtentKind::kSnapshot);
+  if (marker.sequence <= state_.settled_through) return;
+  Write write{.extent = marker};
+  apply_write(RecordType::kAdvanceToSnapshot, log_write(RecordType::kAdvanceToSnapshot, write));
 }
 
 void Member::raise_delta_base(Sequence sequence) {
@@ -146,26 +150,49 @@ void Member::accept_view(ViewId view_id) {
        .value = to_integer(view_id)});
 }
 
+bool Member::repair(Write write, Sequence layer) {
+  layer = layers_.select_layer(layer).sequence;
+  return write.extent.sequence > layer || store_write(RecordType::kRepair, std::move(write), layer);
+}
+
+void Member::set_retention(const SnapshotRetention& retention) {
+  KEEL_ASSERT(retention.kept_snapshot_ids.size() <= kSnapshotCountMax);
+  if (retention == layers_.get_retention()) return;
+  std::vector<std::byte> body;
+  append_retention(body, retention);
+  context_.log_writer.add_record(
+      {.type = RecordType::kSetRetention, .member_id = record_.member_id}, body);
+  apply_retention(retention);
+}
+
+void Member::fork_from(MemberStore& parent) {
+  if (!apply_fork(static_cast<Member&>(parent))) return;
+  context_.log_writer.add_record({.type = RecordType::kFork,
+                                  .member_id = record_.member_id,
+                                  .value = to_integer(parent.get_record().member_id)});
+}
+
 void Member::log_and_apply(RecordType type, std::uint64_t value) {
   context_.log_writer.add_record({.type = type, .member_id = record_.member_id, .value = value});
   apply_record(type, value);
 }
 
-bool Member::store_write(RecordType type, Write write) {
+bool Member::store_write(RecordType type, Write write, Sequence layer) {
   if (!has_space_for(write)) return false;
-  apply_write(type, log_write(type, write));
+  apply_write(type, log_write(type, write, layer), layer);
   return true;
 }
 
-StoredWrite Member::log_write(RecordType type, Write& write) {
+StoredWrite Member::log_write(RecordType type, Write& write, Sequence layer) {
   StoredWrite stored{.extent = write.extent, .pointers = {}};
   const std::uint32_t block_count = write.extent.get_data_block_count();
   context_.allocator.allocate({stored.pointers.data(), block_count});
   for (std::uint32_t index = 0; index < block_count; ++index) {
     stored.pointers[index].checksum = write.checksums[index];
   }
-  context_.log_writer.add_write(type, record_.member_id, stored, std::move(write.data),
-                                write.is_verified);
+  context_.log_writer.add_write(
+      {.type = type, .member_id = record_.member_id, .value = to_integer(layer)}, stored,
+      std::move(write.data), write.is_verified);
   return stored;
 }
 
@@ -179,8 +206,7 @@ void Member::apply_record(RecordType type, std::uint64_t value) {
     case RecordType::kDeleteMember:
       discard_tail();
       discard_staged();
-      is_deleted_ = true;
-      note_garbage();
+      layers_.delete_all_layers();
       break;
     case RecordType::kRaisePromise:
       state_.promised_view_id = ViewId{value};
@@ -202,16 +228,21 @@ void Member::apply_accepted_view(ViewId view_id, std::size_t kept_count) {
   state_.accepted_view_id = view_id;
 }
 
-void Member::apply_write(RecordType type, const StoredWrite& write) {
+void Member::apply_write(RecordType type, const StoredWrite& write, Sequence layer) {
   prepare_mutation();
   if (type == RecordType::kAppend) {
     tail_.push_back(write);
     tail_block_count_ += write.extent.get_data_block_count();
     add_open_write(write.extent);
+    update_page_demand();
+  } else if (type == RecordType::kAdvanceToSnapshot) {
+    apply_advance(write.extent.sequence);
+    add_snapshot(write.extent);
   } else {
-    add_to_delta(write, type == RecordType::kRepair);
+    Layer& target = layers_.select_layer(layer);
+    dirtied_page_count_ += target.add_write(write, type == RecordType::kRepair);
+    target.update_page_demand();
   }
-  update_page_demand();
 }
 
 void Member::apply_advance(Sequence sequence) {
@@ -222,7 +253,12 @@ void Member::apply_advance(Sequence sequence) {
     return;
   }
   while (!tail_.empty() && tail_.front().extent.sequence <= sequence) {
-    add_to_delta(tail_.front(), false);
+    const StoredWrite& write = tail_.front();
+    if (write.extent.kind == ExtentKind::kSnapshot) {
+      add_snapshot(write.extent);
+    } else {
+      dirtied_page_count_ += layers_.get_live().add_write(write, false);
+    }
     pop_tail();
   }
 }
@@ -231,33 +267,34 @@ void Member::apply_delta_base(Sequence sequence) {
   state_.delta_base = std::max(state_.delta_base, sequence);
   if (record_.role != MemberRole::kWitness) return;
   apply_advance(sequence);
-  if (root_.entry.has_address() || !deltas_[0].is_empty() || !deltas_[1].is_empty()) note_garbage();
+  layers_.delete_snapshots_through(sequence);
+  if (!layers_.get_live().is_empty()) context_.changes.note_garbage();
 }
 
-void Member::add_to_delta(const StoredWrite& write, bool is_repair) {
-  const Extent& extent = write.extent;
-  if (extent.block_count == 0) return;
-  Delta& delta = deltas_[active_index_];
-  Key key = make_key(extent.layer, extent.first_block);
-  key_max_ = std::max(key_max_, key + extent.block_count - 1);
-  delta_path_counts_[active_index_] += count_paths(extent);
+void Member::add_snapshot(const Extent& marker) {
+  layers_.add_snapshot(marker.snapshot_id, marker.sequence);
+  update_page_demand();
+}
 
-  if (extent.kind == ExtentKind::kTrim) {
-    delta.add_trim(key, key + extent.block_count, extent.sequence);
-    dirtied_page_count_ +=
-        count_paths(extent) + std::min(extent.block_count, root_.block_count) / kLeafEntryCount;
-    note_garbage();
-    context_.changes.has_long_trim_list |= delta.get_trims().size() >= kDeltaTrimCountTarget;
-    return;
+void Member::apply_retention(SnapshotRetention retention) {
+  prepare_mutation();
+  layers_.set_retention(std::move(retention));
+}
+
+bool Member::apply_fork(Member& parent) {
+  Layer& base = parent.layers_.select_layer(record_.origin.sequence);
+  if (base.sequence != record_.origin.sequence || base.sequence == kLiveLayer ||
+      record_.role != MemberRole::kReplica || parent.record_.role != MemberRole::kReplica ||
+      std::max(state_.settled_through, layers_.get_live().get_sequence_max()) != Sequence{}) {
+    return false;
   }
-  for (const BlockPointer& pointer : write.get_pointers()) {
-    const Delta::Insertion insertion =
-        delta.add_block(key++, {{pointer, extent.sequence}, is_repair});
-    if (insertion.superseded_address != 0) context_.allocator.release(insertion.superseded_address);
-    dirtied_page_count_ += insertion.is_first_in_leaf ? 1 : 0;
-    context_.changes.dirty_leaf_count += insertion.is_first_in_leaf ? 1 : 0;
-  }
-  context_.changes.update_count += extent.block_count;
+  // The checkpoint that merges the fork must also save its base.
+  parent.prepare_mutation();
+  prepare_mutation();
+  discard_tail();
+  layers_.fork_from(base);
+  apply_advance(base.sequence);
+  return true;
 }
 
 void Member::pop_tail() {
@@ -279,71 +316,53 @@ void Member::discard_tail(std::size_t kept_count) {
   update_page_demand();
 }
 
-void Member::note_garbage() {
-  context_.changes.has_garbage = true;
-  ++context_.changes.update_count;
-}
-
 // ---- Space for metadata ----
 
 void Member::add_open_write(const Extent& extent) {
   open_path_count_ += count_paths(extent);
   if (extent.block_count == 0) return;
-  key_max_ = std::max(key_max_, make_key(extent.layer, extent.get_end_block() - 1));
+  open_key_max_ = std::max(open_key_max_, extent.get_end_block() - 1);
 }
 
-// Settling cannot fail, so the pages that a write may add are reserved when it is accepted.
 void Member::update_page_demand() {
-  const std::uint64_t path_count = open_path_count_ + delta_path_counts_[0] + delta_path_counts_[1];
-  std::uint64_t page_count = 0;
-  if (path_count > 0) {
-    const unsigned root_level = std::max<unsigned>(root_.level, get_root_level(key_max_));
-    for (unsigned level = kLeafLevel; level <= root_level; ++level) {
-      page_count += std::min(path_count, (key_max_ >> get_span_bits(level)) + 1);
-    }
-  }
-  context_.allocator.adjust_page_demand(page_count - page_demand_);
-  page_demand_ = page_count;
+  layers_.get_live().set_open_paths(open_path_count_, open_key_max_);
 }
 
 // ---- Checkpoints ----
 
-void Member::restore(const MemberState& state, const Subtree& root) {
+void Member::restore_state(const MemberState& state) {
   state_ = state;
-  root_ = root;
-  snapshot_.dropped_through = get_dropped_through();
+  image_.dropped_through = get_dropped_through();
+}
+
+void Member::restore_layer(const StoredLayer& stored) {
+  layers_.get_live().set_open_paths(0, 0);
+  layers_.restore_layer(stored);
+  update_page_demand();
 }
 
 void Member::prepare_mutation() {
-  if (bucket_flags_.is_in_checkpoint) take_snapshot();
+  if (bucket_flags_.is_in_checkpoint) take_image();
   bucket_flags_.is_dirty = true;
   context_.changes.has_member_change = true;
 }
 
-const Member::Snapshot* Member::get_snapshot() {
-  take_snapshot();
-  return creation_checkpoint_count_ == context_.checkpoint_count ? nullptr : &snapshot_;
+Member::Image* Member::get_image() {
+  take_image();
+  return creation_checkpoint_count_ == context_.checkpoint_count ? nullptr : &image_;
 }
 
-void Member::take_snapshot() {
-  if (snapshot_checkpoint_count_ == context_.checkpoint_count) return;
-  snapshot_checkpoint_count_ = context_.checkpoint_count;
-  KEEL_ASSERT(get_frozen_delta().is_empty());
-  active_index_ ^= 1;
-
-  snapshot_.is_deleted = is_deleted_;
-  snapshot_.has_new_drop = get_dropped_through() > snapshot_.dropped_through;
-  snapshot_.dropped_through = get_dropped_through();
-  snapshot_.encoding.clear();
+void Member::take_image() {
+  if (image_checkpoint_count_ == context_.checkpoint_count) return;
+  image_checkpoint_count_ = context_.checkpoint_count;
+  layers_.join_checkpoint(image_.layers, image_.deleted_layers);
+  image_.has_new_drop = get_dropped_through() > image_.dropped_through;
+  image_.dropped_through = get_dropped_through();
+  image_.encoding.clear();
   const MemberHeader header{encode_member_record(record_), state_, tail_.size()};
-  append_bytes(snapshot_.encoding, get_object_bytes(header));
-  for (const StoredWrite& write : tail_) append_bytes(snapshot_.encoding, write.encode());
-}
-
-void Member::set_root(const Subtree& root) {
-  root_ = root;
-  delta_path_counts_[active_index_ ^ 1] = 0;
-  update_page_demand();
+  append_bytes(image_.encoding, get_object_bytes(header));
+  append_retention(image_.encoding, layers_.get_retention());
+  for (const StoredWrite& write : tail_) append_bytes(image_.encoding, write.encode());
 }
 
 }  // namespace keel::store

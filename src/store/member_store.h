@@ -36,7 +36,8 @@ struct MemberState {
   Sequence delta_base{};
 };
 
-enum class ExtentKind : std::uint32_t { kData, kTrim };
+// kSnapshot is a marker without blocks: the writes before it are the snapshot.
+enum class ExtentKind : std::uint32_t { kData, kTrim, kSnapshot };
 
 // Consecutive blocks of a stripe that one write or trim set. It is part of the wire format.
 struct Extent {
@@ -44,12 +45,20 @@ struct Extent {
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;  // For kData, at most kChunkBlockCount.
   ExtentKind kind = ExtentKind::kData;
-  std::uint32_t layer = 0;  // Blocks are keyed by (layer, block). Only layer 0 is in use.
+  SnapshotId snapshot_id{};  // kSnapshot only
 
   std::uint64_t get_end_block() const { return first_block + block_count; }
   std::uint32_t get_data_block_count() const { return kind == ExtentKind::kData ? block_count : 0; }
   bool operator==(const Extent&) const = default;
 };
+
+inline Extent make_snapshot_marker(SnapshotId snapshot_id, Sequence sequence = {}) {
+  return {.sequence = sequence, .kind = ExtentKind::kSnapshot, .snapshot_id = snapshot_id};
+}
+
+// A layer is a snapshot, named by its marker's sequence, or a member's live blocks. Any sequence
+// selects the oldest layer whose name is at least as high.
+inline constexpr Sequence kLiveLayer{UINT64_MAX};
 
 using Checksums = std::array<std::uint32_t, kChunkBlockCount>;
 
@@ -81,13 +90,13 @@ class Operation {
   virtual ~Operation() = default;
   virtual void on_completion() = 0;
 
+  Sequence layer = kLiveLayer;          // The submission sets it to the name of the selected layer.
   std::uint32_t device_read_count = 0;  // A result: the requests for map pages and for data.
 };
 
 // Each result block is one version of that block, at least as new as at submission.
 class ReadOperation : public Operation {
  public:
-  std::uint32_t layer = 0;
   std::uint32_t block_count = 0;
   std::array<std::uint64_t, kChunkBlockCount> block_indexes;  // Ascending, with any gaps.
 
@@ -103,7 +112,6 @@ class ListOperation : public Operation {
  public:
   static constexpr std::size_t kExtentCountMax = 256;
 
-  std::uint32_t layer = 0;
   Sequence after_sequence{};
   std::uint64_t first_block = 0;
   std::uint64_t end_block = 0;
@@ -124,15 +132,15 @@ class ListOperation : public Operation {
 // data. All others succeed on a full store, and so do trims, until the map pages that trims have
 // added to a full store take 1/128 of the device.
 //
-// The caller validates network input: blocks lie below kStripeBlockCountMax, layers below 2^24, and
-// the data of a write has the block count of its extent.
+// The caller validates network input: blocks lie below kStripeBlockCountMax, and the data of a
+// write has the block count of its extent.
 class MemberStore {
  public:
   virtual ~MemberStore() = default;
 
   virtual const MemberRecord& get_record() const = 0;
   virtual const MemberState& get_state() const = 0;
-  // The data blocks that the member occupies, including its tail. It may lag behind mutations.
+  // The data blocks that the member occupies, with its tail and snapshots. An upper bound.
   virtual std::uint64_t get_allocated_block_count() const = 0;
   // Estimates how many map pages checkpoints must rewrite or free because of the updates that were
   // settled or merged since the last call.
@@ -153,15 +161,20 @@ class MemberStore {
   [[nodiscard]] virtual bool append(Write write) = 0;
 
   // If `sequence` is in the tail, merges the tail up to it into the blocks and sets
-  // settled_through. Otherwise does nothing, cheaply.
+  // settled_through. Otherwise does nothing, cheaply. A marker makes the blocks before it a
+  // snapshot, unless the retention excludes it, the member has a snapshot with the same or a higher
+  // snapshot_id, or a later write has been merged.
   virtual void settle(Sequence sequence) = 0;
 
   // Does nothing unless sequence > settled_through. Settles the tail up to `sequence` if it is
   // there, and otherwise discards the tail; then sets settled_through.
   virtual void advance(Sequence sequence) = 0;
 
+  // Like advance(), as if `marker` were in the tail.
+  virtual void advance_to_snapshot(const Extent& marker) = 0;
+
   // Does nothing unless sequence > delta_base. A witness also advances to `sequence` and drops its
-  // blocks up to it: it frees them in the background, and never again returns them.
+  // blocks and snapshots up to it: it frees them in the background, and never again returns them.
   virtual void raise_delta_base(Sequence sequence) = 0;
 
   // Staged writes are the next tail, in ascending sequence order. A crash discards them. One that
@@ -174,8 +187,26 @@ class MemberStore {
 
   // Sets each block of `write` whose present sequence is lower. It never changes settled_through.
   [[nodiscard]] virtual bool merge(Write write) = 0;
-  // Like merge(), but also replaces a block of equal sequence, whose copy here is corrupt.
-  [[nodiscard]] virtual bool repair(Write write) = 0;
+  // Like merge(), but also replaces a block of equal sequence, whose copy here is corrupt. Does
+  // nothing if `write` is newer than the selected layer. Other layers may keep the corrupt copy.
+  [[nodiscard]] virtual bool repair(Write write, Sequence layer) = 0;
+
+  // In ascending order.
+  virtual std::size_t get_snapshot_count() const = 0;
+  virtual SnapshotSummary describe_snapshot(std::size_t index) const = 0;
+  // Returns the index of the snapshot that `layer` selects, or their count for the live layer.
+  virtual std::size_t find_layer_index(Sequence layer) const = 0;
+  // Returns zeros if `layer` selects the live layer.
+  SnapshotSummary select_snapshot(Sequence layer) const {
+    const std::size_t index = find_layer_index(layer);
+    return index < get_snapshot_count() ? describe_snapshot(index) : SnapshotSummary{};
+  }
+  // Deletes the snapshots that `retention` excludes, and frees their blocks in the background.
+  virtual void set_retention(const SnapshotRetention& retention) = 0;
+  // Shares the blocks of the snapshot of `parent`, a replica in the same store, that has the
+  // sequence of the record's origin, and advances to it. Does nothing if there is no such snapshot,
+  // or if this member has settled or merged anything.
+  virtual void fork_from(MemberStore& parent) = 0;
 
   virtual void read(ReadOperation& operation) = 0;
   // Reads the data of the write at `tail_index`, and sets operation.block_count.

@@ -14,10 +14,9 @@ constexpr Duration kListCostMax = 15us;
 // Adds the blocks from `first_key` to `end_key` to the result. Returns false if it is full.
 bool add_extent(ListOperation& operation, const MapEntry& entry, Key first_key, Key end_key) {
   const Extent extent{.sequence = entry.sequence,
-                      .first_block = first_key - make_key(operation.layer, 0),
+                      .first_block = first_key,
                       .block_count = end_key - first_key,
-                      .kind = entry.has_address() ? ExtentKind::kData : ExtentKind::kTrim,
-                      .layer = operation.layer};
+                      .kind = entry.has_address() ? ExtentKind::kData : ExtentKind::kTrim};
   if (!operation.extents.empty()) {
     Extent& last = operation.extents.back();
     if (last.sequence == extent.sequence && last.kind == extent.kind &&
@@ -40,20 +39,19 @@ Reader::Job::Job(Reader& owner, TreeCursor tree_cursor)
 }
 
 void Reader::read(const MapView& map, ReadOperation& operation) {
-  KEEL_ASSERT(operation.block_count <= kChunkBlockCount && operation.layer < kLayerCountMax);
-  ReadJob& job = read_pool_.create(*this, TreeCursor{cache_, map.root, map.volume_id}, operation);
+  KEEL_ASSERT(operation.block_count <= kChunkBlockCount);
+  ReadJob& job =
+      read_pool_.create(*this, TreeCursor{cache_, map.layer.get_root(), map.volume_id}, operation);
   job.dropped_through = map.dropped_through;
   for (std::uint32_t index = 0; index < operation.block_count; ++index) {
     KEEL_ASSERT(operation.block_indexes[index] < kStripeBlockCountMax);
-    const Key key = make_key(operation.layer, operation.block_indexes[index]);
-    job.versions.push_back(map.find_delta_version(key));
+    job.versions.push_back(map.layer.find_delta_version(operation.block_indexes[index]));
   }
   resolve_blocks(job);
 }
 
 void Reader::read_write(const StoredWrite& write, ReadOperation& operation) {
   ReadJob& job = read_pool_.create(*this, TreeCursor{cache_, {}, {}}, operation);
-  operation.layer = write.extent.layer;
   operation.block_count = job.resolved_count = write.extent.get_data_block_count();
   for (std::uint32_t index = 0; index < operation.block_count; ++index) {
     operation.block_indexes[index] = write.extent.first_block + index;
@@ -70,7 +68,7 @@ void Reader::wait_for_page(Job& job) {
 void Reader::resolve_blocks(ReadJob& job) {
   for (; job.resolved_count < job.versions.size(); ++job.resolved_count) {
     Version& version = job.versions[job.resolved_count];
-    const Key key = make_key(job.operation.layer, job.operation.block_indexes[job.resolved_count]);
+    const Key key = job.operation.block_indexes[job.resolved_count];
     const std::optional<Run> run = job.cursor.find_run(key, version.entry.sequence);
     if (!run) {
       wait_for_page(job);
@@ -124,15 +122,14 @@ Duration Reader::resume_read(ReadJob& job) {
 }
 
 void Reader::list(const MapView& map, ListOperation& operation) {
-  KEEL_ASSERT(operation.layer < kLayerCountMax);
-  ListJob& job = list_pool_.create(*this, TreeCursor{cache_, map.root, map.volume_id}, operation);
+  ListJob& job =
+      list_pool_.create(*this, TreeCursor{cache_, map.layer.get_root(), map.volume_id}, operation);
   operation.extents.clear();
   job.after_sequence = std::max(operation.after_sequence, map.dropped_through);
-  job.key = make_key(operation.layer, std::min(operation.first_block, kStripeBlockCountMax));
-  const Key end_key =
-      make_key(operation.layer, std::min(operation.end_block, kStripeBlockCountMax));
+  job.key = std::min(operation.first_block, kStripeBlockCountMax);
+  const Key end_key = std::min(operation.end_block, kStripeBlockCountMax);
   for (Key key = job.key; key < end_key && job.delta_runs.size() < kDeltaRunCountMax;) {
-    Run run = map.find_delta_run(key);
+    Run run = map.layer.find_delta_run(key);
     key = run.end_key = std::min(run.end_key, end_key);
     job.delta_runs.push_back(run);
   }
@@ -141,7 +138,6 @@ void Reader::list(const MapView& map, ListOperation& operation) {
 
 Duration Reader::resume_list(ListJob& job) {
   ListOperation& operation = job.operation;
-  const Key layer_key = make_key(operation.layer, 0);
   const Sequence sequence_min = std::max(job.after_sequence, get_successor(job.after_sequence));
   const Duration initial_cost = job.cost;
   // The cost rises only with progress, so the result is never empty.
@@ -170,8 +166,7 @@ Duration Reader::resume_list(ListJob& job) {
   }
 
   const Duration cost = job.cost - initial_cost + kLookupCost;
-  const std::uint64_t next_block = job.key - layer_key;
-  operation.next_block = next_block == kStripeBlockCountMax ? operation.end_block : next_block;
+  operation.next_block = job.key == kStripeBlockCountMax ? operation.end_block : job.key;
   complete(list_pool_, job);
   return cost;
 }

@@ -3,13 +3,21 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 
+#include "store/layer.h"
 #include "store/log_writer.h"
 #include "store/tree_cursor.h"
 
 namespace keel::store {
 
-// Carries out read and list operations. Each takes a snapshot at submission, of the deltas that it
-// needs and of the tree's root, so it does not depend on its member afterwards.
+// A layer as its member sees it. It is valid until the next mutation or poll.
+struct MapView {
+  const Layer& layer;
+  Sequence dropped_through;  // Versions up to it read as never written.
+  VolumeId volume_id;
+};
+
+// Carries out read and list operations. At submission, each copies what it needs of the deltas and
+// the tree's root, so it does not depend on its member afterwards.
 class Reader {
  public:
   Reader(IoQueue& io_queue, BufferPool& buffer_pool, PageCache& cache, const LogWriter& log_writer)
@@ -24,7 +32,7 @@ class Reader {
   bool has_work() const { return !runnable_jobs_.empty(); }
   void poll();
 
-  // A snapshot may point to blocks that a checkpoint has retired since. They are free once the
+  // An operation may point to blocks that a checkpoint has retired since. They are free once the
   // operations from before start_epoch() have completed.
   void start_epoch() { epoch_ ^= 1; }
   bool is_previous_epoch_active() const { return job_counts_[epoch_ ^ 1] > 0; }

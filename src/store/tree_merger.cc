@@ -8,6 +8,7 @@ namespace keel::store {
 namespace {
 
 constexpr std::size_t kRemovalBatchSize = 16;
+constexpr Sequence kSequenceMax{UINT64_MAX};
 
 template <typename Page>
 Page& get_page(const Buffer& buffer) {
@@ -31,19 +32,40 @@ void expand_subtree(const Subtree& subtree, const Buffer& page) {
 
 Task TreeMerger::merge_member(Bucket& bucket, std::size_t member_index) {
   Member& member = *bucket.members[member_index];
-  Delta& delta = member.get_frozen_delta();
   bucket_ = &bucket;
   member_index_ = member_index;
   volume_id_ = member.get_record().volume_id;
-  delta_ = &delta;
-  snapshot_ = member.get_snapshot();
+  image_ = member.get_image();
 
-  Subtree root = member.get_root();
+  for (const auto& layer : image_->deleted_layers) {
+    if (layer->has_forks()) co_await merge_layer(*layer, image_->dropped_through);
+    co_await merge_layer(*layer, kSequenceMax);
+  }
+  image_->deleted_layers.clear();
+  for (const LayerList::FrozenLayer& frozen : image_->layers) {
+    co_await merge_layer(*frozen.layer, image_->dropped_through);
+  }
+}
+
+Task TreeMerger::merge_layer(Layer& layer, Sequence dropped_through) {
+  // A base in another member is a replica's, like its fork, so neither drops anything.
+  if (Layer* const base = layer.get_base()) co_await merge_layer(*base, image_->dropped_through);
+  layer.join_checkpoint();
+  Delta& delta = layer.get_frozen_delta();
+  layer_ = &layer;
+  delta_ = &delta;
+  dropped_through_ = dropped_through;
+  added_block_count_ = 0;
+
+  Subtree root = layer.get_root();
   const unsigned level = get_root_level(delta.get_last_key());
   if (root.level < level) co_await raise_root(root, level);
   if (prune(root, 0)) co_await merge_page(root, 0);
   if (root.entry.sequence == Sequence{} && !root.entry.has_address()) root = {};
-  member.set_root(root);
+  for (std::size_t count = layer.set_root(root, added_block_count_); count > 0; --count) {
+    add_reference(root.entry);
+  }
+  co_await store_.runner.charge(kLookupCost);
 
   // Lookups may still see the rest of the delta: each of its versions is in the tree or loses.
   while (!delta.is_empty()) {
@@ -66,11 +88,11 @@ Task TreeMerger::raise_root(Subtree& root, unsigned level) {
 // its page must be merged too.
 bool TreeMerger::prune(Subtree& subtree, Key first_key) {
   const auto replace_with_trim = [&](Sequence sequence) {
-    if (subtree.entry.has_address()) store_.garbage.push_back(subtree);
+    release_subtree(subtree);
     subtree = {.entry = {.pointer = {}, .sequence = sequence}, .level = subtree.level};
   };
   const Key end_key = std::min(first_key + get_span(subtree.level), kKeyEnd);
-  if (subtree.entry.sequence <= snapshot_->dropped_through) replace_with_trim(Sequence{});
+  if (subtree.entry.sequence <= dropped_through_) replace_with_trim(Sequence{});
 
   bool has_trim = false;
   if (const auto found = delta_->get_trims().upper_bound(first_key);
@@ -78,13 +100,13 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
     const auto [trim_end_key, trim] = *found;
     has_trim = true;
     if (trim.first_key <= first_key && trim_end_key >= end_key) {
-      const bool is_dropped = trim.sequence <= snapshot_->dropped_through;
+      const bool is_dropped = trim.sequence <= dropped_through_;
       if (!is_dropped && trim.sequence > subtree.entry.sequence) replace_with_trim(trim.sequence);
       has_trim = !is_dropped && subtree.entry.has_address();
     }
   }
   const bool has_block = delta_->find_next_block_key(first_key) < end_key;
-  return has_block || has_trim || (snapshot_->has_new_drop && subtree.entry.has_address());
+  return has_block || has_trim || (image_->has_new_drop && subtree.entry.has_address());
 }
 
 Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
@@ -92,9 +114,14 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   Buffer page;
   if (subtree.entry.has_address()) {
     old_page = store_.cache.load(subtree.entry.pointer, volume_id_);
-    if (!old_page.is_loaded()) co_await prefetcher_.load_leaves(*bucket_, member_index_, first_key);
+    if (!old_page.is_loaded())
+      co_await prefetcher_.load_leaves(*layer_, first_key, *bucket_, member_index_);
     while (!old_page.is_loaded()) co_await store_.runner.wait();
     page = store_.buffer_pool.copy(old_page.get_bytes());
+    if (unshare_page(subtree, page)) {
+      old_page = {};
+      co_await store_.runner.charge(kLeafEntryCount * kItemCost);
+    }
   } else {
     page = store_.buffer_pool.allocate(1);
     expand_subtree(subtree, page);
@@ -115,7 +142,7 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
 Task TreeMerger::merge_children(InteriorPage& page, unsigned child_level, Key first_key) {
   const unsigned span_bits = get_span_bits(child_level);
   for (std::uint64_t index = 0; index < kInteriorEntryCount; ++index) {
-    if (!snapshot_->has_new_drop) {
+    if (!image_->has_new_drop) {
       const Key next_key = delta_->find_next_key(first_key + (index << span_bits));
       index = (next_key - first_key) >> span_bits;
       if (next_key == kKeyEnd || index >= kInteriorEntryCount) break;
@@ -132,9 +159,9 @@ Task TreeMerger::merge_children(InteriorPage& page, unsigned child_level, Key fi
 // Returns the estimated CPU time.
 Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
   const Key end_key = first_key + kLeafEntryCount;
-  const Sequence dropped_through = snapshot_->dropped_through;
+  const Sequence dropped_through = dropped_through_;
   std::size_t item_count = 0;
-  if (snapshot_->has_new_drop) {
+  if (image_->has_new_drop) {
     for (MapEntry& entry : page.entries) {
       if (entry.sequence <= dropped_through) replace_block(entry, {});
     }
@@ -170,9 +197,20 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
   return item_count * kItemCost;
 }
 
+// If another tree shares the page of `subtree`, leaves it to that tree, gives its copy `page`
+// references of its own, and returns true.
+bool TreeMerger::unshare_page(const Subtree& subtree, const Buffer& page) {
+  if (!store_.share_counts.drop_shared_reference(subtree.entry.pointer.address)) return false;
+  for (const MapEntry& entry : get_entries(page, subtree.level)) add_reference(entry);
+  return true;
+}
+
 void TreeMerger::replace_block(MapEntry& entry, const MapEntry& replacement) {
-  if (entry.has_address()) store_.allocator.clear_mapped(entry.pointer.address);
-  if (replacement.has_address()) store_.allocator.set_mapped(replacement.pointer.address);
+  release_block(entry);
+  if (replacement.has_address()) {
+    store_.allocator.set_mapped(replacement.pointer.address);
+    if (!entry.has_address() || entry.sequence <= layer_->previous_sequence) ++added_block_count_;
+  }
   entry = replacement;
 }
 
@@ -199,6 +237,28 @@ void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
   }
   const bool is_uniform = address_count == 0 && sequence_min == sequence_max;
   subtree.entry = {is_uniform ? BlockPointer{} : write_page(std::move(page)), sequence_max};
+}
+
+void TreeMerger::add_reference(const MapEntry& entry) {
+  if (!entry.has_address()) return;
+  const Address address = entry.pointer.address;
+  if (address / Allocator::kRegionBlockCount >= store_.allocator.get_region_count()) {
+    throw make_damage("a map points to address={}, beyond the device", address);
+  }
+  store_.share_counts.add_reference(address);
+}
+
+void TreeMerger::release_block(const MapEntry& entry) {
+  if (entry.has_address() && !store_.share_counts.drop_shared_reference(entry.pointer.address)) {
+    store_.allocator.clear_mapped(entry.pointer.address);
+  }
+}
+
+void TreeMerger::release_subtree(const Subtree& subtree) {
+  if (subtree.entry.has_address() &&
+      !store_.share_counts.drop_shared_reference(subtree.entry.pointer.address)) {
+    store_.garbage.push_back(subtree);
+  }
 }
 
 BlockPointer TreeMerger::write_page(Buffer page) {
@@ -244,13 +304,11 @@ Task TreeMerger::collect_garbage() {
 Duration TreeMerger::free_garbage_page(const Subtree& subtree, const PageCache::Pin& page) {
   free_page(subtree.entry.pointer.address);
   if (subtree.level == kLeafLevel) {
-    for (const MapEntry& entry : page.get<LeafPage>().entries) {
-      if (entry.has_address()) store_.allocator.clear_mapped(entry.pointer.address);
-    }
+    for (const MapEntry& entry : page.get<LeafPage>().entries) release_block(entry);
     return kLeafEntryCount * kItemCost;
   }
   for (const MapEntry& entry : page.get<InteriorPage>().entries) {
-    if (entry.has_address()) store_.garbage.push_back({.entry = entry, .level = subtree.level - 1});
+    release_subtree({.entry = entry, .level = subtree.level - 1});
   }
   return kPageCost;
 }

@@ -11,8 +11,8 @@ class TreeMerger {
  public:
   explicit TreeMerger(Components& store) : store_(store) {}
 
-  // Gives the member a tree that includes its frozen delta, and empties that delta. The member must
-  // have a snapshot.
+  // Gives each layer in the member's image a tree that includes its frozen delta, and empties that
+  // delta. Destroys the deleted layers.
   Task merge_member(Bucket& bucket, std::size_t member_index);
   // Frees the blocks that a few pages of store.garbage point to.
   Task collect_garbage();
@@ -20,14 +20,21 @@ class TreeMerger {
   Task evict_replaced_pages();
 
  private:
+  Task merge_layer(Layer& layer, Sequence dropped_through);
   Task raise_root(Subtree& root, unsigned level);
 
   bool prune(Subtree& subtree, Key first_key);
   Task merge_page(Subtree& subtree, Key first_key);
   Task merge_children(InteriorPage& page, unsigned child_level, Key first_key);
   Duration merge_leaf(LeafPage& page, Key first_key);
+  bool unshare_page(const Subtree& subtree, const Buffer& page);
   void replace_block(MapEntry& entry, const MapEntry& replacement);
   void replace_page(Subtree& subtree, Bytes old_page, Buffer page);
+
+  void add_reference(const MapEntry& entry);
+  // Each drops one reference, and frees what has none left.
+  void release_block(const MapEntry& entry);
+  void release_subtree(const Subtree& subtree);
 
   BlockPointer write_page(Buffer page);
   void free_page(Address address);
@@ -40,8 +47,12 @@ class TreeMerger {
   Bucket* bucket_ = nullptr;
   std::size_t member_index_ = 0;
   VolumeId volume_id_{};
+  Member::Image* image_ = nullptr;
+  // Of the layer that is being merged.
+  Layer* layer_ = nullptr;
   const Delta* delta_ = nullptr;
-  const Member::Snapshot* snapshot_ = nullptr;
+  Sequence dropped_through_{};
+  std::uint64_t added_block_count_ = 0;
 };
 
 }  // namespace keel::store

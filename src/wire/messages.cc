@@ -17,13 +17,20 @@ bool read_prefix_and_extents(const Frame& frame, Prefix& prefix,
   return reader.read_array(std::span{extents});
 }
 
+bool is_valid_write(const store::Extent& extent, std::uint64_t end_block) {
+  if (extent.kind != store::ExtentKind::kSnapshot) return is_valid_extent(extent, end_block);
+  return extent == store::make_snapshot_marker(extent.snapshot_id, extent.sequence) &&
+         extent.snapshot_id != SnapshotId{} && extent.sequence != Sequence{} &&
+         extent.sequence != store::kLiveLayer;
+}
+
 }  // namespace
 
 bool is_valid_extent(const store::Extent& extent, std::uint64_t end_block) {
   const bool is_valid_kind =
       extent.kind == store::ExtentKind::kTrim ||
       (extent.kind == store::ExtentKind::kData && extent.block_count <= kChunkBlockCount);
-  return is_valid_kind && extent.layer == 0 && extent.sequence != Sequence{} &&
+  return is_valid_kind && extent.snapshot_id == SnapshotId{} && extent.sequence != Sequence{} &&
          extent.block_count > 0 && extent.first_block < end_block &&
          extent.block_count <= end_block - extent.first_block;
 }
@@ -32,7 +39,7 @@ std::optional<ReceivedWrite> parse_write(const Frame& frame, std::uint64_t strip
   ReceivedWrite write{};
   BodyReader reader{frame.body};
   const std::uint32_t block_count = frame.header.data_block_count;
-  if (!reader.read(write.request) || !is_valid_extent(write.request.extent, stripe_block_count) ||
+  if (!reader.read(write.request) || !is_valid_write(write.request.extent, stripe_block_count) ||
       write.request.extent.get_data_block_count() != block_count ||
       !reader.read_array(std::span{write.checksums.data(), block_count})) {
     return std::nullopt;
@@ -67,6 +74,7 @@ std::optional<ReceivedList> parse_list(const Frame& frame, const ListRequest& re
     return std::nullopt;
   }
   list.next_block = reply.next_block;
+  list.snapshot = reply.snapshot;
   std::uint64_t previous_end = request.first_block;
   for (const store::Extent& extent : list.extents) {
     if (!is_valid_extent(extent, list.next_block) || extent.first_block < previous_end) {
@@ -82,7 +90,7 @@ std::optional<ReceivedPromise> parse_promise(const Frame& frame) {
   if (!read_prefix_and_extents(frame, promise.status, promise.tail)) return std::nullopt;
   Sequence previous_sequence = frame.header.settled_through;
   for (const store::Extent& extent : promise.tail) {
-    if (!is_valid_extent(extent, kStripeBlockCountMax) || extent.sequence <= previous_sequence) {
+    if (!is_valid_write(extent, kStripeBlockCountMax) || extent.sequence <= previous_sequence) {
       return std::nullopt;
     }
     previous_sequence = extent.sequence;

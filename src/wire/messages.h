@@ -44,7 +44,8 @@ struct MemberStatus {
 // kStage, kAppend and kForward. It continues with one checksum for each data block.
 struct WriteRequest {
   store::Extent extent;
-  Sequence previous_sequence{};  // kAppend only
+  // kAppend: the write before this one. kForward: at least the last snapshot before it.
+  Sequence previous_sequence{};
 };
 
 struct AcceptRequest {
@@ -67,9 +68,11 @@ struct ReadRequest {
 // of kRead. A witness answers kBehind if it has dropped blocks above after_sequence.
 struct PullBlocksRequest {
   Sequence after_sequence{};
+  Sequence layer = store::kLiveLayer;
 };
 
-// kList and kPullList: see store::ListOperation.
+// kList and kPullList: see store::ListOperation. kList lists the live layer, and kPullList the
+// oldest layer above after_sequence.
 struct ListRequest {
   Sequence after_sequence{};
   std::uint64_t first_block = 0;
@@ -79,6 +82,8 @@ struct ListRequest {
 // It continues with the extents.
 struct ListReply {
   std::uint64_t next_block = 0;
+  // kList: the member's newest snapshot. kPullList: the listed one. Zeros if there is none.
+  store::SnapshotSummary snapshot;
 };
 
 inline constexpr std::uint64_t kNoBlock = UINT64_MAX;
@@ -122,6 +127,7 @@ using ReceivedBlocks = std::array<ReceivedBlock, kChunkBlockCount>;
 struct ReceivedList {
   std::uint64_t next_block = 0;
   std::vector<store::Extent> extents;
+  store::SnapshotSummary snapshot;
 };
 std::optional<ReceivedList> parse_list(const Frame& frame, const ListRequest& request);
 

@@ -60,6 +60,8 @@ class Sample {
     store.set_reconciled_revision(Revision{first_new_id});
     for (const std::uint64_t member_id : {1, 2}) mutate_member(driver_.get_member(member_id));
     KEEL_ASSERT(driver_.get_member(3).merge(make_write(0)));
+    MemberStore& parent = driver_.get_member(1);
+    driver_.create_clone(first_new_id + 10, parent, parent.describe_snapshot(0).sequence);
   }
 
   void mutate_member(MemberStore& member) {
@@ -71,13 +73,22 @@ class Sample {
     for (const std::uint64_t block : kFirstBlocks) KEEL_ASSERT(member.append(make_write(block)));
     KEEL_ASSERT(member.append({.extent = make_trim_extent(++sequence_, 400, 1000)}));
     member.settle(Sequence{sequence_});
-    KEEL_ASSERT(member.repair(make_write(9)));
+    KEEL_ASSERT(member.repair(make_write(9), kLiveLayer));
+    for (int count = 0; count < 2; ++count) {
+      last_snapshot_id_ = get_successor(last_snapshot_id_);
+      const Extent marker = make_snapshot_marker(last_snapshot_id_, Sequence{++sequence_});
+      if (count == 0) KEEL_ASSERT(member.append({.extent = marker}));
+      member.advance_to_snapshot(marker);
+      KEEL_ASSERT(member.merge(make_write(5)));
+    }
+    member.set_retention({last_snapshot_id_, {last_snapshot_id_}});
     KEEL_ASSERT(member.append(make_write(20, 2)));
     driver_.commit();
   }
 
   StoreDriver driver_{DiskImage{kDeviceBytes, kDeviceBytes}};
   std::uint64_t sequence_ = 0;
+  SnapshotId last_snapshot_id_{};
   std::set<std::uint32_t> data_checksums_;
 };
 
@@ -112,8 +123,10 @@ void read_member(StoreDriver& driver, MemberStore& member) {
     member.read_tail(index, operation);
     driver.run_until([&] { return operation.is_complete; });
   }
-  for (const Extent& extent : driver.list_extents(member)) {
-    driver.read_block(member, extent.first_block);
+  for (const Sequence layer : {Sequence{}, kLiveLayer}) {
+    for (const Extent& extent : driver.list_extents(member, {}, layer)) {
+      driver.read_block(member, extent.first_block, layer);
+    }
   }
   for (const std::uint64_t block : kFirstBlocks) driver.read_block(member, block);
 }
@@ -132,6 +145,9 @@ void write_member(Input& input, StoreDriver& driver, MemberStore& member) {
     std::ignore = member.merge({.extent = make_trim_extent(++sequence, first_block, 100'000)});
   }
   if (input.ConsumeBool()) member.raise_delta_base(Sequence{input.take_below(40)});
+  if (input.ConsumeBool())
+    member.advance_to_snapshot(make_snapshot_marker(SnapshotId{100}, Sequence{++sequence}));
+  if (input.ConsumeBool()) member.set_retention({SnapshotId{input.take_below(200)}, {}});
 }
 
 void exercise_store(Input& input, StoreDriver& driver) {

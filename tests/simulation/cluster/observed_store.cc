@@ -1,5 +1,7 @@
 #include "simulation/cluster/observed_store.h"
 
+#include <array>
+#include <functional>
 #include <utility>
 
 namespace keel::simulation {
@@ -44,8 +46,36 @@ class ObservedMember final : public store::MemberStore {
     return apply_write(&MemberStore::merge, std::move(write), "merge",
                        is_witness() ? Probe::kWitnessMerge : Probe::kReplicaMerge);
   }
-  bool repair(Write write) override {
-    return apply_write(&MemberStore::repair, std::move(write), "repair", Probe::kBlockRepaired);
+  bool repair(Write write, Sequence layer) override {
+    const auto repair_layer = [layer](MemberStore& member, Write copy) {
+      return member.repair(std::move(copy), layer);
+    };
+    return apply_write(repair_layer, std::move(write), "repair", Probe::kBlockRepaired);
+  }
+
+  std::size_t get_snapshot_count() const override { return member_.get_snapshot_count(); }
+  store::SnapshotSummary describe_snapshot(std::size_t index) const override {
+    return member_.describe_snapshot(index);
+  }
+  std::size_t find_layer_index(Sequence layer) const override {
+    return member_.find_layer_index(layer);
+  }
+
+  void set_retention(const store::SnapshotRetention& retention) override {
+    const std::size_t previous_count = get_snapshot_count();
+    member_.set_retention(retention);
+    if (get_snapshot_count() < previous_count) trace_event("delete snapshot");
+  }
+
+  void fork_from(MemberStore& parent) override {
+    const Sequence previous = get_state().settled_through;
+    member_.fork_from(static_cast<ObservedMember&>(parent).member_);
+    if (get_state().settled_through != previous) trace_event("fork");
+  }
+
+  void advance_to_snapshot(const store::Extent& marker) override {
+    member_.advance_to_snapshot(marker);
+    trace_event("advance to", &marker);
   }
 
   void settle(Sequence sequence) override {
@@ -101,10 +131,11 @@ class ObservedMember final : public store::MemberStore {
  private:
   bool is_witness() const { return get_record().role == store::MemberRole::kWitness; }
 
-  bool apply_write(bool (MemberStore::*mutate)(Write), Write write, std::string_view action,
-                   Probe probe) {
+  template <typename Mutation>
+  bool apply_write(Mutation mutate, Write write, std::string_view action, Probe probe) {
     const store::Extent extent = write.extent;
-    const bool is_applied = context_.full_host != host_ && (member_.*mutate)(std::move(write));
+    const bool is_applied =
+        context_.full_host != host_ && std::invoke(mutate, member_, std::move(write));
     record_event(is_applied ? probe : Probe::kStoreFull, is_applied ? action : "no space", &extent);
     return is_applied;
   }
@@ -112,10 +143,11 @@ class ObservedMember final : public store::MemberStore {
   void trace_event(std::string_view action, const store::Extent* extent = nullptr) const {
     if (!context_.is_tracing()) return;
     const std::string subject =
-        extent == nullptr ? ""
-                          : fmt::format(" {} {} blocks {}+{}", show_id(extent->sequence),
-                                        extent->kind == store::ExtentKind::kTrim ? "trim" : "data",
-                                        extent->first_block, extent->block_count);
+        extent == nullptr
+            ? ""
+            : fmt::format(" {} {} blocks {}+{}", show_id(extent->sequence),
+                          std::array{"data", "trim", "snapshot"}[to_integer(extent->kind)],
+                          extent->first_block, extent->block_count);
     const store::MemberState& state = get_state();
     context_.trace(
         "node{} {} {}: {}{}; promised={} accepted={} settled={} delta_base={} tail_size={}",

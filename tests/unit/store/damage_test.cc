@@ -110,7 +110,7 @@ TEST(StoreDamageTest, RepairReplacesAnUnreadableBlock) {
   const BlockInfo block = driver.read_block(member, 0);
   EXPECT_EQ(block.state, BlockState::kCorrupt);
   EXPECT_EQ(block.sequence, extent.sequence);
-  ASSERT_TRUE(member.repair(driver.make_write(extent)));
+  ASSERT_TRUE(member.repair(driver.make_write(extent), kLiveLayer));
   driver.commit();
   EXPECT_EQ(driver.read_block(member, 0).state, BlockState::kData);
 }

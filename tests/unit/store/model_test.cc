@@ -43,6 +43,14 @@ struct CheckedList : Tracked<ListOperation> {
   ReferenceMember expected_member;
 };
 
+std::uint64_t count_blocks(const ReferenceMember& member, Sequence layer, Sequence after_sequence) {
+  std::uint64_t block_count = 0;
+  for (const Extent& extent : member.list_extents(layer, after_sequence)) {
+    block_count += extent.get_data_block_count();
+  }
+  return block_count;
+}
+
 DiskImage draw_image(Random& random) {
   const std::uint64_t limit_bytes = random.draw_from<std::uint64_t>({2, 4, 64}) * kMebibyte;
   return {random.draw_chance(0.5) ? 0 : limit_bytes, limit_bytes, random.draw_below(2)};
@@ -152,14 +160,57 @@ class ModelRun {
   }
 
   void run_member_action(MemberId id, MemberStore& member) {
+    if (random_.draw_chance(snapshot_probability_)) return run_snapshot_action(id, member);
     const std::uint64_t choice = random_.draw_below(200);
-    if (choice < 60) return append_write(id, member);
+    if (choice < 60) return append_write(id, member, draw_write(++sequence_));
     if (choice < 100) return raise_sequence(id, member);
     if (choice < 130) return merge_write(id, member);
     if (choice < 145) return change_view(id, member);
     if (choice < 185) return start_read(id, member);
     if (choice < 199) return start_list(id, member);
     delete_member(id);
+  }
+
+  void run_snapshot_action(MemberId id, MemberStore& member) {
+    const std::uint64_t choice = random_.draw_below(10);
+    if (choice < 2 || member.get_snapshot_count() > 5) return delete_snapshots(id, member);
+    if (choice < 4) return create_clone(id, member);
+    // A new holder may repeat a marker.
+    if (random_.draw_chance(0.9)) last_snapshot_id_ = get_successor(last_snapshot_id_);
+    const Extent marker = make_snapshot_marker(last_snapshot_id_, Sequence{++sequence_});
+    if (choice < 6) {
+      member.advance_to_snapshot(marker);
+      record(id, [=](ReferenceMember& reference) { reference.advance_to_snapshot(marker); });
+    } else {
+      append_write(id, member, {marker});
+    }
+  }
+
+  void delete_snapshots(MemberId id, MemberStore& member) {
+    if (member.get_snapshot_count() == 0) return;
+    // The state description lacks the retention, so each change of it must delete a snapshot.
+    const std::size_t deleted_index = random_.draw_below(member.get_snapshot_count());
+    SnapshotRetention retention{last_snapshot_id_, {}};
+    for (std::size_t index = 0; index < member.get_snapshot_count(); ++index) {
+      if (index == deleted_index || random_.draw_chance(0.2)) continue;
+      retention.kept_snapshot_ids.push_back(member.describe_snapshot(index).snapshot_id);
+    }
+    member.set_retention(retention);
+    record(id, [=](ReferenceMember& reference) { reference.set_retention(retention); });
+  }
+
+  void create_clone(MemberId parent_id, MemberStore& parent) {
+    const Sequence origin = parent.select_snapshot(draw_layer(parent)).sequence;
+    if (origin == Sequence{} || parent.get_record().role == MemberRole::kWitness ||
+        reference_.members.size() > member_count_ + 3) {
+      return;
+    }
+    const MemberId id{random_.draw()};
+    driver_.create_clone(to_integer(id), parent, origin);
+    record([=](ReferenceStore& store) { store.members.emplace(id, MemberRole::kReplica); });
+    record([=](ReferenceStore& store) {
+      store.members.at(id).fork_from(store.members.at(parent_id), origin);
+    });
   }
 
   void create_member() {
@@ -182,35 +233,44 @@ class ModelRun {
         0, 230, 500, (1 << 15) - 30, (1 << 22) - 30, (1 << 29) - 30, kStripeBlockCountMax - 80};
     return kBases[random_.draw_below(base_count_)] + random_.draw_below(65);
   }
-  std::uint32_t draw_layer() { return random_.draw_chance(upper_layer_probability_) ? 1 : 0; }
+
+  Sequence draw_layer(const MemberStore& member) {
+    const std::size_t index = random_.draw_below(2 * member.get_snapshot_count() + 1);
+    return index < member.get_snapshot_count() ? member.describe_snapshot(index).sequence
+                                               : kLiveLayer;
+  }
 
   // A sequence always has the same kind, as in the protocol.
   ReferenceWrite draw_write(std::uint64_t sequence) {
     Extent extent = make_data_extent(sequence, draw_block(), random_.draw_from({1, 1, 1, 3, 16}));
-    extent.layer = draw_layer();
     if (sequence % 8 == 0) {
       extent.kind = ExtentKind::kTrim;
       const std::uint64_t end_block = draw_block() + kChunkBlockCount;
       if (end_block > extent.first_block) extent.block_count = end_block - extent.first_block;
     }
-    return {extent, random_.draw()};
+    return make_write(extent);
+  }
+
+  // Layers that share a block may or may not see its repair, so with snapshots a sequence always
+  // has the same content, as in the protocol.
+  ReferenceWrite make_write(const Extent& extent) {
+    return {extent, snapshot_probability_ > 0 ? to_integer(extent.sequence) : random_.draw()};
   }
 
   // Returns whether the store accepted the write, which must follow from its usage.
-  bool submit(MemberStore& member, bool (MemberStore::*method)(Write),
-              const ReferenceWrite& write) {
+  template <typename Method>
+  bool submit(MemberStore& member, Method method, const ReferenceWrite& write) {
     const std::uint64_t free_count = get_store().get_usage().writable_block_count;
     Write store_write = driver_.make_write(write.extent, write.content_seed);
     store_write.is_verified = random_.draw_chance(0.5);
-    const bool is_accepted = (member.*method)(std::move(store_write));
+    const bool is_accepted = std::invoke(method, member, std::move(store_write));
     if (write.extent.kind == ExtentKind::kData || free_count > 0) {
       EXPECT_EQ(is_accepted, write.extent.get_data_block_count() <= free_count);
     }
     return is_accepted;
   }
 
-  void append_write(MemberId id, MemberStore& member) {
-    const ReferenceWrite write = draw_write(++sequence_);
+  void append_write(MemberId id, MemberStore& member, const ReferenceWrite& write) {
     if (member.get_tail_size() == 64 || !submit(member, &MemberStore::append, write)) return;
     record(id, [=](ReferenceMember& reference) { reference.tail.push_back(write); });
   }
@@ -218,13 +278,18 @@ class ModelRun {
   void merge_write(MemberId id, MemberStore& member) {
     const bool is_repair = random_.draw_chance(0.3);
     ReferenceWrite write = draw_write(random_.draw_between(1, ++sequence_));
-    const std::vector<Extent> extents = reference_.members.at(id).list_extents(0, Sequence{});
-    if (!extents.empty() && random_.draw_chance(0.4)) {
-      write.extent = extents[random_.draw_below(extents.size())];
+    const Sequence layer = is_repair ? draw_layer(member) : kLiveLayer;
+    const std::vector<Extent> extents = reference_.members.at(id).list_extents(layer, Sequence{});
+    if (layer != kLiveLayer || random_.draw_chance(0.4)) {
+      if (extents.empty()) return;
+      write = make_write(extents[random_.draw_below(extents.size())]);
       if (write.extent.get_data_block_count() > kChunkBlockCount) write.extent.block_count = 1;
     }
-    if (!submit(member, is_repair ? &MemberStore::repair : &MemberStore::merge, write)) return;
-    record(id, [=](ReferenceMember& reference) { reference.merge(write, is_repair); });
+    const auto merge = [=](MemberStore& target, Write copy) {
+      return is_repair ? target.repair(std::move(copy), layer) : target.merge(std::move(copy));
+    };
+    if (!submit(member, merge, write)) return;
+    record(id, [=](ReferenceMember& reference) { reference.merge(write, is_repair, layer); });
   }
 
   void raise_sequence(MemberId id, MemberStore& member) {
@@ -275,7 +340,7 @@ class ModelRun {
       block_indexes.insert(draw_block());
     }
     CheckedRead& read = reads_.emplace_back();
-    read.layer = draw_layer();
+    read.layer = draw_layer(member);
     for (const std::uint64_t block_index : block_indexes) {
       read.block_indexes[read.block_count++] = block_index;
       read.expected_blocks.push_back(reference_.members.at(id).read_block(read.layer, block_index));
@@ -285,7 +350,7 @@ class ModelRun {
 
   void start_list(MemberId id, MemberStore& member) {
     CheckedList& list = lists_.emplace_back(reference_.members.at(id));
-    list.layer = draw_layer();
+    list.layer = draw_layer(member);
     list.after_sequence = Sequence{random_.draw_below(sequence_ + 1)};
     list.first_block = draw_block();
     list.end_block = std::max(list.first_block + 1, draw_block());
@@ -302,12 +367,20 @@ class ModelRun {
       for (const ReferenceWrite& write : member.tail) {
         block_count += write.extent.get_data_block_count();
       }
-      for (std::uint32_t layer = 0; layer < kReferenceLayerCount; ++layer) {
-        for (const Extent& extent : member.list_extents(layer, Sequence{})) {
-          block_count += extent.get_data_block_count();
-        }
+      const MemberStore& stored = *get_store().find_member(id);
+      Sequence previous_layer{};
+      for (const auto& [layer, snapshot_id] : member.snapshot_ids) {
+        const std::uint64_t added_count =
+            count_blocks(member, layer, std::exchange(previous_layer, layer));
+        EXPECT_GE(stored.select_snapshot(layer).added_block_count, added_count);
+        EXPECT_GE(stored.select_snapshot(layer).allocated_block_count,
+                  count_blocks(member, layer, {}));
+        block_count += added_count;
       }
-      EXPECT_EQ(get_store().find_member(id)->get_allocated_block_count(), block_count);
+      block_count += count_blocks(member, kLiveLayer, previous_layer);
+      EXPECT_GE(stored.get_allocated_block_count(), block_count);
+      EXPECT_TRUE(stored.get_allocated_block_count() == block_count ||
+                  !member.snapshot_ids.empty());
     }
   }
 
@@ -327,10 +400,11 @@ class ModelRun {
   const std::uint64_t size_limit_bytes_ = driver_.get_image().get_size_limit_bytes();
   const double poll_probability_ = random_.draw_from({0.02, 0.3, 1.0});
   const double crash_probability_ = random_.draw_from({0.0, 0.003, 0.02});
-  const double upper_layer_probability_ = random_.draw_from({0.0, 0.0, 0.2});
+  const double snapshot_probability_ = random_.draw_from({0.0, 0.03, 0.15});
   const std::uint64_t base_count_ = random_.draw_from({1, 3, 7});
   const std::size_t member_count_ = random_.draw_from({1, 3, 3, 70});
   std::uint64_t sequence_ = 0;
+  SnapshotId last_snapshot_id_{1};
 
   ReferenceStore reference_;
   ReferenceStore base_;  // The state before history_.

@@ -19,7 +19,8 @@ bool ReferenceMember::is_visible(const ReferenceWrite& write) const {
 void ReferenceMember::settle(Sequence sequence) {
   if (!is_in_tail(sequence)) return;
   for (; !tail.empty() && tail.front().extent.sequence <= sequence; tail.erase(tail.begin())) {
-    merge(tail.front(), false);
+    const ReferenceWrite& write = tail.front();
+    write.extent.kind == ExtentKind::kSnapshot ? add_snapshot(write.extent) : merge(write, false);
   }
   state.settled_through = sequence;
 }
@@ -34,7 +35,43 @@ void ReferenceMember::advance(Sequence sequence) {
 void ReferenceMember::raise_delta_base(Sequence sequence) {
   if (sequence <= state.delta_base) return;
   state.delta_base = sequence;
-  if (role_ == MemberRole::kWitness) advance(sequence);
+  if (role_ != MemberRole::kWitness) return;
+  advance(sequence);
+  snapshot_ids.erase(snapshot_ids.begin(), snapshot_ids.upper_bound(sequence));
+  layers_.erase(layers_.begin(), layers_.upper_bound(sequence));
+}
+
+Sequence ReferenceMember::select_layer(Sequence layer) const {
+  return layers_.lower_bound(layer)->first;
+}
+
+void ReferenceMember::add_snapshot(const Extent& marker) {
+  const bool is_repeated =
+      !snapshot_ids.empty() && marker.snapshot_id <= snapshot_ids.rbegin()->second;
+  if (is_repeated || !retention_.is_kept(marker.snapshot_id) ||
+      !list_extents(kLiveLayer, marker.sequence).empty()) {
+    return;
+  }
+  snapshot_ids[marker.sequence] = marker.snapshot_id;
+  layers_[marker.sequence] = layers_.at(kLiveLayer);
+}
+
+void ReferenceMember::advance_to_snapshot(const Extent& marker) {
+  if (marker.sequence <= state.settled_through) return;
+  advance(marker.sequence);
+  add_snapshot(marker);
+}
+
+void ReferenceMember::set_retention(const SnapshotRetention& retention) {
+  retention_ = retention;
+  std::erase_if(snapshot_ids, [&](const auto& entry) {
+    return !retention.is_kept(entry.second) && layers_.erase(entry.first) > 0;
+  });
+}
+
+void ReferenceMember::fork_from(const ReferenceMember& parent, Sequence origin) {
+  layers_.at(kLiveLayer) = parent.layers_.at(origin);
+  state.settled_through = origin;
 }
 
 void ReferenceMember::accept_view(ViewId view_id,
@@ -46,9 +83,9 @@ void ReferenceMember::accept_view(ViewId view_id,
   });
 }
 
-void ReferenceMember::merge(const ReferenceWrite& write, bool is_repair) {
+void ReferenceMember::merge(const ReferenceWrite& write, bool is_repair, Sequence layer) {
   const Extent& extent = write.extent;
-  BlockMap& blocks = layers_[extent.layer];
+  BlockMap& blocks = layers_.at(select_layer(layer));
   for (const std::uint64_t boundary : {extent.first_block, extent.get_end_block()}) {
     blocks.emplace(boundary, std::prev(blocks.upper_bound(boundary))->second);
   }
@@ -61,24 +98,25 @@ void ReferenceMember::merge(const ReferenceWrite& write, bool is_repair) {
   }
 }
 
-BlockInfo ReferenceMember::read_block(std::uint32_t layer, std::uint64_t block_index) const {
-  const ReferenceWrite& write = std::prev(layers_[layer].upper_bound(block_index))->second;
+BlockInfo ReferenceMember::read_block(Sequence layer, std::uint64_t block_index) const {
+  const ReferenceWrite& write =
+      std::prev(layers_.at(select_layer(layer)).upper_bound(block_index))->second;
   if (!is_visible(write)) return {};
   if (write.extent.kind == ExtentKind::kTrim) return {.sequence = write.extent.sequence};
   return {write.extent.sequence, get_content_checksum(write.content_seed, block_index),
           BlockState::kData};
 }
 
-std::vector<Extent> ReferenceMember::list_extents(std::uint32_t layer, Sequence after_sequence,
+std::vector<Extent> ReferenceMember::list_extents(Sequence layer, Sequence after_sequence,
                                                   std::uint64_t first_block,
                                                   std::uint64_t end_block) const {
   std::vector<Extent> extents;
-  for (auto piece = layers_[layer].begin(); piece->first < end_block; ++piece) {
+  for (auto piece = layers_.at(select_layer(layer)).begin(); piece->first < end_block; ++piece) {
     const std::uint64_t first = std::max(piece->first, first_block);
     const std::uint64_t end = std::min(std::next(piece)->first, end_block);
     const Extent& extent = piece->second.extent;
     if (first < end && is_visible(piece->second) && extent.sequence > after_sequence) {
-      extents.push_back({extent.sequence, first, end - first, extent.kind, layer});
+      extents.push_back({extent.sequence, first, end - first, extent.kind});
     }
   }
   return join_extents(extents);

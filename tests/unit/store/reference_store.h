@@ -7,8 +7,6 @@
 
 namespace keel::store {
 
-inline constexpr std::uint32_t kReferenceLayerCount = 2;
-
 struct ReferenceWrite {
   Extent extent;
   std::uint64_t content_seed = 0;
@@ -23,27 +21,34 @@ class ReferenceMember {
   void advance(Sequence sequence);
   void raise_delta_base(Sequence sequence);
   void accept_view(ViewId view_id, const std::vector<ReferenceWrite>& staged_writes);
-  void merge(const ReferenceWrite& write, bool is_repair);
+  void merge(const ReferenceWrite& write, bool is_repair, Sequence layer = kLiveLayer);
+  void advance_to_snapshot(const Extent& marker);
+  void set_retention(const SnapshotRetention& retention);
+  void fork_from(const ReferenceMember& parent, Sequence origin);
 
   MemberRole get_role() const { return role_; }
-  BlockInfo read_block(std::uint32_t layer, std::uint64_t block_index) const;
+  BlockInfo read_block(Sequence layer, std::uint64_t block_index) const;
   // The result is in the form of join_extents.
-  std::vector<Extent> list_extents(std::uint32_t layer, Sequence after_sequence,
+  std::vector<Extent> list_extents(Sequence layer, Sequence after_sequence,
                                    std::uint64_t first_block = 0,
                                    std::uint64_t end_block = kStripeBlockCountMax) const;
 
   MemberState state;
   std::vector<ReferenceWrite> tail;
+  std::map<Sequence, SnapshotId> snapshot_ids;
 
  private:
   // Each write holds from its key, a block index, up to the next key.
   using BlockMap = std::map<std::uint64_t, ReferenceWrite>;
 
+  void add_snapshot(const Extent& marker);
+  Sequence select_layer(Sequence layer) const;
   bool is_visible(const ReferenceWrite& write) const;
   bool is_in_tail(Sequence sequence) const;
 
   MemberRole role_;
-  std::vector<BlockMap> layers_{kReferenceLayerCount, {{0, {}}, {kStripeBlockCountMax, {}}}};
+  SnapshotRetention retention_;
+  std::map<Sequence, BlockMap> layers_{{kLiveLayer, BlockMap{{0, {}}, {kStripeBlockCountMax, {}}}}};
 };
 
 struct ReferenceStore {

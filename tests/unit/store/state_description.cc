@@ -19,13 +19,26 @@ std::string describe_member(MemberId member_id, MemberRole role, const MemberSta
 // `get_block` receives an index into the extent.
 template <typename GetBlock>
 std::string describe_extent(const char* label, const Extent& extent, GetBlock get_block) {
-  std::string text = fmt::format("  {} sequence={} kind={} layer={} blocks={}+{}", label,
-                                 to_integer(extent.sequence), to_integer(extent.kind), extent.layer,
-                                 extent.first_block, extent.block_count);
+  std::string text =
+      fmt::format("  {} sequence={} kind={} snapshot_id={} blocks={}+{}", label,
+                  to_integer(extent.sequence), to_integer(extent.kind),
+                  to_integer(extent.snapshot_id), extent.first_block, extent.block_count);
   for (std::uint32_t index = 0; index < extent.get_data_block_count(); ++index) {
     text += " " + describe_block(get_block(index));
   }
   return text + "\n";
+}
+
+// Appends the snapshots to `text`, and returns the names of all layers.
+std::vector<Sequence> describe_layers(const std::map<Sequence, SnapshotId>& snapshot_ids,
+                                      std::string& text) {
+  std::vector<Sequence> layers{kLiveLayer};
+  for (const auto& [layer, snapshot_id] : snapshot_ids) {
+    text +=
+        fmt::format(" snapshot_id={} sequence={}\n", to_integer(snapshot_id), to_integer(layer));
+    layers.push_back(layer);
+  }
+  return layers;
 }
 
 }  // namespace
@@ -47,7 +60,8 @@ std::string describe_state(const ReferenceStore& reference) {
                          BlockState::kData};
       });
     }
-    for (std::uint32_t layer = 0; layer < kReferenceLayerCount; ++layer) {
+    for (const Sequence layer : describe_layers(member.snapshot_ids, text)) {
+      text += " layer\n";
       for (const Extent& extent : member.list_extents(layer, Sequence{})) {
         text += describe_extent("settled", extent, [&](std::uint32_t index) {
           return member.read_block(layer, extent.first_block + index);
@@ -71,7 +85,13 @@ std::string describe_state(StoreDriver& driver) {
       text += describe_extent("tail", member->get_tail_extent(tail_index),
                               [&](std::uint32_t index) { return operation.blocks[index]; });
     }
-    for (std::uint32_t layer = 0; layer < kReferenceLayerCount; ++layer) {
+    std::map<Sequence, SnapshotId> snapshot_ids;
+    for (std::size_t index = 0; index < member->get_snapshot_count(); ++index) {
+      const SnapshotSummary snapshot = member->describe_snapshot(index);
+      snapshot_ids[snapshot.sequence] = snapshot.snapshot_id;
+    }
+    for (const Sequence layer : describe_layers(snapshot_ids, text)) {
+      text += " layer\n";
       for (const Extent& extent : join_extents(driver.list_extents(*member, Sequence{}, layer))) {
         text += describe_extent("settled", extent, [&](std::uint32_t index) {
           return driver.read_block(*member, extent.first_block + index, layer);

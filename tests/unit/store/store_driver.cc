@@ -94,6 +94,15 @@ MemberStore& StoreDriver::create_member(std::uint64_t member_id, MemberRole role
       {.member_id = MemberId{member_id}, .volume_id = VolumeId{member_id}, .role = role});
 }
 
+MemberStore& StoreDriver::create_clone(std::uint64_t member_id, MemberStore& parent,
+                                       Sequence origin) {
+  MemberStore& clone = store_->create_member({.member_id = MemberId{member_id},
+                                              .volume_id = VolumeId{member_id},
+                                              .origin = {parent.get_record().volume_id, origin}});
+  clone.fork_from(parent);
+  return clone;
+}
+
 MemberStore& StoreDriver::get_member(std::uint64_t member_id) {
   MemberStore* member = store_->find_member(MemberId{member_id});
   if (member == nullptr) throw std::runtime_error("no member_id=" + std::to_string(member_id));
@@ -102,7 +111,7 @@ MemberStore& StoreDriver::get_member(std::uint64_t member_id) {
 
 Write StoreDriver::make_write(const Extent& extent, std::uint64_t content_seed) {
   Write write{.extent = extent};
-  if (extent.kind == ExtentKind::kTrim) return write;
+  if (extent.kind != ExtentKind::kData) return write;
   write.data = buffer_pool_.allocate(extent.block_count);
   for (std::uint32_t index = 0; index < extent.block_count; ++index) {
     fill_block(write.data.get_block(index), content_seed, extent.first_block + index);
@@ -111,8 +120,7 @@ Write StoreDriver::make_write(const Extent& extent, std::uint64_t content_seed) 
   return write;
 }
 
-BlockInfo StoreDriver::read_block(MemberStore& member, std::uint64_t block_index,
-                                  std::uint32_t layer) {
+BlockInfo StoreDriver::read_block(MemberStore& member, std::uint64_t block_index, Sequence layer) {
   Tracked<ReadOperation> operation;
   operation.layer = layer;
   operation.block_count = 1;
@@ -123,7 +131,7 @@ BlockInfo StoreDriver::read_block(MemberStore& member, std::uint64_t block_index
 }
 
 std::vector<Extent> StoreDriver::list_extents(MemberStore& member, Sequence after_sequence,
-                                              std::uint32_t layer) {
+                                              Sequence layer) {
   std::vector<Extent> extents;
   for (std::uint64_t block = 0; block < kStripeBlockCountMax;) {
     Tracked<ListOperation> operation;

@@ -53,14 +53,15 @@ class StoreDriver {
   void commit();
 
   MemberStore& create_member(std::uint64_t member_id, MemberRole role = MemberRole::kReplica);
+  MemberStore& create_clone(std::uint64_t member_id, MemberStore& parent, Sequence origin);
   MemberStore& get_member(std::uint64_t member_id);
   // The content of a block depends only on `content_seed` and its index.
   Write make_write(const Extent& extent, std::uint64_t content_seed);
   Write make_write(const Extent& extent) { return make_write(extent, to_integer(extent.sequence)); }
 
-  BlockInfo read_block(MemberStore& member, std::uint64_t block_index, std::uint32_t layer = 0);
+  BlockInfo read_block(MemberStore& member, std::uint64_t block_index, Sequence layer = kLiveLayer);
   std::vector<Extent> list_extents(MemberStore& member, Sequence after_sequence = {},
-                                   std::uint32_t layer = 0);
+                                   Sequence layer = kLiveLayer);
 
  private:
   void start_store();

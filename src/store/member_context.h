@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <memory_resource>
+
+namespace keel::store {
+
+class Allocator;
+class LogWriter;
+class Reader;
+
+// What has happened since the last checkpoint started. It decides when the next one does.
+struct Changes {
+  bool has_member_change = false;  // And since the last commit request.
+  bool has_garbage = false;        // After a trim, a fork, a deletion, or a drop by a witness.
+  // A delta has so many trims, or a fork so many bases, that their use may take too long.
+  bool has_slow_delta = false;
+  std::uint64_t update_count = 0;  // Blocks and trims added to a delta, and blocks discarded.
+  std::uint64_t dirty_leaf_count = 0;
+
+  void note_garbage() {
+    has_garbage = true;
+    ++update_count;
+  }
+};
+
+// What the members of one store share.
+struct MemberContext {
+  Allocator& allocator;
+  LogWriter& log_writer;
+  Reader& reader;
+  std::pmr::memory_resource* memory;
+  std::uint64_t checkpoint_count = 0;  // Of those started since the store was opened.
+  Changes changes{};
+};
+
+}  // namespace keel::store
