@@ -9,7 +9,7 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-from checked_disk import create_filled_volume
+from checked_disk import CheckedDisk, create_filled_volume
 from harness import KEEL_BINARY, MIB, TIMEOUT_SECONDS, run_command, start_load, wait_until
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -125,6 +125,24 @@ def test_prometheus_counts_the_io_and_alerts_on_a_fault(start_cluster, start_pro
         cluster.run_dev("start", node)
     prometheus.wait_for_values(f"absent({firing_alert})")
     assert not prometheus.query_values('max_over_time(ALERTS{alertname="KeelCapExceeded"}[1h])')
+
+
+def test_only_the_volume_above_its_budget_misses_the_latency_promise(start_cluster):
+    cluster = start_cluster(media="ram")
+    budgets = {"strict": "1us", "loose": "2m"}
+    cluster.reconfigure_process("controller-0", last_lines="".join(
+        f"[[tiers]]\nname = '{name}'\np99_budget = '{budget}'\nreservation_iops = 2000\n"
+        "limit_iops = 2000\nlimit_bandwidth = '1GiB'\n" for name, budget in budgets.items()))
+    for name in budgets:
+        cluster.create_volume(name, "8MiB", tier=name)
+    disks = [CheckedDisk(cluster.attach_volume(name)) for name in budgets]
+
+    def list_volumes_missing_latency():
+        for disk in disks:
+            disk.write_random_blocks(20)
+        return [volume["name"] for volume in cluster.query_json("top")["volumes"]
+                if "latency" in volume["missed_promises"]]
+    assert wait_until(list_volumes_missing_latency, "a volume misses its budget") == ["strict"]
 
 
 def test_json_log_keeps_a_name_as_one_field(cluster, start_process, tmp_path):
