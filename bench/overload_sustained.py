@@ -58,7 +58,8 @@ def observe_memory(cluster: Cluster, seconds: int) -> dict[str, float]:
 
 def run_overload(arguments: argparse.Namespace, case: str,
                  read_share: float) -> overload_cluster.Result:
-    scale = overload_cluster.choose_scale(arguments, Scale(4, 8, 0, 8), Scale(3, 2, 0, 0, 5))
+    # libnbd searches its unanswered commands for each reply, so it needs more cores than the agent.
+    scale = overload_cluster.choose_scale(arguments, Scale(4, 12, 0, 8), Scale(3, 2, 0, 0, 5))
     with overload_cluster.run_cluster(arguments, scale) as cluster:
         report, memory_growth = cluster.run_bench(
             make_scenario(scale, arguments.seconds, read_share),

@@ -9,7 +9,7 @@ struct FleetOptions {
   std::uint32_t node_count = 1000;
   std::uint32_t rack_node_count = 25;
   std::uint32_t node_shard_count = 4;
-  std::uint64_t node_iops = 200'000;
+  std::uint64_t node_iops = 240'000;
   std::uint64_t node_bytes = 50'000'000'000'000;
   std::uint32_t volume_count = 100'000;
 };
