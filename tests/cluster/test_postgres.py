@@ -19,7 +19,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/fuse").exist
                                 reason="nbdfuse, losetup and mount need root and /dev/fuse")
 
 
-def test_no_transaction_is_lost_beside_an_import_and_through_a_node_kill():
+def test_database_and_its_clone_recover_after_an_import_and_a_node_kill():
     # The user postgres cannot enter tmp_path. The directory also holds the benchmarks' lock.
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
@@ -30,7 +30,7 @@ def test_no_transaction_is_lost_beside_an_import_and_through_a_node_kill():
             "--seconds=2", "--scale=1", "--rate=50", env={**os.environ, "TMPDIR": directory})
     figures = json.loads(result.stdout)
     assert figures["import"]["mib_per_second"] > 0
-    assert figures["recovered"]["transactions"] > figures["node_kill"]["transactions"] > 0
+    assert figures["recovered"]["transactions"] > figures["clone"]["transactions"] > 0
 
 
 def test_checks_detect_lost_and_partial_transactions_and_a_corrupt_page():
