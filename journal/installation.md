@@ -62,3 +62,5 @@ separately.
 - debhelper's `--no-restart-after-upgrade` still starts `keel.target` on an upgrade, and so a node that
   the operator had stopped. `--no-start` also drops the reload and the stop on removal, which is why
   `debian/` has two maintainer scripts.
+- On an overloaded host, the guest's nodes needed more than systemd's 90 s to start, and were killed and
+  restarted without end. A node with many large stores could meet the same limit, so its unit has none.
