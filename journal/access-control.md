@@ -15,9 +15,9 @@ has the cost of the result.
 | Where keys are unwrapped | In the attach alone | In the record codec, every cache and every backup would hold them in plaintext, and each start would unwrap all |
 | Which cluster key is current | A record, which a rotation changes | "The last in the file" makes new volumes unreadable to a controller that has not received the file yet |
 | Certificates | Only control machines have one, so one authority serves the API and etcd | Client certificates for nodes and hosts need a second authority for etcd, revocation lists, and yearly work on every machine |
-| Callers of the agent | A host's token, checked with a controller | The socket's mode alone: `keel volume attach` with a tenant's token then succeeded with the agent's rights |
+| Callers of the agent | A host's token, checked with a controller | The socket's mode alone: `keel volume attach` with a tenant's token would succeed with the agent's rights |
 
-**Request identifiers leaked too.** The list of deleted creations was global, so a conflict told a tenant
+**Request identifiers can leak too.** The list of deleted creations was global, so a conflict would tell a tenant
 that another had used the same `request_id`, such as `pvc-17`. They are now qualified like names.
 
 **A default argument broke repairs.** `ClusterState::get_volume(name)` kept a default tenant so that the
@@ -28,6 +28,10 @@ the remaining callers found it, and `test_volume_of_a_tenant_is_repaired` now fa
 **A wrong key file went unnoticed.** Before the first rotation there is no record, and "the first key in
 the file" let a controller with another cluster's file create volumes that only it could attach. The
 current key is now that of any existing volume.
+
+**The first test of concurrent quotas could not fail.** It passed with the admission record removed,
+because each request began with a TLS handshake, which spread them out. All 30 now connect first, and
+send at a barrier.
 
 **Not done.** Frames to shards are not signed: that would put a MAC over every byte on the polling cores
 of both sides. Nodes verify capabilities with the secret that also signs them, because they sign each

@@ -11,11 +11,14 @@ import uuid
 from harness import TIMEOUT_SECONDS, format_flags, run_keel
 
 
-def send_request(url, context, method, target, body=None, headers=None):
-    """Returns the HTTP status and the decoded body."""
+def send_request(url, context, method, target, body=None, headers=None, barrier=None):
+    """Returns the HTTP status and the decoded body. It waits at `barrier` after the handshake."""
     connection = http.client.HTTPSConnection(
         url.removeprefix("https://"), context=context, timeout=TIMEOUT_SECONDS)
     with contextlib.closing(connection):
+        if barrier:
+            connection.connect()
+            barrier.wait(TIMEOUT_SECONDS)
         connection.request(method, target, None if body is None else json.dumps(body),
                            {"Content-Type": "application/json", **(headers or {})})
         response = connection.getresponse()
@@ -35,11 +38,11 @@ class ApiClient:
         self.config_path.write_text(
             "".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
 
-    def call_api(self, method, path, body=None, controller_index=0, **query):
+    def call_api(self, method, path, body=None, controller_index=0, barrier=None, **query):
         return send_request(
             self.urls[controller_index], self.context, method.upper(),
             f"{path}?{urllib.parse.urlencode(query)}", body,
-            {"Authorization": f"Bearer {self.token}"})
+            {"Authorization": f"Bearer {self.token}"}, barrier)
 
     def run_keel(self, *arguments, **options):
         return run_keel(*arguments, config_path=self.config_path, **options)

@@ -2,6 +2,7 @@
 
 import collections
 import json
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -76,6 +77,42 @@ def test_volume_of_another_tenant_looks_absent(cluster):
     assert own_volume["volume_id"] != volume["volume_id"]
 
 
+def test_snapshot_of_another_tenant_looks_absent(cluster):
+    observer = create_tenant(cluster, "observer")
+
+    def observe_snapshot(**identifiers):
+        clone = {"name": "copy", "origin": "source@monday"}
+        return [observer.call_api(method, path, body, **query, **scope)
+                for scope in ({}, {"tenant": "default"})
+                for method, path, body, query in [
+                    ("post", "/v1/volumes", clone, {}),
+                    ("post", "/v1/snapshots", {"volume_name": "source", "name": "mine"}, {}),
+                    ("get", "/v1/snapshots", None, {"volume_name": "source"}),
+                    ("get", "/v1/snapshot", None, {"volume_name": "source", "name": "monday"}),
+                    ("delete", "/v1/snapshot", None, identifiers)]]
+
+    expected_responses = observe_snapshot(volume_id="1" * 16, snapshot_id=1)
+    cluster.create_volume("source", "1MiB")
+    snapshot = cluster.query_json("snapshot", "create", "source", "monday")
+    assert observe_snapshot(volume_id=snapshot["volume_id"],
+                            snapshot_id=snapshot["snapshot_id"]) == expected_responses
+    cluster.run_keel("volume", "clone", "source@monday", "copy")
+
+
+def test_snapshots_and_clones_belong_to_their_tenant(cluster):
+    tenant = create_tenant(cluster, "cloning", volumes=2, snapshots=1)
+    tenant.run_keel("volume", "create", "data", "--size=1MiB")
+    disk = CheckedDisk(cluster.attach_volume("data", "--tenant=cloning"))
+    disk.fill_volume()
+    tenant.run_keel("snapshot", "create", "data", "first")
+    tenant.run_keel("volume", "clone", "data@first", "clone")
+    assert "quota of snapshot_count" in tenant.get_error("snapshot", "create", "clone", "second")
+    assert "quota of volume_count" in tenant.get_error("volume", "clone", "data@first", "third")
+    for name in "clone", "data@first":
+        disk.connect(cluster.attach_volume(name, "--tenant=cloning", "--tcp"))
+        disk.verify_volume()
+
+
 def test_only_a_host_attaches(cluster):
     tenants = {name: create_tenant(cluster, name) for name in ("first", "second")}
     disks = {}
@@ -143,10 +180,12 @@ def test_revocation_overrides_the_tokens_file_after_a_restart(start_cluster):
                          ids=lambda quota: next(iter(quota)))
 def test_quota_holds_for_concurrent_creations(cluster, request, quota):
     tenant = create_tenant(cluster, request.node.name, **quota)
+    barrier = threading.Barrier(30)
 
     def create_volume(index):
         body = {"name": str(index), "size_bytes": 2 * MIB, "reservation_iops": 10}
-        status, reply = tenant.call_api("post", "/v1/volumes", body, index % len(tenant.urls))
+        status, reply = tenant.call_api(
+            "post", "/v1/volumes", body, index % len(tenant.urls), barrier)
         assert status == 200 or "quota" in reply["message"]
         return status
 
