@@ -27,6 +27,9 @@ OpenSSL configuration prefers P-384, for which `openssl speed` gives 735 operati
 21,800 for X25519, OpenSSL's default. Keel does not override the groups, because they are the system's
 policy. No figure here was measured with another configuration.
 
+**A common name in the certificate** made etcd log a warning for every request through its gateway, hundreds a
+second in a fleet. The subject now has only an organization.
+
 ## Probes multiplied the handshakes
 
 The run with 615 attaches a second led to the client's probe. It sent a request with a timeout of 30 ms to

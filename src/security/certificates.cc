@@ -37,7 +37,8 @@ auto* parse_pem(const std::string& text, const auto& read) {
   return read(input.get(), nullptr, nullptr, nullptr);
 }
 
-Certificate create_certificate(const std::string& common_name, EVP_PKEY* key, int validity_days) {
+// The subject has no common name, for which etcd would log a warning with every request.
+Certificate create_certificate(const std::string& organization, EVP_PKEY* key, int validity_days) {
   Certificate certificate{X509_new()};
   X509* const fields = certificate.get();
   const OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free> serial_number{
@@ -49,8 +50,8 @@ Certificate create_certificate(const std::string& common_name, EVP_PKEY* key, in
                 X509_time_adj_ex(X509_getm_notBefore(fields), -1, 0, nullptr) &&
                 X509_time_adj_ex(X509_getm_notAfter(fields), validity_days, 0, nullptr) &&
                 X509_NAME_add_entry_by_NID(
-                    X509_get_subject_name(fields), NID_commonName, MBSTRING_UTF8,
-                    reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0));
+                    X509_get_subject_name(fields), NID_organizationName, MBSTRING_UTF8,
+                    reinterpret_cast<const unsigned char*>(organization.c_str()), -1, -1, 0));
   return certificate;
 }
 
@@ -94,12 +95,14 @@ KeyPair issue_certificate(const KeyPair& authority, const std::string& address) 
   check_success(issuer && issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()));
   const PrivateKey key{EVP_EC_gen("P-256")};
   const Certificate certificate = create_certificate(address, key.get(), kCertificateValidityDays);
+  // etcd checks a peer's source address, which is 127.0.0.1 for all of 127.0.0.0/8.
+  const std::string names = "IP:" + address + (address.starts_with("127.") ? ",IP:127.0.0.1" : "");
   sign_certificate(certificate.get(), issuer.get(), issuer_key.get(),
                    {{"basicConstraints", "critical,CA:FALSE"},
                     {"keyUsage", "critical,digitalSignature"},
                     {"extendedKeyUsage", "serverAuth,clientAuth"},
                     {"authorityKeyIdentifier", "keyid"},
-                    {"subjectAltName", "IP:" + address}});
+                    {"subjectAltName", names}});
   return format_key_pair(certificate.get(), key.get());
 }
 

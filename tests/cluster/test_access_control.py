@@ -219,8 +219,8 @@ def test_audit_log_has_changes_and_refusals(cluster):
     tenant.call_api("delete", "/v1/volume", volume_id=volume["volume_id"])
 
     lines = (cluster.directory / "controller-0/audit.log").read_text().splitlines()
-    creation, refusal, deletion = [
-        event for event in map(json.loads, lines) if event.get("token", {}).get("name") == "audited"]
+    creation, refusal, deletion = [event for event in map(json.loads, lines)
+                                   if event.get("token", {}).get("name") == "audited"]
     assert (creation["body"]["name"], creation["status"]) == (name, 200)
     assert (creation["token"]["tenant"], creation["client"]) == ("audited", "127.0.0.1")
     assert (refusal["path"], refusal["status"]) == ("/v1/nodes", 403)

@@ -25,6 +25,7 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     # The ports are fixed, so concurrent runs differ in their addresses.
     prefix = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
     lines = [f"control {prefix}.1", "", f"compute {prefix}.1  # The same machine."]
+    lines += [f"control {prefix}.{host}" for host in (2, 3)]
     lines += [f"storage\t{prefix}.{host} rack-{host}" for host in (2, 3, 4)]
     (tmp_path / "machines").write_text("\ufeff" + "\r\n".join(lines))
     socket_directory = exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
@@ -35,7 +36,8 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
         return {path: path.read_text() for path in tmp_path.rglob("*") if path.is_file()}
     assert write_files() == write_files()
 
-    start_process("etcd", "--config-file=etcd.yaml", cwd=tmp_path / f"{prefix}.1")
+    for path in tmp_path.glob("*/etcd.yaml"):
+        start_process("etcd", "--config-file=etcd.yaml", cwd=path.parent)
     processes = {path.parent.name: start_process(KEEL_BINARY, role, "run", "--config", path)
                  for role in ("controller", "node", "agent")
                  for path in tmp_path.glob(f"*/{role}.toml")}
@@ -55,6 +57,12 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     disk.write_random_blocks(len(disk.expected_data) // BLOCK_BYTES)
     assert time.monotonic() - start_time > 1.4, "the failover came before ping_timeout"
     disk.verify_volume()
+
+    # The running controllers accept the token of a machine that is added later.
+    (tmp_path / "machines").write_text("\n".join([*lines, f"storage {prefix}.5"]))
+    run_keel("cluster", "init", "machines", ".", "--settings=settings", cwd=tmp_path)
+    start_process(KEEL_BINARY, "node", "run", "--config", tmp_path / f"{prefix}.5/node.toml")
+    wait_until(lambda: len(json.loads(run_client("node", "list", "--json"))) == 4, "it has joined")
 
 
 @pytest.mark.parametrize("text, message", [
