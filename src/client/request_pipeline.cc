@@ -185,6 +185,16 @@ bool RequestPipeline::overtake_blocked_writes() {
   return true;
 }
 
+// Returns whether the next slice must wait. One that could have priority never does.
+bool RequestPipeline::wait_for_network() {
+  if (!congestion_window_.is_full(active_block_count_) || are_writes_blocked_ ||
+      priority_meter_.has_credit(context_.timers.get_time())) {
+    return false;
+  }
+  context_.timers.schedule(submission_timer_, priority_meter_.get_credit_time());
+  return true;
+}
+
 // A submission does not know the time, so a request arrives with the poll that follows it.
 void RequestPipeline::record_arrivals() {
   for (auto next = queued_.rbegin(); next != queued_.rend() && !next->timeline.has_arrived();
@@ -197,6 +207,7 @@ void RequestPipeline::schedule_next_slice() {
   record_arrivals();
   if (is_scheduled_ || queued_.empty()) return;
   if (has_filled_windows(1) && !overtake_blocked_writes()) return;
+  if (wait_for_network()) return;
   const TimePoint now = context_.timers.get_time();
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
@@ -255,11 +266,19 @@ void RequestPipeline::on_piece_sent() {
   if (!queued_.empty() && !is_scheduled_) link_once(context_.woken_pipelines, *this);
 }
 
+void RequestPipeline::record_reply(const Piece& piece) {
+  slack_.record_queue_time(piece.shard_times.queue_us * 1us);
+  congestion_window_.record_completion({.block_count = piece.get_transfer_block_count(),
+                                        .send_time = piece.send_time,
+                                        .congestion = piece.get_holder().get_congestion()},
+                                       active_block_count_, context_.timers.get_time());
+}
+
 void RequestPipeline::on_piece_completion(Piece& piece) {
   PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
+  if (!piece.has_priority && piece.send_time != kNever) record_reply(piece);
   active_block_count_ -= piece.get_transfer_block_count();
-  slack_.record_queue_time(piece.shard_times.queue_us * 1us);
   if (active_block_count_ == 0) slack_ = {};
   const bool is_last_piece =
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;

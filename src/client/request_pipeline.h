@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "client/batching_slack.h"
+#include "client/congestion_window.h"
 #include "client/engine_context.h"
 #include "client/overlap_tracker.h"
 #include "qos/cap_gate.h"
@@ -58,6 +59,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void record_arrivals();
   bool has_filled_windows(unsigned window_count) const;
   bool overtake_blocked_writes();
+  bool wait_for_network();
+  void record_reply(const Piece& piece);
   void release_completions();
   void complete_request(PendingRequest& pending);
   void discard_pieces();
@@ -86,6 +89,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::Flow flow_;
   qos::PriorityMeter priority_meter_;
   BatchingSlack slack_;
+  CongestionWindow congestion_window_;
   bool is_scheduled_ = false;
   bool are_writes_blocked_ = false;
 

@@ -48,7 +48,8 @@ bool ClientConnection::on_frame(const wire::Frame& frame) {
     case MessageType::kPing:
       default_session_->send_reply(
           frame.header, Result::kOk,
-          {get_object_bytes(wire::PingReply{context_.statistics.connection_count})});
+          {get_object_bytes(wire::PingReply{context_.statistics.connection_count})}, {},
+          {.queue_us = wire::to_microseconds(get_input_age())});
       return true;
     case MessageType::kOpen:
       return handle_open(frame);

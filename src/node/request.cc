@@ -11,10 +11,6 @@ bool is_from_peer(MessageType type) {
   return type == MessageType::kPullList || type == MessageType::kPullBlocks;
 }
 
-std::uint32_t to_microseconds(Duration duration) {
-  return std::min<Duration::rep>((duration + 500ns) / 1us, UINT32_MAX);
-}
-
 }  // namespace
 
 qos::Flow& Request::get_flow() const {
@@ -100,8 +96,8 @@ void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
 
 wire::ShardTimes Request::get_shard_times() const {
   if (dispatch_time_ == kNever) return {};
-  return {.queue_us = to_microseconds(dispatch_time_ - enqueue_time_),
-          .media_us = to_microseconds(get_context().timers.get_time() - dispatch_time_)};
+  return {.queue_us = wire::to_microseconds(dispatch_time_ - enqueue_time_),
+          .media_us = wire::to_microseconds(get_context().timers.get_time() - dispatch_time_)};
 }
 
 void Request::release() {

@@ -24,7 +24,8 @@ class PriorityMeter {
     tag_.set_rate(is_enabled ? kRateFactor * static_cast<double>(settings.reservation_iops) : 0);
   }
 
-  bool has_credit(TimePoint now) const { return tag_.has_rate() && tag_.get_time() <= now; }
+  TimePoint get_credit_time() const { return tag_.has_rate() ? tag_.get_time() : kNever; }
+  bool has_credit(TimePoint now) const { return get_credit_time() <= now; }
 
   // A volume with this many incomplete requests offers more than it gets, however low its rate is.
   bool is_backlogged(std::uint32_t request_count) const {

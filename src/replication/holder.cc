@@ -72,6 +72,14 @@ void Holder::run() {
   }
 }
 
+double Holder::get_congestion() const {
+  double congestion = 0;
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    congestion = std::max(congestion, group_.get_link(slot).channel.get_congestion());
+  }
+  return congestion;
+}
+
 void Holder::update_grant(const wire::StripeGrant& grant) {
   const wire::StripeGrant& current = group_.get_grant();
   if (is_stopped_ || grant.capability.lease_epoch != current.capability.lease_epoch ||

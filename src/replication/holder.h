@@ -53,6 +53,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   std::uint64_t get_failover_count() const { return failover_count_; }
   // When I/O resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
+  // Returns that of the more congested path to the pair. See transport::CongestionDetector.
+  double get_congestion() const;
 
   // No further write of a previous holder can take effect. That takes an accepted view: after the
   // promises alone, a later holder could still adopt a write that reached the third member.

@@ -67,6 +67,10 @@ std::uint32_t Channel::get_shard_backlog() const {
   return connection_ == nullptr ? 0 : connection_->get_backlog();
 }
 
+double Channel::get_congestion() const {
+  return connection_ == nullptr ? 0 : connection_->get_congestion_detector().get_congestion();
+}
+
 void Channel::send(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data) {
   KEEL_ASSERT(is_open_);
   transmit(header, body, data);
@@ -98,7 +102,11 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
 void Channel::classify_request(const wire::FrameHeader& header) {
   const VolumeId volume_id = target_.capability.volume_id;
   set_priority(header.has_priority != 0);
-  if (has_priority_) connection_->record_priority_request(volume_id);
+  if (has_priority_) {
+    connection_->record_priority_request(volume_id);
+  } else {
+    connection_->record_bulk_request(header.credit);
+  }
   const TrafficClass next_class = classifier_.record_request(
       has_priority_, header.credit, connection_->has_priority_neighbor(volume_id),
       pool_.get_timers().get_time());
@@ -119,6 +127,8 @@ void Channel::move_if_drained() {
   Channel& next = successor_->channel;
   // The observer is not told of a move, so the health must stay the same.
   if (next.get_health() == get_health()) {
+    next.connection_->get_congestion_detector().adopt_base_round_trip(
+        connection_->get_congestion_detector());
     std::swap(connection_, next.connection_);
     std::swap(id_, next.id_);
     swap_nodes(next);

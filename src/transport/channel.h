@@ -59,6 +59,8 @@ class Channel : public ListNode<Channel> {
   std::uint32_t get_used_credit() const { return used_credit_; }
   // Returns the blocks that have recently waited in the shard's scheduler, for all its clients.
   std::uint32_t get_shard_backlog() const;
+  // See CongestionDetector.
+  double get_congestion() const;
   bool has_credit() const { return is_open_ && used_credit_ < credit_window_ && !is_draining(); }
 
   // Requires is_open(). The caller checks has_credit() before a request that moves data.

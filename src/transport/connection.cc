@@ -105,6 +105,8 @@ void Connection::on_readable() {
   link_once(set_.priority_readable_, *this);
 }
 
+Duration Connection::get_input_age() const { return set_.time_ - unread_input_.start_time; }
+
 void Connection::on_writable() {
   is_socket_full_ = false;
   request_flush();

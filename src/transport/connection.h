@@ -36,6 +36,9 @@ class Connection : private io::SocketObserver,
   // Closes the socket and calls on_disconnect. It must not be called from on_frame.
   void disconnect();
 
+  // In on_frame: returns an upper bound on how long the frame has waited in the socket.
+  Duration get_input_age() const;
+
   // Whether the next input may hold a priority request, or the reply to one.
   virtual bool expects_priority_input(TimePoint /*now*/) const { return false; }
   virtual void on_receive() {}

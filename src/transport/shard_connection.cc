@@ -71,6 +71,11 @@ void ShardConnection::record_request(std::uint32_t credit) {
   start_checks();
 }
 
+void ShardConnection::record_bulk_request(std::uint32_t block_count) {
+  const TimePoint now = pool_.get_timers().get_time();
+  if (congestion_detector_.record_bulk_request(block_count, now) && !ping_time_) send_ping();
+}
+
 void ShardConnection::record_priority_request(VolumeId volume_id) {
   priority_volume_id_ = volume_id;
   protection_end_ = pool_.get_timers().get_time() + qos::PriorityMeter::kProtectionTime;
@@ -125,8 +130,11 @@ bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
   const auto reply = wire::read_body<wire::PingReply>(frame);
   if (!reply || !ping_time_) return false;
   probe_interval_ = std::min(reply->connection_count, kProbeSharerCountMax) * kSharedProbeInterval;
-  detector_.record_round_trip(pool_.get_timers().get_time() - *ping_time_);
+  const TimePoint now = pool_.get_timers().get_time();
+  const Duration socket_time = frame.header.shard_times.queue_us * 1us + get_input_age();
+  detector_.record_round_trip(now - *ping_time_);
   detector_.pause_pings(probe_interval_);
+  congestion_detector_.record_round_trip(now - *ping_time_, socket_time, now);
   ping_time_.reset();
   connect_backoff_.reset();
   return true;

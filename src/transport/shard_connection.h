@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "transport/channel.h"
+#include "transport/congestion_detector.h"
 #include "transport/failure_detector.h"
 
 namespace keel::transport {
@@ -27,6 +28,7 @@ class ShardConnection final : public Connection {
 
   Health get_health() const { return health_; }
   std::uint32_t get_backlog() const;
+  CongestionDetector& get_congestion_detector() { return congestion_detector_; }
   bool is_established() const { return is_established_; }
   const wire::Challenge& get_challenge() const { return challenge_; }
 
@@ -39,6 +41,7 @@ class ShardConnection final : public Connection {
 
   void record_request(std::uint32_t credit);
   void record_reply(std::uint32_t credit) { unanswered_credit_ -= credit; }
+  void record_bulk_request(std::uint32_t block_count);
   void record_priority_request(VolumeId volume_id);
   // Whether a recent priority request was the last one, and came from another volume.
   bool has_priority_neighbor(VolumeId volume_id) const;
@@ -79,6 +82,7 @@ class ShardConnection final : public Connection {
   TimePoint backlog_time_;
   FailureDetector detector_;
   PingTimeout::Round counted_round_{};
+  CongestionDetector congestion_detector_;
   std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
   Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};

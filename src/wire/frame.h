@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <optional>
@@ -7,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/geometry.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "qos/service.h"
 
 // A frame is a FrameHeader, a body (see messages.h) and whole data blocks. Every request except
@@ -76,13 +78,17 @@ inline constexpr std::uint32_t kCreditWindowMax = 128;
 inline constexpr std::size_t kBodyBytesMax = 20 << 10;
 
 // Where a shard spent the time between reading a request and writing its reply. The times are zero
-// unless the scheduler dispatched the request.
+// unless the scheduler dispatched the request, or it is a kPing.
 struct ShardTimes {
-  std::uint32_t queue_us;  // Until the scheduler dispatched the request.
+  std::uint32_t queue_us;  // Until the dispatch. kPing: a bound on its wait in the socket.
   std::uint32_t media_us;  // From then on: the device queue, the media and the group commit.
   // The cause of queue_us: the blocks of all volumes that compete in the scheduler at the reply.
   std::uint32_t backlog_block_count;
 };
+
+inline std::uint32_t to_microseconds(Duration duration) {
+  return std::min<Duration::rep>((duration + 500ns) / 1us, UINT32_MAX);
+}
 
 struct FrameHeader {
   std::uint32_t checksum = 0;  // CRC32C of the rest of the header and the body

@@ -18,7 +18,7 @@ SimulatedConnection::SimulatedConnection(SimulatedNetwork& owner, HostId source,
 void SimulatedConnection::send_segment(int receiver_index, SegmentKind kind,
                                        std::size_t byte_count) {
   std::deque<Segment>& segments = ends[receiver_index].segments;
-  TimePoint time = network.loop_.get_time() + network.options_.latency.draw(network.random_);
+  TimePoint time = network.occupy_link(byte_count) + network.options_.latency.draw(network.random_);
   if (!segments.empty() && segments.back().arrival_time >= time) {
     time = segments.back().arrival_time;
   } else {

@@ -22,6 +22,8 @@ struct NetworkOptions {
   double split_probability = 0.1;
   // Traffic resumes up to this long after a partition ends.
   Duration retransmission_delay_max = 5ms;
+  // The rate of one FIFO link that all segments pass. Zero is unlimited.
+  std::uint64_t link_bytes_per_second = 0;
 };
 
 class NetworkInterface;
@@ -60,10 +62,13 @@ class SimulatedNetwork {
   friend struct SimulatedConnection;
 
   void resume_deliveries();
+  // Returns when the link has carried `byte_count` bytes that are sent now.
+  TimePoint occupy_link(std::size_t byte_count);
 
   EventLoop& loop_;
   Random random_;
   NetworkOptions options_;
+  TimePoint link_free_time_;
   std::multiset<std::pair<HostId, HostId>> blocked_links_;
   std::set<HostId> unpowered_hosts_;
   std::map<Endpoint, SimulatedListener*> listeners_;

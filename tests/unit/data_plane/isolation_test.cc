@@ -7,6 +7,21 @@
 namespace keel::data_plane_test {
 namespace {
 
+// Makes a simulated core poll as a pinned one does.
+class SpinningPoller final : public io::Poller {
+ public:
+  explicit SpinningPoller(simulation::Process& process) { process.add_poller(*this); }
+
+ private:
+  bool poll(TimePoint now) override {
+    deadline_ = now + 10us;
+    return false;
+  }
+  TimePoint get_next_deadline() const override { return deadline_; }
+
+  TimePoint deadline_;
+};
+
 class IsolationTest : public testing::Test, private client::VolumeObserver {
  protected:
   static constexpr int kWriteCount = 200;
@@ -104,6 +119,21 @@ TEST_F(IsolationTest, VolumeWithinItsReservationKeepsItsLatency) {
   measure_read();
   const Duration alone = measure_read();
   EXPECT_LT(measure_reads_beside_writes() / 1us, 1.5 * alone / 1us);
+}
+
+TEST_F(IsolationTest, BulkWritesFillASlowLinkWithoutAQueue) {
+  constexpr std::uint64_t kLinkBytesPerSecond = 250'000'000;
+  attach_volumes({.reservation_iops = 8000});
+  std::deque<SpinningPoller> pollers;
+  pollers.emplace_back(process_);
+  for (const std::uint32_t index : {0, 1}) pollers.emplace_back(cluster_.get_node(index).process);
+  cluster_.network.set_options({.link_bytes_per_second = kLinkBytesPerSecond});
+  measure_reads_beside_writes();
+
+  const TimePoint start = cluster_.loop.get_time();
+  EXPECT_LT(measure_reads_beside_writes() / 1us, 1000);  // The credit windows hold 4,200 µs.
+  const Duration transfer_time = Duration{1s} * 2 * kWriteCount * kChunkBytes / kLinkBytesPerSecond;
+  EXPECT_GT(1.0 * transfer_time / (cluster_.loop.get_time() - start), 0.5);
 }
 
 TEST_F(IsolationTest, VolumeWithoutReservationGetsNoConnectionOfItsOwn) {
