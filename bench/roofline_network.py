@@ -13,8 +13,8 @@ import roofline_limits
 from fio_runner import Load, Result
 from harness import CpuPlan, Figure
 
-NODE_COUNT = 4
-SMALL_NODE_COUNT = 3
+CLUSTER_SIZE = 4
+SMALL_CLUSTER_SIZE = 3
 CLIENT_COUNT = 4
 OPERATIONS = {"read": 1.0, "write": 0.0}
 READ_SHARES = {"read": 1.0, "mixed": 0.7, "write": 0.0}
@@ -30,33 +30,34 @@ def run_peers(arguments: argparse.Namespace, cpu_plan: CpuPlan, loads: Sequence[
 
 def measure_peak(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(name, share, 128, CLIENT_COUNT) for name, share in READ_SHARES.items()]
-    plan = keel_runner.plan_native_cpus(arguments.cpus, NODE_COUNT, CLIENT_COUNT)
+    plan = keel_runner.plan_native_cpus(arguments.cpus, CLUSTER_SIZE, CLIENT_COUNT)
     probe = roofline_limits.get_probe_report(arguments)
     keel = keel_runner.run_native_loads(arguments, plan, loads)
     for name, result in keel.items():
-        roofline_iops = NODE_COUNT * roofline_limits.compute_storage_iops(probe, READ_SHARES[name])
-        yield Figure("peak", f"{name}: IOPS per storage core", result.iops / NODE_COUNT)
-        yield Figure("peak", f"{name}: Keel / roofline", result.iops / roofline_iops)
+        core_iops = result.iops / CLUSTER_SIZE
+        roofline_iops = roofline_limits.compute_storage_iops(probe, READ_SHARES[name])
+        yield Figure("peak", f"{name}: IOPS per storage core", core_iops)
+        yield Figure("peak", f"{name}: Keel / roofline", core_iops / roofline_iops)
     if keel_runner.get_fio_engine_path(arguments).is_file():
         for name, result in keel_runner.run_fio_loads(arguments, plan, loads, CLIENT_COUNT,
                                                       is_native=True).items():
             yield Figure("peak", f"{name}: IOPS per storage core with fio",
-                         result.iops / NODE_COUNT)
+                         result.iops / CLUSTER_SIZE)
     for peer, name, result in run_peers(arguments, plan, loads, CLIENT_COUNT):
         ratio = keel[name].iops / result.iops
-        yield Figure("peak", f"{name}: IOPS per storage core of {peer}", result.iops / NODE_COUNT)
+        yield Figure("peak", f"{name}: IOPS per storage core of {peer}", result.iops / CLUSTER_SIZE)
         yield Figure("peak", f"{name}: Keel / {peer}", ratio, minimum=5)
         yield Figure("peak", f"{name}: Keel / {peer}, counting client cores",
-                     ratio * (NODE_COUNT + result.client_core_count)
-                     / (NODE_COUNT + keel[name].client_core_count), minimum=3)
+                     ratio * (CLUSTER_SIZE + result.client_core_count)
+                     / (CLUSTER_SIZE + keel[name].client_core_count), minimum=3)
 
 
 def measure_latency(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(name, share, 1) for name, share in OPERATIONS.items()]
-    plan = keel_runner.plan_native_cpus(arguments.cpus, NODE_COUNT, 1)
+    plan = keel_runner.plan_native_cpus(arguments.cpus, CLUSTER_SIZE, 1)
     # A round trip is half again as long between CPUs that share no cache.
     cpu_pairs = [(client, server) for client in plan.workers
-                 for server in plan.cluster[-NODE_COUNT:]]
+                 for server in plan.cluster[-CLUSTER_SIZE:]]
     probes = ([roofline_limits.run_probe(*pair) for pair in cpu_pairs]
               or [roofline_limits.get_probe_report(arguments)])
     for name, result in keel_runner.run_native_loads(arguments, plan, loads).items():
@@ -70,7 +71,7 @@ def measure_latency(arguments: argparse.Namespace) -> Iterator[Figure]:
 
 def measure_volume(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(name, share, 256) for name, share in READ_SHARES.items()]
-    plan = keel_runner.plan_native_cpus(arguments.cpus, NODE_COUNT, 1)
+    plan = keel_runner.plan_native_cpus(arguments.cpus, CLUSTER_SIZE, 1)
     for profile in ("none", "nvme"):
         for name, result in keel_runner.run_native_loads(arguments, plan, loads, profile).items():
             yield Figure("volume", f"{name}, profile {profile}: IOPS", result.iops, minimum=400e3)
@@ -80,7 +81,7 @@ def measure_scaling(arguments: argparse.Namespace) -> Iterator[Figure]:
     """Each storage core adds a volume and a client core."""
     iops = {}
     for core_count in (1, 2, 4):
-        shard_count = SMALL_NODE_COUNT * core_count
+        shard_count = SMALL_CLUSTER_SIZE * core_count
         plan = keel_runner.plan_native_cpus(arguments.cpus, shard_count, shard_count)
         if not plan.workers:
             print(f"skipping {core_count} cores per node", file=sys.stderr)
@@ -96,7 +97,7 @@ def measure_scaling(arguments: argparse.Namespace) -> Iterator[Figure]:
 
 def plan_nbd_cpus(cpus: list[int], agent_core_count: int = 1) -> tuple[CpuPlan, CpuPlan]:
     """Returns Keel's plan and the peers', which also get the agent's cores for storage."""
-    plan = harness.plan_cpus(cpus, SMALL_NODE_COUNT, CLIENT_COUNT, agent_core_count)
+    plan = harness.plan_cpus(cpus, SMALL_CLUSTER_SIZE, CLIENT_COUNT, agent_core_count)
     return plan, dataclasses.replace(plan, node_count=plan.node_count + agent_core_count,
                                      agent_core_count=0)
 
@@ -133,7 +134,7 @@ def measure_exports(arguments: argparse.Namespace) -> Iterator[Figure]:
 def measure_sizes(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(f"{name}-{size}", share, 64, 1, size)
              for size in (512, 4 << 10, 16 << 10, 64 << 10) for name, share in OPERATIONS.items()]
-    native_plan = keel_runner.plan_native_cpus(arguments.cpus, SMALL_NODE_COUNT, 1)
+    native_plan = keel_runner.plan_native_cpus(arguments.cpus, SMALL_CLUSTER_SIZE, 1)
     nbd_plan, peer_plan = plan_nbd_cpus(arguments.cpus)
     for name, result in keel_runner.run_native_loads(arguments, native_plan, loads).items():
         yield Figure("sizes", f"{name}: IOPS, native", result.iops)
