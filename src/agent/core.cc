@@ -28,7 +28,10 @@ Core::~Core() { reactor_.stop(); }
 // In this order a request is sent to its shards in the iteration that received it. The read lease
 // needs a time that was read after the request arrived.
 bool Core::poll(TimePoint now) {
+  // The server and the engine take turns at bulk work, so a priority request waits for only one.
+  if (server_.has_run_bulk_slice() || engine_->has_priority_input()) server_.skip_bulk_slice();
   bool has_worked = server_.poll(now);
+  if (server_.has_run_bulk_slice()) engine_->skip_bulk_step();
   has_worked |= engine_->poll(BootClock::now());
   server_.set_core_busy(has_worked);
   return has_worked;

@@ -27,6 +27,9 @@ class PollingEngine final : public Engine {
     return std::make_unique<LeasedVolume>(context_, lease, options, observer);
   }
 
+  bool has_priority_input() const override { return context_.connections.has_priority_input(); }
+  void skip_bulk_step() override { is_skip_requested_ = true; }
+
   // Leases rely on this order. What a completion callback submits and what a reply reveals is acted
   // on in the next poll, so with a time that was read after it, even if the process was paused.
   bool poll(TimePoint now) override {
@@ -63,7 +66,8 @@ class PollingEngine final : public Engine {
   // Output that is due goes first: a priority request would wait behind it in its connection.
   bool run_bulk_step(TimePoint now) {
     transport::ConnectionSet& connections = context_.connections;
-    has_skipped_step_ = connections.has_priority_input() && !has_skipped_step_;
+    const bool should_skip = std::exchange(is_skip_requested_, false) || has_priority_input();
+    has_skipped_step_ = should_skip && !has_skipped_step_;
     if (has_skipped_step_) return false;
     const auto issue = [&] {
       const bool has_issued = issue_slices(now);
@@ -110,6 +114,7 @@ class PollingEngine final : public Engine {
   EngineContext context_;
   TimePoint protection_end_;
   StepRotation steps_;
+  bool is_skip_requested_ = false;
   bool has_skipped_step_ = false;
 };
 

@@ -92,6 +92,12 @@ class Engine : public io::Poller {
   virtual std::unique_ptr<AttachedVolume> attach(const wire::Lease& lease,
                                                  const VolumeOptions& options,
                                                  VolumeObserver& observer) = 0;
+
+  // For a caller with bulk work of its own. Returns whether a priority request's reply may be
+  // ready.
+  virtual bool has_priority_input() const = 0;
+  // Beside priority requests, has the next poll do no bulk work, unless the previous one did none.
+  virtual void skip_bulk_step() = 0;
 };
 
 std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options);

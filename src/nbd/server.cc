@@ -9,11 +9,15 @@ namespace {
 // The work of a 4 KiB request with system calls of its own. Metering work instead of requests also
 // covers flushes, handshakes and invalid commands, which never reach the volume.
 constexpr std::size_t kRequestCostBytes = 16 << 10;
+// One for a bulk step of the core's engine, and one for priority work.
+constexpr unsigned kSkippedSliceCountMax = 2;
 
 }  // namespace
 
 bool Server::poll(TimePoint now) {
   constexpr unsigned kTimerCountMax = 64;
+  const bool is_skip_requested = std::exchange(is_skip_requested_, false);
+  has_run_bulk_slice_ = false;
   timers_.set_time(now);
   const bool has_run_timers = timers_.run_due_timers(kTimerCountMax);
   while (!held_batches_.empty() &&
@@ -22,12 +26,15 @@ bool Server::poll(TimePoint now) {
   }
   if (ready_tasks_.empty() && bulk_tasks_.empty()) return has_run_timers;
 
-  const bool has_run_priority = run_priority_tasks(now);
-  // The requests that those have submitted leave the core before a bulk slice can delay them.
-  has_skipped_bulk_ = has_run_priority && !has_skipped_bulk_;
+  // The requests that priority tasks submit leave the core before a bulk slice can delay them.
+  const bool should_skip = run_priority_tasks(now) || is_skip_requested;
   if (now >= protection_end_) {
     while (!bulk_tasks_.empty()) run_task(take_front(bulk_tasks_), kSliceBytes, now);
-  } else if (!has_skipped_bulk_ && !bulk_tasks_.empty()) {
+  } else if (should_skip && skipped_slice_count_ < kSkippedSliceCountMax) {
+    ++skipped_slice_count_;
+  } else if (!bulk_tasks_.empty()) {
+    skipped_slice_count_ = 0;
+    has_run_bulk_slice_ = true;
     run_task(take_front(bulk_tasks_), kBulkSliceBytes, now);
   }
   return true;

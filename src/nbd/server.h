@@ -64,6 +64,10 @@ class Server : public io::Poller {
   // active, only one of the others runs.
   bool poll(TimePoint now) override;
   TimePoint get_next_deadline() const override;
+  // Has the next poll leave out that one slice, unless the previous two did.
+  void skip_bulk_slice() { is_skip_requested_ = true; }
+  // Returns whether the last poll ran it.
+  bool has_run_bulk_slice() const { return has_run_bulk_slice_; }
 
   void schedule(Task& task) {
     if (!task.is_linked()) ready_tasks_.push_back(task);
@@ -88,7 +92,9 @@ class Server : public io::Poller {
   IntrusiveList<Task, Task> ready_tasks_;
   IntrusiveList<Task, Task> bulk_tasks_;  // Ready, and without priority.
   TimePoint protection_end_;
-  bool has_skipped_bulk_ = false;
+  bool is_skip_requested_ = false;
+  unsigned skipped_slice_count_ = 0;
+  bool has_run_bulk_slice_ = false;
   IntrusiveList<ReplyBatch> held_batches_;  // By deadline.
   bool is_core_busy_ = false;
 

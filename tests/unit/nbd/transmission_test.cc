@@ -272,7 +272,7 @@ TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnecti
   EXPECT_LT(bulk_bytes, 3 * kSliceBytes);
 }
 
-TEST_F(TransmissionTest, ExportWithinItsReservationWaitsForOneSliceOfAllBulkExports) {
+TEST_F(TransmissionTest, ExportWithinItsReservationGoesBeforeAllBulkExports) {
   std::vector<Channel*> bulk_clients(8);
   for (Channel*& channel : bulk_clients) {
     channel = &connect_client(exports_.emplace_back(server_, kVolumeBytes));
@@ -292,7 +292,14 @@ TEST_F(TransmissionTest, ExportWithinItsReservationWaitsForOneSliceOfAllBulkExpo
   run_iteration();
   run_iteration();
   EXPECT_THAT(take_errors(client_, 4096), ElementsAre(0));
-  EXPECT_EQ(count_bulk_bytes() - initial_bytes, kBulkSliceBytes);
+  EXPECT_EQ(count_bulk_bytes(), initial_bytes);
+
+  // The core's other work can take two polls in three, and no more.
+  for (int iteration = 0; iteration < 6; ++iteration) {
+    server_.skip_bulk_slice();
+    run_iteration();
+  }
+  EXPECT_EQ(count_bulk_bytes() - initial_bytes, 2 * kBulkSliceBytes);
 
   run_until_idle();
   for (Channel* channel : bulk_clients) EXPECT_THAT(take_errors(*channel, 0), ElementsAre(0));
