@@ -75,6 +75,9 @@ class ProfiledDevice final : public io::Device {
   std::uint64_t get_size_bytes() const override { return device_->get_size_bytes(); }
   std::uint64_t get_size_limit_bytes() const override { return device_->get_size_limit_bytes(); }
   void request_size(std::uint64_t size_bytes) override { device_->request_size(size_bytes); }
+  void set_latency_sensitive(bool is_sensitive) override {
+    device_->set_latency_sensitive(is_sensitive);
+  }
 
  private:
   // Represents `original` to the underlying device.

@@ -24,15 +24,17 @@ constexpr unsigned kRingEntryCount = 256;  // Further requests wait in a queue.
 // A shared sync runs on an io_uring worker, whose wake-up costs more than a second flush.
 constexpr unsigned kBatchWriteCountMin = 3;
 
-// Larger writes prewrite faster, but requests wait behind them: journal/media-growth-and-copy.md.
+// Larger writes prewrite faster, but requests wait behind them: journal/file-media.md.
 constexpr std::size_t kPrewriteBytes = std::size_t{1} << 20;
+constexpr std::size_t kSmallPrewriteBytes = std::size_t{128} << 10;
 
 // A synchronous write to an extent that was only allocated also commits the file system's journal,
 // which makes it several times slower than one to a written extent.
-int prewrite_range(int descriptor, std::uint64_t offset_bytes, std::uint64_t length_bytes) {
+int prewrite_range(int descriptor, std::uint64_t offset_bytes, std::uint64_t length_bytes,
+                   std::size_t write_bytes_max) {
   alignas(kBlockBytes) static std::array<std::byte, kPrewriteBytes> zeros;
   for (const std::uint64_t end_bytes = offset_bytes + length_bytes; offset_bytes < end_bytes;) {
-    const std::size_t write_bytes = std::min(zeros.size(), end_bytes - offset_bytes);
+    const std::size_t write_bytes = std::min(write_bytes_max, end_bytes - offset_bytes);
     const ssize_t result =
         TEMP_FAILURE_RETRY(pwrite(descriptor, zeros.data(), write_bytes, offset_bytes));
     if (result <= 0) return result < 0 ? errno : EIO;
@@ -81,14 +83,15 @@ class FileDevice final : public GrowingDevice {
         completion_watch_(reactor.watch_descriptor(ring_.ring_fd)) {
     for (Transfer& transfer : transfers_) free_transfers_.push_back(&transfer);
     start_growth(reactor, [this](std::uint64_t offset_bytes, std::uint64_t length_bytes) {
-      const int error_number = allocate_range(offset_bytes, length_bytes);
-      return error_number != 0 ? error_number
-                               : prewrite_range(get_descriptor(), offset_bytes, length_bytes);
+      if (const int error_number = allocate_range(offset_bytes, length_bytes)) return error_number;
+      return prewrite_range(get_descriptor(), offset_bytes, length_bytes,
+                            is_latency_sensitive_ ? kSmallPrewriteBytes : kPrewriteBytes);
     });
   }
 
   // The kernel must have finished with the requests' memory before their owner frees it.
   ~FileDevice() override {
+    stop_growth();
     const unsigned started_count = entry_count_ - io_uring_sq_ready(&ring_);
     for (unsigned finished_count = 0; finished_count < started_count;) {
       io_uring_cqe* completion = nullptr;
@@ -117,6 +120,10 @@ class FileDevice final : public GrowingDevice {
 
   TimePoint get_next_deadline() const override {
     return can_start_request() || io_uring_sq_ready(&ring_) > 0 ? kImmediately : kNever;
+  }
+
+  void set_latency_sensitive(bool is_sensitive) override {
+    is_latency_sensitive_.store(is_sensitive, std::memory_order_relaxed);
   }
 
  private:
@@ -264,6 +271,7 @@ class FileDevice final : public GrowingDevice {
   Ring ring_;
   std::unique_ptr<reactor::Watch> completion_watch_;
   std::uint64_t failure_count_ = 0;
+  std::atomic<bool> is_latency_sensitive_ = false;  // The growth thread reads it once in each step.
 };
 
 }  // namespace

@@ -57,8 +57,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
     unsigned priority_call_count = context_.connections.flush_priority(now);
     priority_call_count += context_.connections.receive_priority(now);
     has_worked |= priority_call_count > 0;
-    has_worked |= context_.dispatcher.is_protecting() ? run_bulk_steps(priority_call_count, now)
-                                                      : run_bulk_work(now);
+    has_worked |= is_protecting() ? run_bulk_steps(priority_call_count, now) : run_bulk_work(now);
     has_worked |= context_.store.poll_requests(now);
     check_media(now);
     return has_worked;
@@ -97,6 +96,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
   void set_witness_space(std::uint64_t size_bytes) override {
     context_.members.set_witness_space(size_bytes);
   }
+
+  bool is_protecting() const override { return context_.dispatcher.is_protecting(); }
 
   ShardStatistics get_statistics() const override {
     ShardStatistics statistics = context_.statistics;

@@ -66,6 +66,7 @@ bool ShardRunner::poll(TimePoint now) {
   if (status == store::StoreStatus::kOpening) return has_worked;
   if (status == store::StoreStatus::kReady) {
     is_formatting_ = false;
+    device_->set_latency_sensitive(shard_ != nullptr && shard_->is_protecting());
     return advance_report() || has_worked;
   }
   if (status == store::StoreStatus::kDamaged && !is_formatting_) {
