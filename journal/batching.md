@@ -130,3 +130,41 @@ has priority, it now issues 150 µs of work per iteration instead of 20. Medians
 
 With eight connections to each shard at depth 64 each, medians of six runs: a limit of 100, 200, 400 and
 800 µs gave 935, 1,026, 1,049 and 1,036. Waiting for 20 µs of idleness before an idle flush gave 854.
+
+## Slack: the holder tells every shard how long a frame may wait
+
+Beside priority requests, 24 volumes at depth 256 got only 0.65 to 0.75 of FIFO's throughput at 30%
+reads. Cycle counters around each step showed that only one shard had a queue. The other three were idle
+for 2% of the time, and each idle moment flushed their replies: 20,000 packets a second, a fifth full,
+for 14% of the core. They stayed just short of saturation on overhead, and could not take reads from the
+fourth. "An idle core loses nothing by sending" was wrong.
+
+Only the holder knows that a volume is backlogged *somewhere*. It now puts a *slack* in each request, a
+fraction of the volume's mean wait in the schedulers, and both ends honor it even when idle. A volume that
+does not queue has no slack, so shallow queues and hot blocks are unaffected.
+
+Variants were switched inside one cluster in phases of 0.4 s, with 4 shards and 6 client cores on a busy
+guest. Medians of kIOPS at 30% reads; compare within a table only.
+
+| First attempts, 24 at depth 256, 5 phases each | kIOPS |
+|---|---|
+| As before | 582 |
+| A device queue of 110 µs instead of 90 | 568 |
+| Two pending group commits instead of four | 568 |
+| 120 frames in a packet instead of 30 | 580 |
+| No idle flush behind a *local* queue of 300 µs | 597 |
+| Receive steps of 140 KiB instead of 68 | 606 |
+
+| Slack, 8 phases each | 24 at depth 256 | Victims' write p99, µs | Main job: thousand blocks/s |
+|---|---|---|---|
+| None | 496 (445 to 513) | 264 | 571 |
+| **1/8 of the queue time (chosen)** | 569 (514 to 622) | 307 | 624 |
+| 1/4 | 579 (487 to 629) | 305 | 596 |
+| 1/4, and the shard lets input collect for 100 µs | 582 (546 to 632) | 301 | 602 |
+
+A later series gave 516 against 572 kIOPS, with a write p99 of 291 against 281 µs.
+
+A client core that also serves priority requests made 48,000 receive calls a second for one deep volume,
+against 15,000 with FIFO. It now lets replies collect for 200 µs while it has requests to issue: 207 to
+222 kIOPS. Always issuing first gave 272 to 311 in another series, but would move the backlog from the
+core's scheduler into its sockets, where weights do not apply.

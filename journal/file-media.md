@@ -69,6 +69,21 @@ The victim's write p99 alone was 1.5 to 4.4 ms in different runs. The plan was t
 tenants. But what they wait for is not the zeros: while extents change, each of their syncs commits
 the file system's journal, so slower growth hurts for longer. Only a second file would avoid that.
 
+A later test without Keel measured it: one thread grew a file at 125 MB/s, and another timed direct 4 KiB
+requests to it. Three alternating runs, in µs:
+
+| Zeros | Read p99 | Synced write p50 | Its p99 |
+|---|---|---|---|
+| None | 920, 723, 706 | 294, 346, 333 | 1,390, 1,836, 1,252 |
+| 1 MiB at a time, in bursts of 8 MiB | 1,096, 1,236, 1,133 | 318, 364, 345 | 2,785, 4,149, 2,595 |
+| The same, evenly paced | 1,575, 1,256, 1,183 | 368, 363, 392 | 3,200, 2,546, 2,569 |
+| The bursts, to a second file | 895, 897, 792 | 339, 294, 308 | 2,282, 2,286, 1,755 |
+| **128 KiB at a time, in bursts** | 749, 851, 808 | 342, 364, 334 | 1,669, 1,629, 2,319 |
+| The same, evenly paced | 1,857, 802, 563 | 429, 488, 496 | 7,917, 2,659, 1,629 |
+
+Pacing indeed hurts, but the size matters more than the journal. A shard therefore prewrites in pieces of
+128 KiB while it serves priority requests, and of 1 MiB otherwise.
+
 **Wrong guess:** that the idle p99 of several milliseconds came from kernel workers that wait behind a
 spinning core. It is the same with `--polling block` (1.2 to 2.5 ms).
 

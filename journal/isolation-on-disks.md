@@ -1,7 +1,7 @@
 # Isolation with real disks and a slow network
 
 **Target.** With `file` media and one node to a disk, a victim's p99 is at most twice its p99 alone.
-It is missed, by a factor of 3 to 10, and the run did not saturate the disks.
+The first run missed it by a factor of 3 to 10, without saturating the disks.
 
 **Setup.** `bench/scenarios/isolation-disk.toml` on five 4-vCPU EPYC guests: four nodes on ext4, and one
 for etcd, the controller and both client threads. A user-space tunnel joins them. Its round trip is about
@@ -29,5 +29,46 @@ both share that queue.
 **What failed.** BBR was expected to keep the queue short. Its runs followed the others instead of
 alternating with them, and show no clear difference, so the sockets keep Reno.
 
-**Not tried.** A window for each bulk connection that shrinks when the network's part of the latency
-rises, which every reply already reveals. And a DSCP mark on bulk connections, for networks that honor it.
+## A window that keeps the backlog out of the network
+
+**The signal** must tell a queue in the network from one in a busy core's sockets. Throttling for the
+second would replace the scheduler's weights by the window's, and on shared CPUs it would never end.
+
+| Candidate | Why not |
+|---|---|
+| A request's round trip, less the shard's times | It includes batching and both cores' sockets |
+| TCP's own round-trip time | The receiver delays its acknowledgement until it reads or replies |
+| The kernel's receive timestamps | A read returns only that of its last packet |
+| Pings on a separate connection | A further connection for each pair of cores |
+| **Pings in the data's connection** | Each end knows when it last saw the socket empty. That bounds the wait in it, whatever stalled the process |
+
+Only the last was built. **The window** belongs to the volume and not to the connection, so that the
+backlog stays in the holder's queue, and a volume within twice its reservation can be exempt.
+
+All figures below are from one 32-vCPU EPYC guest, with `ram` media and a loopback device limited to
+2 Gbit/s, as `bench/slow-link` sets up, at 30% reads. Each cell has the victims' write p99 in µs and the
+total in thousands of blocks a second. Alone, they are 124 and 3.
+
+| | 8 at depth 256 | 2 writing 1 MiB |
+|---|---|---|
+| No window | 37,487; 35 | 31,326; 31 |
+| First version: a queue of 200 µs, growth by 1/32 and 1/8 block, pauses | 782; 33 | 515; 20 |
+| A queue of 100 µs instead | 436; 32 | 317; 15 |
+| A quarter of the growth instead | 496; 33 | 410; 21 |
+| 100 µs, growth by 1/64 and 1/32 block, the guards below | 375; 32 | 171; **6** |
+| **The same without pauses (chosen)** | 545; 33 | 1,303; 30 |
+
+**False alarms.** Without any limit on the link, the first version found a quarter of the pings late, took
+11% from 1 MiB writers, and in one run nearly stopped the main job's imports. A ping's reply also waits in
+the shard's *output*, which the frame cannot report. Counting the sockets' time twice, and requiring four
+pings in a row to be 500 µs late, left no late ping in the same loads.
+
+**Pauses.** As in Google's Swift, a window below one request first became a pause between requests. But
+two copies of 64 KiB occupy this link for 520 µs, so a large request alone looks like congestion, and the
+importers fell to a tenth of the link. Now one request is always allowed, and the queue holds one for each
+backlogged volume. `experiments/congestion-pauses.h` is the other version.
+
+**A trap.** A bulk connection opens only after the queue has formed, and took the queue for the path's
+round trip. The simulated link showed it. It now inherits that of the first connection.
+
+**Not tried.** A DSCP mark on bulk connections, for networks that honor it.

@@ -89,6 +89,44 @@ An iteration ran a slice of every ready export. Beside 24 volumes at depth 256 o
 
 An export's meter counts work and not requests, so flushes and reconnect loops use it up too.
 
+An iteration still had one such slice *and* one step of the engine, each typically up to 30 µs, and the
+slice ran even when a victim's reply was waiting. Victims' median write latency in µs on a shared agent,
+over 4 phases each; the guest's stalls hid any change of the p99.
+
+| | 24 at depth 256, 70% reads | 30% reads | Trims, 30% reads | kIOPS of the second |
+|---|---|---|---|---|
+| Both in each iteration | 131 | 166 | 163 | 170 |
+| No slice while a priority reply is readable | 122 | 146 | 155 | 165 |
+| **And slices and steps take turns** | 122 | 137 | 145 | 168 |
+| And a slice either sends or receives | 121 | 145 | 140 | 177 |
+
+## What is left
+
+Cycle counters on a saturated shard at 30% reads, with 17,000 priority requests a second:
+
+| Work | Share of the core | Each |
+|---|---|---|
+| Priority: receive and start; send | 9%; 12% | 5 µs; 7 µs |
+| Bulk: receive and verify; send | 27%; 9% | 12 µs; 9 µs |
+| Dispatch and commit; copies of `ram` media; checkpoints | 11%; 13%; 4% | 4 µs; 2 µs; 6 µs |
+| The loop itself and 36,000 log blocks, against 13,000 with FIFO | 15% | |
+
+FIFO serves the victims in shared packets, 10 ms late. Answering each at once takes a fifth of the core,
+in the kernel's TCP, with no function above 2%. While the core is the bottleneck, that bounds the
+throughput near 0.8 of FIFO's. No kind of step has more outliers than its share of the time, so the
+victims' p99 is their median plus the guest's interruptions. Smaller steps only trade one number for the
+other (main job, 30% reads, medians of 10 phases):
+
+| | Write p50; p99, µs | Thousand blocks/s |
+|---|---|---|
+| **As it is** | 128; 365 | 646 |
+| Receive steps of 34 KiB | 118; 319 | 589 |
+| 8 dispatches in a step | 117; 324 | 603 |
+| 16 pending group commits | 127; 360 | 618 |
+| Writes count twice in the device queue | 124; 340 | 639 |
+
+The last row looked free, but a second series gave 328 against 293 µs.
+
 ## Stalls of milliseconds
 
 - **Page faults.** The first phase with aggressors had a p99 of 13 to 64 ms. Their queues made the pools
