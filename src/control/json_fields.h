@@ -21,7 +21,8 @@ KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us);
 KEEL_JSON_FIELDS(RateOverrides, reservation_iops, limit_iops, limit_bytes_per_second, weight);
 KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(RecoverySettings, reservation_percent, limit_percent, limit_min_bytes_per_second);
-KEEL_JSON_FIELDS(node::MemberSizes, replica_bytes, witness_bytes, syncing_bytes);
+KEEL_JSON_FIELDS(node::MemberSizes, replica_bytes, witness_bytes, syncing_bytes, source_count,
+                 source_bytes);
 KEEL_JSON_FIELDS(node::ShardStatistics, time_us, connection_count, read_count, write_count,
                  busy_count, synced_bytes, sync_sent_bytes, forwarded_bytes, scrubbed_bytes,
                  repaired_block_count, corrupt_member_ids, member_sizes);

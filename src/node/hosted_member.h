@@ -44,6 +44,7 @@ class HostedMember {
 
   std::shared_ptr<HostedVolume> volume;  // Null until a channel is opened.
   bool is_serving = false;
+  bool is_rebuild_source = false;  // According to the capability that last opened it.
   std::uint32_t unanswered_credit = 0;
   store::CommitIndex promise_commit_index{};
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;

@@ -60,6 +60,9 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   member->stripe_block_count = std::max(
       member->stripe_block_count, StripeLayout{capability.stripe_count}.count_stripe_blocks(
                                       capability.stripe_index, capability.volume_block_count));
+  member->is_rebuild_source = capability.has_candidate() &&
+                              capability.replaced_slot < wire::kWitnessSlot &&
+                              capability.members[1 - capability.replaced_slot] == location;
   if (!member->get_protocol().is_witness()) set_serving(*member, true);
   return member;
 }
@@ -232,7 +235,12 @@ MemberSizes MemberTable::sum_member_sizes() const {
     (is_witness ? sizes.witness_bytes : sizes.replica_bytes) +=
         member->get_allocated_block_count() * kBlockBytes;
   }
-  for (const auto& [member_id, member] : members_) sizes.syncing_bytes += member->syncing_bytes;
+  for (const auto& [member_id, member] : members_) {
+    sizes.syncing_bytes += member->syncing_bytes;
+    if (!member->is_rebuild_source) continue;
+    ++sizes.source_count;
+    sizes.source_bytes += member->get_store().get_allocated_block_count() * kBlockBytes;
+  }
   return sizes;
 }
 

@@ -176,6 +176,45 @@ def test_restore_after_an_outage_that_also_destroyed_a_node(operator):
     cluster.wait_until_healthy()
 
 
+def test_snapshots_and_clones_are_those_that_the_nodes_have(operator):
+    cluster = operator.cluster
+    operator.create_disk("data")
+    disk = operator.disks["data"]
+    contents = []
+
+    def take_snapshot(name):
+        cluster.run_keel("snapshot", "create", "data", name)
+        contents.append(bytes(disk.expected_data))
+        disk.write_random_blocks(100)
+
+    take_snapshot("deleted")
+    take_snapshot("kept")
+    operator.run_controller("backup")
+    cluster.run_keel("snapshot", "delete", "data@deleted")
+    take_snapshot("newer")
+    cluster.run_keel("volume", "clone", "data@newer", "clone")
+    cluster.attach_volume("clone")
+    revision = cluster.query_json("cluster", "status")["revision"]
+    cluster.create_volume("unrelated", "8MiB", stripes=8)
+    operator.wait_for_member_lists(revision)
+
+    operator.restore_database()
+    operator.wait_for_restore_status(unreported_node_count=0, claimed_volume_count=2)
+    cluster.run_keel("cluster", "finish-restore")
+    operator.wait_for_member_lists(RESTORED_REVISION_MIN)
+    take_snapshot("last")
+
+    names = [snapshot["name"] for snapshot in cluster.query_json("snapshot", "list", "data")]
+    assert names == ["kept", "restored-3", "last"]
+    for name in names:
+        cluster.run_keel("volume", "clone", f"data@{name}", name)
+    cluster.run_keel("volume", "detach", "clone")
+    for name, expected_data in [*zip(names, contents[1:]), ("clone", contents[2])]:
+        clone = CheckedDisk(cluster.attach_volume(name))
+        clone.expected_data = expected_data
+        clone.verify_volume()
+
+
 def test_refusals_name_their_cause(operator):
     cluster = operator.cluster
     cluster.create_volume("data", "8MiB")

@@ -13,6 +13,11 @@ const node::MemberSizes& get_member_sizes(const StoreEntry& store) {
 
 std::uint64_t estimate_replica_bytes(const Context& context, const VolumeRecord& volume,
                                      const StripeRecord& stripe, std::uint32_t slot) {
+  // Empty replicas finish at once, so those in progress are fuller than the average.
+  const node::MemberSizes& source =
+      get_member_sizes(context.state.get_store(stripe.members[1 - slot].store_id));
+  if (stripe.is_replacing(slot) && source.source_count > 0)
+    return source.source_bytes / source.source_count;
   // The sums of a store that is down still include the members that have been replaced since.
   const Member& replica = stripe.members[context.is_live(stripe.members[slot]) ? slot : 1 - slot];
   const StoreEntry& store = context.state.get_store(replica.store_id);

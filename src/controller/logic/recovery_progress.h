@@ -5,8 +5,8 @@
 
 namespace keel::controller {
 
-// Volumes are thin, and heartbeats carry only sums, so it takes each replica to be as full as the
-// average one of its store. In a healthy cluster it visits no volume.
+// Volumes are thin, and heartbeats carry only sums, so it takes each queued replica to be as full
+// as the average one of its store. In a healthy cluster it visits no volume.
 control::RecoveryProgress estimate_recovery_progress(const Context& context);
 
 }  // namespace keel::controller
