@@ -35,7 +35,7 @@ def get_time() -> float:
 
 @dataclasses.dataclass
 class Counter:
-    """The blocks that one shard has sent, or has received, at the times of its heartbeats."""
+    """The blocks and listings that one shard has sent, or has received, at its heartbeats."""
 
     times: list[float] = dataclasses.field(default_factory=list)
     block_counts: list[float] = dataclasses.field(default_factory=list)
@@ -110,7 +110,8 @@ def observe_recovery(cluster: Cluster, is_rebuild: bool,
                      budgets: list[tuple[int, int]]) -> Observation:
     set_budget(cluster, *budgets[0])
     start_recovery(cluster, is_rebuild)
-    keys = {"source": "sync_sent_bytes", "target": "synced_bytes"}
+    keys = {"source": ("sync_sent_bytes", "sync_sent_listing_count"),
+            "target": ("synced_bytes", "sync_listing_count")}
     observation = Observation({role: collections.defaultdict(Counter) for role in keys}, [], 0)
     for budget in budgets:
         observation.stage_times.append(get_time())
@@ -118,12 +119,14 @@ def observe_recovery(cluster: Cluster, is_rebuild: bool,
         while get_time() < observation.stage_times[-1] + STAGE_SECONDS:
             for heartbeat in cluster.get_shard_heartbeats().values():
                 observation.capacity_iops = heartbeat["capacity_iops"]
-                moment = heartbeat["statistics"]["time_us"] / 1e6
-                for role, key in keys.items():
+                statistics = heartbeat["statistics"]
+                moment = statistics["time_us"] / 1e6
+                for role, (bytes_key, listing_key) in keys.items():
                     counter = observation.counters[role][heartbeat["instance_id"]]
                     if moment > 0 and moment not in counter.times[-1:]:
                         counter.times.append(moment)
-                        counter.block_counts.append(heartbeat["statistics"][key] / BLOCK_BYTES)
+                        counter.block_counts.append(
+                            statistics[bytes_key] / BLOCK_BYTES + statistics[listing_key])
             time.sleep(FAST_HEARTBEAT_SECONDS / 2)
     observation.stage_times.append(get_time())
     set_budget(cluster, 25, 100)

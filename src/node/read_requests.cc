@@ -129,6 +129,7 @@ void ListRequest::execute() {
 
 void ListRequest::on_completion() {
   get_context().charge_read(get_flow(), *this, *this);
+  if (header_.type == MessageType::kPullList) ++get_context().statistics.sync_sent_listing_count;
   const Result result = get_member().is_deleted()
                             ? Result::kUnknownMember
                             : get_member().get_protocol().check_pull(after_sequence);

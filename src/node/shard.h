@@ -44,6 +44,9 @@ struct ShardStatistics {
   std::uint64_t busy_count = 0;
   std::uint64_t synced_bytes = 0;     // Data that this shard pulled from other members.
   std::uint64_t sync_sent_bytes = 0;  // Data that other members pulled from this shard.
+  // The listings of its own syncs, and of other members'. Each takes one block of a budget.
+  std::uint64_t sync_listing_count = 0;
+  std::uint64_t sync_sent_listing_count = 0;
   std::uint64_t forwarded_bytes = 0;  // Data that holders forwarded to stale members here.
   std::uint64_t scrubbed_bytes = 0;
   std::uint64_t repaired_block_count = 0;

@@ -114,6 +114,7 @@ void SyncRequest::handle_list_reply(const wire::Frame& frame) {
 }
 
 void SyncRequest::compare_listings() {
+  ++get_context().statistics.sync_listing_count;
   has_local_listing_ = false;
   const store::ListOperation& list = local_list_.get_operation();
   auto local = list.extents.begin();
