@@ -35,6 +35,8 @@ TAKEOVER = "attaching 1; attached 1"
     pytest.param(f"send a 0 write 0 1; {TAKEOVER}; ok a; send r 1 read 0 1; ok r a*1",
                  id="delayed_acknowledgement"),
     pytest.param(f"{TAKEOVER}; send a 0 write 0 1; error a EIO", id="fenced"),
+    pytest.param("snapshotting s; send a 0 write 0 1; send b 0 write 1 1; ok a; ok b;"
+                 "snapshotted s; contents s zeros*1 b*1", id="snapshot_between_concurrent_writes"),
 ])
 def test_checker_accepts(events):
     assert check_events(events)
@@ -60,6 +62,12 @@ def test_checker_accepts(events):
     pytest.param(f"{TAKEOVER}; send b 1 write 0 1; ok b; send r 0 read 0 1; ok r zeros*1",
                  id="previous_holder_reads_old_data"),
     pytest.param("send a 0 write 0 1; error a EIO", id="holder_fails"),
+    pytest.param(f"{WRITE_A}; snapshotting s; snapshotted s; contents s zeros*1",
+                 id="snapshot_lacks_an_earlier_write"),
+    pytest.param(f"snapshotting s; snapshotted s; {WRITE_A}; contents s a*1",
+                 id="snapshot_has_a_later_write"),
+    pytest.param(f"snapshotting s; {WRITE_A}; send b 0 write 1 1; ok b; snapshotted s;"
+                 "contents s zeros*1 b*1", id="snapshot_reorders_writes"),
 ])
 def test_checker_rejects(events):
     with pytest.raises(Violation):

@@ -17,7 +17,7 @@ def test_api_test_program_passes(shared_cluster):
     shared_cluster.create_volume(
         "data", "1MiB", stripes=4, reservation_iops=100, limit_iops=5000,
         limit_bandwidth="200MiB", weight=7)
-    for name in ["changed", "takeover", *(f"batch-{index}" for index in range(20))]:
+    for name in ["changed", "parent", "takeover", *(f"batch-{index}" for index in range(20))]:
         shared_cluster.create_volume(name, "1MiB", stripes=2)
     with ThreadPoolExecutor() as executor:
         program = executor.submit(run_program, shared_cluster, "test_bin/native_api_test")

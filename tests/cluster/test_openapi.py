@@ -11,7 +11,7 @@ import jsonschema
 import pytest
 
 from api_client import ApiClient
-from harness import GIB, MIB
+from harness import GIB, MIB, wait_until
 
 OPENAPI_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 
@@ -90,14 +90,20 @@ def call_lease_operations(call):
 
 
 def call_snapshot_operations(call):
-    call("create_volume", {"name": "clone", "size_bytes": MIB})
+    call("create_volume", {"name": "parent", "size_bytes": MIB})
+    for name in "first", "second":
+        request = {"volume_name": "parent", "name": name, "request_id": name}
+        wait_until(lambda: not call("create_snapshot", request)["is_pending"], "it is taken")
+    assert call("attach_volume", {"volume_name": "parent@second", "holder": "h"})["base_snapshots"]
+    call("create_volume", {"name": "clone", "size_bytes": 0, "origin": "parent@second"})
+    first, _ = call("list_snapshots", volume_name="parent")
+    assert call("get_snapshot", volume_name="parent", name="first") == first
+    call("delete_snapshot", volume_id=first["volume_id"], snapshot_id=first["snapshot_id"])
+
     lease = call("attach_volume", {"volume_name": "clone", "holder": "silent"})
     assert call("create_snapshot", {"volume_name": "clone", "name": "first"})["is_pending"]
     events = call("watch_leases", holder="silent", after_revision=0)
     assert events["volume_ids"] == [lease["volume_id"]]
-    first, = call("list_snapshots", volume_name="clone")
-    assert call("get_snapshot", volume_name="clone", name="first") == first
-    call("delete_snapshot", volume_id=first["volume_id"], snapshot_id=first["snapshot_id"])
 
 
 def call_node_operations(call):

@@ -13,6 +13,9 @@ Each line is a Unix time and an event. Only the order of the lines matters.
     error ID ERRNO                            ENOTCONN means that the connection was lost.
     attaching HOST                            The lease may move to HOST from now on.
     attached HOST                             It has moved.
+    snapshotting NAME                         The snapshot may be taken from now on.
+    snapshotted NAME                          It has been taken.
+    contents NAME [VALUE*COUNT ...]           All its sectors, read at any later time.
 
 The checks:
 
@@ -22,6 +25,8 @@ The checks:
   * A write that a previous holder receives after a completed attach is neither acknowledged nor
     ever read.
   * The holder returns no error, unless the lease moves during the request.
+  * A snapshot is crash-consistent: there is one instant during its creation such that it has every
+    write that had taken effect by then, and none that was sent later.
 """
 
 import argparse
@@ -60,6 +65,7 @@ class Version:
     """
     value: str
     sectors: range  # Of the whole write.
+    write_start: int
     latest_start: int
     earliest_end: float = math.inf
     # The earliest end of any version that this one precedes and that is known to have taken effect.
@@ -73,12 +79,22 @@ def overwrite_versions(versions, start, end):
             version.overwrite_time = end
 
 
+def expand_runs(runs):
+    """Returns the value of each sector."""
+    values = []
+    for run in runs:
+        value, count = run.split("*")
+        values += [value] * int(count)
+    return values
+
+
 class Checker:
     def __init__(self):
         self.now = 0
         self.now_seconds = 0.0
         self.requests = {}  # Those without a reply, in the order of their start.
-        self.versions = collections.defaultdict(lambda: [Version("zeros", range(0), 0, 0)])
+        self.versions = collections.defaultdict(lambda: [Version("zeros", range(0), 0, 0, 0)])
+        self.snapshots = {}  # The start and end of the creation, and the versions at its end.
         self.holder = 0
         self.attaching_host = None
         self.statistics = collections.Counter()
@@ -109,6 +125,25 @@ class Checker:
             if request.host != self.holder:
                 self.end_write(request)
 
+    def handle_snapshotting(self, name):
+        # Like a read, it keeps the versions that it may return.
+        self.requests[name] = Request("", self.holder, range(0), self.now, self.now_seconds)
+
+    def handle_snapshotted(self, name):
+        self.snapshots[name] = self.requests.pop(name).start, self.now, self.versions.copy()
+
+    def handle_contents(self, name, *runs):
+        start, end, versions = self.snapshots.pop(name)
+        for sector, value in enumerate(expand_runs(runs)):
+            matches = [version for version in versions[sector] if version.value == value
+                       and version.write_start < end and version.overwrite_time > start]
+            if not matches:
+                raise Violation(f"snapshot {name} was taken between the lines {start} and {end}, "
+                                f"but has {value} in sector {sector}")
+            start = max(start, min(version.write_start for version in matches))
+            end = min(end, max(version.overwrite_time for version in matches))
+        self.statistics["snapshot_count"] += 1
+
     def handle_send(self, request_id, host, operation, first_sector, sector_count):
         request = self.requests[request_id] = Request(
             value={"read": "", "write": request_id, "trim": "zeros", "zero": "zeros"}[operation],
@@ -120,7 +155,7 @@ class Checker:
             return
         oldest_start = next(iter(self.requests.values())).start
         for sector in request.sectors:
-            version = Version(request.value, request.sectors, self.now)
+            version = Version(request.value, request.sectors, self.now, self.now)
             request.versions.append(version)
             # No pending or future read may return the versions that are dropped here.
             self.versions[sector] = [other for other in self.versions[sector]
@@ -165,12 +200,8 @@ class Checker:
                            version.latest_start, version.earliest_end)
 
     def check_read(self, request, runs):
-        values = []
-        for run in runs:
-            value, count = run.split("*")
-            values += [value] * int(count)
         previous = None
-        for sector, value in zip(request.sectors, values, strict=True):
+        for sector, value in zip(request.sectors, expand_runs(runs), strict=True):
             version = self.check_sector(sector, value, request.start)
             if (previous and version and previous.value != value and sector % BLOCK_SECTORS
                     and sector in previous.sectors and sector - 1 in version.sectors):

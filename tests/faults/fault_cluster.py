@@ -8,6 +8,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 import tomllib
 from pathlib import Path
 
@@ -119,6 +120,16 @@ class FaultCluster(DevCluster):
         return subprocess.run(
             [KEEL_BINARY, *map(str, arguments)], capture_output=True, text=True,
             env={**os.environ, "KEEL_CONFIG": str(config_path)}, timeout=TIMEOUT_SECONDS)
+
+    def repeat_keel(self, *arguments, host=0, final_error=None):
+        """Runs `keel` until it succeeds or prints `final_error`, and returns its output."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (result := self.try_keel(*arguments, host=host)).returncode != 0:
+            if final_error and final_error in result.stderr:
+                break
+            assert time.monotonic() < deadline, f"keel {arguments} fails: {result.stderr}"
+            time.sleep(0.2)
+        return result.stdout
 
     def list_uris(self, first_agent_uri):
         """Returns a volume's URI on each host."""

@@ -10,12 +10,14 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import KIB, TIMEOUT_SECONDS, run_command, wait_until
+from harness import KIB, run_command, wait_until
 from workload import run_recorder_command
 
 
 def log_event(*words):
-    print(datetime.datetime.now().strftime("%H:%M:%S.%f")[:-3], *words, flush=True)
+    # One write, so that the lines of several threads do not interleave.
+    time_text = datetime.datetime.now().strftime("%H:%M:%S.%f")[:-3]
+    print(f"{time_text} {' '.join(map(str, words))}\n", end="", flush=True)
 
 
 class Nemesis:
@@ -280,13 +282,7 @@ class Nemesis:
     # Operator commands.
 
     def repeat_keel(self, *arguments, host=0, final_error=None):
-        """Runs `keel` until it succeeds, or prints `final_error`."""
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while (result := self.cluster.try_keel(*arguments, host=host)).returncode != 0:
-            if final_error and final_error in result.stderr:
-                break
-            assert time.monotonic() < deadline, f"keel {arguments} fails: {result.stderr}"
-            time.sleep(0.2)
+        self.cluster.repeat_keel(*arguments, host=host, final_error=final_error)
         log_event("     done:", *arguments, f"(host {host})")
 
     def attach_volume(self, volume, host, is_forced):

@@ -18,6 +18,10 @@ Each URI is then a host, numbered from 0, and host 0 holds the lease at first.
     attaching HOST  Records that the lease may move to HOST from now on.
     attached HOST   Records that it has moved.
 
+    snapshotting NAME    Records that the snapshot NAME may be taken from now on.
+    snapshotted NAME     Records that it has been taken.
+    contents NAME FILE   Records that FILE is a raw image of it.
+
 check_history.py documents the history's format.
 """
 
@@ -65,6 +69,11 @@ def decode_sectors(data, first_sector):
             yield write_id
         else:
             yield "zeros" if content == ZERO_SECTOR else "corrupt"
+
+
+def format_runs(data, first_sector):
+    return [f"{value}*{len(list(run))}"
+            for value, run in itertools.groupby(decode_sectors(data, first_sector))]
 
 
 def generate_burst(generator, volume_sector_count):
@@ -161,9 +170,7 @@ class Recorder:
                 if is_required:
                     self.required_requests.append(request)
             else:
-                values = decode_sectors(buffer, request.first_sector)
-                self.record_event("ok", request_id, *(
-                    f"{value}*{len(list(run))}" for value, run in itertools.groupby(values)))
+                self.record_event("ok", request_id, *format_runs(buffer, request.first_sector))
             return 1  # Tells libnbd to retire the command.
 
         self.record_event("send", request_id, connection.host, *request)
@@ -240,7 +247,7 @@ class Recorder:
         while self.required_requests or self.awaited_ids:
             self.poll()
 
-    def run_command(self, command, host=None):
+    def run_command(self, command, *arguments):
         if command in ("fill", "scan"):
             self.complete_requests("write" if command == "fill" else "read", 4 * CHUNK_SECTORS,
                                    range(0, self.sector_count, 4 * CHUNK_SECTORS))
@@ -255,8 +262,14 @@ class Recorder:
                 self.complete_requests(operation, BLOCK_SECTORS,
                                        range(0, STRIPE_COUNT_MAX * CHUNK_SECTORS, CHUNK_SECTORS))
         elif command in ("attaching", "attached"):
-            self.holder = int(host)
-            self.record_event(command, host)
+            self.holder = int(arguments[0])
+            self.record_event(command, *arguments)
+        elif command in ("snapshotting", "snapshotted"):
+            self.record_event(command, *arguments)
+        elif command == "contents":
+            name, image_path = arguments
+            with open(image_path, "rb") as image:
+                self.record_event(command, name, *format_runs(image.read(), 0))
         else:
             raise ValueError(f"unknown command {command!r}")
 
@@ -269,7 +282,7 @@ def serve_commands(recorder):
                 continue
             if not (line := commands.readline().decode()):
                 return
-            recorder.run_command(*line.split())
+            recorder.run_command(*line.rstrip().split(maxsplit=2))
             print(line, end="", flush=True)
 
 

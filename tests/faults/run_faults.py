@@ -8,18 +8,22 @@ After a failure it also keeps the stores, until `keel dev down --delete` runs on
 """
 
 import argparse
+import collections
 import json
 import os
 import signal
 import sys
+import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fault_cluster import FaultCluster
 from harness import CRASH_PATTERN, wait_until
 from nemesis import Nemesis, log_event
 from network import Network
+from snapshot_workload import SnapshotWorkload
 from workload import RecordedVolume, finish_volumes, run_recorder_command
 
 STRIPE_COUNTS = [1, 2, 4, 8]
@@ -40,6 +44,8 @@ def parse_options():
     parser.add_argument("--volumes", type=int, default=4)
     parser.add_argument("--volume-size", default="16MiB")
     parser.add_argument("--rate", type=int, default=300, help="requests a second to each volume")
+    parser.add_argument("--snapshot-interval", type=float, default=0.5, metavar="SECONDS",
+                        help="mean pause between the snapshot and clone operations of each volume")
     return parser.parse_args()
 
 
@@ -63,7 +69,23 @@ def start_volumes(cluster, options):
     return volumes
 
 
-def read_without_each_node(cluster, volumes):
+def run_episodes(nemesis, workloads, options):
+    """Returns their duration in seconds."""
+    stop_event = threading.Event()
+    executor = ThreadPoolExecutor(len(workloads))
+    results = [executor.submit(workload.run_operations, stop_event, options.snapshot_interval)
+               for workload in workloads]
+    start_time = time.monotonic()
+    while ((seconds := time.monotonic() - start_time) < options.seconds
+           and not any(result.done() for result in results)):
+        nemesis.run_episode()
+    stop_event.set()
+    for result in results:
+        result.result()
+    return seconds
+
+
+def read_without_each_node(cluster, volumes, workloads):
     """Every sector must be readable whichever node is down, so two nodes have it."""
     run_recorder_command(volumes, "idle")
     for node in cluster.nodes:
@@ -71,6 +93,8 @@ def read_without_each_node(cluster, volumes):
         log_event("read everything without", node)
         node.stop()
         run_recorder_command(volumes, "scan")
+        for workload in workloads:
+            workload.check_copies()
         node.start()
     cluster.wait_until_healthy()
 
@@ -92,15 +116,16 @@ def run_faults(cluster, options):
                   repair_delay=options.repair_delay)
     volumes = start_volumes(cluster, options)
     nemesis = Nemesis(cluster, volumes, options.seed, options.repair_delay)
+    workloads = [SnapshotWorkload(cluster, volume, options.seed) for volume in volumes]
     run_recorder_command(volumes, "load")
-    start_time = time.monotonic()
-    while (seconds := time.monotonic() - start_time) < options.seconds:
-        nemesis.run_episode()
-    read_without_each_node(cluster, volumes)
+    seconds = run_episodes(nemesis, workloads, options)
+    read_without_each_node(cluster, volumes, workloads)
     statistics = finish_volumes(volumes)
     stop_cluster(cluster)
     return {"seconds": round(seconds), "fault_count": nemesis.fault_counts.total(), **statistics,
-            "faults": dict(nemesis.fault_counts.most_common())}
+            "faults": dict(nemesis.fault_counts.most_common()),
+            "snapshot_operations": sum((workload.operation_counts for workload in workloads),
+                                       collections.Counter())}
 
 
 def main():
@@ -112,7 +137,7 @@ def main():
         print(json.dumps(run_faults(cluster, options)))
     except Exception:
         traceback.print_exc()
-        for arguments in [("cluster", "status"), ("node", "list"), *(
+        for arguments in [("cluster", "status"), ("node", "list"), ("volume", "list"), *(
                 ("volume", "show", f"volume-{index}") for index in range(options.volumes))]:
             print(cluster.try_keel(*arguments).stdout, file=sys.stderr, flush=True)
         # Does not wait for the background commands. Every child ends with this process.

@@ -1,10 +1,12 @@
 """Runs a recorder and a checker for each volume."""
 
 import collections
+import contextlib
 import json
 import select
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -24,6 +26,7 @@ class RecordedVolume:
     def __init__(self, name, uris, history_path, recorder_flags):
         self.name = name
         self.holder = 0
+        self.command_lock = threading.Lock()
         history_path.touch()
         self.recorder = start_child(
             sys.executable, SCRIPT_DIRECTORY / "record_history.py", f"--history={history_path}",
@@ -49,9 +52,15 @@ class RecordedVolume:
 
 
 def run_recorder_command(volumes, command):
-    """Returns when every volume's recorder has finished `command`."""
-    for volume in volumes:
-        volume.recorder.stdin.write(f"{command}\n")
+    """Returns when every volume's recorder has finished `command`. Thread-safe."""
+    with contextlib.ExitStack() as stack:
+        for volume in volumes:
+            stack.enter_context(volume.command_lock)
+            volume.recorder.stdin.write(f"{command}\n")
+        wait_for_recorders(volumes, command)
+
+
+def wait_for_recorders(volumes, command):
     deadline = time.monotonic() + TIMEOUT_SECONDS
     for volume in volumes:
         while not select.select([volume.recorder.stdout], [], [], 1)[0]:

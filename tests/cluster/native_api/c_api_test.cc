@@ -59,6 +59,21 @@ TEST_F(CApiTest, ForcedTakeoverFencesTheFirstHolder) {
   EXPECT_EQ(keel_detach(second, &error_), KEEL_OK);
 }
 
+TEST_F(CApiTest, SnapshotKeepsTheDataOfATrimmedRange) {
+  keel_volume* volume = keel_attach(context_, "data", nullptr, &error_);
+  std::string text = "text";
+  ASSERT_EQ(run_request(volume, KEEL_WRITE, text), KEEL_OK);
+  EXPECT_EQ(keel_create_snapshot(volume, "first", &error_), KEEL_OK) << error_.message;
+  EXPECT_EQ(run_request(volume, KEEL_TRIM, text), KEEL_OK);
+  EXPECT_EQ(keel_detach(volume, &error_), KEEL_OK);
+
+  keel_volume* snapshot = keel_attach(context_, "data@first", nullptr, &error_);
+  text = "????";
+  EXPECT_EQ(run_request(snapshot, KEEL_READ, text), KEEL_OK);
+  EXPECT_EQ(text, "text");
+  EXPECT_EQ(keel_detach(snapshot, &error_), KEEL_OK);
+}
+
 TEST_F(CApiTest, ErrorsNameTheirCause) {
   EXPECT_EQ(keel_create_client("missing/client.toml", &error_), nullptr);
   EXPECT_THAT(error_.message, HasSubstr("missing/client.toml"));

@@ -94,6 +94,26 @@ TEST_F(CppApiTest, AttachedVolumeFollowsAnUpdateAndAResize) {
   EXPECT_GT(std::chrono::steady_clock::now() - start_time, 1s);
 }
 
+TEST_F(CppApiTest, HolderTakesSnapshotsAndReadsTheirDifference) {
+  Volume volume = context_.attach("parent");
+  ASSERT_EQ(write_text(context_, volume, "first"), StatusCode::kOk);
+  volume.create_snapshot("first");
+  ASSERT_EQ(write_text(context_, volume, "second", 8192), StatusCode::kOk);
+  volume.create_snapshot("second");
+  ASSERT_EQ(write_text(context_, volume, "latest", 8192), StatusCode::kOk);
+  EXPECT_THAT([&] { volume.create_snapshot("first"); }, throws_code(StatusCode::kConflict));
+
+  Volume snapshot = context_.attach("parent@second");
+  EXPECT_TRUE(snapshot.is_read_only());
+  EXPECT_EQ(read_text(context_, snapshot, 6, 8192), "second");
+  EXPECT_EQ(write_text(context_, snapshot, "x"), StatusCode::kInvalidArgument);
+
+  TextRequest request(Operation::kBlockStatus, std::string(12'288, '?'));
+  request.base_snapshot_id = snapshot.get_base_snapshots().at(0).id;
+  ASSERT_EQ(run_request(context_, snapshot, request), StatusCode::kOk);
+  EXPECT_EQ(request.extents, (std::vector<VolumeExtent>{{8192, false, false}, {4096, true, true}}));
+}
+
 TEST_F(CppApiTest, ForcedTakeoverFencesTheFirstHolder) {
   Volume first = context_.attach("takeover");
   ASSERT_EQ(write_text(context_, first, "first"), StatusCode::kOk);

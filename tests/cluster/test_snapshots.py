@@ -1,0 +1,277 @@
+"""Snapshots and clones, through the command line and NBD."""
+
+import itertools
+import json
+import os
+import re
+import struct
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
+from harness import KEEL_BINARY, KIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
+
+MANUAL_PATH = Path(__file__).parents[2] / "docs/snapshots.md"
+
+
+def open_disk(cluster, name, expected_data):
+    """Attaches a volume or a snapshot."""
+    uri = cluster.run_keel("snapshot" if "@" in name else "volume", "attach", name).stdout
+    disk = CheckedDisk(uri.strip())
+    disk.generator.seed(name)
+    disk.expected_data[:len(expected_data)] = expected_data
+    return disk
+
+
+def verify_contents(cluster, contents):
+    for name, expected_data in contents.items():
+        open_disk(cluster, name, expected_data).verify_volume()
+
+
+def detach_all(cluster, names):
+    for name in names:
+        cluster.run_keel("volume", "detach", name)
+
+
+def take_snapshot(cluster, name, disk):
+    """Returns its contents."""
+    cluster.run_keel("snapshot", "create", *name.split("@"))
+    return bytes(disk.expected_data)
+
+
+def create_family(cluster):
+    """Returns the contents, by name, of a volume and a clone, and of their snapshots."""
+    contents = {}
+    disk = create_filled_volume(cluster, "4MiB", stripes=3)
+    for name in "data@first", "data@second":
+        contents[name] = take_snapshot(cluster, name, disk)
+        disk.write_random_blocks(100)
+    cluster.run_keel("volume", "clone", "data@first", "clone", "--size=5MiB")
+    clone = open_disk(cluster, "clone", contents["data@first"])
+    clone.write_random_blocks(100)
+    contents["clone@first"] = take_snapshot(cluster, "clone@first", clone)
+    clone.write_random_blocks(100)
+    contents |= {"data": disk.expected_data, "clone": clone.expected_data}
+    verify_contents(cluster, contents)
+    return contents
+
+
+def test_snapshots_under_a_writer_keep_its_order_across_stripes(start_cluster):
+    cluster = start_cluster(media="ram")
+    stripe_count = 8
+    cluster.create_volume("data", "1MiB", stripes=stripe_count)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    acknowledged_numbers = [0]
+    stop_event = threading.Event()
+
+    def write_numbers():
+        for number in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count(1)):
+            disk.handle.pwrite(struct.pack("<Q", number) * 512, number % stripe_count * 64 * KIB)
+            acknowledged_numbers.append(number)
+
+    bounds = {}
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_numbers)
+        try:
+            wait_until(lambda: acknowledged_numbers[-1] > stripe_count, "each stripe is written")
+            for index in range(10):
+                first_number = acknowledged_numbers[-1]
+                cluster.run_keel("snapshot", "create", "data", index)
+                bounds[f"data@{index}"] = range(first_number, acknowledged_numbers[-1] + 2)
+        finally:
+            stop_event.set()
+        writer.result()
+
+    for name, expected_numbers in bounds.items():
+        snapshot = open_disk(cluster, name, b"")
+        numbers = sorted(struct.unpack("<Q", snapshot.read_range(index * 64 * KIB, 8))[0]
+                         for index in range(stripe_count))
+        assert numbers[-1] in expected_numbers
+        assert numbers == list(range(numbers[0], numbers[0] + stripe_count))
+
+
+def test_holder_on_another_host_or_none_takes_the_snapshot(cluster, run_on_second_host):
+    cluster.create_volume("data", "2MiB", stripes=2)
+    cluster.run_keel("snapshot", "create", "data@new")
+    disk = CheckedDisk(run_on_second_host("volume", "attach", "data").stdout.strip())
+    disk.fill_volume()
+    contents = {"data@new": b"", "data@attached": take_snapshot(cluster, "data@attached", disk)}
+    disk.write_random_blocks(10)
+    run_on_second_host("volume", "detach", "data")
+    contents["data@detached"] = take_snapshot(cluster, "data@detached", disk)
+    verify_contents(cluster, contents)
+
+    for command in "kill", "start":
+        for process_name in cluster.get_processes():
+            cluster.run_dev(command, process_name)
+    verify_contents(cluster, contents)
+    assert open_disk(cluster, "data@new", b"").handle.is_read_only()
+
+
+@pytest.mark.parametrize("is_attached", [True, False])
+def test_family_survives_the_rebuild_of_every_node(start_cluster, is_attached):
+    cluster = start_cluster(nodes=3, media="ram")
+    contents = create_family(cluster)
+    if not is_attached:
+        detach_all(cluster, contents)
+    for node_index in range(3):
+        cluster.wipe_node(node_index)
+        cluster.wait_until_healthy()
+    cluster.run_dev("kill", 0)
+    verify_contents(cluster, contents)
+
+
+def test_family_survives_drains_and_its_ancestors(start_cluster):
+    cluster = start_cluster(nodes=5, media="ram")
+    contents = create_family(cluster)
+    for node_name in cluster.get_stripe_nodes("data")[:2]:
+        cluster.run_keel("node", "drain", node_name, "--wait=150")
+        cluster.run_dev("kill", node_name)
+    verify_contents(cluster, contents)
+
+    detach_all(cluster, contents)
+    cluster.run_keel("volume", "clone", "clone@first", "grandchild")
+    for name in "data", "clone":
+        cluster.run_keel("volume", "delete", name, "--with-snapshots")
+    cluster.run_dev("kill", cluster.get_stripe_nodes("grandchild")[0])
+    verify_contents(cluster, {"grandchild": contents["clone@first"]})
+
+
+def test_snapshot_and_clone_of_a_degraded_volume_get_their_second_copy(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    disk = create_filled_volume(cluster)
+    stale_replica, current_replica, _ = cluster.get_stripe_nodes("data")
+    cluster.run_dev("kill", stale_replica)
+    disk.write_random_blocks(100)
+    data = take_snapshot(cluster, "data@first", disk)
+    disk.fill_volume()
+    cluster.run_keel("volume", "clone", "data@first", "clone")
+    contents = {"data@first": data, "clone": data}
+    verify_contents(cluster, contents)
+    detach_all(cluster, contents)
+    result = cluster.run_keel("snapshot", "delete", "data@first", expected_exit_code=1)
+    assert 'second copy of its clone "clone"' in result.stderr
+
+    cluster.run_dev("kill", current_replica)
+    cluster.run_dev("wipe", current_replica)
+    for node_name in stale_replica, current_replica:
+        cluster.run_dev("start", node_name)
+    cluster.wait_until_healthy()
+    verify_contents(cluster, contents)
+
+
+def test_pending_snapshot_outlives_its_holder_and_the_leader(start_cluster, start_process):
+    cluster = start_cluster(controllers=3, nodes=3, media="ram")
+    disk = create_filled_volume(cluster, stripes=3)
+    cluster.run_dev("pause", "agent")
+    command = start_process(KEEL_BINARY, "snapshot", "create", "data", "first",
+                            env={"KEEL_CONFIG": cluster.config_path}, stdout=subprocess.DEVNULL)
+    snapshot, = wait_until(lambda: cluster.query_json("snapshot", "list"), "it is requested")
+    assert snapshot["is_pending"]
+
+    cluster.run_dev("kill", cluster.query_json("cluster", "status")["leader"])
+    for action in "kill", "start":
+        cluster.run_dev(action, "agent")
+    assert command.wait(TIMEOUT_SECONDS) == 0
+    open_disk(cluster, "data", disk.expected_data).fill_volume()
+    verify_contents(cluster, {"data@first": disk.expected_data})
+
+
+def test_copies_are_thin_and_deletion_returns_their_space(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    size_bytes = 32 * MIB
+    empty_status = cluster.query_json("cluster", "status")
+
+    def wait_for_copy_count(copy_count):
+        def get_copy_count():
+            used_bytes = cluster.query_json("cluster", "status")["used_bytes"]
+            return (used_bytes - empty_status["used_bytes"]) / (2 * size_bytes)
+        wait_until(lambda: abs(get_copy_count() - copy_count) < 0.1,
+                   f"the stores hold {copy_count} times the volume")
+
+    disk = create_filled_volume(cluster, size_bytes, stripes=3)
+    data = take_snapshot(cluster, "data@first", disk)
+    cluster.run_keel("volume", "clone", "data@first", "clone")
+    verify_contents(cluster, {"clone": data})
+    disk.fill_volume()
+    wait_for_copy_count(2)
+
+    detach_all(cluster, ["data", "clone"])
+    cluster.run_keel("volume", "delete", "clone")
+    cluster.run_keel("snapshot", "delete", "data", "first")
+    wait_for_copy_count(1)
+    cluster.run_keel("volume", "delete", "data")
+    wait_for_copy_count(0)
+    assert cluster.query_json("cluster", "status")["booked_bytes"] == 0
+
+
+def test_documented_backup_and_restore_copy_only_the_changes(shared_cluster, tmp_path):
+    cluster = shared_cluster
+    manual = MANUAL_PATH.read_text().partition("## Backup and restore")[2].partition("\n## ")[0]
+    scripts = iter(re.findall(r"```sh\n(.*?)```", manual, re.DOTALL))
+
+    def run_next_script():
+        run_command("bash", "-euo", "pipefail", "-c", next(scripts), cwd=tmp_path, env={
+            "KEEL_CONFIG": cluster.config_path,
+            "PATH": f"{KEEL_BINARY.parent}:{os.environ['PATH']}"})
+
+    for name in "orders", "restored":
+        cluster.create_volume(name, "16MiB", stripes=3)
+    disk = open_disk(cluster, "orders", b"")
+    disk.write_range(0, 12 * MIB)
+    monday_data = take_snapshot(cluster, "orders@monday", disk)
+    disk.write_range(60 * KIB, 200 * KIB)
+    cluster.run_keel("snapshot", "create", "orders", "deleted")
+    disk.handle.trim(MIB, 4 * MIB)
+    disk.expected_data[4 * MIB:5 * MIB] = bytes(MIB)
+    disk.write_range(14 * MIB + 1, 1)
+    tuesday_data = take_snapshot(cluster, "orders@tuesday", disk)
+    cluster.run_keel("snapshot", "delete", "orders", "deleted")
+    disk.fill_volume()
+
+    run_next_script()
+    run_next_script()
+    extents = [line.split() for line in (tmp_path / "changes").read_text().splitlines()]
+    assert [(int(offset), int(length)) for offset, length, _, state in extents if state == "dirty"
+            ] == [(60 * KIB, 200 * KIB), (4 * MIB, MIB), (14 * MIB, BLOCK_BYTES)]
+    assert (tmp_path / "tuesday.qcow2").stat().st_size < 2 * MIB
+
+    open_disk(cluster, "restored", b"").fill_volume()
+    for expected_data in monday_data, tuesday_data:
+        run_next_script()
+        verify_contents(cluster, {"restored": expected_data})
+
+
+def test_commands_print_json_and_name_the_cause_of_a_refusal(shared_cluster):
+    cluster = shared_cluster
+    volume_name = "a@ü/".ljust(250, "x")
+    full_name = f"{volume_name}@first snapshot"
+    cluster.create_volume(volume_name, "2MiB", weight=7)
+    snapshot = cluster.query_json("snapshot", "create", volume_name, "first snapshot")
+    cluster.run_keel("volume", "resize", volume_name, "--size=3MiB")
+    assert cluster.query_json("snapshot", "show", full_name) == snapshot
+    assert cluster.query_json("snapshot", "list", volume_name) == [snapshot]
+    assert full_name in cluster.run_keel("snapshot", "list").stdout
+    clone = cluster.query_json("volume", "clone", full_name, "clone")
+    assert (clone["origin"], clone["size_bytes"], clone["qos"]["weight"]) == (full_name, 2 * MIB, 7)
+    uri = cluster.query_json("snapshot", "attach", full_name)["uri"]
+    export, = json.loads(run_command("nbdinfo", "--json", uri).stdout)["exports"]
+    assert (export["export-size"], export["is_read_only"]) == (2 * MIB, True)
+
+    for arguments, message in [
+            (["snapshot", "create", full_name], "already exists"),
+            (["snapshot", "create", "absent", "first"], 'volume "absent" does not exist'),
+            (["snapshot", "create", "clone"], "expected VOLUME@SNAPSHOT"),
+            (["snapshot", "attach", "clone@absent"], 'snapshot "clone@absent" does not exist'),
+            (["snapshot", "detach", "clone@absent"], "is not attached"),
+            (["snapshot", "delete", full_name], "detach it first"),
+            (["volume", "clone", full_name, "clone"], "already exists"),
+            (["volume", "clone", full_name, "small", "--size=1MiB"], "expected 2097152 to"),
+            (["volume", "delete", volume_name], "--with-snapshots")]:
+        assert message in cluster.run_keel(*arguments, expected_exit_code=1).stderr
+    assert cluster.query_json("snapshot", "detach", full_name) == {"detached": full_name}
+    assert cluster.query_json("snapshot", "delete", full_name) == {"deleted": full_name}
