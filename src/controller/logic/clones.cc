@@ -8,10 +8,6 @@
 namespace keel::controller {
 namespace {
 
-Member create_member_beside(const Context& context, const Member& parent_member) {
-  return {context.generate_id<MemberId>(), parent_member.store_id};
-}
-
 VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot,
                           const control::AttachRequest& request) {
   const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
@@ -26,10 +22,6 @@ VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot
                       .is_reader = true};
   reader.overrides.reservation_iops = reader.qos.reservation_iops = 0;
   inherit_snapshot(context, snapshot, reader);
-  for (std::size_t index = 0; index < reader.stripes.size(); ++index) {
-    reader.stripes[index].members[wire::kWitnessSlot] =
-        create_member_beside(context, parent.stripes[index].members[wire::kWitnessSlot]);
-  }
   return reader;
 }
 
@@ -49,11 +41,11 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
     const StripeRecord& parent_stripe = parent.stripes[index];
     StripeRecord& stripe = clone.stripes[index];
     stripe.origin_sequence = snapshot.stripes[index].sequence;
-    stripe.is_clean = parent_stripe.is_clean;
-    for (const std::uint32_t slot : {0, 1}) {
-      stripe.members[slot] = create_member_beside(context, parent_stripe.members[slot]);
-      stripe.is_clean &= context.is_reachable(stripe.members[slot]);
-    }
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      stripe.members[slot] = {context.generate_id<MemberId>(),
+                              parent_stripe.members[slot].store_id};
+    stripe.is_clean = parent_stripe.is_clean && context.is_reachable(stripe.members[0]) &&
+                      context.is_reachable(stripe.members[1]);
     stripe.needs_origin = !stripe.is_clean && !clone.is_reader;
   }
 }

@@ -10,7 +10,7 @@
 
 namespace keel::controller {
 
-// Gives `clone` the key, the stripes and the replicas' stores of the snapshot's volume.
+// Gives `clone` the key, the stripes and the stores of the snapshot's volume.
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone);
 
 // Makes the transaction that creates `clone` fail if its snapshot is deleted or its parent moves.

@@ -108,7 +108,11 @@ void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint3
 
 void Placer::place_clone(VolumeRecord& clone) {
   for (StripeRecord& stripe : clone.stripes) {
-    place_member(clone, stripe, wire::kWitnessSlot);
+    const Search search = start_search(clone, stripe, wire::kWitnessSlot);
+    const Target* witness = find_target(search, [&](const Target& option) {
+      return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
+    });
+    if (witness != nullptr) stripe.members[wire::kWitnessSlot].store_id = witness->store->get_id();
     book_stripes(clone, {&stripe, 1}, &Booking::add_demand);
   }
   require_space(clone, "a clone starts on its parent's shards, and");

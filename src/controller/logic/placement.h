@@ -22,9 +22,9 @@ class Placer {
   // kInsufficientCapacity and the numbers of the closest store if admission refuses.
   void place_volume(VolumeRecord& volume);
 
-  // Fills in the witnesses of a clone, whose replicas are already on its parent's stores. Those
-  // must admit its space. If they lack the IOPS, the clone starts without its reservation and
-  // moves. Throws like place_volume.
+  // Admits a clone whose members are on its parent's stores, and gives it better witnesses if there
+  // are any. If the stores lack the IOPS, the clone starts without its reservation and moves.
+  // Throws like place_volume.
   void place_clone(VolumeRecord& clone);
 
   // Throws like place_volume unless the stores admit the snapshot that `volume` adds to `previous`.
