@@ -31,19 +31,20 @@ LeaseReporter::~LeaseReporter() {
 }
 
 void LeaseReporter::set_report(std::shared_ptr<LeaseListener> listener,
-                               control::HolderReport report, bool is_urgent) {
-  is_urgent |= requests_swap(report.report);
-  add_change({std::move(listener), std::move(report)}, is_urgent);
+                               control::HolderReport report, bool has_new_snapshot) {
+  add_change({std::move(listener), std::move(report)}, has_new_snapshot);
 }
 
 void LeaseReporter::remove_report(std::shared_ptr<LeaseListener> listener) {
-  add_change({std::move(listener), std::nullopt}, /*is_urgent=*/false);
+  add_change({std::move(listener), std::nullopt}, /*has_new_snapshot=*/false);
 }
 
-void LeaseReporter::add_change(Change change, bool is_urgent) {
+void LeaseReporter::add_change(Change change, bool has_new_snapshot) {
   {
     const std::scoped_lock lock(mutex_);
-    if (change.report) schedule_.record_change(BootClock::now(), is_urgent);
+    if (change.report)
+      schedule_.record_change(BootClock::now(), requests_swap(change.report->report));
+    if (has_new_snapshot) schedule_.record_snapshot_step();
     changes_.push_back(std::move(change));
   }
   condition_.notify_one();
@@ -52,7 +53,7 @@ void LeaseReporter::add_change(Change change, bool is_urgent) {
 void LeaseReporter::request_reports(const std::vector<VolumeId>& volume_ids) {
   {
     const std::scoped_lock lock(mutex_);
-    schedule_.record_change(BootClock::now(), /*is_urgent=*/true);
+    schedule_.record_snapshot_step();
     requested_volume_ids_.insert(volume_ids.begin(), volume_ids.end());
   }
   condition_.notify_one();

@@ -42,7 +42,7 @@ class LeaseReporter {
   void watch_holder(const std::string& holder) { watcher_.set_holder(holder); }
   // Starts to report the lease of `listener`, or replaces its report.
   void set_report(std::shared_ptr<LeaseListener> listener, control::HolderReport report,
-                  bool is_urgent);
+                  bool has_new_snapshot);
   // A report that is being sent may still cause one call to `listener`.
   void remove_report(std::shared_ptr<LeaseListener> listener);
 
@@ -58,7 +58,7 @@ class LeaseReporter {
 
   using Digests = absl::flat_hash_map<std::string, std::string>;  // By holder.
 
-  void add_change(Change change, bool is_urgent);
+  void add_change(Change change, bool has_new_snapshot);
   void request_reports(const std::vector<VolumeId>& volume_ids);
   void run_loop();
   void apply_changes(std::vector<Change> changes);

@@ -106,7 +106,10 @@ def stop_cluster(cluster):
     cluster.kill_processes()
     for process in cluster.processes:
         log_path = (process.directory / "log").rename(cluster.directory.parent / f"{process}.log")
-        crash = CRASH_PATTERN.search(log_path.read_text(errors="replace"))
+        log = log_path.read_text(errors="replace")
+        # No fault here damages a store, and a rebuild would hide one that damages itself.
+        assert "store is damaged" not in log, f"{log_path} reports a damaged store"
+        crash = CRASH_PATTERN.search(log)
         assert not crash, f"{log_path} has {crash[0]!r}"
     cluster.run_dev("down", "--delete")
 
