@@ -37,6 +37,8 @@ TAKEOVER = "attaching 1; attached 1"
     pytest.param(f"{TAKEOVER}; send a 0 write 0 1; error a EIO", id="fenced"),
     pytest.param("snapshotting s; send a 0 write 0 1; send b 0 write 1 1; ok a; ok b;"
                  "snapshotted s; contents s zeros*1 b*1", id="snapshot_between_concurrent_writes"),
+    pytest.param("send a 0 write 0 1; error a ENOTCONN; snapshotting s; snapshotted s;"
+                 "send r 0 read 0 1; ok r a*1; contents s zeros*1", id="snapshot_during_a_detach"),
 ])
 def test_checker_accepts(events):
     assert check_events(events)
@@ -66,6 +68,9 @@ def test_checker_accepts(events):
                  id="snapshot_lacks_an_earlier_write"),
     pytest.param(f"snapshotting s; snapshotted s; {WRITE_A}; contents s a*1",
                  id="snapshot_has_a_later_write"),
+    pytest.param("send a 0 write 0 1; error a ENOTCONN; send r 0 read 0 1; ok r a*1;"
+                 "snapshotting s; snapshotted s; contents s zeros*1",
+                 id="snapshot_lacks_a_write_that_was_read"),
     pytest.param(f"snapshotting s; {WRITE_A}; send b 0 write 1 1; ok b; snapshotted s;"
                  "contents s zeros*1 b*1", id="snapshot_reorders_writes"),
 ])
