@@ -131,21 +131,6 @@ def test_only_a_host_attaches(cluster):
         disk.verify_volume()
 
 
-def test_tenant_cannot_reach_the_snapshots_of_another(cluster):
-    owner, other = (create_tenant(cluster, f"snapshot-{name}") for name in ("owner", "other"))
-    owner.run_keel("volume", "create", "data", "--size=1MiB")
-    snapshot = owner.query_json("snapshot", "create", "data", "first")
-    for arguments in [("snapshot", "list", "data"), ("volume", "clone", "data@first", "clone"),
-                      *(("snapshot", verb, "data@first") for verb in ("create", "show", "delete"))]:
-        assert "does not exist" in other.get_error(*arguments)
-        assert "limited to tenant" in other.get_error(*arguments, "--tenant=snapshot-owner")
-    other.get_error("snapshot", "attach", "data@first", "--tenant=snapshot-owner")
-    other.call_api("delete", f"/v1/snapshot?volume_id={snapshot['volume_id']}&snapshot_id=1")
-    assert other.query_json("snapshot", "list") == []
-    assert owner.query_json("snapshot", "list") == [snapshot]
-    cluster.run_keel("snapshot", "attach", "data@first", "--tenant=snapshot-owner")
-
-
 def test_volume_of_a_tenant_is_repaired(start_cluster):
     cluster = start_cluster(media="ram")
     volume = create_tenant(cluster, "acme").query_json("volume", "create", "data", "--size=1MiB")

@@ -1,6 +1,7 @@
 """Injects seeded, overlapping faults, in episodes. Each episode ends with all processes running."""
 
 import collections
+import contextlib
 import datetime
 import itertools
 import json
@@ -26,9 +27,10 @@ class Nemesis:
     Only the main thread draws random numbers, so a seed fixes the sequence of faults.
     """
 
-    def __init__(self, cluster, volumes, seed, repair_delay_seconds):
+    def __init__(self, cluster, volumes, snapshot_workloads, seed, repair_delay_seconds):
         self.cluster = cluster
         self.volumes = volumes
+        self.snapshot_workloads = snapshot_workloads
         self.volume_sizes = {volume["name"]: volume["size_bytes"]
                              for volume in cluster.query_json("volume", "list")}
         self.generator = random.Random(seed)
@@ -108,6 +110,12 @@ class Nemesis:
                               "--config", self.cluster.get_config_path("controller-0"))
 
     def run_restore(self):
+        with contextlib.ExitStack() as stack:
+            self.restore_database(len(self.volumes) + sum(
+                stack.enter_context(workload.suspend_for_restore())
+                for workload in self.snapshot_workloads))
+
+    def restore_database(self, attached_volume_count):
         """Replaces the database with the backup from before the first fault."""
         self.count_fault("restore_database")
         for controller in self.cluster.controllers:
@@ -119,7 +127,7 @@ class Nemesis:
         def has_all_claims():
             status = self.cluster.try_keel("cluster", "status", "--json").stdout
             return status and (json.loads(status)["restore"]["claimed_volume_count"]
-                               == len(self.volumes))
+                               == attached_volume_count)
         wait_until(has_all_claims, "every holder has claimed its lease")
         self.repeat_keel("cluster", "finish-restore")
 

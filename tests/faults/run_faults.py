@@ -118,8 +118,8 @@ def run_faults(cluster, options):
     cluster.start(media=options.media, nodes=options.nodes, cores_per_node=options.cores_per_node,
                   repair_delay=options.repair_delay)
     volumes = start_volumes(cluster, options)
-    nemesis = Nemesis(cluster, volumes, options.seed, options.repair_delay)
     workloads = [SnapshotWorkload(cluster, volume, options.seed) for volume in volumes]
+    nemesis = Nemesis(cluster, volumes, workloads, options.seed, options.repair_delay)
     run_recorder_command(volumes, "load")
     seconds = run_episodes(nemesis, workloads, options)
     read_without_each_node(cluster, volumes, workloads)

@@ -1,11 +1,13 @@
-"""Takes, clones, writes, grows, reads and deletes snapshots of a recorded volume during the faults."""
+"""Takes, clones, writes, grows, reads and deletes snapshots of a recorded volume."""
 
 import collections
+import contextlib
 import dataclasses
 import itertools
 import json
 import random
 import subprocess
+import threading
 
 from harness import KIB, TIMEOUT_SECONDS, wait_until
 from nemesis import log_event
@@ -21,6 +23,7 @@ class Copy:
     host: int
     # None for a snapshot of the recorded volume until the history's checker has its contents.
     expected_data: bytearray | None
+    snapshot_id: int | None
 
     @property
     def kind(self):
@@ -36,11 +39,23 @@ class SnapshotWorkload:
         self.generator = random.Random(f"{seed}/{volume.name}")
         self.numbers = itertools.count()
         self.copies = []
+        self.operation_lock = threading.Lock()
         self.operation_counts = collections.Counter()
 
     def run_operations(self, stop_event, interval_seconds):
         while not stop_event.wait(self.generator.expovariate(1 / interval_seconds)):
-            self.run_operation()
+            with self.operation_lock:
+                self.run_operation()
+
+    @contextlib.contextmanager
+    def suspend_for_restore(self):
+        """Yields the number of clones. The backup has neither them nor the snapshots' names."""
+        with self.operation_lock:
+            self.check_copies()  # Attaches the clones, whose holders then claim them.
+            yield sum(copy.kind == "volume" for copy in self.copies)
+            for snapshot in [copy for copy in self.copies if copy.kind == "snapshot"]:
+                self.detach_copy(snapshot)
+                snapshot.name = f"{snapshot.name.split('@')[0]}@restored-{snapshot.snapshot_id}"
 
     def run_operation(self):
         copy = self.generator.choice([None, None, *self.copies])
@@ -59,27 +74,27 @@ class SnapshotWorkload:
         operation(copy or self.volume)
         self.operation_counts[operation.__name__] += 1
 
-    def add_copy(self, name, expected_data):
-        self.copies.append(Copy(name, self.generator.randrange(2), expected_data))
+    def add_copy(self, name, expected_data, snapshot_id=None):
+        self.copies.append(Copy(name, self.generator.randrange(2), expected_data, snapshot_id))
 
     def create_snapshot(self, name):
-        def is_complete():
+        """Returns its id."""
+        def try_creation():
             self.cluster.try_keel("snapshot", "create", name)
             output = self.cluster.try_keel("snapshot", "show", name, "--json").stdout
-            return output and not json.loads(output)["is_pending"]
-        wait_until(is_complete, f"{name} is taken")
+            snapshot = output and json.loads(output)
+            return snapshot and not snapshot["is_pending"] and snapshot["snapshot_id"]
+        return wait_until(try_creation, f"{name} is taken")
 
     def snapshot_volume(self, volume):
         name = f"{volume.name}@{next(self.numbers)}"
         run_recorder_command([volume], f"snapshotting {name}")
-        self.create_snapshot(name)
+        self.add_copy(name, None, self.create_snapshot(name))
         run_recorder_command([volume], f"snapshotted {name}")
-        self.add_copy(name, None)
 
     def snapshot_clone(self, clone):
         name = f"{clone.name}@{next(self.numbers)}"
-        self.create_snapshot(name)
-        self.add_copy(name, clone.expected_data.copy())
+        self.add_copy(name, clone.expected_data.copy(), self.create_snapshot(name))
 
     def clone_snapshot(self, snapshot):
         name = f"{self.volume.name}-clone-{next(self.numbers)}"
