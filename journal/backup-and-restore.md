@@ -56,6 +56,7 @@ About one run in eight ends with a restore of the backup from before its faults,
 | A claim named a new store before its node had reported. The node was then refused as using another's store | Such an entry counts as unknown |
 | The claimed membership version plus one equalled a version that the lost database had issued. The holder kept a swap whose candidate was gone, and crashed | Versions restart at the revision base |
 | A new witness was created only after its store's inventory, joined the pair, and was then declared missing | A claimed member is missing only if its store has applied a list at least as recent as the grant. An earlier attempt kept it as an orphan, which saved the data and left the stripe unavailable |
+| The lost database had applied a swap without answering. The restore dropped the candidate, which was by then the member, and one lost disk made the stripe unavailable | A claim keeps a candidate whose swap was requested, and it is swapped in if it exists |
 | A disk that was rolled back just before the restore was accepted, because its newer generation was lost with etcd | Not fixable by generation. The holder's checks and the rule above apply instead, and the simulator no longer expects that store to be replaced |
 
 Reusing epochs fails by seed 27, and keeping the backup's members by seed 348. Keeping *any* third member survived 4,000 seeds,

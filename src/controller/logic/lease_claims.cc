@@ -75,7 +75,21 @@ void copy_settings(const Policy& policy, const wire::StripeGrant& grant, VolumeR
       get_override(&Settings::limit_bytes_per_second), get_override(&Settings::weight)};
 }
 
-VolumeRecord apply_claim(const Context& context, const wire::Lease& claim, VolumeRecord volume) {
+// The lost database may have applied a swap without answering it.
+std::optional<Candidate> find_requested_swap(const wire::LeaseReport& report,
+                                             const wire::StripeGrant& grant) {
+  const wire::Capability& capability = grant.capability;
+  if (!capability.has_candidate() || capability.stripe_index >= report.stripes.size() ||
+      report.stripes[capability.stripe_index].swap_membership_version != grant.membership_version) {
+    return std::nullopt;
+  }
+  const auto [member_id, store_id] = capability.members[wire::kCandidateSlot];
+  return Candidate{{member_id, store_id}, capability.replaced_slot};
+}
+
+VolumeRecord apply_claim(const Context& context, const control::HolderReport& report,
+                         VolumeRecord volume) {
+  const wire::Lease& claim = *report.claim;
   volume.provenance = Provenance::kClaim;
   volume.lease = {.epoch = claim.lease_epoch,
                   .holder_kind = HolderKind::kClient,
@@ -89,18 +103,19 @@ VolumeRecord apply_claim(const Context& context, const wire::Lease& claim, Volum
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
       stripe.members[slot] = {grant.capability.members[slot].member_id,
                               grant.capability.members[slot].store_id};
-    stripe.membership_version = grant.membership_version;
+    stripe.candidate = find_requested_swap(report.report, grant);
     stripe.grant_revision = grant.capability.issued_revision;
     stripe.origin_sequence = grant.capability.origin.sequence;
   }
   return volume;
 }
 
-Transaction plan_volume_recovery(const Context& context, const wire::Lease& claim) {
+Transaction plan_volume_recovery(const Context& context, const control::HolderReport& report) {
+  const wire::Lease& claim = *report.claim;
   const ClusterState& state = context.state;
   // The restore record keeps it from arriving after the verification.
   Transaction transaction{
-      state.make_write(apply_claim(context, claim, build_volume(context, claim))),
+      state.make_write(apply_claim(context, report, build_volume(context, claim))),
       state.make_write(kRestoreKey, state.get_restore())};
   if (!state.get_tenants().contains(claim.tenant))
     transaction.push_back(
@@ -130,8 +145,8 @@ Transaction plan_claims(const Context& context, std::span<const control::HolderR
     if (claim->stripes.front().capability.is_read_only)
       continue;  // The reader of a snapshot is fenced.
     const VolumeRecord* volume = state.find_volume(claim->volume_id);
-    if (volume == nullptr) return plan_volume_recovery(context, *claim);
-    transaction.push_back(state.make_write(apply_claim(context, *claim, *volume)));
+    if (volume == nullptr) return plan_volume_recovery(context, report);
+    transaction.push_back(state.make_write(apply_claim(context, report, *volume)));
     if (transaction.size() == kTransactionVolumeCountMax) break;
   }
   return transaction;

@@ -68,6 +68,13 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
   return chosen;
 }
 
+// Either answer to the holder's request is safe, so it gets the one that leaves more members.
+void resolve_swap(const Orphans& found, StripeRecord& stripe) {
+  const std::optional<Candidate> candidate = std::exchange(stripe.candidate, std::nullopt);
+  if (candidate && std::ranges::count(found, candidate->member.member_id, get_member_id) > 0)
+    stripe.members[candidate->replaced_slot] = candidate->member;
+}
+
 Orphans list_claimed_members(Orphans found, const StripeRecord& stripe) {
   std::erase_if(found, [&](const OrphanRecord* member) {
     return std::ranges::count(stripe.members, get_member_id(member), &Member::member_id) == 0;
@@ -124,9 +131,10 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   VolumeRecord volume = restored;
   const bool is_claimed = verify_lease(context, volume);
   std::vector<Orphans> stripe_members;
-  for (const StripeRecord& stripe : volume.stripes) {
+  for (StripeRecord& stripe : volume.stripes) {
     const Orphans found =
         state.get_orphans().list_stripe_records(volume.volume_id, stripe_members.size());
+    resolve_swap(found, stripe);
     stripe_members.push_back(is_claimed ? list_claimed_members(found, stripe)
                                         : choose_members(state, found));
   }

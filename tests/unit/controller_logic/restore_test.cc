@@ -64,8 +64,9 @@ class RestoreTest : public PlannerTest {
     }
   }
 
-  void send_claim(const wire::Lease& lease) {
-    const control::HolderReport report{.report = make_clean_report(lease, 1), .claim = lease};
+  void send_claim(const wire::Lease& lease, std::optional<std::uint64_t> swap_version = {}) {
+    control::HolderReport report{.report = make_clean_report(lease, 1), .claim = lease};
+    report.report.stripes[0].swap_membership_version = swap_version;
     execute_plan([&](const Context& context) { return plan_reports(context, {&report, 1}); });
   }
 
@@ -160,6 +161,22 @@ TEST_F(RestoreTest, ClaimedLeaseContinuesAndNoEpochIsIssuedTwice) {
   EXPECT_TRUE(send_report(make_clean_report(unused_lease, 1)).is_fenced);
   detach_volume(make_clean_report(lease, 2));
   EXPECT_GT(attach_volume().lease_epoch, unused_lease.lease_epoch);
+}
+
+TEST_F(RestoreTest, SwapThatTheLostDatabaseAppliedWithoutAnAnswerIsKept) {
+  reach_epoch();
+  set_node_state(get_node_index(get_stripe().members[0].store_id), control::NodeState::kDraining);
+  run_planner();
+  const Member candidate = get_stripe().candidate.value().member;
+  const wire::Lease lease = build_lease(get_context(), state.get_volume("a"));
+  wire::Lease swapped_lease = lease;
+  swapped_lease.stripes[0].capability.members[0] = {candidate.member_id, candidate.store_id};
+
+  restore_backup();
+  add_members_of(swapped_lease);
+  send_claim(lease, lease.stripes[0].membership_version);
+  finish_restore();
+  EXPECT_EQ(get_stripe().members[0], candidate);
 }
 
 TEST_F(RestoreTest, AlteredOrSupersededClaimIsRefused) {
