@@ -27,8 +27,9 @@ OpenSSL configuration prefers P-384, for which `openssl speed` gives 735 operati
 21,800 for X25519, OpenSSL's default. Keel does not override the groups, because they are the system's
 policy. No figure here was measured with another configuration.
 
-**A common name in the certificate** made etcd log a warning for every request through its gateway, hundreds a
-second in a fleet. The subject now has only an organization.
+**Wrong guess: the common name.** etcd logged "ignoring common name in gRPC-gateway proxy request" for every
+request, hundreds a second in a fleet. A certificate without a common name changed nothing. The cause is
+`client-cert-auth`, which is unnecessary: `trusted-ca-file` alone makes etcd require a client certificate.
 
 ## Probes multiplied the handshakes
 

@@ -11,6 +11,7 @@ namespace keel::controller {
 namespace {
 
 constexpr Duration kTransferTimeout = 10s;
+constexpr std::size_t kHeadBytesMax = 32 << 10;
 
 security::BioChain create_stream(int socket, SSL_CTX* tls_context) {
   BIO_socket_nbio(socket, 1);
@@ -52,6 +53,7 @@ bool HttpConnection::serve_input(const std::function<bool()>& serve_request) {
     char byte = 0;
     if (BIO_buffer_peek(stream_.get(), &byte, 1) != 1) return BIO_should_read(stream_.get());
     deadline_ = BootClock::now() + kTransferTimeout;
+    input_bytes_max_ = kHeadBytesMax;
     const bool stays_open = serve_request();
     if (stays_open && start_hold()) return true;
     if (!flush_output() || !stays_open) return false;
@@ -81,7 +83,11 @@ void HttpConnection::release_output() {
 
 ssize_t HttpConnection::read(char* data, std::size_t size) {
   if (!flush_output()) return -1;  // The client may be waiting for "100 Continue".
-  return security::complete_operation(stream_.get(), deadline_, BIO_read, data, size);
+  if (size > input_bytes_max_) return -1;
+  const int byte_count =
+      security::complete_operation(stream_.get(), deadline_, BIO_read, data, size);
+  input_bytes_max_ -= std::max(byte_count, 0);
+  return byte_count;
 }
 
 ssize_t HttpConnection::write(const char* data, std::size_t size) {

@@ -31,6 +31,9 @@ class HttpConnection final : public httplib::Stream,
   // function is called. That function never blocks, is thread-safe, and may outlive the connection.
   std::function<void()> hold_output();
 
+  // Until this call, a request may have only a short head. httplib has no such limit.
+  void allow_body() { input_bytes_max_ = SIZE_MAX; }
+
   bool is_readable() const override { return true; }
   bool is_writable() const override { return true; }
   ssize_t read(char* data, std::size_t size) override;
@@ -48,7 +51,8 @@ class HttpConnection final : public httplib::Stream,
   const int socket_;
   const std::string remote_address_;
   const security::BioChain stream_;
-  TimePoint deadline_;  // For reading the request, and then for writing the response.
+  TimePoint deadline_;               // For reading the request, and then for writing the response.
+  std::size_t input_bytes_max_ = 0;  // Of the rest of the request.
   bool has_output_ = false;
 
   // Only with kHeld may a thread outside serve_input use the stream.

@@ -122,11 +122,16 @@ void describe_http_error(const httplib::Request& request, httplib::Response& res
   }
 }
 
+// httplib would wait for the body of a POST request that has neither header.
+void set_default_length(httplib::Request& request) {
+  if (!request.has_header("Content-Length") && !request.has_header("Transfer-Encoding"))
+    request.set_header("Content-Length", "0");
+}
+
 // Bounds the memory that a tenant can occupy, and keeps its requests whole in the audit log.
 void check_tenant_body(const httplib::Request& request) {
   if (!request.has_header("Transfer-Encoding") && !request.has_header("Content-Encoding") &&
-      (request.has_header("Content-Length") || request.method == "GET" ||
-       request.method == "DELETE") &&
+
       request.get_header_value<std::uint64_t>("Content-Length") <= AuditLog::kBodyBytesMax) {
     return;
   }
@@ -169,7 +174,7 @@ class HttpServer::Listener : private httplib::Server {
     request_connection = &stream;
     bool is_closing = false;
     request_token.reset();
-    return process_request(stream, /*close_connection=*/false, is_closing, nullptr) &&
+    return process_request(stream, /*close_connection=*/false, is_closing, set_default_length) &&
            !is_closing && request_token;
   }
 
@@ -211,6 +216,7 @@ class HttpServer::Listener : private httplib::Server {
           control::parse_bearer_token(request.get_header_value("Authorization")));
       if (token.tenant) check_tenant_body(request);
       request_token = std::move(token);
+      request_connection->allow_body();
       return HandlerResponse::Unhandled;
     } catch (const Error& error) {
       set_error(response, error.get_code(), error.what());

@@ -37,8 +37,7 @@ auto* parse_pem(const std::string& text, const auto& read) {
   return read(input.get(), nullptr, nullptr, nullptr);
 }
 
-// The subject has no common name, for which etcd would log a warning with every request.
-Certificate create_certificate(const std::string& organization, EVP_PKEY* key, int validity_days) {
+Certificate create_certificate(const std::string& common_name, EVP_PKEY* key, int validity_days) {
   Certificate certificate{X509_new()};
   X509* const fields = certificate.get();
   const OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free> serial_number{
@@ -50,8 +49,8 @@ Certificate create_certificate(const std::string& organization, EVP_PKEY* key, i
                 X509_time_adj_ex(X509_getm_notBefore(fields), -1, 0, nullptr) &&
                 X509_time_adj_ex(X509_getm_notAfter(fields), validity_days, 0, nullptr) &&
                 X509_NAME_add_entry_by_NID(
-                    X509_get_subject_name(fields), NID_organizationName, MBSTRING_UTF8,
-                    reinterpret_cast<const unsigned char*>(organization.c_str()), -1, -1, 0));
+                    X509_get_subject_name(fields), NID_commonName, MBSTRING_UTF8,
+                    reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0));
   return certificate;
 }
 

@@ -87,11 +87,12 @@ void create_private_directory(const fs::path& path) {
   if (fs::create_directories(path)) fs::permissions(path, fs::perms::owner_all);
 }
 
+// With trusted-ca-file, etcd requires a client certificate. The key client-cert-auth would only map
+// it to a user, and log a warning for every request to the JSON gateway.
 nlohmann::json make_etcd_credential_keys(const fs::path& directory) {
   const nlohmann::json transport_security{{"cert-file", directory / kCertificateFileName},
                                           {"key-file", directory / kPrivateKeyFileName},
-                                          {"trusted-ca-file", directory / kAuthorityFileName},
-                                          {"client-cert-auth", true}};
+                                          {"trusted-ca-file", directory / kAuthorityFileName}};
   return {{"client-transport-security", transport_security},
           {"peer-transport-security", transport_security}};
 }

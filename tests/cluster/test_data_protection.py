@@ -123,6 +123,7 @@ def test_etcd_needs_a_certificate_of_the_cluster(shared_cluster, tmp_path):
     for certificate_directory in None, run_cluster_init(tmp_path):
         with pytest.raises(OSError):
             read_etcd(shared_cluster, certificate_directory)
+    assert "common name" not in (shared_cluster.directory / "etcd-0/log").read_text()
 
 
 def test_client_refuses_an_untrusted_controller(shared_cluster, tmp_path):
@@ -140,6 +141,15 @@ def test_controller_refuses_plaintext(shared_cluster):
     with pytest.raises((OSError, http.client.BadStatusLine)):
         connection.request("GET", "/v1/tiers")
         connection.getresponse()
+
+
+def test_request_without_a_token_cannot_fill_the_controllers_memory(shared_cluster):
+    client = ApiClient(shared_cluster)
+    connection = http.client.HTTPSConnection(
+        client.urls[0].removeprefix("https://"), context=client.context, timeout=TIMEOUT_SECONDS)
+    with pytest.raises(OSError):
+        connection.send(b"GET /" + b"a" * (16 * MIB))
+    assert client.call_api("get", "/v1/tiers")[0] == 200
 
 
 def test_renewed_certificate_is_served_without_a_restart(cluster, tmp_path):
