@@ -15,6 +15,7 @@ constexpr Duration kCheckpointDelay = 1s;
 // of the cache, which bounds the memory of the deltas.
 constexpr std::uint64_t kUpdateCountPerPage = 8;
 constexpr std::uint64_t kDeltaPageCountMin = 4096;
+constexpr std::uint64_t kEarlyUpdateCountMin = 4096;
 // Batches of TreeMerger::collect_garbage per checkpoint.
 constexpr unsigned kGarbageBatchCountMin = 4;
 constexpr unsigned kGarbageBatchCountMax = 512;
@@ -53,9 +54,14 @@ std::uint64_t Checkpointer::get_update_count_target() const {
 TimePoint Checkpointer::get_deadline() const {
   const Changes& changes = store_.member_context.changes;
   const LogWriter& log = store_.log_writer;
+  // While growth delays writers, returning the replaced blocks is the faster way to space.
+  const bool can_relieve_growth =
+      changes.update_count >= std::max(get_update_count_target() / 16, kEarlyUpdateCountMin) &&
+      store_.allocator.get_write_delay() > Duration{};
   const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
-                      changes.update_count >= get_update_count_target() || changes.has_slow_delta ||
-                      !store_.garbage.empty() || (changes.update_count > 0 && is_space_short());
+                      changes.update_count >= get_update_count_target() || can_relieve_growth ||
+                      changes.has_slow_delta || !store_.garbage.empty() ||
+                      (changes.update_count > 0 && is_space_short());
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
 

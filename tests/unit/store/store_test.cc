@@ -206,6 +206,12 @@ TEST_F(StoreTest, IdleDeviceStaysSmallAndWritersAreDelayedBeforeTheyWaitForGrowt
   EXPECT_EQ(driver_->read_block(get_member(), 8191).state, BlockState::kData);
 }
 
+TEST_F(StoreTest, OverwritesThatWaitForGrowthStartACheckpoint) {
+  open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}});
+  for (std::uint64_t block = 0; block < 24'576; block += 16) ASSERT_TRUE(write(block % 256, 16));
+  EXPECT_LT(driver_->get_image().get_size_bytes(), 24'576 * kBlockBytes);
+}
+
 TEST_F(StoreTest, FailedGrowthLeavesAFullStoreThatCommitsAllAcceptedWrites) {
   open({0, 1024 * kMebibyte});
   // Each write needs a map page of its own.
