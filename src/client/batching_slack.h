@@ -16,8 +16,10 @@ class BatchingSlack {
     mean_queue_time_ += (queue_time - mean_queue_time_) / kSampleCount;
   }
 
-  Duration get_duration() const {
-    return std::min(mean_queue_time_ / kQueueTimeDivisor, transport::OutputBatch::kSlackMax);
+  // `saturation_time` is how long the client core's own scheduler has been backlogged.
+  Duration get_duration(Duration saturation_time) const {
+    return std::min(std::max(mean_queue_time_, saturation_time) / kQueueTimeDivisor,
+                    transport::OutputBatch::kSlackMax);
   }
 
  private:

@@ -93,13 +93,16 @@ class PollingEngine final : public Engine {
   }
 
   bool issue_slices(TimePoint now) {
+    const Duration cost_max = is_protecting() ? kIssueCostPerStepMax : kIssueCostPerPollMax;
     Duration cost{};
-    while (cost < (is_protecting() ? kIssueCostPerStepMax : kIssueCostPerPollMax)) {
-      auto* const pipeline = static_cast<RequestPipeline*>(context_.scheduler.dispatch(now));
-      if (pipeline == nullptr) break;
-      cost += pipeline->cost;
-      pipeline->issue_slice();
+    while (cost < cost_max) {
+      qos::ScheduledRequest* slice = context_.scheduler.dispatch_starved(now);
+      if (slice == nullptr) slice = context_.scheduler.dispatch(now);
+      if (slice == nullptr) break;
+      cost += slice->cost;
+      static_cast<RequestPipeline*>(slice)->issue_slice();
     }
+    context_.saturation_start = cost < cost_max ? kNever : std::min(context_.saturation_start, now);
     return cost > Duration{};
   }
 

@@ -23,6 +23,10 @@ struct EngineContext {
                 .buffer_pool = buffer_pool,
                 .read_lease = options.read_lease} {}
 
+  Duration get_saturation_time() const {
+    return timers.get_time() - std::min(saturation_start, timers.get_time());
+  }
+
   BufferPool buffer_pool;
   TimerQueue timers;
   transport::ConnectionSet connections;
@@ -30,6 +34,8 @@ struct EngineContext {
   replication::HolderContext holders;
   // Tenants share the core's time for encrypting and sending, as they share a shard.
   qos::Scheduler scheduler;
+  // Since then, the scheduler has had more slices than the core can issue.
+  TimePoint saturation_start = kNever;
   // Pipelines that may have a piece to schedule. A submission does not know the time.
   IntrusiveList<RequestPipeline, RequestPipeline> woken_pipelines;
   bool has_refused_request = false;  // With kBusy, since the last poll.

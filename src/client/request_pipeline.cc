@@ -93,8 +93,7 @@ void RequestPipeline::set_settings(const qos::Settings& settings) {
   // The gates enforce the caps, so the core's scheduler only orders.
   context_.scheduler.set_policy(
       flow_,
-      {.base_iops = static_cast<double>(settings.reservation_iops),
-       .settings = {.reservation_iops = settings.reservation_iops, .weight = settings.weight}},
+      {.settings = {.reservation_iops = settings.reservation_iops, .weight = settings.weight}},
       context_.timers.get_time());
   link_once(context_.woken_pipelines, *this);
 }
@@ -245,7 +244,7 @@ void RequestPipeline::issue_slice() {
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
     piece.has_priority = has_priority;
-    if (!has_priority) piece.slack_us = slack_.get_duration() / 1us;
+    if (!has_priority) piece.slack_us = slack_.get_duration(context_.get_saturation_time()) / 1us;
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
