@@ -53,3 +53,10 @@ booked in full by 108 to 111 open-loop volumes, two of three runs met their p99 
 writes, the volumes got 0.7 of their load: 85,000 to 110,000 writes a shard, which is the
 cost at depth 1. Booking that cost would also cap the `nvme` profile at 165,000 on the faster machine,
 where a fully booked cluster does get its load. It is not done, and `capacity_iops` is the remedy.
+
+## Later changes
+
+Admission now books at most 200,000 IOPS of a core, whatever the calibration says;
+[reservable-iops.md](reservable-iops.md) has the attempt to scale it instead. A development cluster no longer
+sets `capacity_iops_min` by default: it sold 40,000 IOPS of shards that measured 17,000, and a warning is no
+remedy for a default that breaks the promise. Tests pass the option.

@@ -47,3 +47,6 @@ of 2,500 exactly.
   fenced every tenant that was merely cut off from the controllers. Such a move is now cancelled.
 - The leader drops a planned transaction when its own renewal is due. The first version had already
   recorded those members as moved, and left them for 10 minutes.
+- It moved members until the *mean* unmet demand was covered, which left the source at 100%. With 8 nodes at
+  full speed, the lowest second 40 s later was 0.81 of a reservation. It now continues down to 80% of the
+  destinations' limit, as long as stores below that admit the members: 1.05.

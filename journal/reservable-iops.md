@@ -80,3 +80,82 @@ The promise held only where a third of the peak was sold. Eight nodes had 1.2 to
 four, while admission sold 2.3 times as much: a shard calibrates on an idle machine, and its capacity
 falls when the machine is busy and its packets are emptier. Untried: admission by the capacity that a
 shard observes while it is saturated.
+
+## Tracing the shortfall
+
+The guesses above blamed unbatched requests. But a failing run served 905,000 IOPS with 570,000 reserved,
+so capacity could not be the whole cause. A temporary trace printed each shard's dispatches by phase and
+its system calls, and each volume's [time accounting](time-accounting.md). With 8 nodes, 11 client cores,
+30% reads and a node down, the mean times of a request in ms were:
+
+| Volume | IOPS ÷ reservation | Client | Sockets | Scheduler |
+|---|---|---|---|---|
+| Skewed, depth 256 | 0.83 | 7.9 | **9.4** | 0.04 |
+| Uniform, depth 128 | 1.35 | 0.2 | 4.7 | 5.7 |
+
+The scheduler hardly saw the volume that was short: it got one credit window for each pass through the
+socket. Requests were batched (five or six in a packet), so that suspect was wrong. There were five causes.
+
+**1. Steps dispatched faster than they received.** The rotation ran about four dispatch steps for each
+receive step. The earlier remedy closed only the weight phase, and the reserved phases alone kept the
+sockets full. Now, once input has waited for 500 µs, up to four receive steps precede each other step. The
+time in the sockets fell to 0.6 to 0.9 ms.
+
+**2. Base shares exceed the reservation.** Each replica has a whole share, so a volume could get 1.24 times
+its reservation at 30% reads and 2.1 times in reads, all ahead of another's shifted phase. A base share
+whose volume is ahead of its whole reservation now follows the shifted phase. In the model of
+`cluster_test.cc`, a skewed volume went from 95,000 to 147,000 IOPS. Dropping that surplus altogether was
+tried too; it stays, because it is the margin for stalls and keeps a skewed volume's cold stripes prompt.
+
+Single runs with 570,000 to 590,000 reservable, on 20 CPUs of a guest whose other 12 were compiling:
+
+| Variant | Healthy | Around the kill | Node down | kIOPS with the node down |
+|---|---|---|---|---|
+| Before, three runs | 0.22, 0.62, 0.96 | 0.35, 0.62, 0.79 | 0.46, 0.57, 0.77 | 735, 818, 991 |
+| 1 alone | 0.70 | 0.39 | 0.28 | 698 |
+| 2 alone | 0.41 | 0.34 | 0.34 | 697 |
+| 1 and 2 | 0.86 | 0.96 | 0.51 | 612 |
+| 1, and no surplus | 0.73 | 0.69 | 0.54 | 712 |
+| 1 and 3 | 0.99 | 0.80 | 1.04 | 848 |
+| 1, 2 and 3, two runs | 1.00, 1.05 | 0.47, 1.03 | 1.00, 1.05 | 715, 1,120 |
+
+Neither of the first two helps by itself. The last column shows how much the machine varied.
+
+**3. `rho` ignores spare capacity.** Reads move to the idle replica, which serves them by weight, so the
+saturated one granted most of the reservation again in writes: 166,000 writes a second where 120,000 were
+due. Shifted tags now follow `delta`. dmClock uses `rho` so that spare service is not charged against the
+future, and the bound on debt does that here. I first dropped this change, because a model test with only
+reads showed no difference. With writes, a neighbor takes 1.05 times its reservation instead of 1.43.
+
+**4. A core has no fixed capacity.** With the same packets and a flat profile, a saturated shard served from
+130,000 to 380,000 operations a second, depending on how busy the host was. Nothing at startup predicts it.
+
+| Admission | Result |
+|---|---|
+| 1.8 × the calibrated CPU time | The calibration varies from 2.1 to 3.5 µs, so equal shards became unequal, and as little as 85% of the reported figure could be booked. On a slower guest it sold 0.19 to 0.26 of the peak. On the idle large one, where the promise had failed, it would change nothing |
+| 80% of every shard (not run) | Four nodes, which already keep a third for failover, would sell about 0.27 of their peak |
+| The capacity seen under load (not run) | It is known only after the volumes are sold |
+| **At most 200,000 IOPS a core, and headroom of at least 45% of the base shares** | Four booked nodes sell what they did. Eight sell 499,000 instead of 570,000, and a large fleet 30% less than its status used to claim |
+
+The promise had failed where the failure term was small. The minimum also covers the shifted term, which
+an empty cluster cannot know: on shards of 50,000 IOPS, 96% of the reported figure can be sold, up from 79%.
+
+The shortfall around a kill had no cause of its own in these traces: a failover adds 0.1 to 0.3 ms to that
+second's mean latency. It is the first second in which the survivors are saturated.
+
+**5. Client cores saturate.** On an 8-vCPU guest, short volumes spent 16 to 22 ms in the client while the
+shards idled. Beside a priority volume the core worked in steps and sent small packets, because only a
+shard's queue made frames wait. Its own saturation now counts too. kIOPS of `client-core`, 30% reads:
+
+| Variant | Native, beside victims | NBD | NBD, beside victims |
+|---|---|---|---|
+| Before | 77, 98, 72 | 64, 63, 64 | 68, 70, 69 |
+| Frames wait 800 µs on a saturated core | 98, 97, 118 | 80, 81, 97 | 68, 69, 79 |
+| And replies wait 500 µs | 121, 102, 126 | 80, 83, 93 | 68, 74, 79 |
+| Instead, the slack and receive delay of [batching.md](batching.md) | 111, 101, 106 | 92, 76, 70 | 65, 73, 70 |
+| **The same, with slack from saturation** | 116, 137, 115 | 75, 81, 84 | 72, 76, 75 |
+
+Before that last change, seven agent cores with 71,000 reserved IOPS each gave a lowest second of 0.50 to
+0.57. Refusing an attach would keep a database down, so the agent balances its cores by reservation and warns
+above 45,000. A development cluster has three agent cores for two shards, and `bench/rates` gives the agent
+half of the client CPUs instead of a third.
