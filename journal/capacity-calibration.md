@@ -57,6 +57,12 @@ where a fully booked cluster does get its load. It is not done, and `capacity_io
 ## Later changes
 
 Admission now books at most 200,000 IOPS of a core, whatever the calibration says;
-[reservable-iops.md](reservable-iops.md) has the attempt to scale it instead. A development cluster no longer
-sets `capacity_iops_min` by default: it sold 40,000 IOPS of shards that measured 17,000, and a warning is no
-remedy for a default that breaks the promise. Tests pass the option.
+[reservable-iops.md](reservable-iops.md) has the attempt to scale it instead.
+
+A disk is booked at 3/4 of its calibrated writes, because small group commits add log blocks. At the full
+rate, four fully booked nodes on one disk sold 0.71 of their peak at 30% reads, and one of two runs had a
+lowest second of 0.53.
+
+A development cluster sold 40,000 IOPS of shards that measured 17,000, and a warning is no remedy for a default
+that breaks the promise. Its `capacity_iops_min` is now an option, which the tests pass. The default is 5,000,
+so that the README's first volume fits on any disk.

@@ -138,7 +138,7 @@ reads showed no difference. With writes, a neighbor takes 1.05 times its reserva
 | **At most 200,000 IOPS a core, and headroom of at least 45% of the base shares** | Four booked nodes sell what they did. Eight sell 499,000 instead of 570,000, and a large fleet 30% less than its status used to claim |
 
 The promise had failed where the failure term was small. The minimum also covers the shifted term, which
-an empty cluster cannot know: on shards of 50,000 IOPS, 96% of the reported figure can be sold, up from 79%.
+an empty cluster cannot know: on shards of 50,000 IOPS, 95% of the reported figure can be sold, up from 79%.
 
 The shortfall around a kill had no cause of its own in these traces: a failover adds 0.1 to 0.3 ms to that
 second's mean latency. It is the first second in which the survivors are saturated.

@@ -87,7 +87,7 @@ void add_up_command(CLI::App& group) {
                      "Rebuild a silent node's data after this long (default: 600)");
   add_integer_option(command, "--capacity-iops-min", options->capacity_iops_min, 0,
                      dev::kCapacityIopsMax,
-                     "Book this much of a slower shard, which breaks reservations (default: 0)");
+                     "Book this much of a slower shard, which breaks reservations (default: 5000)");
   command
       .add_option("--qos-algorithm", options->qos_algorithm,
                   "A weaker scheduler, for benchmarks only (default: keel)")

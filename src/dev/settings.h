@@ -58,7 +58,8 @@ struct Settings {
   unsigned agent_core_count = 0;   // Zero follows the CPUs.
   std::string polling = "auto";    // Or "block".
   Duration repair_delay = 10min;
-  unsigned capacity_iops_min = 0;  // See NodeConfig::capacity_iops_min.
+  // See NodeConfig::capacity_iops_min. The default admits a performance volume on any disk.
+  unsigned capacity_iops_min = 5000;
 
   std::vector<AddedNode> added_nodes;  // Their numbers start at node_count.
 };

@@ -47,6 +47,12 @@ void split_free_space(std::vector<media::DeviceOptions>& files) {
       file.size_limit_bytes = std::max<std::int64_t>(shared_bytes / sharing_count, kShardBytesMin);
 }
 
+// Small group commits add a log block for about every three writes. See journal/file-media.md.
+std::uint64_t get_sustained_iops(qos::CostModel model, const media::MediaCosts& disk_costs) {
+  model.media_write = std::max(model.media_write, disk_costs.write * 4 / 3);
+  return std::min(model.get_capacity_iops(), kCoreIopsMax);
+}
+
 ShardResources build_resources(const NodeConfig& node, const media::DeviceOptions& device_options,
                                const media::CpuCosts& cpu_costs,
                                const media::MediaCosts& disk_costs) {
@@ -58,8 +64,7 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
                         media::build_cost_model({}, {&layers.back(), 1}, {}).get_capacity_iops());
   }
   const qos::CostModel model = media::build_cost_model(cpu_costs, layers, node.capacity_iops);
-  const std::uint64_t iops =
-      node.capacity_iops.value_or(std::min(model.get_capacity_iops(), kCoreIopsMax));
+  const std::uint64_t iops = node.capacity_iops.value_or(get_sustained_iops(model, disk_costs));
   return {.device_options = device_options,
           .cost_model = model,
           .capacity_iops = std::max(iops, iops_min),

@@ -43,7 +43,7 @@ TEST_F(ShardResourcesTest, MinimumRaisesOnlyAdmissionAndNotAboveAProfile) {
   const ShardResources resources = get_resources();
   EXPECT_EQ(resources.cost_model.get_capacity_iops(), 500);
   EXPECT_EQ(resources.capacity_iops, 200'000);
-  EXPECT_EQ(resources.overcommitted_iops, 199'500);
+  EXPECT_EQ(resources.overcommitted_iops, 200'000 - 500 * 3 / 4);
 }
 
 TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
