@@ -1,0 +1,52 @@
+# Snapshots in the control plane
+
+The target is a snapshot in under 100 ms at any size. The data plane needs one marker write a stripe, so
+nearly all of that time is spent on reaching the holder, which only polled: every 550 to 750 ms.
+
+## Telling the holder
+
+| Option | Verdict |
+|---|---|
+| Poll every 50 ms | 13 times the requests from every holder of a fleet, for a rare event |
+| The controller calls the holder, or the command calls the agent | A native holder has no listener, and the command may run on another host |
+| A long poll that blocks a thread | The server has 512 threads, and a fleet has thousands of holders |
+| A long poll without a thread | Chosen |
+
+httplib cannot suspend a handler. The handler therefore writes "no events" at once, and the connection
+keeps that response in its buffer until there is one. The holder then asks again, which costs one more
+round trip. The periodic poll stays, so a lost event costs only time.
+
+Median ms of the whole `keel snapshot create` process: three alternating runs of 12 commands each, on an idle
+development cluster with ram media and 10 vCPUs.
+
+| | 1 GiB attached | 16 TiB attached | 1 GiB detached | 16 TiB detached | `snapshot show` |
+|---|---|---|---|---|---|
+| Periodic poll | 653, 652, 618 | 604, 646, 667 | 65, 49, 61 | 62, 58, 64 | 41, 38, 39 |
+| Long poll | 62, 61, 63 | 62, 68, 68 | 62, 64, 66 | 63, 71, 68 | 37, 41, 40 |
+| And no 10 ms gap between the holder's two calls | 51, 52, 58 | 52, 60, 59 | 55, 54, 63 | 48, 66, 63 | 36, 41, 42 |
+
+The guess that etcd would dominate was wrong. A snapshot now costs 15 ms more than a read-only command,
+and 25 ms of any command pass before its first request: `keel --version` loads 67 shared libraries. Right
+after its controller was killed, a holder was still in its backoff, and a snapshot took 348 ms. 100
+concurrent requests for 100 volumes all completed in 0.6 s, although each rewrites the admission record.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where is a snapshot recorded? | A record of its own, and its id in the volume's | In the volume's: 256 snapshots of 32 stripes would make each report rewrite about 250 KB |
+| What does it book? | The volume's size while pending, then the blocks that it adds | The size for good: 30 daily snapshots book 31 volumes. A quota in the shard: a database gets `ENOSPC` for an overwrite. Booking only at the report: a holder that loses the controllers in between writes into unbooked space |
+| The holder is silent | Delete the snapshot after 30 s | Take the lease, as a repair does: a backup job could fence a database that is only cut off from the controllers |
+| A parent's shard has no room for a clone | Refuse | Copy that replica elsewhere: until the copy ends, one node has the clone's only data |
+| How is a snapshot read? | A hidden read-only clone | A second kind of lease, with its own failover, fencing and restart |
+| How are changes exported? | `qemu:dirty-bitmap:NAME` | A namespace of our own, which `nbdinfo` prints as bare numbers and backup tools do not know |
+
+## What the fault runs found
+
+- **Reference counts were never checkpointed.** A node that restarted after a deletion freed shared blocks, and
+  quarantined its store. All ten cluster tests passed, and one of three fault runs went on for 200 s, because a rebuild hid
+  each loss. A run now fails if any log reports a damaged store.
+- **The first snapshot checker was wrong.** It inherited the rule that a write without a reply takes effect
+  before its error. A detach closes the connections first and completes their writes afterward. No read can
+  see that, but a snapshot fell between two such writes. Snapshots are now compared with what was acknowledged or read.
+- **A restored database does not know the size of a newer snapshot,** and gives it the volume's. The added range reads as zeros.
