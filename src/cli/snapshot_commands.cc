@@ -108,8 +108,7 @@ void add_snapshot_commands(CLI::App& app) {
       [](const SnapshotName& name, Format format) { detach_volume(to_string(name), format); });
   add_snapshot_command(group, "delete", "Delete a snapshot; its clones keep their data",
                        [](const SnapshotName& name, Format format) {
-                         control::ControlClient client = connect_to_controllers();
-                         client.delete_snapshot(client.get_snapshot(name));
+                         connect_to_controllers().delete_snapshot(name);
                          if (format == Format::kJson) print_json({{"deleted", to_string(name)}});
                        });
   for (CLI::App* command : group.get_subcommands({})) add_tenant_option(*command);

@@ -236,21 +236,12 @@ void add_attach_command(CLI::App& group) {
   add_attach_flags(command, *flags);
 }
 
-void delete_volume(const std::string& name, bool deletes_snapshots, Format format) {
-  control::ControlClient client = connect_to_controllers();
-  // The controller refuses to delete an attached volume, which must then keep its snapshots.
-  if (deletes_snapshots && !client.get_volume(name).holder)
-    for (const control::SnapshotInfo& snapshot : client.list_snapshots(name))
-      client.delete_snapshot(snapshot);
-  client.delete_volume(name);
-  if (format == Format::kJson) print_json({{"deleted", name}});
-}
-
 void add_delete_command(CLI::App& group) {
   const auto deletes_snapshots = std::make_shared<bool>(false);
   add_volume_command(group, "delete", "Delete a detached volume and its data",
                      [deletes_snapshots](const std::string& name, Format format) {
-                       delete_volume(name, *deletes_snapshots, format);
+                       connect_to_controllers().delete_volume(name, *deletes_snapshots);
+                       if (format == Format::kJson) print_json({{"deleted", name}});
                      })
       .add_flag("--with-snapshots", *deletes_snapshots, "Delete its snapshots first");
 }

@@ -252,9 +252,13 @@ std::vector<VolumeInfo> ControlClient::list_volumes() {
 }
 
 // Deleting by identifier keeps a retry from deleting a new volume of the same name.
-void ControlClient::delete_volume(const std::string& name) {
+void ControlClient::delete_volume(const std::string& name, bool deletes_snapshots) {
   const std::string volume_id = fmt::format("{:016x}", to_integer(get_volume(name).volume_id));
-  transport_->send_with_retries({"DELETE", kVolumePath, "", {{"volume_id", volume_id}}});
+  transport_->send_with_retries(
+      {"DELETE",
+       kVolumePath,
+       "",
+       {{"volume_id", volume_id}, {"with_snapshots", fmt::to_string(deletes_snapshots)}}});
 }
 
 SnapshotInfo ControlClient::create_snapshot(CreateSnapshotRequest request) {
@@ -278,7 +282,8 @@ std::vector<SnapshotInfo> ControlClient::list_snapshots(const std::string& volum
                                                          {{"volume_name", volume_name}});
 }
 
-void ControlClient::delete_snapshot(const SnapshotInfo& snapshot) {
+void ControlClient::delete_snapshot(const SnapshotName& name) {
+  const SnapshotInfo snapshot = get_snapshot(name);
   transport_->send_with_retries(
       {.method = "DELETE",
        .path = kSnapshotPath,

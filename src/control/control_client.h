@@ -74,8 +74,8 @@ class ControlClient {
   VolumePage list_volume_page(const std::string& start_after,
                               std::uint32_t volume_count_max = kPageVolumeCountMax);
   std::vector<VolumeInfo> list_volumes();  // Reads every page.
-  // Throws kConflict while the volume is attached or has snapshots.
-  void delete_volume(const std::string& name);
+  // Throws kConflict while the volume is attached, or has a snapshot that must stay.
+  void delete_volume(const std::string& name, bool deletes_snapshots = false);
 
   // Returns once the snapshot is complete. Throws kInsufficientCapacity if admission refuses, and
   // kConflict if the name exists or kSnapshotTimeout passes.
@@ -83,7 +83,7 @@ class ControlClient {
   SnapshotInfo get_snapshot(const SnapshotName& name);
   std::vector<SnapshotInfo> list_snapshots(const std::string& volume_name);  // The oldest first.
   // Throws kConflict while the snapshot is attached, or has the second copy of a clone.
-  void delete_snapshot(const SnapshotInfo& snapshot);
+  void delete_snapshot(const SnapshotName& name);
 
   // Throws kConflict if another holder has the lease, or an expected_* condition fails.
   wire::Lease attach_volume(AttachRequest request);

@@ -111,7 +111,7 @@ std::string Api::delete_volume(const ApiRequest& request) {
   return execute_plan(request, [&](const Context& context) {
     if (const VolumeRecord* volume = context.find_volume(volume_id))
       request.audit_object = volume->name;
-    return plan_delete(context, volume_id);
+    return plan_delete(context, volume_id, get_parameter(request, "with_snapshots") == "true");
   });
 }
 

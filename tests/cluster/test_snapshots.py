@@ -249,12 +249,13 @@ def test_documented_backup_and_restore_copy_only_the_changes(shared_cluster, tmp
 def test_commands_print_json_and_name_the_cause_of_a_refusal(shared_cluster):
     cluster = shared_cluster
     volume_name = "a@ü/".ljust(250, "x")
-    full_name = f"{volume_name}@first snapshot"
+    full_name = f"{volume_name}@my snapshot"
     cluster.create_volume(volume_name, "2MiB", weight=7)
-    snapshot = cluster.query_json("snapshot", "create", volume_name, "first snapshot")
+    snapshots = [cluster.query_json("snapshot", "create", volume_name, name)
+                 for name in ("older", "my snapshot", "newer")]
     cluster.run_keel("volume", "resize", volume_name, "--size=3MiB")
-    assert cluster.query_json("snapshot", "show", full_name) == snapshot
-    assert cluster.query_json("snapshot", "list", volume_name) == [snapshot]
+    assert cluster.query_json("snapshot", "show", full_name) == snapshots[1]
+    assert cluster.query_json("snapshot", "list", volume_name) == snapshots
     assert full_name in cluster.run_keel("snapshot", "list").stdout
     clone = cluster.query_json("volume", "clone", full_name, "clone")
     assert (clone["origin"], clone["size_bytes"], clone["qos"]["weight"]) == (full_name, 2 * MIB, 7)
@@ -271,7 +272,9 @@ def test_commands_print_json_and_name_the_cause_of_a_refusal(shared_cluster):
             (["snapshot", "delete", full_name], "detach it first"),
             (["volume", "clone", full_name, "clone"], "already exists"),
             (["volume", "clone", full_name, "small", "--size=1MiB"], "expected 2097152 to"),
-            (["volume", "delete", volume_name], "--with-snapshots")]:
+            (["volume", "delete", volume_name], "--with-snapshots"),
+            (["volume", "delete", volume_name, "--with-snapshots"], "detach it first")]:
         assert message in cluster.run_keel(*arguments, expected_exit_code=1).stderr
+    assert len(cluster.query_json("snapshot", "list", volume_name)) == 3
     assert cluster.query_json("snapshot", "detach", full_name) == {"detached": full_name}
     assert cluster.query_json("snapshot", "delete", full_name) == {"deleted": full_name}

@@ -49,13 +49,16 @@ class SnapshotWorkload:
 
     @contextlib.contextmanager
     def suspend_for_restore(self):
-        """Yields the number of clones. The backup has neither them nor the snapshots' names."""
+        """Yields the clone count. The backup lacks them, and each snapshot's name and size."""
         with self.operation_lock:
             self.check_copies()  # Attaches the clones, whose holders then claim them.
             yield sum(copy.kind == "volume" for copy in self.copies)
             for snapshot in [copy for copy in self.copies if copy.kind == "snapshot"]:
                 self.detach_copy(snapshot)
-                snapshot.name = f"{snapshot.name.split('@')[0]}@restored-{snapshot.snapshot_id}"
+                volume = json.loads(self.cluster.repeat_keel(
+                    "volume", "show", snapshot.name.split("@")[0], "--json"))
+                snapshot.name = f"{volume['name']}@restored-{snapshot.snapshot_id}"
+                snapshot.expected_data = snapshot.expected_data.ljust(volume["size_bytes"], b"\0")
 
     def run_operation(self):
         copy = self.generator.choice([None, None, *self.copies])

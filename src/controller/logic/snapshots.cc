@@ -51,26 +51,6 @@ void check_creation(const ClusterState& state, const VolumeRecord& volume) {
   }
 }
 
-void check_deletion(const ClusterState& state, const SnapshotRecord& snapshot) {
-  for (const VolumeId clone_id : state.get_clone_ids(snapshot.volume_id)) {
-    const VolumeRecord& clone = *state.find_volume(clone_id);
-    if (clone.origin->snapshot_id != snapshot.snapshot_id) continue;
-    if (clone.is_reader) {
-      throw Error(StatusCode::kConflict,
-                  fmt::format("snapshot \"{}\" is attached to \"{}\"; detach it first, after "
-                              "`keel snapshot attach --force` if that holder is gone",
-                              clone.origin->name, clone.lease.holder));
-    }
-    if (std::ranges::any_of(clone.stripes, &StripeRecord::needs_origin)) {
-      throw Error(StatusCode::kConflict,
-                  fmt::format("snapshot \"{}\" has the second copy of its clone \"{}\", which was "
-                              "created while degraded; wait until `keel volume show` reports the "
-                              "clone as clean, or delete the clone",
-                              clone.origin->name, clone.name));
-    }
-  }
-}
-
 // The next snapshot may share any block that the deleted one had booked.
 void transfer_booking(const SnapshotRecord& deleted, SnapshotRecord& next, VolumeRecord& volume) {
   for (std::size_t index = 0; index < next.stripes.size(); ++index) {
@@ -126,7 +106,7 @@ Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
   const auto entry = snapshots.find(snapshot_id);
   if (context.find_volume(volume_id) == nullptr || entry == snapshots.end()) return {};
   const SnapshotRecord& snapshot = entry->second;
-  check_deletion(state, snapshot);
+  check_snapshots_unused(state, volume_id, {&snapshot_id, 1});
 
   VolumeRecord volume = *context.find_volume(volume_id);
   Transaction transaction =
@@ -142,6 +122,27 @@ Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
   }
   transaction.push_back(state.make_write(std::move(volume)));
   return transaction;
+}
+
+void check_snapshots_unused(const ClusterState& state, VolumeId volume_id,
+                            std::span<const SnapshotId> snapshot_ids) {
+  for (const VolumeId clone_id : state.get_clone_ids(volume_id)) {
+    const VolumeRecord& clone = *state.find_volume(clone_id);
+    if (!std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) continue;
+    if (clone.is_reader) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("snapshot \"{}\" is attached to \"{}\"; detach it first, after "
+                              "`keel snapshot attach --force` if that holder is gone",
+                              clone.origin->name, clone.lease.holder));
+    }
+    if (std::ranges::any_of(clone.stripes, &StripeRecord::needs_origin)) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("snapshot \"{}\" has the second copy of its clone \"{}\", which was "
+                              "created while degraded; wait until `keel volume show` reports the "
+                              "clone as clean, or delete the clone",
+                              clone.origin->name, clone.name));
+    }
+  }
 }
 
 void complete_snapshot(const ClusterState& state, const wire::LeaseReport& report,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "control/snapshot.h"
 #include "controller/logic/context.h"
 
@@ -21,6 +23,10 @@ Transaction plan_snapshot_creation(const Context& context,
 // A snapshot that does not exist counts as deleted.
 Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
                                    SnapshotId snapshot_id);
+// Throws Error with kConflict if one of the volume's `snapshot_ids`, which ascend, cannot be
+// deleted.
+void check_snapshots_unused(const ClusterState& state, VolumeId volume_id,
+                            std::span<const SnapshotId> snapshot_ids);
 
 // If `report` has the pending snapshot on every stripe, updates `volume` and adds the snapshot's
 // write to `transaction`.

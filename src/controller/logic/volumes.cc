@@ -161,7 +161,7 @@ Transaction plan_create(const Context& context, const control::CreateVolumeReque
   return transaction;
 }
 
-Transaction plan_delete(const Context& context, VolumeId volume_id) {
+Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes_snapshots) {
   const VolumeRecord* volume = context.find_volume(volume_id);
   if (volume == nullptr) return {};
   check_writable(*volume);
@@ -171,14 +171,16 @@ Transaction plan_delete(const Context& context, VolumeId volume_id) {
                             "`keel volume attach --force` if that holder is gone",
                             volume->name, volume->lease.holder));
   }
-  if (!volume->snapshot_ids.empty()) {
+  if (volume->snapshot_ids.empty()) return context.state.make_deletion(*volume);
+  if (!deletes_snapshots) {
     throw Error(
         StatusCode::kConflict,
         fmt::format("volume \"{}\" has snapshot_count={}; delete its snapshots first, or use "
                     "--with-snapshots",
                     volume->name, volume->snapshot_ids.size()));
   }
-  return {context.state.make_deletion(*volume)};
+  check_snapshots_unused(context.state, volume_id, volume->snapshot_ids);
+  return plan_snapshot_deletion(context, volume_id, volume->snapshot_ids.back());
 }
 
 }  // namespace keel::controller

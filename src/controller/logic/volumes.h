@@ -27,7 +27,7 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
 // Plans one creation, and throws its refusal.
 Transaction plan_create(const Context& context, const control::CreateVolumeRequest& request);
 
-// A volume that does not exist counts as deleted.
-Transaction plan_delete(const Context& context, VolumeId volume_id);
+// A volume that does not exist counts as deleted. Each snapshot takes a transaction.
+Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes_snapshots = false);
 
 }  // namespace keel::controller
