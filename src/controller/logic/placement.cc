@@ -1,10 +1,10 @@
 #include "controller/logic/placement.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <tuple>
 
+#include "base/geometry.h"
 #include "config/units.h"
 #include "keel/status.h"
 
@@ -53,18 +53,18 @@ void require_known_liveness(const Context& context) {
 
 // The constraints and preferences for one member.
 struct Placer::Search {
+  template <typename T>
+  using MemberList =
+      boost::container::static_vector<T, std::size_t{kStripeCountMax} * wire::kMemberCount>;
+
   Demand demand;
-  std::vector<DomainId> excluded_domains;
-  // The volume's other members of the same role.
-  absl::flat_hash_map<const StoreEntry*, std::uint32_t> store_member_counts;
-  absl::flat_hash_map<DomainId, std::uint32_t> domain_member_counts;
+  DomainList excluded_domains;
+  // Of the volume's other members of the same role.
+  MemberList<const StoreEntry*> member_stores;
+  MemberList<DomainId> member_domains;
 
   // Lower is better: spread the volume, then balance the load, then the member counts.
   auto get_rank(const Target& target, const Policy& policy) const {
-    const auto get_count = [](const auto& counts, const auto& key) {
-      const auto entry = counts.find(key);
-      return entry == counts.end() ? 0 : entry->second;
-    };
     const Booking& booking = target.get_booking();
     const control::StoreHeartbeat& capacity = target.store->record.heartbeat;
     const std::uint64_t iops =
@@ -76,8 +76,8 @@ struct Placer::Search {
         get_marginal_cost(bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
                           capacity.capacity_bytes * policy.space_overcommit);
     return std::tuple{
-        get_count(store_member_counts, target.store),
-        get_count(domain_member_counts, target.store->domain_id), cost,
+        std::ranges::count(member_stores, target.store),
+        std::ranges::count(member_domains, target.store->domain_id), cost,
         demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
   }
 };
@@ -254,8 +254,8 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
       if (!has_same_role || member.store_id == StoreId{}) return;
       const StoreEntry* store = state.find_store(member.get_final_store_id());
       if (store == nullptr || !store->is_current) return;
-      ++search.store_member_counts[store];
-      ++search.domain_member_counts[store->domain_id];
+      search.member_stores.push_back(store);
+      search.member_domains.push_back(store->domain_id);
     });
   }
   return search;
