@@ -50,14 +50,16 @@ the chosen members; with a key each, they go in the volume's own transaction.
 ## What the simulator found
 
 About one run in eight ends with a restore of the backup from before its faults, while the cluster is still recovering.
+With that in nearly every run, 21,161 restores pass after these fixes.
 
 | Finding | Fix |
 |---|---|
 | A claim named a new store before its node had reported. The node was then refused as using another's store | Such an entry counts as unknown |
 | The claimed membership version plus one equalled a version that the lost database had issued. The holder kept a swap whose candidate was gone, and crashed | Versions restart at the revision base |
 | A new witness was created only after its store's inventory, joined the pair, and was then declared missing | A claimed member is missing only if its store has applied a list at least as recent as the grant. An earlier attempt kept it as an orphan, which saved the data and left the stripe unavailable |
+| A volume whose nodes had not yet created its members looked deleted. `bench/operations restore` had shown that too | The same rule, with the backup's revision |
 | The lost database had applied a swap without answering. The restore dropped the candidate, which was by then the member, and one lost disk made the stripe unavailable | A claim keeps a candidate whose swap was requested, and it is swapped in if it exists |
-| A disk that was rolled back just before the restore was accepted, because its newer generation was lost with etcd | Not fixable by generation. The holder's checks and the rule above apply instead, and the simulator no longer expects that store to be replaced |
+| A disk that was rolled back just before the restore was accepted, because its newer generation was lost with etcd. Once in 20,000 restores, a holder in mid-takeover paired it with a stale replica and **read old data** | A restarted node serves only after the verification, and a claim from a holder that is still attaching saves the key but ends the lease. The store then stays in use as a stale member, so the simulator no longer expects its replacement |
 
 Reusing epochs fails by seed 27, and keeping the backup's members by seed 348. Keeping *any* third member survived 4,000 seeds,
 because it needs a former member and a lost one at once; `EveryQuorumHasTheOnlyCurrentMember` covers it.
@@ -67,6 +69,5 @@ because it needs a former member and a lost one at once; `EveryQuorumHasTheOnlyC
 - A holder that reaches nodes but no controller during the whole restore is not part of the choice. If its stripe has a fourth member
   in use, it may keep a pair of its own. The procedure says to stop it.
 - A detached volume gets the backup's size and rates, because nodes store neither.
-- A volume that was created in the last second before the loss has no members yet, and looks deleted. It was empty.
 - Every detached volume is leased once afterwards, to confirm that it is clean.
 - Tokens rely on the audit logs. Creations are not replayed: with one log missing, that could revive a revoked token.

@@ -63,6 +63,9 @@ struct StoreDirective {
   node::RecoveryBudget recovery_budget;
   std::uint64_t witness_space_bytes = 0;  // For Shard::set_witness_space.
   bool needs_inventory = false;  // The database was restored, so the store may know more than it.
+  // A restored database lacks the generations that expose a rolled-back store, so one that does not
+  // serve yet waits until its members have been compared with the others.
+  bool may_start_serving = true;
 };
 
 struct HeartbeatReply {

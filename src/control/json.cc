@@ -74,7 +74,7 @@ KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
 KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids, retentions);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
-                 witness_space_bytes, needs_inventory);
+                 witness_space_bytes, needs_inventory, may_start_serving);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes);

@@ -42,7 +42,8 @@ struct HolderReport {
   Revision grants_revision{};
   // Since the previous report that had one. Absent while the volume is idle.
   std::optional<client::VolumeActivity> activity;
-  // The lease with its current grants, after an update with needs_claim.
+  // The lease with its current grants, after an update with needs_claim. Its is_takeover says
+  // whether the volume is still attaching.
   std::optional<wire::Lease> claim;
 };
 

@@ -35,7 +35,7 @@ class RecordStore {
     etcd_.set_base_revision(restore_.base_revision);
   }
 
-  bool is_partly_written() const { return restore_.phase == control::RestorePhase::kWriting; }
+  control::RestorePhase get_restore_phase() const { return restore_.phase; }
 
   Backup read_records() {
     Backup backup{.time_us = get_unix_time_us()};
@@ -87,7 +87,8 @@ std::map<std::string, Record> prepare_records(const ControllerConfig& config, co
   const auto cluster_keys = security::ClusterKeys::load_file(config.cluster_keys_file);
   std::map<std::string, Record> records;
   for (const auto& [key, value] : backup.records) {
-    const Record& record = records[key] = prepare_restored_record(decode_record(key, value));
+    const Record& record = records[key] =
+        prepare_restored_record(decode_record(key, value), backup.revision);
     if (const auto* volume = std::get_if<VolumeRecord>(&record))
       cluster_keys.unwrap_key(volume->volume_key);
   }
@@ -107,11 +108,12 @@ BackupSummary write_backup(const ControllerConfig& config, const std::filesystem
   const Backup backup = store.read_records();
   // A periodic backup must not replace the last good one after the database was lost.
   const auto is_node = [](const auto& record) { return record.first.starts_with(kNodeKeyPrefix); };
-  if (store.is_partly_written() || std::ranges::none_of(backup.records, is_node)) {
-    throw Error(
-        StatusCode::kNotFound,
-        fmt::format("etcd has no complete cluster below {}; check etcd_urls and etcd_prefix",
-                    config.etcd_prefix));
+  if (store.get_restore_phase() != control::RestorePhase::kFinished ||
+      std::ranges::none_of(backup.records, is_node)) {
+    throw Error(StatusCode::kNotFound,
+                fmt::format("etcd has no complete cluster below {}; finish any restore, and check "
+                            "etcd_urls and etcd_prefix",
+                            config.etcd_prefix));
   }
   save_backup_file(backup, path);
   return summarize_backup(backup);
@@ -126,7 +128,8 @@ BackupSummary restore_backup(const ControllerConfig& config, const std::filesyst
     throw Error(StatusCode::kConflict, "a controller is running; stop all controllers first");
   const Backup existing = store.read_records();
   if (const std::uint64_t volume_count = summarize_backup(existing).volume_count;
-      volume_count > 0 && !store.is_partly_written() && !options.is_forced) {
+      volume_count > 0 && store.get_restore_phase() != control::RestorePhase::kWriting &&
+      !options.is_forced) {
     throw Error(
         StatusCode::kConflict,
         fmt::format(

@@ -50,6 +50,7 @@ void ShardRunner::apply_directive(const control::StoreDirective& directive,
   needs_inventory_ = directive.needs_inventory;
   if (!first_accepted_generation_) first_accepted_generation_ = reported_generation;
   if (reported_generation == *first_accepted_generation_) return;
+  if (shard_ == nullptr && !directive.may_start_serving) return;
 
   if (shard_ == nullptr) start_serving(directive.recovery_budget);
   shard_->set_recovery_budget(directive.recovery_budget);

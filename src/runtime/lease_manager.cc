@@ -135,7 +135,10 @@ class HeldVolume::Holder final : public client::VolumeObserver,
       if (is_detach_requested_ && !std::exchange(is_release_started_, true)) start_release();
     } else {
       control::HolderReport report{volume_->get_report(), grants_revision_};
-      if (std::exchange(needs_claim_, false)) report.claim = lease_;
+      if (std::exchange(needs_claim_, false)) {
+        report.claim = lease_;
+        report.claim->is_takeover = volume_->get_state() == VolumeState::kAttaching;
+      }
       const SnapshotId snapshot_id =
           std::max(snapshot_id_, report.report.get_complete_snapshot_id());
       const bool is_urgent = std::exchange(snapshot_id_, snapshot_id) != snapshot_id;

@@ -4,6 +4,7 @@
 #include <openssl/crypto.h>
 
 #include "base/geometry.h"
+#include "controller/logic/leases.h"
 #include "controller/logic/volume_settings.h"
 #include "keel/status.h"
 
@@ -96,6 +97,8 @@ VolumeRecord apply_claim(const Context& context, const control::HolderReport& re
                   .holder = claim.holder,
                   .attach_epoch = claim.lease_epoch,
                   .epoch_floor = volume.lease.epoch_floor};
+  // A holder that has not taken over could not tell a rolled-back member from a current one.
+  if (claim.is_takeover) end_lease(volume, /*is_releasable=*/false);
   copy_settings(context.policy, claim.stripes.front(), volume);
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {

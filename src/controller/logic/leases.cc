@@ -235,6 +235,10 @@ control::LeaseUpdate build_lease_update(const Context& context,
   if (report.grants_revision > state.get_revision() || state.get_nodes().empty()) return update;
   if (state.is_restoring()) {
     update.needs_claim = !report.claim && needs_claim(state, update.volume_id, update.lease_epoch);
+    const VolumeRecord* volume = state.find_volume(update.volume_id);
+    update.is_fenced = volume != nullptr && volume->provenance == Provenance::kClaim &&
+                       volume->lease.epoch >= update.lease_epoch &&
+                       find_held_volume(state, report.report) == nullptr;
     return update;
   }
 

@@ -226,6 +226,7 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
                     store.generation, entry->record.heartbeat.generation);
   } else if (state.is_restoring() || needs_inventory(state, *entry)) {
     directive.needs_inventory = needs_inventory(state, *entry);
+    directive.may_start_serving = false;
   } else if (const Revision change_revision = entry->member_log.get_last_revision();
              store.reconciled_revision < change_revision && change_revision <= revision) {
     directive.members = build_member_list(state, *entry, store.reconciled_revision, revision);

@@ -15,13 +15,13 @@ using control::RestorePhase;
 constexpr std::size_t kWriteCountMax = 100;
 
 // Moves are not resumed, because they may have ended. The rebalancer corrects any overbooking.
-void prepare_volume(VolumeRecord& volume) {
+void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
   volume.provenance = Provenance::kBackup;
   volume.interim_allocation.reset();
   for (StripeRecord& stripe : volume.stripes) {
     stripe.candidate.reset();
     for (Member& member : stripe.members) member.destination.reset();
-    stripe.raise_membership_version();
+    stripe.grant_revision = backup_revision;
   }
 }
 
@@ -47,10 +47,10 @@ Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
 
 }  // namespace
 
-Record prepare_restored_record(Record record) {
+Record prepare_restored_record(Record record, Revision backup_revision) {
   if (auto* volume = std::get_if<VolumeRecord>(&record)) {
     if (volume->is_reader) return std::monostate{};  // It has no data of its own.
-    prepare_volume(*volume);
+    prepare_volume(*volume, backup_revision);
   }
   if (auto* node = std::get_if<NodeRecord>(&record)) prepare_node(*node);
   if (std::holds_alternative<LeaderRecord>(record) ||

@@ -12,7 +12,7 @@
 namespace keel::controller {
 
 // Returns what a restore writes for a record of a backup, or std::monostate to omit it.
-Record prepare_restored_record(Record record);
+Record prepare_restored_record(Record record, Revision backup_revision);
 
 // Throws Error with kUnavailable during a restore.
 void check_not_restoring(const ClusterState& state);

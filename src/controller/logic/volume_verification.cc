@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include <deque>
 #include "controller/logic/leases.h"
 #include "controller/logic/snapshot_verification.h"
 
@@ -21,6 +22,23 @@ MemberId get_member_id(const OrphanRecord* member) { return member->entry.record
 
 Member make_missing_member(MemberId member_id) {
   return {member_id, kMissingStoreId, /*is_lost=*/true};
+}
+
+// The stripe's members existed at its grant_revision, so a store without a list that recent has not
+// deleted its member. If it has not reported it, it has yet to create it.
+std::vector<OrphanRecord> list_uncreated_members(const ClusterState& state,
+                                                 const StripeRecord& stripe) {
+  std::vector<OrphanRecord> members;
+  for (const Member& member : stripe.members) {
+    const StoreEntry& store = state.get_store(member.store_id);
+    const store::MemberRecord& record = store.members.at(member.member_id);
+    if (store.record.is_inventoried &&
+        store.record.heartbeat.reconciled_revision < stripe.grant_revision &&
+        state.get_key_revision(OrphanTable::get_key(record)) == Revision{}) {
+      members.push_back({member.store_id, {record}});
+    }
+  }
+  return members;
 }
 
 // Returns those of `found` that could be in one stripe group with `chosen`.
@@ -93,16 +111,10 @@ void assign_members(const Context& context, const Orphans& chosen, StripeRecord&
 }
 
 // A claimed member is gone if its store is, or if the answer to a swap was lost with the database.
-// But a store that has no list as recent as the grant has not deleted it, and may yet create it.
-void drop_missing_members(const ClusterState& state, const Orphans& reported,
-                          StripeRecord& stripe) {
-  for (Member& member : stripe.members) {
-    const StoreRecord& store = state.get_store(member.store_id).record;
-    const bool may_be_new =
-        store.is_inventoried && store.heartbeat.reconciled_revision < stripe.grant_revision;
-    if (!may_be_new && std::ranges::count(reported, member.member_id, get_member_id) == 0)
+void drop_missing_members(const Orphans& found, StripeRecord& stripe) {
+  for (Member& member : stripe.members)
+    if (std::ranges::count(found, member.member_id, get_member_id) == 0)
       member = make_missing_member(member.member_id);
-  }
 }
 
 // Returns whether the lease continues, because its holder has claimed it and no member knows a
@@ -115,7 +127,8 @@ bool verify_lease(const Context& context, VolumeRecord& volume) {
          context.state.get_orphans().list_stripe_records(volume.volume_id, index))
       epoch = std::max(epoch, get_epoch(member->entry.state.promised_view_id));
 
-  const bool is_continued = volume.provenance == Provenance::kClaim && epoch == lease.epoch;
+  const bool is_continued = volume.provenance == Provenance::kClaim &&
+                            lease.holder_kind != HolderKind::kNone && epoch == lease.epoch;
   if (!is_continued) end_lease(volume, /*is_releasable=*/false);
   // With attach_epoch, the agent that made the latest attach can resume it.
   if (epoch > lease.epoch) lease.epoch = lease.attach_epoch = epoch;
@@ -131,9 +144,12 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   VolumeRecord volume = restored;
   const bool is_claimed = verify_lease(context, volume);
   std::vector<Orphans> stripe_members;
+  std::deque<OrphanRecord> uncreated_members;
   for (StripeRecord& stripe : volume.stripes) {
-    const Orphans found =
+    Orphans found =
         state.get_orphans().list_stripe_records(volume.volume_id, stripe_members.size());
+    for (OrphanRecord& member : list_uncreated_members(state, stripe))
+      found.push_back(&uncreated_members.emplace_back(std::move(member)));
     resolve_swap(found, stripe);
     stripe_members.push_back(is_claimed ? list_claimed_members(found, stripe)
                                         : choose_members(state, found));
@@ -154,13 +170,15 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     for (const OrphanRecord* member : members)
       transaction.push_back(
           state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
-    is_claimed ? drop_missing_members(state, members, stripe)
-               : assign_members(context, members, stripe);
+    is_claimed ? drop_missing_members(members, stripe) : assign_members(context, members, stripe);
     stripe.is_clean = false;
     // Each version took a revision, so this one is above all that the lost database issued.
     stripe.membership_version = to_integer(state.get_restore().base_revision);
     stripe.raise_membership_version();
   }
+  // An uncreated member has no key to delete.
+  std::erase_if(transaction,
+                [](const Write& write) { return write.expected_revision == Revision{}; });
   volume.provenance = Provenance::kVerified;
   transaction.push_back(state.make_write(std::move(volume)));
   return transaction;

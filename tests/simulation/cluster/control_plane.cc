@@ -104,8 +104,8 @@ void ControlPlane::restore_backup(const Backup& backup) {
   const Revision base_revision = get_successor(state_.get_revision());
   records_ = {{std::string{controller::kRestoreKey},
                controller::RestoreRecord{base_revision, control::RestorePhase::kCollecting}}};
-  for (const auto& [key, record] : backup) {
-    controller::Record restored = controller::prepare_restored_record(record);
+  for (const auto& [key, record] : backup.records) {
+    controller::Record restored = controller::prepare_restored_record(record, backup.revision);
     if (!std::holds_alternative<std::monostate>(restored)) records_[key] = std::move(restored);
   }
   state_ = {};
@@ -160,6 +160,7 @@ void ControlPlane::commit(const controller::Transaction& transaction) {
 void ControlPlane::observe_change(const controller::VolumeRecord& before,
                                   const controller::VolumeRecord& after) {
   if (after.lease.epoch != before.lease.epoch) {
+    issued_epochs_[after.volume_id] = after.lease.epoch;
     context_.trace("controller: {} epoch {} goes to {}, is_takeover={}", after.name,
                    to_integer(after.lease.epoch), after.lease.holder, after.lease.is_takeover);
     const bool is_repair = after.lease.holder_kind == HolderKind::kRepair;

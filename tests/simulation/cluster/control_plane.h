@@ -55,8 +55,16 @@ class ControlPlane {
   // Applies `transaction` after a delay, unless it conflicts by then.
   void submit_transaction(controller::Transaction transaction, std::function<void()> on_result);
 
-  using Backup = std::map<std::string, controller::Record>;
-  const Backup& get_records() const { return records_; }
+  using Records = std::map<std::string, controller::Record>;
+  struct Backup {
+    Revision revision{};
+    Records records;
+  };
+  Backup get_records() const { return {state_.get_revision(), records_}; }
+  // Returns whether a later lease was issued, even by a database that has been lost.
+  bool is_superseded(VolumeId volume_id, LeaseEpoch epoch) {
+    return epoch < issued_epochs_[volume_id];
+  }
   // Replaces the database, as `keel controller restore` does. Replies in flight still arrive.
   void restore_backup(const Backup& backup);
 
@@ -87,7 +95,8 @@ class ControlPlane {
   const std::shared_ptr<security::ClusterKeys> cluster_keys_ =
       std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});
   controller::ClusterState state_;
-  Backup records_;
+  Records records_;
+  std::map<VolumeId, LeaseEpoch> issued_epochs_;
   ControlFaults faults_;
   bool is_available_ = true;
 };

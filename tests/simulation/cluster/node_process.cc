@@ -148,6 +148,7 @@ void NodeProcess::apply_directive(const control::StoreDirective& directive,
     heartbeat_time_ = kImmediately;
   }
   if (reported_generation == *first_accepted_generation_) return;
+  if (!shard_ && !directive.may_start_serving) return;
   if (!shard_) {
     node::ShardOptions shard_options = options_.shard;
     shard_options.recovery_budget = directive.recovery_budget;

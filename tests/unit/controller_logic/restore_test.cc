@@ -25,7 +25,7 @@ class RestoreTest : public PlannerTest {
     state = {};
     const auto load = [&](const Write& write) {
       state.load_record(write.key, get_successor(kBaseRevision),
-                        prepare_restored_record(write.record));
+                        prepare_restored_record(write.record, backup_.get_revision()));
     };
     for (const auto& [name, node] : backup_.get_nodes()) load(state.make_write(node.record));
     for (const auto& [name, volume] : backup_.get_volumes()) load(state.make_write(*volume));
@@ -53,6 +53,7 @@ class RestoreTest : public PlannerTest {
     wire::Lease lease;
     while (lease.lease_epoch < kEpoch)
       lease = attach_volume({.volume_name = "a", .holder = "host", .is_forced = true});
+    lease.is_takeover = false;  // As in the claim of a holder that serves I/O.
     return lease;
   }
 
@@ -124,6 +125,17 @@ TEST_F(RestoreTest, NeitherOfTwoPossibleThirdMembersIsChosen) {
   EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 1));
 }
 
+TEST_F(RestoreTest, VolumeWithoutMembersIsEmptyOnlyIfNoStoreCanHaveDeletedThem) {
+  restore_backup();
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), testing::IsEmpty());
+
+  restore_backup();
+  for (control::Heartbeat& node : nodes) node.stores[0].reconciled_revision = Revision{1};
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), testing::SizeIs(3));
+}
+
 TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
   restore_backup();
   add_member(4, kReplica, 1, 10);
@@ -177,6 +189,17 @@ TEST_F(RestoreTest, SwapThatTheLostDatabaseAppliedWithoutAnAnswerIsKept) {
   send_claim(lease, lease.stripes[0].membership_version);
   finish_restore();
   EXPECT_EQ(get_stripe().members[0], candidate);
+}
+
+TEST_F(RestoreTest, HolderThatIsStillAttachingIsFencedBeforeARestartedStoreServes) {
+  wire::Lease lease = reach_epoch();
+  lease.is_takeover = true;
+  restore_backup();
+  send_claim(lease);
+  EXPECT_TRUE(send_report(make_clean_report(lease, 1)).is_fenced);
+  EXPECT_FALSE(send_heartbeat(0).stores[0].may_start_serving);
+  finish_restore();
+  EXPECT_TRUE(send_heartbeat(0).stores[0].may_start_serving);
 }
 
 TEST_F(RestoreTest, AlteredOrSupersededClaimIsRefused) {
