@@ -31,13 +31,30 @@ went to the same 130 stores, which was uneven enough that the rebalancer moved 4
 that was still being filled. Each search now takes the next 16. I expected that to be faster too. It
 was slower, because a batch now touches 1,000 stores, and the placer copies the booking of each.
 
-## What still limits it
+## The chain of a batch
 
-A batch of creations is a chain: read, plan, encode, commit, watch, decode, apply. About 32 volumes take
-75 ms, while the controller uses less than two CPUs. The next batch could be planned on the
-uncommitted result of the last, which is not built. During attaches, half of the controller's samples
-are in the kernel's wake-ups and context switches: each request has a thread, and every revision wakes
-all that wait.
+A batch of creations is a chain: read, plan, encode, commit, watch, decode, apply. Timers around each
+link showed 32 ms of planning and 16 ms in etcd for 40 volumes. For 96 attaches, etcd took 35 ms and the
+watch 15 ms. These are single runs on another such guest, which was faster:
+
+| Version | Creations a second | Attaches a second |
+|---|---|---|
+| The last row above | 567 | 2,026 |
+| [Batches wait for the cache](controller-overload.md) | 597 | 1,381 |
+| Admission is checked only for a store that would win | 695 | 1,490 |
+| Records are CBOR, with identifiers as integers | 848 | 2,309 |
+| The loser of a conflict plans again without reading etcd | 809 | 2,271 |
+| With TLS and the audit log; 8 stores for each member; a claim instead of the previous row; batches of 120 | 923 | 2,731 |
+
+- **Planning is cache misses**, about 2 µs for each store that is compared. With 8 stores, 300 simulated
+  nodes are booked from 0.990 to 1.019 of the mean, and with 16 from 0.992 to 1.017.
+- **CBOR** is the same library and the same field lists. A commit of 95 attaches fell from 35 to 13 ms.
+- **Contention.** Callers spread over the controllers, which planned at the same time and discarded all
+  plans but one. The smallest batch always won, so the p99 was 2.3 to 5.5 s. Letting the loser start
+  first did not change that. A controller now claims the admission record before it plans, which
+  replaces the read of `head`, and the p99 was 0.5 s.
+
+The next batch could be planned on the uncommitted result of the last, which is not built.
 
 ## A silent first controller
 

@@ -33,8 +33,7 @@ which trips the default of 40 ms. Eight nodes at 60,000 IOPS, alternately:
 | 40 ms | 5,327; 665; 9,262 | 1,132; 64; 4,597 | 57,753; 59,970; 54,236 |
 | 250 ms | 0; 0; 0 | 71; 64; 72 | 59,858; 59,999; 59,896 |
 
-So it became a configuration key, and the check interval and the stall threshold follow it. A timeout
-that learns from false alarms would need no operator; it was not tried.
+So it became a configuration key, and the check interval and the stall threshold follow it.
 
 ## Two runs
 
@@ -50,22 +49,25 @@ that learns from false alarms would need no operator; it was not tried.
 Three things changed at once, so their separate gains are unknown. The second run collapsed in the same
 way at 750,000. Neither read a wrong block.
 
+## What broke
+
+| Fault | Since then |
+|---|---|
+| Some nodes stayed saturated. Four had each pulled 180 to 310 MiB and served under 2,300 reads, where a typical node had pulled 2 MiB and served 36,000. About 5,000 stripes were degraded all the time, and after the rack's return, about 25,000 | [Probes and rejoins are paced](congestion.md). The guess had been that the rejoin delay was too short |
+| At 750,000 offered, 2.3 million failovers lowered the throughput to 413,000 | [The timeout learns](congestion.md) |
+| Meanwhile up to 139 live nodes counted as down, the leader changed every 5 to 15 s, and detaches timed out | [The cache and the heartbeats go first](controller-overload.md) |
+| One controller won admission. Its 50 clients created their volumes in 30 s, and the others needed 70 to 80 s | [Controllers take turns](controller-scale.md) |
+
+## A rehearsal with the fan-in
+
+The second rehearsal had 9 storage guests, and 140 clients on 4 guests, all with one vCPU, and
+`ping_timeout = "500ms"`. In two runs, every stripe was clean within 8 s of a node's restart and of the end
+of a partition. The second offered 27,000 IOPS and completed 21,400, with 333 failovers, and the next
+phase had the p99 of the first. Its three single-core controllers lost their leader once without a
+fault, when all clients detached at once. The old version was not run on these guests.
+
 ## What is not fixed
 
-- **A false alarm is not cheap.** The design assumes that it costs a small resync. A node has 1,200
-  replicas, and each leaves with a view change and returns with a sync, from hundreds of peers. In the
-  second run, four nodes had each pulled 180 to 310 MiB and served under 2,300 reads, where a typical node had
-  pulled 2 MiB and served 36,000. The one that was inspected had no idle time. About 5,000 stripes were
-  degraded all the time, and after the rack's return, about 25,000. The likely cause is that the rejoin
-  delay belongs to the stripe and ends at 8 s, so a node never gets a rest. A delay for the
-  connection, or a rejoin that the shard must admit, is the next thing to try.
-- **Failing over cannot help when every node is slow.** At 750,000 offered, 2.3 million failovers
-  lowered the throughput to 413,000. A client that sees most of its shards stall should stay where it is.
-- **The controllers follow the data plane down.** Each changed stripe report is a write to etcd. During
-  the collapse, up to 139 live nodes counted as down, the leader changed every 5 to 15 s, and detaches
-  timed out. I/O did not depend on any of it.
-- **One controller wins admission.** Its 50 clients created their volumes in 30 s, and the others needed
-  70 to 80 s. The total was 400 to 650 a second.
 - **Read leases are renewed for each stripe.** A stripe that is read less than once a second sends two
   renewals with most reads. One renewal for a connection would remove them. Their share was not measured.
 - **Placement ignores the client.** Keeping a host's volumes on a few dozen nodes would restore batching,

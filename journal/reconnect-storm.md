@@ -51,14 +51,35 @@ a replica on a stalling shard does not rejoin. An idle connection now pings only
 in a row. In one run of each, the clients' p99 in the last second went from 132 ms to 0.45 ms, and
 the time until clean from over 11 s to 3.0 s.
 
+## The time until healthy
+
+It varied from 3 s to over 11 s, although the clients' latency was normal after 2 to 3 s. That was
+[the controller's cache](controller-overload.md). It is now 3.9 to 5.4 s on this guest in six runs, and
+1.7 to 2.6 s on 32 CPUs.
+
+## A livelock of pings
+
+With three cores for the clients instead of one, victims stalled for 5 to 19 s in three of five runs, and
+no run became healthy. The first guess was that the threads of the clients starved the one that grows
+the store. A trace of the restarted shard showed otherwise: 86,000 iterations a second, a growing
+backlog, about 15 dispatches a second, and no timer at all for 10 s.
+
+A client whose request waits in the scheduler pinged every 10 ms, and 2,000 of them offered more than
+a core answers. The shard reads old input first, and sends due output before any other work. Each step
+therefore read pings or answered them, and the requests that they were about never ran. One client core
+had been too slow to cause this, and so hid it.
+
+| Change | Effect |
+|---|---|
+| The pause between pings doubles while only pings are answered | A wait of 3 s takes 10 pings, not 300 |
+| After 16 sends in a row, other work gets a step | In `congestion_test.cc`, a shard stopped accepting at 110 pinging connections, and now accepts all |
+
+The second also stops a client that floods a shard on purpose. They were not measured separately on a
+cluster. No run with six client cores since then has stalled.
+
 ## What remains
 
-The time until `cluster status` is healthy varies from 3 s to over 11 s, although the clients'
-latency is normal again 2 to 3 s after the start in the native runs. In two slow runs, single status
-calls took 3 to 7 s, so the controller is at least part of it. Moving etcd to tmpfs did not help. The
-controller's HTTP server and the lease digests are newer than the table above, whose last row took
-about 4 s in each run. The limit for each caller exempts lease reports. The cause is not found; the
-next step is to bisect those changes.
-
-The only run on 32 CPUs preceded the change of the pings. It had 160,000 IOPS, a victim's window of
-30 ms, and was not healthy after 11 s.
+The victims' worst second is at the budget or slightly above it ([docs/qos.md](../docs/qos.md)). Before
+any fault it is already twice that of the main job, because each request of 2,000 clients has packets
+of its own, and has priority too. A profile of the shards during the outage is flat, with half of the time in
+`send` and `recv`.
