@@ -68,6 +68,7 @@ because it needs a former member and a lost one at once; `EveryQuorumHasTheOnlyC
 
 - A holder that reaches nodes but no controller during the whole restore is not part of the choice. If its stripe has a fourth member
   in use, it may keep a pair of its own. The procedure says to stop it.
-- A detached volume gets the backup's size and rates, because nodes store neither.
+- Nodes store no sizes. The first version left a detached volume at the backup's size, to be resized again, but that silently truncated
+  its newer snapshots. Growth is now replayed from the audit logs. A size stored with each member and snapshot would not depend on them.
 - Every detached volume is leased once afterwards, to confirm that it is clean.
 - Tokens rely on the audit logs. Creations are not replayed: with one log missing, that could revive a revoked token.

@@ -71,9 +71,8 @@ void add_backup_commands(CLI::App& controller) {
         return controller::restore_backup(config, path, *options);
       });
   restore
-      .add_option(
-          "--audit-log", options->audit_logs,
-          "The controllers' audit logs since the backup, so that revoked tokens stay revoked")
+      .add_option("--audit-log", options->audit_logs,
+                  "The controllers' audit logs since the backup, for revocations and resizes")
       ->type_name("FILE")
       ->required();
   restore.add_flag("--force", options->is_forced, "Replace a database that has volumes");

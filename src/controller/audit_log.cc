@@ -8,11 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include <spdlog/sinks/stdout_sinks.h>
-#include <fstream>
-#include "control/json.h"
-#include "control/protocol.h"
 #include "keel/status.h"
-#include "reactor/file_descriptor.h"
 
 namespace keel::controller {
 namespace {
@@ -86,27 +82,6 @@ void AuditLog::record_event(const AuditEvent& event, TimePoint now) {
   Json line = describe_event(event);
   if (omitted_count > 0) line["omitted_count"] = omitted_count;
   logger_->info(line.dump(-1, ' ', false, Json::error_handler_t::replace));
-}
-
-std::vector<security::Sha256> list_revoked_tokens(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  std::vector<security::Sha256> tokens;
-  std::uint64_t line_count = 0;
-  bool has_event = false;
-  for (std::string line; std::getline(file, line); ++line_count) {
-    // A crash may have cut a line short.
-    Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!event.contains("status")) continue;
-    has_event = true;
-    if (event["path"] == control::kRevokePath && event.contains("token") &&
-        (event["status"] == 200 || event["status"] >= 500))
-      tokens.push_back(control::decode_json<control::TokenSelector>(event["body"].dump()).sha256);
-  }
-  if (!file.eof()) reactor::throw_system_error("read", path.native());
-  if (line_count > 0 && !has_event)
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("{} is not a controller's audit_log", path.native()));
-  return tokens;
 }
 
 }  // namespace keel::controller

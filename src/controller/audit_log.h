@@ -46,7 +46,4 @@ class AuditLog {
   std::uint64_t omitted_count_ = 0;
 };
 
-// Returns the tokens whose revocation an audit log shows as applied, or as possibly applied.
-std::vector<security::Sha256> list_revoked_tokens(const std::filesystem::path& path);
-
 }  // namespace keel::controller

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "controller/audit_log.h"
+#include "controller/audit_replay.h"
 #include "controller/backup_file.h"
 #include "controller/database.h"
 #include "controller/logic/election.h"
@@ -92,12 +92,8 @@ std::map<std::string, Record> prepare_records(const ControllerConfig& config, co
     if (const auto* volume = std::get_if<VolumeRecord>(&record))
       cluster_keys.unwrap_key(volume->volume_key);
   }
-  for (const std::filesystem::path& path : options.audit_logs) {
-    for (const security::Sha256& sha256 : list_revoked_tokens(path)) {
-      const TokenRecord token{.info = {.sha256 = sha256}, .is_revoked = true};
-      records[get_record_key(token)] = token;
-    }
-  }
+  for (const std::filesystem::path& path : options.audit_logs)
+    replay_audit_log(path, absl::FromUnixMicros(backup.time_us), records);
   return records;
 }
 

@@ -20,9 +20,8 @@ struct BackupSummary {
 BackupSummary write_backup(const ControllerConfig& config, const std::filesystem::path& path);
 
 struct RestoreOptions {
-  // The tokens that these logs show as revoked stay revoked, even if the backup is older.
-  std::vector<std::filesystem::path> audit_logs;
-  bool is_forced = false;  // Replaces a database that has volumes.
+  std::vector<std::filesystem::path> audit_logs;  // See replay_audit_log.
+  bool is_forced = false;                         // Replaces a database that has volumes.
 };
 
 // Starts the restore that logic/restore.h describes. No controller may be running.

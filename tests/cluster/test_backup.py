@@ -82,8 +82,8 @@ def test_old_backup_loses_no_write_and_interrupts_no_holder(operator, tmp_path):
     cluster.run_keel("volume", "delete", "deleted")
     disks["detached"].connect(cluster.attach_volume("detached"))
     cluster.run_keel("node", "drain", "node-0", "--wait=120")
-    cluster.run_keel("volume", "resize", "attached", "--size=16MiB")
     for name in "attached", "detached":
+        cluster.run_keel("volume", "resize", name, "--size=16MiB")
         disks[name].write_random_blocks(100)
     cluster.detach_and_wait_until_clean("detached")
     before = operator.get_volumes()
@@ -96,6 +96,7 @@ def test_old_backup_loses_no_write_and_interrupts_no_holder(operator, tmp_path):
     cluster.run_keel("cluster", "finish-restore")
 
     after = operator.get_volumes()
+    assert after["detached"]["size_bytes"] == before["detached"]["size_bytes"]
     for name in "attached", "new":
         for key in "volume_id", "lease_epoch", "holder", "size_bytes", "qos":
             assert after[name][key] == before[name][key]

@@ -1,0 +1,76 @@
+#include "controller/audit_replay.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "control/json.h"
+#include "control/protocol.h"
+#include "controller/logic/volume_settings.h"
+#include "reactor/file_descriptor.h"
+
+namespace keel::controller {
+namespace {
+
+using Json = nlohmann::json;
+using Records = std::map<std::string, Record>;
+
+constexpr absl::Duration kClockSkewMax = absl::Minutes(1);
+
+void replay_revocation(const Json& event, Records& records) {
+  const auto selector = control::decode_json<control::TokenSelector>(event.at("body").dump());
+  const TokenRecord token{.info = {.sha256 = selector.sha256}, .is_revoked = true};
+  records[get_record_key(token)] = token;
+}
+
+void replay_growth(const Json& event, absl::Time backup_time, Records& records) {
+  // An earlier event may be about another volume of the same name.
+  absl::Time time;
+  absl::ParseTime(absl::RFC3339_full, event.value("time", ""), &time, nullptr);
+  if (time < backup_time - kClockSkewMax) return;
+
+  const auto update = control::decode_json<control::UpdateVolumeRequest>(event.at("body").dump());
+  const std::string tenant =
+      event.value("/query/tenant"_json_pointer,
+                  event.value("/token/tenant"_json_pointer, control::kDefaultTenant));
+  const auto entry =
+      records.find(get_record_key(VolumeRecord{.name = update.name, .tenant = tenant}));
+  auto* volume = entry == records.end() ? nullptr : std::get_if<VolumeRecord>(&entry->second);
+  if (volume == nullptr || update.size_bytes <= volume->size_bytes) return;
+  validate_size(*update.size_bytes);
+  volume->size_bytes = *update.size_bytes;
+}
+
+void replay_event(const Json& event, absl::Time backup_time, Records& records) try {
+  // A request that timed out may have been applied.
+  if (!event.contains("token") || !event.contains("body") ||
+      (event["status"] != 200 && event["status"] < 500))
+    return;
+  const std::string path = event.value("path", "");
+  if (path == control::kRevokePath) replay_revocation(event, records);
+  if (path == control::kUpdatePath) replay_growth(event, backup_time, records);
+} catch (const Error&) {
+  // The request is invalid, so it was not applied.
+}
+
+}  // namespace
+
+void replay_audit_log(const std::filesystem::path& path, absl::Time backup_time, Records& records) {
+  std::ifstream file(path);
+  std::uint64_t line_count = 0;
+  bool has_event = false;
+  for (std::string line; std::getline(file, line); ++line_count) {
+    // A crash may have cut a line short.
+    const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (!event.contains("status")) continue;
+    has_event = true;
+    replay_event(event, backup_time, records);
+  }
+  if (!file.eof()) reactor::throw_system_error("read", path.native());
+  if (line_count > 0 && !has_event)
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("{} is not a controller's audit_log", path.native()));
+}
+
+}  // namespace keel::controller
