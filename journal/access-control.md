@@ -31,7 +31,8 @@ current key is now that of any existing volume.
 
 **The first test of concurrent quotas could not fail.** It passed with the admission record removed,
 because each request began with a TLS handshake, which spread them out. All 30 now connect first, and
-send at a barrier.
+send at a barrier. Since controllers take turns at creations, that bug again hides from this test, so concurrent
+resizes cover the admission record on a cluster, and `AccessTest` covers it for creations.
 
 **Not done.** Frames to shards are not signed: that would put a MAC over every byte on the polling cores
 of both sides. Nodes verify capabilities with the secret that also signs them, because they sign each

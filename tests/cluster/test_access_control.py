@@ -176,23 +176,37 @@ def test_revocation_overrides_the_tokens_file_after_a_restart(start_cluster):
     assert "admin" not in [token["name"] for token in successor.query_json("token", "list")]
 
 
+def post_concurrently(client, path, bodies):
+    """Sends the requests to all controllers at once, and counts each HTTP status."""
+    barrier = threading.Barrier(len(bodies))
+
+    def post_body(index):
+        status, reply = client.call_api(
+            "post", path, bodies[index], index % len(client.urls), barrier)
+        assert status == 200 or "quota" in reply["message"]
+        return status
+
+    with ThreadPoolExecutor(len(bodies)) as executor:
+        return collections.Counter(executor.map(post_body, range(len(bodies))))
+
+
 @pytest.mark.parametrize("quota", [{"volumes": 5}, {"size": "11MiB"}, {"reservation_iops": 59}],
                          ids=lambda quota: next(iter(quota)))
 def test_quota_holds_for_concurrent_creations(cluster, request, quota):
     tenant = create_tenant(cluster, request.node.name, **quota)
-    barrier = threading.Barrier(30)
-
-    def create_volume(index):
-        body = {"name": str(index), "size_bytes": 2 * MIB, "reservation_iops": 10}
-        status, reply = tenant.call_api(
-            "post", "/v1/volumes", body, index % len(tenant.urls), barrier)
-        assert status == 200 or "quota" in reply["message"]
-        return status
-
-    with ThreadPoolExecutor(30) as executor:
-        assert collections.Counter(executor.map(create_volume, range(30))) == {200: 5, 422: 25}
+    bodies = [{"name": str(index), "size_bytes": 2 * MIB, "reservation_iops": 10}
+              for index in range(30)]
+    assert post_concurrently(tenant, "/v1/volumes", bodies) == {200: 5, 422: 25}
     assert tenant.query_json("tenant", "show")["usage"] == {
         "volume_count": 5, "size_bytes": 10 * MIB, "reservation_iops": 50, "snapshot_count": 0}
+
+
+def test_quota_holds_for_concurrent_growth(cluster):
+    tenant = create_tenant(cluster, "concurrent-growth", size="10MiB")
+    for index in range(9):
+        tenant.run_keel("volume", "create", index, "--size=1MiB")
+    bodies = [{"name": str(index), "size_bytes": 2 * MIB} for index in range(9)]
+    assert post_concurrently(tenant, "/v1/volume/update", bodies) == {200: 1, 422: 8}
 
 
 def test_quota_limits_growth_until_it_is_raised(cluster):
