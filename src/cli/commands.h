@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+
 #include "control/cluster.h"
 
 namespace CLI {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+
 #include "config/units.h"
 
 namespace keel::cli {

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
-#include <atomic>
 #include "controller/logic/activity_table.h"
 #include "controller/logic/volumes.h"
 #include "controller/request_executor.h"

@@ -2,12 +2,12 @@
 
 #include <absl/time/clock.h>
 #include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include "keel/status.h"
 
 namespace keel::controller {

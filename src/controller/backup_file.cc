@@ -1,11 +1,11 @@
 #include "controller/backup_file.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include <absl/strings/escaping.h>
 #include "config/files.h"
 #include "keel/status.h"
 #include "reactor/file_descriptor.h"

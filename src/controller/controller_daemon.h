@@ -2,10 +2,10 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include <optional>
 #include "base/endpoint.h"
 #include "controller/etcd_client.h"
 #include "controller/logic/policy.h"

@@ -4,9 +4,9 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
-#include <future>
 #include "control/volume.h"
 #include "keel/status.h"
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -7,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include <atomic>
 #include "base/ids.h"
 #include "control/http_client.h"
 

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 #include <sys/stat.h>
+
 #include "logging/log.h"
 
 namespace keel::controller {

@@ -2,10 +2,10 @@
 
 #include <deque>
 #include <future>
+#include <mutex>
 #include <string>
 #include <thread>
 
-#include <mutex>
 #include "control/control_client.h"
 #include "node_daemon/shard_thread.h"
 

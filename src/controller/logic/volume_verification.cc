@@ -1,8 +1,8 @@
 #include "controller/logic/volume_verification.h"
 
+#include <deque>
 #include <tuple>
 
-#include <deque>
 #include "controller/logic/leases.h"
 #include "controller/logic/snapshot_verification.h"
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
-#include <map>
 #include "control/lease.h"
 #include "controller/logic/repair_planner.h"
 #include "simulation/cluster/context.h"
