@@ -38,6 +38,11 @@ class Connection : private io::SocketObserver,
 
   // In on_frame: returns an upper bound on how long the frame has waited in the socket.
   Duration get_input_age() const;
+  // Whether this core has yet to read input that has arrived, or to send output that is due.
+  bool is_waiting_for_core() const {
+    return ListNode<ReadableTag>::is_linked() ||
+           (ListNode<UnflushedTag>::is_linked() && get_due_bytes() > 0);
+  }
 
   // Whether the next input may hold a priority request, or the reply to one.
   virtual bool expects_priority_input(TimePoint /*now*/) const { return false; }

@@ -168,6 +168,9 @@ void ShardConnection::start_checks() {
 void ShardConnection::check_liveness() {
   TimerQueue& timers = pool_.get_timers();
   const TimePoint now = timers.get_time();
+  // A backlog of this core says nothing about the shard, and a reconnect would add to it.
+  if (is_waiting_for_core())
+    return timers.schedule(check_timer_, now + detector_.get_check_interval());
   pool_.get_ping_timeout().advance_time(now);
   const bool needs_ping = detector_.check(now);
   if (is_established_ && unanswered_credit_ == 0 && !ping_time_) {

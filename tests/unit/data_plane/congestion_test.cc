@@ -36,12 +36,16 @@ class IdleClient final : public io::Poller {
   IdleClient(io::Network& network, std::uint64_t random_seed, TimePoint now)
       : pool_(network, connections, timers_, {random_seed, 40ms}) {
     timers_.set_time(now);
-    pool_.get_connection({TestCluster::get_endpoint(0)});
+    get_connection();
+  }
+
+  transport::ShardConnection& get_connection() {
+    return pool_.get_connection({TestCluster::get_endpoint(0)});
   }
 
   bool poll(TimePoint now) override {
     timers_.set_time(now);
-    const bool has_received = connections.receive(now);
+    const bool has_received = is_receiving && connections.receive(now);
     reply_count += has_received ? 1 : 0;
     return timers_.run_due_timers(1) || connections.flush(now) || has_received;
   }
@@ -50,6 +54,7 @@ class IdleClient final : public io::Poller {
   }
 
   transport::ConnectionSet connections;
+  bool is_receiving = true;
   int reply_count = 0;
 
  private:
@@ -77,6 +82,18 @@ TEST(CongestionTest, ClientsOfAnUnhealthyShardShareItsProbes) {
     reply_count += client.reply_count;
   }
   EXPECT_LT(reply_count, 1500) << "expected 250 probes a second, and two replies for a connection";
+}
+
+TEST(CongestionTest, InputThatAClientHasNotReadYetIsNoSilence) {
+  TestCluster cluster;
+  simulation::Process process{cluster.loop};
+  simulation::NetworkInterface interface { cluster.network, kClientHost };
+  IdleClient client{interface, 1, cluster.loop.get_time()};
+  process.add_poller(interface);
+  process.add_poller(client);
+  client.is_receiving = false;
+  cluster.loop.run_for(200ms);
+  EXPECT_EQ(client.get_connection().get_health(), transport::Health::kGood);
 }
 
 // Answers each frame with a ping.
