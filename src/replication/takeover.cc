@@ -97,7 +97,7 @@ Takeover::History Takeover::choose_history() const {
 
 bool Takeover::read_tail(History& history) {
   while (history.writes.size() < history.tail.size() &&
-         history.tail[history.writes.size()].kind == store::ExtentKind::kTrim) {
+         history.tail[history.writes.size()].kind != store::ExtentKind::kData) {
     history.writes.push_back({.extent = history.tail[history.writes.size()]});
   }
   if (history.writes.size() == history.tail.size()) return true;
