@@ -164,18 +164,24 @@ def test_snapshot_and_clone_of_a_degraded_volume_get_their_second_copy(start_clu
     verify_contents(cluster, contents)
 
 
-def test_pending_snapshot_outlives_its_holder_and_the_leader(start_cluster, start_process):
+@pytest.mark.parametrize("paused_names", [["agent"], ["node-0", "node-1"]],
+                         ids=["before_the_marker", "marker_in_the_tails"])
+def test_pending_snapshot_outlives_its_holder_and_the_leader(
+        start_cluster, start_process, paused_names):
     cluster = start_cluster(controllers=3, nodes=3, media="ram")
     disk = create_filled_volume(cluster, stripes=3)
-    cluster.run_dev("pause", "agent")
+    for process_name in paused_names:
+        cluster.run_dev("pause", process_name)
     command = start_process(KEEL_BINARY, "snapshot", "create", "data", "first",
                             env={"KEEL_CONFIG": cluster.config_path}, stdout=subprocess.DEVNULL)
     snapshot, = wait_until(lambda: cluster.query_json("snapshot", "list"), "it is requested")
     assert snapshot["is_pending"]
 
     cluster.run_dev("kill", cluster.query_json("cluster", "status")["leader"])
-    for action in "kill", "start":
-        cluster.run_dev(action, "agent")
+    cluster.run_dev("kill", "agent")
+    for node_name in set(paused_names) - {"agent"}:
+        cluster.run_dev("resume", node_name)
+    cluster.run_dev("start", "agent")
     assert command.wait(TIMEOUT_SECONDS) == 0
     open_disk(cluster, "data", disk.expected_data).fill_volume()
     verify_contents(cluster, {"data@first": disk.expected_data})
