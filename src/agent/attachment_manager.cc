@@ -42,13 +42,16 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
 }
 
 AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease) {
-  return {volume_name.name,
-          lease.volume_id,
-          lease.lease_epoch,
-          lease.size_bytes,
-          volume_name.tenant,
-          lease.is_read_only(),
-          lease.stripes.front().capability.qos.reservation_iops};
+  AttachmentRecord record{volume_name.name,
+                          lease.volume_id,
+                          lease.lease_epoch,
+                          lease.size_bytes,
+                          volume_name.tenant,
+                          lease.is_read_only(),
+                          lease.stripes.front().capability.qos.reservation_iops};
+  for (const auto& [name, id] : runtime::list_base_snapshots(lease))
+    record.base_snapshot_names[id] = name;
+  return record;
 }
 
 [[noreturn]] void throw_not_attached(const VolumeName& volume_name) {

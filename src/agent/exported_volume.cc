@@ -26,7 +26,10 @@ ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
             .size_bytes = record.size_bytes,
             .core_index = core.get_index()},
       export_(core.get_server(), record.volume_name, *this,
-              core.get_reactor().listen_unix(socket_path)) {}
+              core.get_reactor().listen_unix(socket_path)) {
+  for (const auto& [id, name] : record.base_snapshot_names)
+    recorded_base_snapshots_.push_back({name, id});
+}
 
 void ExportedVolume::hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease) {
   held_volume_.emplace(lease_manager, core_.get_reactor(), core_.get_engine(), lease,
@@ -56,8 +59,7 @@ VolumeSample ExportedVolume::get_sample() const {
 }
 
 std::span<const Snapshot> ExportedVolume::get_base_snapshots() const {
-  if (!held_volume_) return {};
-  return held_volume_->get_base_snapshots();
+  return held_volume_ ? held_volume_->get_base_snapshots() : recorded_base_snapshots_;
 }
 
 Status ExportedVolume::submit(Request& request) {

@@ -48,6 +48,7 @@ class ExportedVolume final : private nbd::Volume {
   Core& core_;
   std::atomic<std::uint64_t>& shared_size_bytes_;
   const bool is_read_only_;
+  std::vector<Snapshot> recorded_base_snapshots_;
   AttachmentInfo info_;
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};

@@ -18,7 +18,8 @@
 namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
-                                   size_bytes, tenant, is_read_only, reservation_iops)
+                                   size_bytes, tenant, is_read_only, reservation_iops,
+                                   base_snapshot_names)
 
 namespace {
 

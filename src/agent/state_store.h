@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,6 +22,7 @@ struct AttachmentRecord {
   std::string tenant = control::kDefaultTenant;
   bool is_read_only = false;
   std::uint64_t reservation_iops = 0;  // At the attach. It selects the core.
+  std::map<std::uint32_t, std::string> base_snapshot_names{};  // By id.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;

@@ -18,6 +18,14 @@ LeaseManager::LeaseManager(control::ControlClient& control_client)
 
 LeaseManager::~LeaseManager() = default;
 
+std::vector<Snapshot> list_base_snapshots(const wire::Lease& lease) {
+  std::vector<Snapshot> snapshots;
+  snapshots.reserve(lease.base_snapshots.size());
+  for (const wire::BaseSnapshot& base : lease.base_snapshots)
+    snapshots.push_back({base.name, static_cast<std::uint32_t>(base.snapshot_id)});
+  return snapshots;
+}
+
 // The only part of a held volume that other threads refer to. It may outlive the volume and the
 // reactor, and then drops what it receives.
 class HeldVolume::Mailbox final : public LeaseListener {
@@ -192,9 +200,8 @@ HeldVolume::HeldVolume(LeaseManager& manager, reactor::Reactor& reactor, client:
                        const wire::Lease& lease, const client::VolumeOptions& options,
                        std::function<void()> on_change)
     : holder_(std::make_shared<Holder>(manager, lease, std::move(on_change))),
-      is_read_only_(lease.is_read_only()) {
-  for (const wire::BaseSnapshot& base : lease.base_snapshots)
-    base_snapshots_.push_back({base.name, static_cast<std::uint32_t>(base.snapshot_id)});
+      is_read_only_(lease.is_read_only()),
+      base_snapshots_(list_base_snapshots(lease)) {
   holder_->open(reactor, engine, lease, options);
 }
 

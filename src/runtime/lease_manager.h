@@ -44,6 +44,8 @@ class LeaseManager {
   std::unique_ptr<LeaseReleaser> releaser_;
 };
 
+std::vector<Snapshot> list_base_snapshots(const wire::Lease& lease);
+
 struct ActivityHistory {
   client::VolumeActivity total;  // Of all intervals since the attach.
   client::VolumeActivity latest;

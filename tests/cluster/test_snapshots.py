@@ -105,11 +105,14 @@ def test_holder_on_another_host_or_none_takes_the_snapshot(cluster, run_on_secon
     contents["data@detached"] = take_snapshot(cluster, "data@detached", disk)
     verify_contents(cluster, contents)
 
-    for command in "kill", "start":
-        for process_name in cluster.get_processes():
-            cluster.run_dev(command, process_name)
+    uri = cluster.attach_volume("data@detached")
+    for process_name in cluster.get_processes():
+        cluster.run_dev("kill", process_name)
+    cluster.run_dev("start", "agent")
+    export, = json.loads(run_command("nbdinfo", "--json", "--no-content", uri).stdout)["exports"]
+    assert export["is_read_only"] and "qemu:dirty-bitmap:attached" in export["contexts"]
+    cluster.run_dev("up")
     verify_contents(cluster, contents)
-    assert open_disk(cluster, "data@new", b"").handle.is_read_only()
 
 
 @pytest.mark.parametrize("is_attached", [True, False])
