@@ -228,7 +228,7 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
   }
   if (key.starts_with(kVolumeKeyPrefix)) {
     apply_volume(std::string_view{key}.substr(kVolumeKeyPrefix.size()),
-                 std::get_if<VolumeRecord>(&record), revision);
+                 std::get_if<VolumeRecord>(&record), revision, now);
   } else if (const auto* snapshot = std::get_if<SnapshotRecord>(&record)) {
     snapshots_[snapshot->volume_id][snapshot->snapshot_id] = *snapshot;
   } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
@@ -292,7 +292,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
 }
 
 void ClusterState::apply_volume(std::string_view name, const VolumeRecord* record,
-                                Revision revision) {
+                                Revision revision, std::optional<TimePoint> now) {
   const auto entry = volumes_.find(name);
   const auto previous = entry == volumes_.end() ? nullptr : entry->second;
   const auto next = record == nullptr ? nullptr : resolve_revisions(*record, revision);
@@ -302,6 +302,7 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
       if (!has_same_membership(previous.get(), next.get(), index))
         index_stripe(*previous, index, false);
     drop_deleted_snapshots(*previous, next.get());
+    if (now) record_released_space(*previous, next.get(), *now);
     volumes_by_id_.erase(previous->volume_id);
     volumes_.erase(entry);
   }
@@ -311,6 +312,20 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
       if (!has_same_membership(previous.get(), next.get(), index)) index_stripe(*next, index, true);
     volumes_by_id_.emplace(next->volume_id, next);
     volumes_.emplace(name, next);
+  }
+}
+
+void ClusterState::record_released_space(const VolumeRecord& previous, const VolumeRecord* next,
+                                         TimePoint now) {
+  if (next != nullptr && next->snapshot_ids.size() >= previous.snapshot_ids.size()) return;
+  for (std::size_t index = 0; index < previous.stripes.size(); ++index) {
+    const StripeRecord& stripe = previous.stripes[index];
+    const std::uint64_t bytes = get_demand(previous, stripe, 0).bytes;
+    const std::uint64_t kept_bytes =
+        next == nullptr ? 0 : get_demand(*next, next->stripes[index], 0).bytes;
+    if (bytes <= kept_bytes) continue;
+    for (const std::uint32_t slot : {0, 1})
+      stores_[stripe.members[slot].store_id].released_space.record_release(bytes - kept_bytes, now);
   }
 }
 

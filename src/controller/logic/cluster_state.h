@@ -13,6 +13,7 @@
 #include "controller/logic/member_log.h"
 #include "controller/logic/orphan_table.h"
 #include "controller/logic/records.h"
+#include "controller/logic/released_space.h"
 
 namespace keel::controller {
 
@@ -34,6 +35,7 @@ struct StoreEntry {
   absl::btree_map<MemberId, store::MemberRecord> members;  // Without known_revision.
   MemberLog member_log;
   Booking booking;
+  ReleasedSpace released_space;
   std::uint32_t arriving_member_count = 0;  // It is their destination, and has no candidate yet.
   // Replicas that are being copied to and from the store.
   std::uint32_t incoming_rebuild_count = 0;
@@ -178,7 +180,9 @@ class ClusterState {
   void apply_record(const std::string& key, Revision revision, const Record& record,
                     std::optional<TimePoint> now);
   void apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now);
-  void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision);
+  void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision,
+                    std::optional<TimePoint> now);
+  void record_released_space(const VolumeRecord& previous, const VolumeRecord* next, TimePoint now);
   void index_volume(const VolumeRecord& volume, bool is_added);
   void index_usage(const VolumeRecord& volume, bool is_added);
   void drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next);

@@ -93,6 +93,7 @@ void Placer::place_volume(VolumeRecord& volume) {
       place_member(volume, stripe, slot);
     book_stripes(volume, {&stripe, 1}, &Booking::add_demand);
   }
+  require_reclaimed_space(volume);
 }
 
 void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot) {
@@ -117,6 +118,7 @@ void Placer::place_clone(VolumeRecord& clone) {
   }
   require_space(clone, "a clone starts on its parent's shards, and");
   move_excess_members(clone);
+  require_reclaimed_space(clone);
   if (clone.has_destination()) clone.interim_allocation = {.size_bytes = clone.size_bytes};
 }
 
@@ -124,6 +126,24 @@ void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& vo
   book_stripes(previous, previous.stripes, &Booking::remove_demand);
   book_stripes(volume, volume.stripes, &Booking::add_demand);
   require_space(volume, "a snapshot books the volume's size until it is taken, and");
+  require_reclaimed_space(volume);
+}
+
+void Placer::require_reclaimed_space(const VolumeRecord& volume) {
+  for (const StripeRecord& stripe : volume.stripes) {
+    for (const std::uint32_t slot : {0, 1}) {
+      const Target& target = get_target(stripe.members[slot].store_id);
+      const StoreEntry& store = *target.store;
+      const std::uint64_t bytes = target.get_booking().get_base_bytes();
+      const std::uint64_t released_bytes = store.released_space.get_bytes(context_.now);
+      if (released_bytes > 0 && bytes > store.booking.get_base_bytes() &&
+          bytes + released_bytes > get_bookable_bytes(context_.policy, store)) {
+        throw Error(StatusCode::kBusy, fmt::format("volume \"{}\" needs space that node \"{}\" is "
+                                                   "still freeing after a deletion; retry",
+                                                   volume.name, store.node_name));
+      }
+    }
+  }
 }
 
 void Placer::require_space(const VolumeRecord& volume, std::string_view purpose) {
@@ -148,6 +168,7 @@ void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
   book_stripes(previous, previous.stripes, &Booking::remove_demand);
   book_stripes(volume, volume.stripes, &Booking::add_demand);
   move_excess_members(volume);
+  require_reclaimed_space(volume);
 }
 
 void Placer::move_excess_members(VolumeRecord& volume) {

@@ -19,7 +19,8 @@ class Placer {
   explicit Placer(const Context& context);
 
   // Fills in the members of all stripes, in three failure domains each. Throws Error with
-  // kInsufficientCapacity and the numbers of the closest store if admission refuses.
+  // kInsufficientCapacity and the numbers of the closest store if admission refuses, and with kBusy
+  // if it must wait for a deletion.
   void place_volume(VolumeRecord& volume);
 
   // Admits a clone whose members are on its parent's stores, and gives it better witnesses if there
@@ -90,6 +91,8 @@ class Placer {
   void book_stripes(const VolumeRecord& volume, std::span<const StripeRecord> stripes,
                     void (Booking::*change)(const Demand&));
 
+  // Throws Error with kBusy if the volume needs space that one of its stores is still freeing.
+  void require_reclaimed_space(const VolumeRecord& volume);
   // Throws unless the volume's stores have the space that this transaction books for `purpose`.
   void require_space(const VolumeRecord& volume, std::string_view purpose);
 

@@ -148,6 +148,16 @@ TEST_F(SnapshotTest, NeitherSnapshotNorCloneTakesBookedSpace) {
   expect_bookings_within_capacity();
 }
 
+TEST_F(SnapshotTest, AdmissionWaitsUntilNodesHaveFreedADeletion) {
+  const VolumeId volume_id =
+      create_volume({.name = "large", .size_bytes = 400 * kGiB, .stripe_count = 1}).volume_id;
+  request_snapshot("first", "large");
+  commit_transaction(plan_snapshot_deletion(get_context(), volume_id, SnapshotId{1}));
+  EXPECT_ERROR(request_snapshot("second", "large"), kBusy, "still freeing");
+  advance_time(ReleasedSpace::kReclaimTime);
+  request_snapshot("second", "large");
+}
+
 TEST_F(SnapshotTest, HeartbeatsTellEachMemberWhichSnapshotsToKeep) {
   take_snapshot("first");
   take_snapshot("second");
