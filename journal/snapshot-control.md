@@ -50,3 +50,13 @@ concurrent requests for 100 volumes all completed in 0.6 s, although each rewrit
   before its error. A detach closes the connections first and completes their writes afterward. No read can
   see that, but a snapshot fell between two such writes. Snapshots are now compared with what was acknowledged or read.
 - **A restored database does not know the size of a newer snapshot,** and gives it the volume's. The added range reads as zeros.
+
+An independent check of the manual's promises found four more faults:
+
+- **A takeover waited for the data of a marker in a tail,** so a volume whose holder had died during a snapshot could
+  never be attached again. The cluster test had killed the holder only before it sent the marker.
+- **A deletion released its booking a heartbeat before the node freed the blocks.** A store of 128 MiB could be filled
+  again in that time, and refused writes. Admission now counts released bytes for 3 s and answers `busy`. That is a
+  bound on time and no proof; a store of terabytes also has 1/16 of headroom. The reported `used_bytes` is too old for this.
+- **`--with-snapshots` was a loop in the client,** and had deleted the older snapshots when a later one was refused.
+- **A restarted agent offered no dirty bitmaps until it had its lease.** It now records their names.
