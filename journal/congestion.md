@@ -46,6 +46,14 @@ probes kept the fleet's nodes saturated is therefore an inference, not a measure
 - **A sync holds its turn only until its channel is open.** Until its first listing, it would wait
   behind the source's recovery queue, and for the whole sync, long copies would block short ones.
 
+## A client's own backlog
+
+`bench/fleet --nodes 200 --node-iops 50` on 8 vCPUs still collapsed: one volume completed nothing for a
+minute. The kernel counted thousands of new connections a second, and 27,000 that were closed with unread
+data. A poll runs 16 timers, but may read only three sockets. So a core that was opening hundreds of
+connections saw 3 s of silence on those whose hello it had not read yet, closed them, and began again.
+A check is now skipped while the connection waits for its own core, and that load completes.
+
 ## What it costs
 
 After an overload, a silent failure is detected late for up to 18 s, while the timeout halves. In
