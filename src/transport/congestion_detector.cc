@@ -14,6 +14,7 @@ constexpr Duration kDetectionMargin = 500us;
 
 void CongestionDetector::record_round_trip(Duration round_trip, Duration socket_time,
                                            TimePoint now) {
+  reply_time_ = now;
   block_count_ = 0;
   congestion_ = 0;
   base_round_trip_ = std::min(base_round_trip_, round_trip);

@@ -13,6 +13,7 @@ class CongestionDetector {
  public:
   // Until there is congestion, pings are this far apart, and this many in a row must be late.
   static constexpr std::uint32_t kBlocksPerPing = 256;
+  static constexpr Duration kPingIntervalMin = 10ms;
   static constexpr std::uint32_t kConfirmationCount = 4;
   // For this long after congestion, there is a ping in each round trip, and one suffices.
   static constexpr Duration kTrackingTime = 200ms;
@@ -22,7 +23,8 @@ class CongestionDetector {
   // Returns whether a ping is due.
   bool record_bulk_request(std::uint32_t block_count, TimePoint now) {
     block_count_ += block_count;
-    return block_count_ >= kBlocksPerPing || late_ping_count_ > 0 || now < tracking_end_;
+    return (block_count_ >= kBlocksPerPing && now >= reply_time_ + kPingIntervalMin) ||
+           late_ping_count_ > 0 || now < tracking_end_;
   }
 
   // `socket_time` bounds how long the ping and its reply waited in their receivers' sockets, so
@@ -38,7 +40,8 @@ class CongestionDetector {
   double get_congestion() const { return congestion_; }
 
  private:
-  std::uint64_t block_count_ = 0;  // Since the last ping's reply.
+  TimePoint reply_time_;           // Of the last ping.
+  std::uint64_t block_count_ = 0;  // Since then.
   Duration base_round_trip_ = Duration::max();
   // The latest consecutive pings above the target.
   std::uint32_t late_ping_count_ = 0;

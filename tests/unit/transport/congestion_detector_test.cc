@@ -36,8 +36,8 @@ TEST_F(CongestionDetectorTest, AdoptsALastingDelayAsTheRoundTrip) {
 }
 
 TEST_F(CongestionDetectorTest, PingsOftenOnlyAfterALatePing) {
-  EXPECT_FALSE(detector_.record_bulk_request(CongestionDetector::kBlocksPerPing - 1, now_));
-  EXPECT_TRUE(detector_.record_bulk_request(1, now_));
+  EXPECT_FALSE(detector_.record_bulk_request(CongestionDetector::kBlocksPerPing, now_));
+  EXPECT_TRUE(detector_.record_bulk_request(1, now_ + CongestionDetector::kPingIntervalMin));
   record_pings(1, 4ms);
   EXPECT_TRUE(detector_.record_bulk_request(1, now_));
   record_pings(1, 200us);
