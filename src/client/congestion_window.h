@@ -38,15 +38,20 @@ class CongestionWindow {
     } else if (now >= decrease_time_ + kLifetime) {
       block_count_ = kUnbounded;
     } else if (2 * active_block_count >= block_count_) {
-      block_count_ +=
-          completion.block_count * (kGrowthShare + kGrowthBlockCount / active_block_count);
+      const double step_count = std::clamp(1.0 * (now - completion.send_time) / kGrowthInterval,
+                                           1.0, kGrowthStepCountMax);
+      block_count_ += step_count * completion.block_count *
+                      (kGrowthShare + kGrowthBlockCount / active_block_count);
     }
   }
 
  private:
   static constexpr double kUnbounded = std::numeric_limits<double>::infinity();
   static constexpr double kDecreaseFactorMin = 0.5;
-  // The growth in a round trip. The constant part makes the windows of competing volumes converge.
+  // A round trip has one step of growth, and a long one has one for each kGrowthInterval.
+  static constexpr Duration kGrowthInterval = 500us;
+  static constexpr double kGrowthStepCountMax = 8;
+  // The growth in a step. The constant part makes the windows of competing volumes converge.
   static constexpr double kGrowthShare = 1.0 / 64;
   static constexpr double kGrowthBlockCount = 1.0 / 32;
 

@@ -5,7 +5,8 @@
 namespace keel::transport {
 namespace {
 
-// The network's queue may be this long, plus half of the round trip without a queue.
+// The target is a multiple of the best round trip, which covers a path's jitter, plus a queue.
+constexpr int kRoundTripFactorMax = 4;
 constexpr Duration kQueueTimeMax = 100us;
 // Congestion starts only this far above that, which is beyond the errors of busy cores.
 constexpr Duration kDetectionMargin = 500us;
@@ -20,9 +21,8 @@ void CongestionDetector::record_round_trip(Duration round_trip, Duration socket_
   base_round_trip_ = std::min(base_round_trip_, round_trip);
   // A core's output waits about as long as its input, and no frame can report that.
   const Duration network_time = round_trip - 2 * socket_time;
-  const Duration target = base_round_trip_ * 3 / 2 + kQueueTimeMax;
-  const bool is_tracking = now < tracking_end_;
-  if (network_time <= (is_tracking ? target : target + kDetectionMargin)) {
+  const Duration target = kRoundTripFactorMax * base_round_trip_ + kQueueTimeMax;
+  if (network_time <= (now < tracking_end_ ? target : target + kDetectionMargin)) {
     late_ping_count_ = 0;
     return;
   }
@@ -32,7 +32,7 @@ void CongestionDetector::record_round_trip(Duration round_trip, Duration socket_
     late_round_trip_min_ = round_trip;
   }
   late_round_trip_min_ = std::min(late_round_trip_min_, round_trip);
-  if (!is_tracking && late_ping_count_ < kConfirmationCount) return;
+  if (late_ping_count_ < kConfirmationCount) return;
   if (now >= late_start_ + kCongestionTimeMax) {
     base_round_trip_ = late_round_trip_min_;
     late_ping_count_ = 0;

@@ -11,11 +11,12 @@ namespace keel::transport {
 // its data and skip the shard's scheduler. See journal/isolation-on-disks.md.
 class CongestionDetector {
  public:
-  // Until there is congestion, pings are this far apart, and this many in a row must be late.
+  // Until there is congestion, pings are at least this far apart.
   static constexpr std::uint32_t kBlocksPerPing = 256;
   static constexpr Duration kPingIntervalMin = 10ms;
+  // Only a standing queue makes this many pings in a row late.
   static constexpr std::uint32_t kConfirmationCount = 4;
-  // For this long after congestion, there is a ping in each round trip, and one suffices.
+  // For this long after congestion, there is a ping in each round trip.
   static constexpr Duration kTrackingTime = 200ms;
   // Senders remove their own queue sooner. A delay that lasts is the path's new round trip.
   static constexpr Duration kCongestionTimeMax = 2s;

@@ -23,9 +23,10 @@ TEST_F(CongestionDetectorTest, NeedsConsecutiveLatePings) {
   EXPECT_EQ(record_pings(CongestionDetector::kConfirmationCount - 1, 4ms), 0);
   record_pings(1, 200us);
   EXPECT_EQ(record_pings(CongestionDetector::kConfirmationCount - 1, 4ms), 0);
-  EXPECT_DOUBLE_EQ(record_pings(1, 4ms), 0.9);
-  EXPECT_EQ(record_pings(1, 400us), 0);
-  EXPECT_DOUBLE_EQ(record_pings(1, 500us), 0.2);
+  EXPECT_DOUBLE_EQ(record_pings(1, 9ms), 0.9);
+  EXPECT_EQ(record_pings(1, 900us), 0);
+  EXPECT_EQ(record_pings(CongestionDetector::kConfirmationCount - 1, 1200us), 0);
+  EXPECT_DOUBLE_EQ(record_pings(1, 1200us), 0.25);
 }
 
 TEST_F(CongestionDetectorTest, IgnoresTimeInSockets) { EXPECT_EQ(record_pings(100, 5ms, 3ms), 0); }
