@@ -8,6 +8,7 @@
 #include "control/http_client.h"
 #include "controller/controller_daemon.h"
 #include "controller/etcd_client.h"
+#include "controller/record_codec.h"
 #include "support/control_messages.h"
 #include "support/error_matchers.h"
 #include "unit/controller/etcd_server.h"
@@ -139,6 +140,20 @@ TEST_F(DaemonTest, RacingControllersNeverOverbook) {
   EXPECT_EQ(get_client().list_volumes().size(), created_count);
   for (const control::NodeInfo& node : get_client().list_nodes())
     EXPECT_LE(node.stores.at(0).booked_iops, 200'000);
+}
+
+TEST_F(DaemonTest, ClaimOfAdmissionOutlivesNeitherItsControllerNorARefusal) {
+  const auto read_claim = [&] {
+    const std::optional<std::string> value =
+        etcd_client.read_range("/keel/admission").entries.at(0).value;
+    return std::get<AdmissionRecord>(decode_record(kAdmissionKey, value)).claim_id;
+  };
+  etcd_client.commit_writes(std::vector<EtcdWrite>{
+      {"/keel/admission", encode_record(AdmissionRecord{.claim_id = 1})}, {"/keel/head", "1"}});
+  get_client().create_volume({"a", kGiB});
+  EXPECT_EQ(read_claim(), std::nullopt);
+  EXPECT_ERROR(get_client().create_volume({"a", kGiB}), kConflict, "already exists");
+  EXPECT_EQ(read_claim(), std::nullopt);
 }
 
 TEST_F(DaemonTest, ExactlyOneRacingAttachSucceeds) {
