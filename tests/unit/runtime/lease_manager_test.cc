@@ -41,6 +41,8 @@ struct FakeVolume final : client::AttachedVolume {
 };
 
 struct FakeEngine final : client::Engine {
+  bool has_priority_input() const override { return false; }
+  void skip_bulk_step() override {}
   bool poll(TimePoint /*now*/) override { return false; }
   TimePoint get_next_deadline() const override { return kNever; }
   std::unique_ptr<client::AttachedVolume> attach(const wire::Lease& lease,
