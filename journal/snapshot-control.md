@@ -50,6 +50,8 @@ concurrent requests for 100 volumes all completed in 0.6 s, although each rewrit
   before its error. A detach closes the connections first and completes their writes afterward. No read can
   see that, but a snapshot fell between two such writes. Snapshots are now compared with what was acknowledged or read.
 - **A restored database does not know the size of a newer snapshot,** and gives it the volume's. The added range reads as zeros.
+- **A second restore of one backup lowered `last_snapshot_id`** below the value that a live holder had from the first, and
+  the holder ignored every request. The restore now also counts the id in the holder's claim.
 
 An independent check of the manual's promises found four more faults:
 

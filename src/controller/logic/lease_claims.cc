@@ -96,7 +96,8 @@ VolumeRecord apply_claim(const Context& context, const control::HolderReport& re
                   .holder_kind = HolderKind::kClient,
                   .holder = claim.holder,
                   .attach_epoch = claim.lease_epoch,
-                  .epoch_floor = volume.lease.epoch_floor};
+                  .epoch_floor = volume.lease.epoch_floor,
+                  .claimed_snapshot_id = claim.stripes.front().last_snapshot_id};
   // A holder that has not taken over could not tell a rolled-back member from a current one.
   if (claim.is_takeover) end_lease(volume, /*is_releasable=*/false);
   copy_settings(context.policy, claim.stripes.front(), volume);

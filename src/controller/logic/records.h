@@ -100,6 +100,8 @@ struct LeaseRecord {
   // The update of the volume's settings that the holder has not yet reported to have received.
   std::optional<Revision> unconfirmed_update_revision;
   LeaseEpoch epoch_floor{};  // A lost database may have issued the epochs up to it.
+  // The last_snapshot_id in a claim during a restore. The holder ignores requests up to it.
+  SnapshotId claimed_snapshot_id{};
 
   LeaseEpoch get_last_epoch() const { return std::max(epoch, epoch_floor); }
 };

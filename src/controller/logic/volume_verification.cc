@@ -160,7 +160,8 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     if (Transaction writes = plan_snapshot_correction(state, restored, stripe_members);
         !writes.empty())
       return writes;
-    volume.last_snapshot_id = skip_untraced_values(context, find_last_snapshot_id(state, volume));
+    volume.last_snapshot_id = skip_untraced_values(
+        context, std::max(find_last_snapshot_id(state, volume), volume.lease.claimed_snapshot_id));
   }
 
   Transaction transaction;

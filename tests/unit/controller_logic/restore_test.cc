@@ -233,6 +233,17 @@ TEST_F(RestoreTest, SnapshotsComeFromTheNewestMembersAndNoIdIsIssuedTwice) {
   EXPECT_GT(volume.last_snapshot_id, SnapshotId{1000});
 }
 
+// An earlier restore has given the holder an id of which no member has a snapshot.
+TEST_F(RestoreTest, NextSnapshotIdIsAboveTheOneThatTheHolderKnows) {
+  wire::Lease lease = reach_epoch();
+  lease.stripes[0].last_snapshot_id = SnapshotId{100'000};
+  restore_backup();
+  add_members_of(lease);
+  send_claim(lease);
+  finish_restore();
+  EXPECT_GT(state.get_volume("a").last_snapshot_id, SnapshotId{100'000});
+}
+
 TEST_F(RestoreTest, EmptyDatabaseFencesNoHolder) {
   const wire::Lease lease = attach_volume();
   state = {};
