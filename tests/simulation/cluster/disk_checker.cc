@@ -10,6 +10,7 @@ namespace keel::simulation {
 using store::BlockState;
 
 constexpr std::uint32_t kBlockRegisterCount = RegisterLayout::kBlockRegisterCount;
+constexpr ContentId kGarbage{UINT64_MAX};  // No write has it.
 
 void DiskChecker::check_two_copies(const TrackedVolume& volume,
                                    const HistoryChecker::Operation& write) {
@@ -114,6 +115,33 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
   return Comparison::kIdentical;
 }
 
+std::vector<std::vector<ContentId>> DiskChecker::read_snapshot(
+    const TrackedVolume& volume, const controller::SnapshotRecord& snapshot) {
+  std::map<StoreId, std::unique_ptr<RecoveredStore>> stores;
+  std::vector<std::vector<ContentId>> copies(volume.layout.get_register_count());
+  for (std::uint32_t first = 0; first < copies.size(); first += kBlockRegisterCount) {
+    const auto [stripe_index, stripe_block] = locate_block(volume, first);
+    const std::uint64_t volume_block = volume.layout.get_volume_block(first);
+    for (const std::uint32_t slot : {0, 1}) {
+      const controller::Member& member =
+          cluster_.get_record(volume).stripes[stripe_index].members[slot];
+      std::unique_ptr<RecoveredStore>& store = stores[member.store_id];
+      if (!store)
+        store = recover_store(cluster_.get_store_node(member.store_id).draw_crash_image(random_));
+      const std::optional<BlockCopy> copy = store->read_snapshot_block(
+          member.member_id, snapshot.stripes[stripe_index].sequence, stripe_block);
+      if (!copy || copy->state == BlockState::kCorrupt) continue;
+      const auto plaintext = decrypt_block(volume, volume_block, *copy);
+      for (std::uint32_t index = first; index < first + kBlockRegisterCount; ++index) {
+        const auto content_id =
+            volume.layout.decode_content(index, volume_block * kBlockBytes, plaintext);
+        copies[index].push_back(content_id.value_or(kGarbage));
+      }
+    }
+  }
+  return copies;
+}
+
 DiskChecker::Comparison DiskChecker::report_damage(const Replica& replica, Comparison damage) {
   if (!replica.node->has_bit_rot()) {
     cluster_.get_context().report_violation(
@@ -153,18 +181,25 @@ bool DiskChecker::has_copy(const SimulatedNode& node, RecoveredStore& store,
   return false;
 }
 
-bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
-  if (get_epoch(version.sequence) < block.write.order.lease_epoch) return false;
-  const RegisterLayout& layout = block.volume.layout;
-  const std::uint64_t volume_block = layout.get_volume_block(block.registers.first);
+std::array<std::byte, kBlockBytes> DiskChecker::decrypt_block(const TrackedVolume& volume,
+                                                              std::uint64_t volume_block,
+                                                              const BlockCopy& version) {
   std::array<std::byte, kBlockBytes> plaintext{};
   if (version.state == BlockState::kData) {
-    const controller::VolumeRecord& record = cluster_.get_record(block.volume);
+    const controller::VolumeRecord& record = cluster_.get_record(volume);
     if (!ciphers_.contains(record.volume_id))
       ciphers_.try_emplace(record.volume_id, cluster_.get_control_plane().get_volume_key(record));
     ciphers_.at(record.volume_id)
         .decrypt(volume_block, version.ciphertext.data(), plaintext.data());
   }
+  return plaintext;
+}
+
+bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
+  if (get_epoch(version.sequence) < block.write.order.lease_epoch) return false;
+  const RegisterLayout& layout = block.volume.layout;
+  const std::uint64_t volume_block = layout.get_volume_block(block.registers.first);
+  const auto plaintext = decrypt_block(block.volume, volume_block, version);
   const ContentId written =
       block.write.is_trim ? ContentId::kZeros : HistoryChecker::get_content_id(block.write);
   for (std::uint32_t index = block.registers.first; index < block.registers.end; ++index) {

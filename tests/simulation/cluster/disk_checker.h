@@ -24,6 +24,9 @@ class DiskChecker {
   // Requires an idle, clean volume. Reports a violation if its replicas differ in anything but the
   // effects of bit rot.
   Comparison compare_replicas(const TrackedVolume& volume);
+  // Returns each register's content on those of its two replicas that can read it.
+  std::vector<std::vector<ContentId>> read_snapshot(const TrackedVolume& volume,
+                                                    const controller::SnapshotRecord& snapshot);
 
  private:
   struct BlockAddress {
@@ -49,6 +52,9 @@ class DiskChecker {
   std::unique_ptr<RecoveredStore> recover_store(const DiskImage& image);
   BlockAddress locate_block(const TrackedVolume& volume, std::uint32_t register_index) const;
   bool has_copy(const SimulatedNode& node, RecoveredStore& store, const WrittenBlock& block);
+  std::array<std::byte, kBlockBytes> decrypt_block(const TrackedVolume& volume,
+                                                   std::uint64_t volume_block,
+                                                   const BlockCopy& version);
   bool is_copy(const BlockCopy& version, const WrittenBlock& block);
 
   Cluster& cluster_;

@@ -102,6 +102,10 @@ void LeaseSession::on_volume_change() {
   constexpr std::array kStateNames{"attaching", "attached", "detaching", "detached", "fenced"};
   context_.trace("{} epoch {}: {};{}", volume_.name, to_integer(lease_epoch_),
                  kStateNames.at(to_integer(state)), stripes);
+  request_report();
+}
+
+void LeaseSession::request_report() {
   environment_.process.post(bind_weakly([this] { call_controller(); }));
 }
 

@@ -50,6 +50,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   // process crashes.
   void submit(const RequestSpecification& specification, OutcomeHandler on_outcome);
   void start_detach(Duration timeout);
+  void request_report();
 
  private:
   void on_volume_change() override;

@@ -36,6 +36,8 @@ class ObservedMember final : public store::MemberStore {
   }
 
   bool append(Write write) override {
+    if (write.extent.kind == store::ExtentKind::kSnapshot)
+      context_.record_probe(is_witness() ? Probe::kWitnessMarker : Probe::kReplicaMarker, host_);
     return apply_write(&MemberStore::append, std::move(write), "append",
                        is_witness() ? Probe::kWitnessAppend : Probe::kReplicaAppend);
   }
@@ -50,7 +52,9 @@ class ObservedMember final : public store::MemberStore {
     const auto repair_layer = [layer](MemberStore& member, Write copy) {
       return member.repair(std::move(copy), layer);
     };
-    return apply_write(repair_layer, std::move(write), "repair", Probe::kBlockRepaired);
+    return apply_write(
+        repair_layer, std::move(write), "repair",
+        layer == store::kLiveLayer ? Probe::kBlockRepaired : Probe::kSnapshotRepaired);
   }
 
   std::size_t get_snapshot_count() const override { return member_.get_snapshot_count(); }
@@ -64,18 +68,19 @@ class ObservedMember final : public store::MemberStore {
   void set_retention(const store::SnapshotRetention& retention) override {
     const std::size_t previous_count = get_snapshot_count();
     member_.set_retention(retention);
-    if (get_snapshot_count() < previous_count) trace_event("delete snapshot");
+    if (get_snapshot_count() < previous_count)
+      record_event(Probe::kSnapshotDeleted, "delete snapshot");
   }
 
   void fork_from(MemberStore& parent) override {
     const Sequence previous = get_state().settled_through;
     member_.fork_from(static_cast<ObservedMember&>(parent).member_);
-    if (get_state().settled_through != previous) trace_event("fork");
+    if (get_state().settled_through != previous) record_event(Probe::kCloneForked, "fork");
   }
 
   void advance_to_snapshot(const store::Extent& marker) override {
     member_.advance_to_snapshot(marker);
-    trace_event("advance to", &marker);
+    record_event(Probe::kSnapshotCopied, "advance to", &marker);
   }
 
   void settle(Sequence sequence) override {

@@ -28,6 +28,12 @@ namespace keel::simulation {
   X(kDeltaDropped, "witness dropped blocks")                                       \
   X(kBlockRepaired, "corrupt block repaired")                                      \
   X(kStoreFull, "store refused data for lack of space")                            \
+  X(kReplicaMarker, "snapshot marker appended to a replica")                       \
+  X(kWitnessMarker, "snapshot marker appended to a witness")                       \
+  X(kSnapshotCopied, "snapshot copied by a sync")                                  \
+  X(kSnapshotRepaired, "corrupt block of a snapshot repaired")                     \
+  X(kSnapshotDeleted, "snapshot deleted by a member")                              \
+  X(kCloneForked, "replica of a clone forked from its parent")                     \
   /* Nodes */                                                                      \
   X(kStoreOpening, "store opening")                                                \
   X(kShardStarted, "shard started")                                                \
@@ -60,6 +66,7 @@ namespace keel::simulation {
   /* Checks */                                                                     \
   X(kDurabilityChecked, "acknowledgement checked against recovered disks")         \
   X(kReplicasCompared, "clean replicas compared")                                  \
+  X(kSnapshotChecked, "snapshot checked against the history")                      \
   X(kDegradedProgress, "progress checked with a node down")                        \
   X(kDiskLost, "disk wiped or rolled back")                                        \
   X(kSecondDiskLost, "another disk lost after a rebuild")

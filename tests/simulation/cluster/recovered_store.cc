@@ -70,4 +70,19 @@ std::vector<BlockCopy> RecoveredStore::read_versions(store::MemberStore& member,
   return versions;
 }
 
+std::optional<BlockCopy> RecoveredStore::read_snapshot_block(MemberId member_id, Sequence layer,
+                                                             std::uint64_t stripe_block) {
+  store::MemberStore* const member = is_ready() ? store_->find_member(member_id) : nullptr;
+  if (member == nullptr) return std::nullopt;
+  member->settle(layer);
+  BlockingRead read;
+  read.layer = layer;
+  read.block_count = 1;
+  read.block_indexes[0] = stripe_block;
+  member->read(read);
+  poll_until([&] { return read.is_complete || !is_ready(); });
+  if (!is_ready() || read.layer != layer) return std::nullopt;
+  return read.copy_block(0, false);
+}
+
 }  // namespace keel::simulation

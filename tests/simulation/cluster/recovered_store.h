@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "simulation/world/simulated_device.h"
@@ -30,6 +31,9 @@ class RecoveredStore {
 
   // Returns the settled version and then those in the tail, or nothing if the store is damaged.
   std::vector<BlockCopy> read_versions(store::MemberStore& member, std::uint64_t stripe_block);
+  // Returns nothing if the store is damaged, or lacks the member or the snapshot.
+  std::optional<BlockCopy> read_snapshot_block(MemberId member_id, Sequence layer,
+                                               std::uint64_t stripe_block);
 
  private:
   template <typename Condition>

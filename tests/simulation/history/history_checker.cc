@@ -32,6 +32,12 @@ HistoryChecker::Operation HistoryChecker::start_write(LeaseEpoch lease_epoch, Re
   Operation write = start_read(lease_epoch, range);
   write.is_trim = is_trim;
   Version version{write.order, is_trim ? ContentId::kZeros : get_content_id(write)};
+  // A former holder's writes depend on none of its successors', so they count as earlier.
+  version.submission_time = ++time_;
+  first_write_times_.emplace(lease_epoch, time_);
+  for (const auto& [epoch, time] : first_write_times_) {
+    if (epoch > lease_epoch) version.submission_time = std::min(version.submission_time, time);
+  }
   if (lease_epoch < serving_epoch_) version.exclusion_reason = "it was submitted after a takeover";
   for (std::uint32_t index = range.first; index < range.end; ++index) {
     registers_[index].versions.insert(registers_[index].find_first_from(write.order), version);
@@ -40,6 +46,7 @@ HistoryChecker::Operation HistoryChecker::start_write(LeaseEpoch lease_epoch, Re
 }
 
 void HistoryChecker::acknowledge_write(const Operation& write) {
+  ++time_;
   for (std::uint32_t index = write.range.first; index < write.range.end; ++index) {
     // A trim of part of an unallocated block changes nothing, and is carried out as a read. So a
     // fenced holder may complete it, under the conditions of a read.
@@ -50,6 +57,7 @@ void HistoryChecker::acknowledge_write(const Operation& write) {
       check_read_result(write, index, ContentId::kZeros);
     } else {
       record_effect(index, write.order);
+      registers_[index].find_first_from(write.order)->acknowledgement_time = time_;
     }
   }
 }
@@ -108,6 +116,47 @@ bool HistoryChecker::is_at_least(const Operation& write, std::uint32_t register_
   return std::any_of(std::ranges::lower_bound(versions, write.order, {}, &Version::order),
                      versions.end(),
                      [&](const Version& version) { return version.content_id == content_id; });
+}
+
+void HistoryChecker::check_snapshot(const SnapshotContents& contents, std::uint64_t start_time,
+                                    std::uint64_t end_time) const {
+  std::uint64_t time = start_time;
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (std::size_t index = 0; index < registers_.size(); ++index) {
+      const std::optional<ContentId>& content_id = contents[index];
+      if (!content_id) continue;
+      const std::uint64_t crash_time = find_crash_time(registers_[index], *content_id, time);
+      if (crash_time > end_time) {
+        return on_violation_(fmt::format(
+            "wrong snapshot: register {} has content {}, which it did not have from time {} to {}; "
+            "the snapshot was requested at time {}",
+            index, to_integer(*content_id), time, end_time, start_time));
+      }
+      has_moved |= std::exchange(time, crash_time) != crash_time;
+    }
+  }
+}
+
+std::uint64_t HistoryChecker::find_crash_time(const Register& state, ContentId content_id,
+                                              std::uint64_t time) const {
+  std::uint64_t crash_time = UINT64_MAX;
+  std::uint64_t replacement_time = UINT64_MAX;
+  for (auto version = state.versions.rbegin(); version != state.versions.rend(); ++version) {
+    const std::uint64_t first_time = std::max(time, version->submission_time);
+    if (version->content_id == content_id && version->exclusion_reason == nullptr &&
+        first_time < replacement_time) {
+      crash_time = std::min(crash_time, first_time);
+    }
+    replacement_time = std::min(replacement_time, version->acknowledgement_time);
+  }
+  return crash_time;
+}
+
+void HistoryChecker::start_from(const SnapshotContents& contents, std::uint64_t request_count) {
+  request_count_ = request_count;
+  for (std::size_t index = 0; index < registers_.size(); ++index) {
+    registers_[index].versions.front().content_id = contents[index].value_or(ContentId::kZeros);
+  }
 }
 
 void HistoryChecker::record_effect(std::uint32_t register_index, RequestOrder order) {

@@ -3,6 +3,8 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +21,9 @@ struct RequestOrder {
 
   auto operator<=>(const RequestOrder&) const = default;
 };
+
+// By register. One that no disk could read has no value.
+using SnapshotContents = std::vector<std::optional<ContentId>>;
 
 // Checks online that each register of a volume is linearizable, that writes are atomic for each
 // block, and that fenced holders have no effect. Because the order of writes is known, it needs no
@@ -56,12 +61,22 @@ class HistoryChecker {
   bool is_at_least(const Operation& write, std::uint32_t register_index,
                    ContentId content_id) const;
 
+  // Counts the submissions and acknowledgements of writes.
+  std::uint64_t get_time() const { return time_; }
+  // Checks that a power loss between the two times could have left `contents`.
+  void check_snapshot(const SnapshotContents& contents, std::uint64_t start_time,
+                      std::uint64_t end_time) const;
+  // For a clone, before any request. No volume of its family may reach `request_count`.
+  void start_from(const SnapshotContents& contents, std::uint64_t request_count);
+
  private:
   struct Version {
     RequestOrder order;
     ContentId content_id{};
     bool has_taken_effect = false;
     const char* exclusion_reason = nullptr;  // Set if it must never take effect.
+    std::uint64_t submission_time = 0;
+    std::uint64_t acknowledgement_time = UINT64_MAX;
   };
 
   struct Register {
@@ -71,6 +86,9 @@ class HistoryChecker {
     std::vector<Version>::iterator find_first_from(RequestOrder order);
   };
 
+  // Returns the first time from `time` on at which a power loss could have left `content_id`.
+  std::uint64_t find_crash_time(const Register& state, ContentId content_id,
+                                std::uint64_t time) const;
   void record_effect(std::uint32_t register_index, RequestOrder order);
   void exclude_skipped_writes(const Operation& read, std::uint32_t register_index,
                               RequestOrder seen);
@@ -79,6 +97,8 @@ class HistoryChecker {
   ViolationHandler on_violation_;
   LeaseEpoch serving_epoch_{};
   std::uint64_t request_count_ = 0;
+  std::uint64_t time_ = 0;
+  std::map<LeaseEpoch, std::uint64_t> first_write_times_;
 };
 
 }  // namespace keel::simulation

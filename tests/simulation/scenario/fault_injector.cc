@@ -8,12 +8,16 @@ namespace keel::simulation {
 namespace {
 
 constexpr std::array kTriggerProbes{
-    Probe::kPromiseRaised,   Probe::kTakeoverWithTail, Probe::kTailRead,      Probe::kWitnessAppend,
-    Probe::kWriteStaged,     Probe::kViewAccepted,     Probe::kTailDropped,   Probe::kReplicaListed,
-    Probe::kWitnessListed,   Probe::kReplicaMerge,     Probe::kSyncCompleted, Probe::kDeltaDropped,
-    Probe::kBlockRepaired,   Probe::kStoreOpening,     Probe::kShardStarted,  Probe::kAttached,
-    Probe::kCandidateChosen, Probe::kSwapRequested,    Probe::kSwapApplied,   Probe::kFailover,
-    Probe::kMemberCreated,   Probe::kReleased,         Probe::kRepairLease,   Probe::kVolumeGrown};
+    Probe::kPromiseRaised, Probe::kTakeoverWithTail, Probe::kTailRead,
+    Probe::kWitnessAppend, Probe::kWriteStaged,      Probe::kViewAccepted,
+    Probe::kTailDropped,   Probe::kReplicaListed,    Probe::kWitnessListed,
+    Probe::kReplicaMerge,  Probe::kSyncCompleted,    Probe::kDeltaDropped,
+    Probe::kBlockRepaired, Probe::kStoreOpening,     Probe::kShardStarted,
+    Probe::kAttached,      Probe::kCandidateChosen,  Probe::kSwapRequested,
+    Probe::kSwapApplied,   Probe::kFailover,         Probe::kMemberCreated,
+    Probe::kReleased,      Probe::kRepairLease,      Probe::kVolumeGrown,
+    Probe::kReplicaMarker, Probe::kWitnessMarker,    Probe::kSnapshotCopied,
+    Probe::kCloneForked};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 
@@ -101,6 +105,8 @@ void FaultInjector::prepare_fault() {
 
 void FaultInjector::handle_probe(Probe probe, HostId host) {
   if (probe == Probe::kSwapRequested && random_.draw_chance(0.3)) delay_swap(host);
+  // A snapshot is pending for about one write, which few faults would hit otherwise.
+  if (probe == Probe::kReplicaMarker && random_.draw_chance(0.1)) schedule_fault(host);
   if (std::ranges::count(armed_probes_, probe) == 0 || random_.draw_chance(0.3)) return;
   armed_probes_.clear();
   schedule_fault(host);

@@ -5,6 +5,7 @@
 #include "controller/logic/restore.h"
 #include "simulation/scenario/fault_injector.h"
 #include "simulation/scenario/progress_checker.h"
+#include "simulation/scenario/snapshot_workload.h"
 
 namespace keel::simulation {
 namespace {
@@ -18,6 +19,8 @@ class Run {
         disk_checker_(cluster_),
         disk_faults_(cluster_),
         workload_(cluster_, scenario.workload),
+        snapshot_workload_(cluster_, scenario, workload_, disk_checker_,
+                           [this](TrackedVolume& clone) { add_clone(clone); }),
         fault_injector_(cluster_, scenario, workload_, disk_faults_),
         progress_checker_(cluster_, disk_checker_, disk_faults_) {}
 
@@ -25,42 +28,51 @@ class Run {
     if (context_.get_violation()) return;
     create_volumes();
     if (scenario_.has_old_data) write_old_data();
-    const ControlPlane::Backup backup = cluster_.get_control_plane().get_records();
+    backup_ = cluster_.get_control_plane().get_records();
     workload_.start(scenario_.fault_period);
+    snapshot_workload_.start();
     fault_injector_.start();
     cluster_.run_for(scenario_.fault_period);
     workload_.stop();
+    snapshot_workload_.stop();
     fault_injector_.stop();
     // Trims free a full store only while two members can still accept a view.
     if (scenario_.exceeds_space_reserve || disk_faults_.has_damaged_any()) add_space();
     if (context_.random.draw_chance(0.15) && !scenario_.has_small_stores &&
         !scenario_.has_bit_rot) {
-      if (!restore_database(backup)) return;
+      if (!restore_database()) return;
     } else if (context_.random.draw_chance(0.35) && !check_service_without_one_node()) {
       return;
     }
     // A full store may need trims before its replicas can catch up.
     const bool is_service_first = scenario_.has_small_stores || context_.random.draw_chance(0.7);
     if (is_service_first && !progress_checker_.check_service()) return;
-    if (progress_checker_.check_redundancy() && !is_service_first)
-      progress_checker_.check_service();
+    if (check_redundancy() && !is_service_first) progress_checker_.check_service();
   }
 
  private:
   void create_volumes() {
     for (const VolumeScenario& volume_scenario : scenario_.volumes) {
-      TrackedVolume& volume =
-          cluster_.create_volume(volume_scenario.request, volume_scenario.layout);
-      volume.may_run_out_of_space = scenario_.has_small_stores;
-      volume.on_acknowledgement = [this, &volume](const HistoryChecker::Operation& write) {
-        if (context_.random.draw_chance(scenario_.durability_check_probability)) {
-          disk_checker_.check_two_copies(volume, write);
-        }
-      };
-      cluster_.get_clients().front().create_session(volume).request_lease();
+      attach_volume(cluster_.create_volume(volume_scenario.request, volume_scenario.layout));
     }
     cluster_.run_until(
         [&] { return !cluster_.list_holders(cluster_.get_volumes().back()).empty(); }, 1s);
+  }
+
+  void attach_volume(TrackedVolume& volume) {
+    volume.may_run_out_of_space = scenario_.has_small_stores;
+    volume.on_acknowledgement = [this, &volume](const HistoryChecker::Operation& write) {
+      if (context_.random.draw_chance(scenario_.durability_check_probability)) {
+        disk_checker_.check_two_copies(volume, write);
+      }
+    };
+    cluster_.get_clients().front().create_session(volume).request_lease();
+  }
+
+  // A restore recovers only the volumes in its backup.
+  void add_clone(TrackedVolume& clone) {
+    backup_ = cluster_.get_control_plane().get_records();
+    attach_volume(clone);
   }
 
   // Rollbacks and bit rot need data from before a heartbeat.
@@ -76,6 +88,10 @@ class Run {
     cluster_.run_for(scenario_.cluster.node.heartbeat_interval * 5 / 4);
   }
 
+  bool check_redundancy() {
+    return progress_checker_.check_redundancy() && snapshot_workload_.check_redundancy();
+  }
+
   void add_space() {
     for (SimulatedNode& node : cluster_.get_nodes()) {
       node.get_image().set_size_limit(ClusterOptions{}.disk_limit_bytes);
@@ -83,7 +99,7 @@ class Run {
   }
 
   // The backup is from before the faults, and the cluster has only begun to recover from them.
-  bool restore_database(const ControlPlane::Backup& backup) {
+  bool restore_database() {
     Random& random = context_.random;
     ControlPlane& control_plane = cluster_.get_control_plane();
     SimulatedNode& node = cluster_.get_nodes()[random.draw_below(cluster_.get_nodes().size())];
@@ -91,7 +107,7 @@ class Run {
     for (SimulatedClient& client : cluster_.get_clients())
       if (random.draw_chance(0.5)) client.crash(CrashKind::kPowerLoss);
     cluster_.set_controller_available(false);
-    control_plane.restore_backup(backup);
+    control_plane.restore_backup(backup_);
     disk_faults_.accept_lost_stores();
     cluster_.set_controller_available(true);
     workload_.submit_burst();
@@ -126,8 +142,10 @@ class Run {
   DiskChecker disk_checker_;
   DiskFaults disk_faults_;
   Workload workload_;
+  SnapshotWorkload snapshot_workload_;
   FaultInjector fault_injector_;
   ProgressChecker progress_checker_;
+  ControlPlane::Backup backup_;
 };
 
 }  // namespace

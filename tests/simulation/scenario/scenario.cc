@@ -145,6 +145,7 @@ Scenario draw_scenario(Random& random) {
         draw_volume(random, window_count, random.draw_from({2, 4, 4, 20, 40})));
   }
   scenario.workload = draw_workload(random);
+  scenario.snapshot_action_count = random.draw_from({0, 0, 0, 4, 10, 24});
   scenario.fault_period = random.draw_from<Duration>({100ms, 500ms, 2s, 5s});
   scenario.fault_count = random.draw_from({2, 6, 12, 24});
   scenario.fault_duration_max = scenario.fault_period * random.draw_from({1, 4, 8}) / 8;

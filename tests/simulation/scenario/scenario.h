@@ -32,6 +32,7 @@ struct Scenario {
   std::int64_t clock_drift_ppm = 0;
   std::vector<VolumeScenario> volumes;
   WorkloadScenario workload;
+  std::uint32_t snapshot_action_count = 0;  // Creations, clones and deletions.
 
   Duration fault_period{};
   std::uint32_t fault_count = 0;

@@ -15,7 +15,11 @@ void Workload::start(Duration period) {
 
 void Workload::submit_burst() {
   std::deque<TrackedVolume>& volumes = cluster_.get_volumes();
-  for (LeaseSession* session : cluster_.list_holders(volumes[random_.draw_below(volumes.size())])) {
+  submit_burst(volumes[random_.draw_below(volumes.size())]);
+}
+
+void Workload::submit_burst(const TrackedVolume& volume) {
+  for (LeaseSession* session : cluster_.list_holders(volume)) {
     if (!session->is_current() && !random_.draw_chance(scenario_.former_holder_probability))
       continue;
     const std::uint32_t request_count = random_.draw_between(1, scenario_.burst_request_count_max);

@@ -15,6 +15,7 @@ class Workload {
   // Spreads the scenario's bursts over `period`.
   void start(Duration period);
   void submit_burst();
+  void submit_burst(const TrackedVolume& volume);
   void stop() { is_stopped_ = true; }
 
  private:

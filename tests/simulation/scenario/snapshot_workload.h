@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "simulation/cluster/disk_checker.h"
+#include "simulation/scenario/workload.h"
+
+namespace keel::simulation {
+
+// Takes, clones and deletes snapshots at random. It reads each snapshot from recovered disks, and
+// checks that it is crash-consistent and never changes. A clone's history starts with its contents.
+class SnapshotWorkload {
+ public:
+  SnapshotWorkload(Cluster& cluster, const Scenario& scenario, Workload& workload,
+                   DiskChecker& disk_checker, std::function<void(TrackedVolume&)> on_clone)
+      : cluster_(cluster),
+        context_(cluster.get_context()),
+        scenario_(scenario),
+        workload_(workload),
+        disk_checker_(disk_checker),
+        on_clone_(std::move(on_clone)) {}
+
+  void start();
+  void stop();
+  // Requires clean volumes. Both replicas must have each snapshot intact, and no deleted one.
+  // Returns false after a violation.
+  bool check_redundancy();
+
+ private:
+  struct TrackedSnapshot {
+    TrackedVolume& volume;
+    SnapshotId snapshot_id{};
+    std::uint64_t request_time = 0;                  // See HistoryChecker::get_time.
+    std::optional<std::uint64_t> completion_time{};  // An upper bound.
+    SnapshotContents contents{};
+  };
+
+  void run_action();
+  void create_snapshot();
+  void clone_snapshot(TrackedSnapshot& snapshot);
+  void delete_snapshot(TrackedSnapshot& snapshot);
+  // Checks the snapshots that have just completed, and forgets the deleted ones.
+  void update_snapshots();
+  const controller::SnapshotRecord* find_record(const TrackedSnapshot& snapshot) const;
+  // Returns the lowest number of readable copies of any register.
+  std::size_t check_copies(TrackedSnapshot& snapshot);
+  bool has_deleted_snapshot(const SimulatedNode& node) const;
+
+  Cluster& cluster_;
+  Context& context_;
+  const Scenario& scenario_;
+  Workload& workload_;
+  DiskChecker& disk_checker_;
+  std::function<void(TrackedVolume&)> on_clone_;
+  std::list<TrackedSnapshot> snapshots_;
+  std::uint32_t request_count_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace keel::simulation
