@@ -67,17 +67,17 @@ void Scrubber::start_pass() {
   context_.timers.schedule(timer_, now);
 }
 
-// Of a snapshot, it reads what the previous one does not share. It reads all live blocks, which a
-// repair may have given copies of their own.
+// Of each layer, it reads what the previous one does not share.
 bool Scrubber::select_layer() {
   if (!member_ || layer_ == store::kLiveLayer) {
     if (!select_member()) return false;
     layer_ = {};
   }
-  const Sequence next_layer = member_->get_store().select_snapshot(get_successor(layer_)).sequence;
-  const bool is_live = next_layer == Sequence{};
-  list_.get_operation().after_sequence = is_live ? Sequence{} : layer_;
-  layer_ = is_live ? store::kLiveLayer : next_layer;
+  const store::MemberStore& store = member_->get_store();
+  const Sequence snapshot = store.select_snapshot(get_successor(layer_)).sequence;
+  const Sequence previous_layer =
+      std::exchange(layer_, snapshot == Sequence{} ? store::kLiveLayer : snapshot);
+  list_.get_operation().after_sequence = store.has_repairs(layer_) ? Sequence{} : previous_layer;
   next_block_ = 0;
   return true;
 }

@@ -147,7 +147,7 @@ Task Checkpointer::write_bucket(std::size_t bucket_index) {
       append_bytes(chain_bytes_, image->encoding);
       for (const auto& [layer, snapshot_id, sequence] : image->layers) {
         const StoredLayer stored{layer->get_root(), sequence, layer->get_merged_block_count(),
-                                 snapshot_id};
+                                 snapshot_id, layer->has_repairs};
         append_bytes(chain_bytes_, get_object_bytes(stored));
       }
       ++member_index;

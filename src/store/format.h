@@ -249,7 +249,7 @@ struct StoredLayer {
   Sequence sequence{};
   std::uint64_t added_block_count = 0;
   SnapshotId snapshot_id{};
-  std::uint32_t reserved = 0;
+  std::uint32_t has_repairs = 0;
 };
 static_assert(Packed<StoredLayer> && sizeof(StoredLayer) == 56);
 

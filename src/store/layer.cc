@@ -32,6 +32,7 @@ Layer::Layer(MemberContext& context, Layer* base)
 Layer::Layer(MemberContext& context, const StoredLayer& stored) : Layer(context) {
   snapshot_id = stored.snapshot_id;
   sequence = stored.sequence;
+  has_repairs = stored.has_repairs != 0;
   root_ = stored.root;
   sequence_max_ = root_.entry.sequence;
   merged_block_count_ = stored.added_block_count;
@@ -122,6 +123,7 @@ std::uint64_t Layer::add_write(const StoredWrite& write, bool is_repair) {
 void Layer::inherit_blocks(const Layer& previous) {
   merged_block_count_ += previous.count_added_blocks();
   previous_sequence = previous.previous_sequence;
+  has_repairs |= previous.has_repairs;
 }
 
 void Layer::set_open_paths(std::uint64_t path_count, Key key_max) {

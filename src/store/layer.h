@@ -54,6 +54,7 @@ class Layer {
   SnapshotId snapshot_id{};
   Sequence sequence = kLiveLayer;
   Sequence previous_sequence{};  // Of the member's next older layer.
+  bool has_repairs = false;      // See MemberStore::has_repairs.
 
  private:
   std::uint64_t count_delta_blocks() const;

@@ -242,6 +242,9 @@ void Member::apply_write(RecordType type, const StoredWrite& write, Sequence lay
     Layer& target = layers_.select_layer(layer);
     dirtied_page_count_ += target.add_write(write, type == RecordType::kRepair);
     target.update_page_demand();
+    if (type != RecordType::kRepair) return;
+    target.has_repairs = true;
+    if (layer != kLiveLayer) layers_.select_layer(get_successor(layer)).has_repairs = true;
   }
 }
 

@@ -58,6 +58,9 @@ class Member final : public MemberStore {
   std::size_t find_layer_index(Sequence layer) const override {
     return layers_.find_layer_index(layer);
   }
+  bool has_repairs(Sequence layer) const override {
+    return layers_.select_layer(layer).has_repairs;
+  }
   void set_retention(const SnapshotRetention& retention) override;
   void fork_from(MemberStore& parent) override;
 

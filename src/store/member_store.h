@@ -201,6 +201,8 @@ class MemberStore {
     const std::size_t index = find_layer_index(layer);
     return index < get_snapshot_count() ? describe_snapshot(index) : SnapshotSummary{};
   }
+  // Whether the layer may hold its own copy of a block that the previous layer has too.
+  virtual bool has_repairs(Sequence layer) const = 0;
   // Deletes the snapshots that `retention` excludes, and frees their blocks in the background.
   virtual void set_retention(const SnapshotRetention& retention) = 0;
   // Shares the blocks of the snapshot of `parent`, a replica in the same store, that has the

@@ -65,6 +65,8 @@ class ObservedMember final : public store::MemberStore {
     return member_.find_layer_index(layer);
   }
 
+  bool has_repairs(Sequence layer) const override { return member_.has_repairs(layer); }
+
   void set_retention(const store::SnapshotRetention& retention) override {
     const std::size_t previous_count = get_snapshot_count();
     member_.set_retention(retention);

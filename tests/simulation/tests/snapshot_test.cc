@@ -1,0 +1,63 @@
+// Schedules with snapshots and clones.
+
+#include "controller/logic/snapshots.h"
+#include "simulation/tests/script_fixture.h"
+
+namespace keel::simulation {
+namespace {
+
+class SnapshotScheduleTest : public ScriptFixture {
+ protected:
+  SnapshotScheduleTest() { wait_until_clean(first_); }
+
+  void request_snapshot() {
+    cluster_.get_control_plane().execute([&](const auto& logic) {
+      return controller::plan_snapshot_creation(logic, {volume_.name, "snapshot", "request"}, 0);
+    });
+  }
+
+  void wait_for_snapshot() {
+    wait_until([&] { return !cluster_.get_record(volume_).is_snapshot_pending; });
+  }
+
+  LeaseSession& attach_clone() {
+    LeaseSession& holder = h3_.create_session(
+        cluster_.create_volume({.origin = volume_.name + "@snapshot"}, volume_.layout));
+    SnapshotContents contents(volume_.layout.get_register_count());
+    std::fill_n(contents.begin(), RegisterLayout::kBlockRegisterCount, x1_);
+    holder.get_volume().history.start_from(contents, 1000);
+    holder.request_lease();
+    wait_until([&] { return holder.is_holding(); });
+    return holder;
+  }
+
+  LeaseSession& first_ = attach(h1_);
+  const ContentId x1_ = write(first_, kX);
+};
+
+TEST_F(SnapshotScheduleTest, NextHolderAdoptsAMarkerFromTheTail) {
+  request_snapshot();
+  wait_for_probe(Probe::kReplicaMarker, a_.get_host());
+  h1_.crash(CrashKind::kPowerLoss);
+  write(attach(h2_), kX);
+  wait_for_snapshot();
+  EXPECT_EQ(read(attach_clone(), kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, CloneOfADegradedSnapshotSurvivesTheLossOfItsOnlyReplica) {
+  isolate(b_);
+  write(first_, kY);
+  execute_request(first_, Operation::kTrim, kY);
+  request_snapshot();
+  wait_for_snapshot();
+  write(first_, kX);
+  LeaseSession& clone = attach_clone();
+  EXPECT_EQ(read(clone, kX), x1_);
+
+  a_.crash(CrashKind::kPowerLoss);
+  reconnect(b_);
+  EXPECT_EQ(read(clone, kX), x1_);
+}
+
+}  // namespace
+}  // namespace keel::simulation
