@@ -29,7 +29,6 @@ KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id);
 KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
                  creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder);
-KEEL_JSON_FIELDS(store::SnapshotRetention, last_snapshot_id, kept_snapshot_ids);
 KEEL_JSON_FIELDS(node::MemberRetention, member_id, retention);
 KEEL_JSON_FIELDS(wire::BaseSnapshot, snapshot_id, sequences, name);
 KEEL_JSON_FIELDS(LeaseEvents, revision, volume_ids);

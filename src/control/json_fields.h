@@ -48,6 +48,8 @@ KEEL_JSON_FIELDS(store::MemberState, promised_view_id, accepted_view_id, settled
                  delta_base);
 KEEL_JSON_FIELDS(store::SnapshotSummary, snapshot_id, previous_snapshot_id, sequence,
                  allocated_block_count, added_block_count);
-KEEL_JSON_FIELDS(node::InventoryEntry, record, state, last_sequence, allocated_bytes, snapshots);
+KEEL_JSON_FIELDS(store::SnapshotRetention, last_snapshot_id, kept_snapshot_ids);
+KEEL_JSON_FIELDS(node::InventoryEntry, record, state, last_sequence, allocated_bytes, snapshots,
+                 retention);
 
 }  // namespace keel::control

@@ -12,6 +12,7 @@ std::vector<InventoryEntry> list_inventory(store::Store& store) {
                        member->get_allocated_block_count() * kBlockBytes});
     for (std::size_t index = 0; index < member->get_snapshot_count(); ++index)
       entries.back().snapshots.push_back(member->describe_snapshot(index));
+    entries.back().retention = member->get_retention();
   }
   return entries;
 }

@@ -13,6 +13,7 @@ struct InventoryEntry {
   Sequence last_sequence{};  // Including the tail.
   std::uint64_t allocated_bytes = 0;
   std::vector<store::SnapshotSummary> snapshots;
+  store::SnapshotRetention retention{};
 
   bool is_witness() const { return record.role == store::MemberRole::kWitness; }
 };

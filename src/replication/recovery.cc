@@ -138,6 +138,9 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
     }
   } else if (frame.header.result == wire::Result::kOk) {
     corrupt_block_ = wire::kNoBlock;
+  } else if (frame.header.result == wire::Result::kSourceFailed) {
+    // Only an unanswered request reveals a silent source, and a clone may wait for this stripe.
+    group_.renew(group_.get_link(source_slot_));
   }
   is_syncing_ = false;
   if (frame.header.result != wire::Result::kOk) {

@@ -61,6 +61,7 @@ class Member final : public MemberStore {
   bool has_repairs(Sequence layer) const override {
     return layers_.select_layer(layer).has_repairs;
   }
+  const SnapshotRetention& get_retention() const override { return layers_.get_retention(); }
   void set_retention(const SnapshotRetention& retention) override;
   void fork_from(MemberStore& parent) override;
 

@@ -203,6 +203,7 @@ class MemberStore {
   }
   // Whether the layer may hold its own copy of a block that the previous layer has too.
   virtual bool has_repairs(Sequence layer) const = 0;
+  virtual const SnapshotRetention& get_retention() const = 0;
   // Deletes the snapshots that `retention` excludes, and frees their blocks in the background.
   virtual void set_retention(const SnapshotRetention& retention) = 0;
   // Shares the blocks of the snapshot of `parent`, a replica in the same store, that has the

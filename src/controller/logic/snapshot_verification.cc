@@ -7,18 +7,23 @@ namespace {
 
 using Summaries = std::map<SnapshotId, store::SnapshotSummary>;
 
-// A stale member may still have a deleted snapshot, so only the newest replica counts, and the
-// witness for what came after it.
+// The newest replica counts, and the witness for what came after it. A deletion counts as soon as
+// any member has applied it.
 Summaries list_stripe_snapshots(const Orphans& members) {
   const node::InventoryEntry& replica =
       std::ranges::max(members, {}, [](const OrphanRecord* member) {
         return std::pair{!member->entry.is_witness(), member->entry.state.settled_through};
       })->entry;
   Summaries summaries;
+  for (const store::SnapshotSummary& summary : replica.snapshots)
+    summaries.emplace(summary.snapshot_id, summary);
   for (const OrphanRecord* member : members)
     for (const store::SnapshotSummary& summary : member->entry.snapshots)
-      if (&member->entry == &replica || summary.sequence > replica.state.settled_through)
-        summaries[summary.snapshot_id] = summary;
+      if (summary.sequence > replica.state.settled_through)
+        summaries.emplace(summary.snapshot_id, summary);
+  for (const OrphanRecord* member : members)
+    std::erase_if(summaries,
+                  [&](const auto& entry) { return !member->entry.retention.is_kept(entry.first); });
   return summaries;
 }
 
@@ -85,9 +90,11 @@ SnapshotId find_last_snapshot_id(const ClusterState& state, const VolumeRecord& 
   SnapshotId snapshot_id = volume.last_snapshot_id;
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
     for (const OrphanRecord* member :
-         state.get_orphans().list_stripe_records(volume.volume_id, index))
+         state.get_orphans().list_stripe_records(volume.volume_id, index)) {
+      snapshot_id = std::max(snapshot_id, member->entry.retention.last_snapshot_id);
       for (const store::SnapshotSummary& summary : member->entry.snapshots)
         snapshot_id = std::max(snapshot_id, summary.snapshot_id);
+    }
   return snapshot_id;
 }
 

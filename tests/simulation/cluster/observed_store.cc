@@ -66,6 +66,7 @@ class ObservedMember final : public store::MemberStore {
   }
 
   bool has_repairs(Sequence layer) const override { return member_.has_repairs(layer); }
+  const store::SnapshotRetention& get_retention() const override { return member_.get_retention(); }
 
   void set_retention(const store::SnapshotRetention& retention) override {
     const std::size_t previous_count = get_snapshot_count();
