@@ -14,7 +14,7 @@ namespace keel::client {
 class CongestionWindow {
  public:
   // The bound ends this long after the last congestion. Until then, it also holds for a new burst.
-  static constexpr Duration kLifetime = 2s;
+  static constexpr Duration kLifetime = 20s;
 
   struct Completion {
     std::uint32_t block_count = 0;
