@@ -45,7 +45,7 @@ second would replace the scheduler's weights by the window's, and on shared CPUs
 Only the last was built. **The window** belongs to the volume and not to the connection, so that the
 backlog stays in the holder's queue, and a volume within twice its reservation can be exempt.
 
-All figures below are from one 32-vCPU EPYC guest, with `ram` media and a loopback device limited to
+These figures are from one 32-vCPU EPYC guest, with `ram` media and a loopback device limited to
 2 Gbit/s, as `bench/slow-link` sets up, at 30% reads. Each cell has the victims' write p99 in µs and the
 total in thousands of blocks a second. Alone, they are 124 and 3.
 
@@ -56,7 +56,8 @@ total in thousands of blocks a second. Alone, they are 124 and 3.
 | A queue of 100 µs instead | 436; 32 | 317; 15 |
 | A quarter of the growth instead | 496; 33 | 410; 21 |
 | 100 µs, growth by 1/64 and 1/32 block, the guards below | 375; 32 | 171; **6** |
-| **The same without pauses (chosen)** | 545; 33 | 1,303; 30 |
+| The same without pauses | 545; 33 | 1,303; 30 |
+| **And tolerant of jitter, as below (chosen)** | 1,133; 33 | 1,294; 30 |
 
 **False alarms.** Without any limit on the link, the first version found a quarter of the pings late, took
 11% from 1 MiB writers, and in one run nearly stopped the main job's imports. A ping's reply also waits in

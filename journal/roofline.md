@@ -29,7 +29,13 @@ slowly on this CPU. kIOPS, the median and range of six runs:
 | The same, and `-flto` | 1,726 (1,496 to 1,762) | 861 (766 to 889) | 563 (506 to 709) | 306 (294 to 351) |
 
 Shards gain nothing. The client may gain 10 to 20% from link-time optimization, which a quiet machine
-would have to confirm; each link would cost 80 s of CPU time.
+would have to confirm; each link would cost 80 s of CPU time. It did not confirm: `-O3 -flto` on the data
+plane's libraries gave these medians of six alternating runs.
+
+| | Peak, 70% reads | Peak, writes | One volume, 70% reads | One volume, writes |
+|---|---|---|---|---|
+| `-O2` | 1,178 | 683 | 346 | 270 |
+| `-O3 -flto` | 1,229 | 735 | 362 | 254 |
 
 ## A write at depth 1 takes 2.1 to 2.3 round trips
 
@@ -56,6 +62,23 @@ meant little. The benchmark now averages over the pairs that the run uses.
 One client core's roofline is 440,000 to 570,000 writes a second, and the bare prototype reaches
 374,000 to 423,000. The target of 400,000 needs forwarding (`write-fan-out.md`) or several cores for
 one volume.
+
+The client's profile has 38 to 46% in `send`, with full packets. A third of that allocates and zeroes the
+packets' pages, because this kernel has `init_on_alloc`. AES has 15%, the load generator 11%, CRC32C 5% and
+`recv` 5%. Further attempts, switched inside one cluster with the `nvme` profile at a quiet moment, in
+kIOPS; each is the median of four phases:
+
+| | 70% reads | Writes |
+|---|---|---|
+| As it is | 524 | 369 |
+| 50 µs of work in an iteration instead of 150 | 500 | 343 |
+| 400 µs | 521 | 362 |
+| Prefetching each block before its encryption | 520 | 346 |
+| Idle shards hold replies for 200 µs too | 561 | 386 |
+| For 80 µs | 516 | 355 |
+
+The only gain would add 200 µs to every shallow queue. Through NBD, `keel bench` gets about 100,000 IOPS
+from one volume because its one libnbd thread is saturated; four fio jobs get 220,000 to 280,000 reads.
 
 ## Core scaling
 
