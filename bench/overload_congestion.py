@@ -15,7 +15,7 @@ import overload_cluster
 from harness import Figure, Json
 from overload_cluster import Cluster
 
-NODE_COUNT = 20
+FLEET_SIZE = 20
 WORKER_COUNT = 6
 WORKER_CLIENT_COUNT = 10
 # Each node's link carries this many packets a second, of any size and in both directions together.
@@ -50,7 +50,7 @@ def make_scenario(read_share: float) -> Json:
     make_phase = functools.partial(fleet_scenario.make_load_phase, read_share=read_share)
     faults = [{"at": "1s", "action": "isolate", "node": FAILED_NODE_NUMBER},
               {"at": "6s", "action": "reconnect", "node": FAILED_NODE_NUMBER}]
-    tenants = fleet_scenario.make_tenants(NODE_COUNT, f"0-{WORKER_COUNT - 1}")
+    tenants = fleet_scenario.make_tenants(FLEET_SIZE, f"0-{WORKER_COUNT - 1}")
     return {"group": [group | {"prefill": False} for group in tenants],
             "phase": [
                 make_phase("normal", NORMAL_NODE_IOPS, 5, warm_up="8s"),
@@ -71,7 +71,7 @@ def run_congestion(arguments: argparse.Namespace, case: str,
     if not (shutil.which("tc") and shutil.which("nft") and harness.enter_network_namespace()):
         print(f"warning: skipping {case}, which needs root, tc and nft", file=sys.stderr)
         return [], {}
-    cpu_plan = harness.CpuPlan(NODE_COUNT, 1, arguments.cpus, aggressor_agent=[], workers=[])
+    cpu_plan = harness.CpuPlan(FLEET_SIZE, 1, arguments.cpus, aggressor_agent=[], workers=[])
     with harness.run_cluster(arguments.keel, cpu_plan) as directory:
         cluster = Cluster(arguments, directory, cpu_plan,
                           [f"--clients={WORKER_CLIENT_COUNT}",
