@@ -36,4 +36,14 @@ the volume's credit windows can use.
 
 A lower bound would cut into depth 256. Where the agent is the bottleneck, nothing is lost:
 see [docs/qos.md](../docs/qos.md#p5-overload-and-recovery). On 32 CPUs, goodput was 0.40 and 0.43 with
-2,048 commands, and has not been measured with 512.
+2,048 commands, and is 0.76 and 0.81 with 512.
+
+The rest appears to be the generator too. On 20 CPUs with 5 agent cores, single runs at 70% and 30% reads:
+
+| Generator cores | Peak IOPS | Goodput ÷ peak |
+|---|---|---|
+| 5 | 470,000; 496,000 | 0.78; 0.69 |
+| 8 | 619,000; 490,000 | 0.87; 0.96 |
+
+Overloaded, each generator core completes 60,000 to 73,000 requests a second in all six runs. Four nodes
+therefore need 12, which the case now has.
