@@ -61,6 +61,10 @@ With that in nearly every run, 21,161 restores pass after these fixes.
 | The lost database had applied a swap without answering. The restore dropped the candidate, which was by then the member, and one lost disk made the stripe unavailable | A claim keeps a candidate whose swap was requested, and it is swapped in if it exists |
 | A disk that was rolled back just before the restore was accepted, because its newer generation was lost with etcd. Once in 20,000 restores, a holder in mid-takeover paired it with a stale replica and **read old data** | A restarted node serves only after the verification, and a claim from a holder that is still attaching saves the key but ends the lease. The store then stays in use as a stale member, so the simulator no longer expects its replacement |
 
+A directed test on real processes found what the simulator had missed: an acknowledged snapshot was **deleted** if its marker was still in
+the tail of the surviving replica, because inventories listed only settled snapshots. They now list markers too, and one counts if a takeover
+must keep it.
+
 Reusing epochs fails by seed 27, and keeping the backup's members by seed 348. Keeping *any* third member survived 4,000 seeds,
 because it needs a former member and a lost one at once; `EveryQuorumHasTheOnlyCurrentMember` covers it.
 

@@ -12,6 +12,15 @@ std::vector<InventoryEntry> list_inventory(store::Store& store) {
                        member->get_allocated_block_count() * kBlockBytes});
     for (std::size_t index = 0; index < member->get_snapshot_count(); ++index)
       entries.back().snapshots.push_back(member->describe_snapshot(index));
+    for (std::size_t index = 0; index < member->get_tail_size(); ++index) {
+      const store::Extent& extent = member->get_tail_extent(index);
+      if (extent.kind != store::ExtentKind::kSnapshot) continue;
+      entries.back().snapshots.push_back(
+          {.snapshot_id = extent.snapshot_id,
+           .sequence = extent.sequence,
+           .allocated_block_count = member->get_allocated_block_count(),
+           .added_block_count = member->get_allocated_block_count()});
+    }
     entries.back().retention = member->get_retention();
   }
   return entries;

@@ -1,10 +1,12 @@
 """A restore of the control plane from a backup that is older than the cluster's state."""
 
+import os
 import shutil
+import signal
 
 import pytest
 
-from checked_disk import CheckedDisk
+from checked_disk import CheckedDisk, create_filled_volume
 from harness import run_keel, wait_until
 
 # A restored database counts its revisions from the Unix time in microseconds.
@@ -214,6 +216,28 @@ def test_snapshots_and_clones_are_those_that_the_nodes_have(operator):
         clone = CheckedDisk(cluster.attach_volume(name))
         clone.expected_data = expected_data
         clone.verify_volume()
+
+
+def test_snapshot_whose_marker_is_still_in_a_tail_is_kept(operator):
+    cluster = operator.cluster
+    disk = create_filled_volume(cluster)
+    first, second, _ = cluster.get_stripe_nodes("data")
+    pids = [cluster.get_processes()[name]["pid"] for name in (first, second, "agent")]
+    cluster.run_keel("snapshot", "create", "data", "last")
+    # The next heartbeat would commit the marker's settlement.
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    operator.run_controller("backup")
+
+    operator.restore_database()
+    cluster.wipe_node(second)
+    for name in first, "agent":
+        cluster.run_dev("start", name)
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_keel("cluster", "finish-restore")
+    cluster.run_keel("volume", "clone", "data@last", "clone")
+    disk.connect(cluster.attach_volume("clone"))
+    disk.verify_volume()
 
 
 def test_refusals_name_their_cause(operator):

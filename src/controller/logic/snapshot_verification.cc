@@ -7,6 +7,18 @@ namespace {
 
 using Summaries = std::map<SnapshotId, store::SnapshotSummary>;
 
+// A snapshot's marker may still be in the tail. A takeover keeps it, as it does every acknowledged
+// write, if all current members of the highest view have it.
+bool survives_takeover(const Orphans& members, const store::MemberState& owner, Sequence sequence) {
+  return sequence <= owner.settled_through ||
+         std::ranges::all_of(members, [&](const OrphanRecord* member) {
+           const node::InventoryEntry& other = member->entry;
+           if (other.state.accepted_view_id != owner.accepted_view_id)
+             return other.state.accepted_view_id < owner.accepted_view_id;
+           return other.last_sequence >= sequence || other.last_sequence < owner.settled_through;
+         });
+}
+
 // The newest replica counts, and the witness for what came after it. A deletion counts as soon as
 // any member has applied it.
 Summaries list_stripe_snapshots(const Orphans& members) {
@@ -16,10 +28,12 @@ Summaries list_stripe_snapshots(const Orphans& members) {
       })->entry;
   Summaries summaries;
   for (const store::SnapshotSummary& summary : replica.snapshots)
-    summaries.emplace(summary.snapshot_id, summary);
+    if (summary.sequence <= replica.state.settled_through)
+      summaries.emplace(summary.snapshot_id, summary);
   for (const OrphanRecord* member : members)
     for (const store::SnapshotSummary& summary : member->entry.snapshots)
-      if (summary.sequence > replica.state.settled_through)
+      if (summary.sequence > replica.state.settled_through &&
+          survives_takeover(members, member->entry.state, summary.sequence))
         summaries.emplace(summary.snapshot_id, summary);
   for (const OrphanRecord* member : members)
     std::erase_if(summaries,

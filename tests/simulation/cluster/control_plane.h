@@ -60,7 +60,7 @@ class ControlPlane {
     Revision revision{};
     Records records;
   };
-  Backup get_records() const { return {state_.get_revision(), records_}; }
+  Backup take_backup() const { return {state_.get_revision(), records_}; }
   // Returns whether a later lease was issued, even by a database that has been lost.
   bool is_superseded(VolumeId volume_id, LeaseEpoch epoch) {
     return epoch < issued_epochs_[volume_id];

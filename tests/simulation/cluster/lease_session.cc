@@ -49,7 +49,8 @@ bool LeaseSession::is_current() const {
       environment_.control_plane.get_state().get_volume(volume_.name);
   return record.provenance == controller::Provenance::kVerified &&
          record.lease.epoch == lease_epoch_ &&
-         record.lease.holder_kind != controller::HolderKind::kNone;
+         record.lease.holder_kind != controller::HolderKind::kNone &&
+         !environment_.control_plane.is_superseded(record.volume_id, lease_epoch_);
 }
 
 bool LeaseSession::is_clean() const {
@@ -127,7 +128,10 @@ void LeaseSession::call_controller() {
                          bind_weakly([this](bool /*reply*/) { is_finished_ = true; }));
   } else {
     control::HolderReport report{attached_->get_report(), grants_revision_};
-    if (needs_claim_) report.claim = lease_;
+    if (needs_claim_) {
+      report.claim = lease_;
+      report.claim->is_takeover = attached_->get_state() == VolumeState::kAttaching;
+    }
     control_plane.report(
         get_caller(), report,
         bind_weakly([this](const control::LeaseUpdate& update) { handle_update(update); }));

@@ -28,7 +28,7 @@ class Run {
     if (context_.get_violation()) return;
     create_volumes();
     if (scenario_.has_old_data) write_old_data();
-    backup_ = cluster_.get_control_plane().get_records();
+    backup_ = cluster_.get_control_plane().take_backup();
     workload_.start(scenario_.fault_period);
     snapshot_workload_.start();
     fault_injector_.start();
@@ -71,7 +71,7 @@ class Run {
 
   // A restore recovers only the volumes in its backup.
   void add_clone(TrackedVolume& clone) {
-    backup_ = cluster_.get_control_plane().get_records();
+    backup_ = cluster_.get_control_plane().take_backup();
     attach_volume(clone);
   }
 
@@ -115,6 +115,8 @@ class Run {
     const controller::ClusterState& state = control_plane.get_state();
     const auto has_all_nodes = [&] { return describe_restore(state).unreported_node_count == 0; };
     if (!cluster_.expect_progress("every node reports its members", has_all_nodes)) return false;
+    // Only a rollback requires that the operator waits for the claims.
+    if (disk_faults_.has_damaged_any()) cluster_.run_for(5s);
     control_plane.execute(controller::plan_restore_confirmation);
     if (!cluster_.expect_progress("the restore finishes", [&] { return !state.is_restoring(); }))
       return false;

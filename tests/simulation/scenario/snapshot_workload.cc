@@ -139,6 +139,10 @@ bool SnapshotWorkload::has_deleted_snapshot(const SimulatedNode& node) const {
   if (store == nullptr) return false;
   const controller::ClusterState& state = cluster_.get_control_plane().get_state();
   return std::ranges::any_of(store->list_members(), [&](const store::MemberStore* member) {
+    // A restore leaves the members that it does not choose unchanged.
+    if (state.get_orphans().get_records().contains(
+            controller::OrphanTable::get_key(member->get_record())))
+      return false;
     return member->get_snapshot_count() >
            state.get_snapshots(member->get_record().volume_id).size();
   });

@@ -226,6 +226,10 @@ TEST_F(RestoreTest, SnapshotsComeFromTheNewestMembersAndNoIdIsIssuedTwice) {
   add_snapshot(2, 5);  // The others have deleted it.
   add_snapshot(0, 15);
   add_snapshot(1, 21);
+  add_snapshot(2, 22);  // It is in the tail of an older view,
+  add_snapshot(1, 23);  // and this one in only one of the current tails.
+  nodes[0].inventories[0].entries[0].last_sequence = Sequence{21};
+  nodes[1].inventories[0].entries[0].last_sequence = Sequence{23};
   finish_restore();
   const VolumeRecord& volume = state.get_volume("a");
   EXPECT_THAT(volume.snapshot_ids, testing::ElementsAre(SnapshotId{15}, SnapshotId{21}));
