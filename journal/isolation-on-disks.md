@@ -72,4 +72,23 @@ backlogged volume. `experiments/congestion-pauses.h` is the other version.
 **A trap.** A bulk connection opens only after the queue has formed, and took the queue for the path's
 round trip. The simulated link showed it. It now inherits that of the first connection.
 
+## Back on separate machines
+
+The version without pauses met the target on five new guests, by starving the aggressors. The tunnel's best
+round trip is about 1 ms and its p99 is 5 ms, so single pings were late without any queue. The local link
+has no jitter and could not show that. Each cell has the worse ratio of reads and writes and the total
+MiB/s, in three runs. Only the first two rows alternated.
+
+| | 8 at depth 256, 70% reads | 2 writing 1 MiB |
+|---|---|---|
+| No window | 32, 2.4, 27; 239, 169, 227 | 8.9, 9.8, 13; 128, 96, 118 |
+| A target of 1.5 round trips, and one late ping suffices | 1.0, 1.0, 0.6; **39, 29, 29** | 1.1, 0.9, 0.9; **46, 43, 30** |
+| 4 round trips, four late pings in a row, and faster growth on long paths | 1.9, 1.6, 5.9; 256, 250, 199 | 7.7, 1.3, 3.2; 110, 119, 116 |
+| **The same, and a window lasts 20 s instead of 2 (chosen)** | 1.9, 3.5, 3.8; 152, 155, 189 | 2.4, 3.1, 9.1; 66, 66, 185 |
+
+In alternating runs of 3 s, targets of 2, 4 and 8 round trips gave 145 to 190, 143 to 262 and 171 to
+255 MiB/s, against 178 to 270 without a window. The last row was meant to remove the outliers, on the
+theory that the window expired between two decreases. The machines had become much noisier by then, with a
+p99 of 9 to 35 ms alone, so the change rests on the argument only. The outliers were not traced.
+
 **Not tried.** A DSCP mark on bulk connections, for networks that honor it.
