@@ -155,7 +155,8 @@ void HostileClient::take_body(Input& input, Message& message) {
                             .lost_corruption_id = input.take_near(wire::CorruptionId{})});
     }
     case MessageType::kPullBlocks: {
-      message.append(wire::PullBlocksRequest{input.take_near(Sequence{})});
+      message.append(
+          wire::PullBlocksRequest{input.take_near(Sequence{}), input.take_near(store::kLiveLayer)});
       std::uint64_t block = take_block(input);
       const std::uint64_t stride = input.take_near<std::uint64_t>(1);
       for (auto count = input.take_below(kChunkBlockCount + 2); count > 0; --count) {
@@ -173,6 +174,8 @@ void HostileClient::take_write(Input& input, Message& message) {
   store::Extent extent{input.take_near(get_successor(last_sequence_)), take_block(input),
                        take_block_count(input)};
   if (input.take_below(4) == 3) extent.kind = store::ExtentKind::kTrim;
+  if (input.take_below(8) == 7)
+    extent = store::make_snapshot_marker(SnapshotId{input.take_below(4)}, extent.sequence);
   append_write(extent, message);
 }
 

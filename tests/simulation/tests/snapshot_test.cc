@@ -59,5 +59,32 @@ TEST_F(SnapshotScheduleTest, CloneOfADegradedSnapshotSurvivesTheLossOfItsOnlyRep
   EXPECT_EQ(read(clone, kX), x1_);
 }
 
+TEST(SnapshotCheckerTest, AcceptsOnlyWhatAPowerLossCouldLeave) {
+  std::string violation;
+  HistoryChecker history(2, [&](const std::string& description) { violation = description; });
+  const auto write_register = [&](std::uint32_t index) {
+    const auto write = history.start_write(LeaseEpoch{1}, {index, index + 1}, false);
+    history.acknowledge_write(write);
+    return HistoryChecker::get_content_id(write);
+  };
+  const ContentId old_id = write_register(0);
+  const std::uint64_t start_time = history.get_time();
+  const ContentId first_id = write_register(0);
+  const ContentId second_id = write_register(1);
+  const std::uint64_t end_time = history.get_time();
+  const ContentId late_id = write_register(0);
+
+  const auto is_accepted = [&](const SnapshotContents& contents) {
+    history.check_snapshot(contents, start_time, end_time);
+    return std::exchange(violation, {}).empty();
+  };
+  EXPECT_TRUE(is_accepted({old_id, ContentId::kZeros}));
+  EXPECT_TRUE(is_accepted({first_id, ContentId::kZeros}));
+  EXPECT_TRUE(is_accepted({first_id, second_id}));
+  EXPECT_FALSE(is_accepted({ContentId::kZeros, ContentId::kZeros}));
+  EXPECT_FALSE(is_accepted({old_id, second_id}));
+  EXPECT_FALSE(is_accepted({late_id, second_id}));
+}
+
 }  // namespace
 }  // namespace keel::simulation

@@ -1,0 +1,83 @@
+# Snapshots and clones in the data plane
+
+## Problem
+
+Snapshots had to be crash-consistent across stripes, deletable in any order and copied by every sync,
+with thin clones and a read cost that does not grow with their number. The store had keyed blocks by
+`(layer, block)` for this purpose, but nothing had used a second layer.
+
+## The map
+
+Only the last option was built. The others were rejected on paper, so they have no measurements.
+
+| Option | Why not |
+|---|---|
+| A layer holds only its own writes (the original plan) | A read searches every layer, and a deletion moves entries into the next |
+| One live map; replaced versions move to the newest snapshot | Live reads are flat, but snapshots and clones search every layer |
+| The same, with the entry copied to every snapshot that sees it | The first overwrite of a cold block dirties up to 256 leaves |
+| Shared trees without counts: free a block unless a neighboring tree has it at the same key | A snapshot with two children cannot be deleted, and the repair of a middle snapshot frees a block twice |
+| Shared trees with share counts | Chosen. The counts cost up to 512 MiB per TiB |
+
+Trees exist only at checkpoints, and a snapshot cannot wait for one. So a fork first reads through its
+base's deltas, and a chain of 4 starts a checkpoint. An uncached read takes as many device requests
+with 256 snapshots as with none (`ReadCostDoesNotGrowWithTheSnapshotCount`).
+
+## The protocol
+
+The plan paused writes while every stripe took the snapshot. That is unnecessary: markers queued at one
+instant already order every acknowledged write before every later submission. The same argument lets
+the next holder complete a snapshot whose holder died, so there is no abort protocol.
+
+Shared trees cannot insert a version into the past. So a member's live blocks must never pass a snapshot
+that it lacks, which constrains syncs, forwarded writes and repairs. The price is that forwarded writes
+are dropped until the target has the newest snapshot. A volume that takes snapshots more often than a
+sync completes rejoins only if recovery is faster than its writes. This was not measured.
+
+Snapshots are read through a read-only clone with its own lease, which needed no new message.
+
+## Cost to the main job
+
+`bench/main-job` with working sets of 6 MiB in place of 16, on 20 CPUs of a busy 32-vCPU guest,
+alternating `0aae991` and `622f896`. No snapshots exist in this job.
+
+| | Before | After |
+|---|---|---|
+| IOPS per storage core, thousands | 108.1, 99.8 | 106.5, 108.5 |
+| Worst p99, µs | 289, 840 | 276, 281 |
+
+## Deletion
+
+Deleted layers use the garbage list of trims and deleted volumes, with its slices of 10 µs.
+`bench/deletion`, on the same guest; each cell has the p99, and the worst p99 of 100 ms, in µs:
+
+| Freed each time | Idle | Snapshot | Volume |
+|---|---|---|---|
+| 3.4 GiB | 255; 1,342 | 246; 947 | 353; 2,963 |
+| 2.6 GiB | 492; 2,268 | 553; 2,821 | 317; 1,857 |
+
+No phase is consistently worse than idle, but the guest's noise would hide an effect below about 1.5×.
+
+## Bugs
+
+| Bug | Found by |
+|---|---|
+| Checkpoints never wrote the share counts, so a restart damaged the store | The store's model test at seed 0, before the first push |
+| A takeover asked for the data of a marker for ever, so the volume could not be attached | Fault runs on real processes, and 7% of the simulator's seeds. It was on the main branch for 30 minutes, because the feature was pushed before the simulator took snapshots |
+| The scrubber skipped blocks that a repair had copied for one snapshot | 1 of the first 2,000 seeds. Such layers are now marked, and read in full |
+| A clone of a degraded volume stalled after its only replica lost power: the parent's idle holder never noticed, so the parent's stale replica never got the snapshot | A scripted schedule. A failed sync now renews at its source |
+
+A wrong guess: 1 seed in 1,400 ended with deleted snapshots on a node, always after a restore of the
+database. The guess was that the restore had brought back a snapshot which only some members had deleted.
+That was possible, and restores now respect every member's deletions, but the seeds still failed. The
+checker had counted members that a restore keeps on purpose outside its database.
+
+Two further deliberate bugs were not detected in 3,000 seeds, and are not in `snapshots.toml`: writes that
+overtake a queued marker, and a takeover of a clone that starts below its origin. The first probably needs a
+marker that waits on one stripe while another stripe completes a later write; the second, two replicas
+without the origin. `SnapshotCheckerTest` shows that the checker rejects an inconsistent snapshot.
+
+## Not covered
+
+The simulator does not delete volumes or attach snapshots; the store's tests and the cluster tests do.
+In 1 of 26,000 seeds, with continuous scrubbing of four volumes, a node never rejoined after maintenance.
+The cause is unknown; holders may take its busy device for slow.
