@@ -58,6 +58,7 @@ With that in nearly every run, 21,161 restores pass after these fixes.
 | The claimed membership version plus one equalled a version that the lost database had issued. The holder kept a swap whose candidate was gone, and crashed | Versions restart at the revision base |
 | A new witness was created only after its store's inventory, joined the pair, and was then declared missing | A claimed member is missing only if its store has applied a list at least as recent as the grant. An earlier attempt kept it as an orphan, which saved the data and left the stripe unavailable |
 | A volume whose nodes had not yet created its members looked deleted. `bench/operations restore` had shown that too | The same rule, with the backup's revision |
+| Of a new clone's two empty replicas, the one that could not fork its snapshot was chosen | A tie goes to the one beside the parent's best replica |
 | The lost database had applied a swap without answering. The restore dropped the candidate, which was by then the member, and one lost disk made the stripe unavailable | A claim keeps a candidate whose swap was requested, and it is swapped in if it exists |
 | A disk that was rolled back just before the restore was accepted, because its newer generation was lost with etcd. Once in 20,000 restores, a holder in mid-takeover paired it with a stale replica and **read old data** | A restarted node serves only after the verification, and a claim from a holder that is still attaching saves the key but ends the lease. The store then stays in use as a stale member, so the simulator no longer expects its replacement |
 

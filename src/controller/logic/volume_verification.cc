@@ -55,6 +55,21 @@ Orphans list_compatible(const ClusterState& state, Orphans found, const Orphans&
   return found;
 }
 
+// Returns whether a clone's replica is beside the best replica of its parent, from which it can
+// fork.
+bool is_beside_origin(const ClusterState& state, const OrphanRecord& member) {
+  const store::MemberRecord& record = member.entry.record;
+  const VolumeRecord* parent = state.find_volume(record.origin.volume_id);
+  if (parent != nullptr && parent->provenance == Provenance::kVerified)
+    return parent->stripes[record.stripe_index].members[0].store_id == member.store_id;
+  const Orphans parents =
+      state.get_orphans().list_stripe_records(record.origin.volume_id, record.stripe_index);
+  return std::ranges::any_of(parents, [&](const OrphanRecord* other) {
+    return other->store_id == member.store_id && !other->entry.is_witness() &&
+           other->entry.last_sequence >= record.origin.sequence;
+  });
+}
+
 // `found` may include candidates, and former members whose nodes missed their deletion.
 //
 // The member with the highest accepted view has every acknowledged write. A takeover may use any
@@ -76,9 +91,12 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
   if (partners.empty()) return chosen;
   chosen.push_back(std::ranges::max(partners, {}, [&](const OrphanRecord* member) {
     const node::InventoryEntry& entry = member->entry;
-    return std::tuple{is_current(member), !entry.is_witness(),
-                      entry.last_sequence >= newest.delta_base, entry.state.accepted_view_id,
-                      entry.state.settled_through};
+    return std::tuple{is_current(member),
+                      !entry.is_witness(),
+                      entry.last_sequence >= newest.delta_base,
+                      entry.state.accepted_view_id,
+                      entry.state.settled_through,
+                      is_beside_origin(state, *member)};
   }));
 
   const Orphans others = list_compatible(state, found, chosen);
