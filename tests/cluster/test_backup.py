@@ -218,7 +218,8 @@ def test_snapshots_and_clones_are_those_that_the_nodes_have(operator):
         clone.verify_volume()
 
 
-def test_snapshot_whose_marker_is_still_in_a_tail_is_kept(operator):
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_snapshot_whose_marker_is_still_in_a_tail_is_kept(operator, has_failover):
     cluster = operator.cluster
     disk = create_filled_volume(cluster)
     first, second, _ = cluster.get_stripe_nodes("data")
@@ -227,6 +228,8 @@ def test_snapshot_whose_marker_is_still_in_a_tail_is_kept(operator):
     # The next heartbeat would commit the marker's settlement.
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
+        if has_failover and pid == pids[0]:
+            disk.verify_volume()
     operator.run_controller("backup")
 
     operator.restore_database()

@@ -7,16 +7,22 @@ namespace {
 
 using Summaries = std::map<SnapshotId, store::SnapshotSummary>;
 
-// A snapshot's marker may still be in the tail. A takeover keeps it, as it does every acknowledged
-// write, if all current members of the highest view have it.
-bool survives_takeover(const Orphans& members, const store::MemberState& owner, Sequence sequence) {
-  return sequence <= owner.settled_through ||
-         std::ranges::all_of(members, [&](const OrphanRecord* member) {
-           const node::InventoryEntry& other = member->entry;
-           if (other.state.accepted_view_id != owner.accepted_view_id)
-             return other.state.accepted_view_id < owner.accepted_view_id;
-           return other.last_sequence >= sequence || other.last_sequence < owner.settled_through;
-         });
+// A snapshot's marker may still be in the tail. A takeover keeps it if it is a replica's and within
+// any member's delta_base, or if all current members of the highest view have it.
+bool survives_takeover(const Orphans& members, const node::InventoryEntry& owner,
+                       Sequence sequence) {
+  const auto has_base = [&](const OrphanRecord* member) {
+    return sequence <= member->entry.state.delta_base;
+  };
+  const auto keeps_marker = [&](const OrphanRecord* member) {
+    const node::InventoryEntry& other = member->entry;
+    if (other.state.accepted_view_id != owner.state.accepted_view_id)
+      return other.state.accepted_view_id < owner.state.accepted_view_id;
+    return other.last_sequence >= sequence || other.last_sequence < owner.state.settled_through;
+  };
+  return sequence <= owner.state.settled_through ||
+         (!owner.is_witness() && std::ranges::any_of(members, has_base)) ||
+         std::ranges::all_of(members, keeps_marker);
 }
 
 // The newest replica counts, and the witness for what came after it. A deletion counts as soon as
@@ -33,7 +39,7 @@ Summaries list_stripe_snapshots(const Orphans& members) {
   for (const OrphanRecord* member : members)
     for (const store::SnapshotSummary& summary : member->entry.snapshots)
       if (summary.sequence > replica.state.settled_through &&
-          survives_takeover(members, member->entry.state, summary.sequence))
+          survives_takeover(members, member->entry, summary.sequence))
         summaries.emplace(summary.snapshot_id, summary);
   for (const OrphanRecord* member : members)
     std::erase_if(summaries,
