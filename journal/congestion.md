@@ -52,7 +52,8 @@ probes kept the fleet's nodes saturated is therefore an inference, not a measure
 minute. The kernel counted thousands of new connections a second, and 27,000 that were closed with unread
 data. A poll runs 16 timers, but may read only three sockets. So a core that was opening hundreds of
 connections saw 3 s of silence on those whose hello it had not read yet, closed them, and began again.
-A check is now skipped while the connection waits for its own core, and that load completes.
+A check is now skipped while the connection waits for its own core, and that load completes, 6 and 16 s
+late in two runs. Those CPUs are still too few for it.
 
 ## What it costs
 

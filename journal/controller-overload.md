@@ -49,4 +49,5 @@ to six more. The probe is now an empty TCP connection.
 `bench/fleet` failed at 10,000 IOPS because its own status query timed out, also after the changes
 above. The load began after all connections had closed as idle, and opening them saturated the CPUs.
 The controller then got a few percent of them, as one process among hundreds. The benchmark now gives
-the control plane its own CPUs, as a deployment does, and warms up for 40 s.
+the control plane its own CPUs, as a deployment does, and warms up for 40 s. The query then succeeded, and
+showed [why the opening never ended](congestion.md#a-clients-own-backlog).

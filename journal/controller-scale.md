@@ -45,6 +45,7 @@ watch 15 ms. These are single runs on another such guest, which was faster:
 | Records are CBOR, with identifiers as integers | 848 | 2,309 |
 | The loser of a conflict plans again without reading etcd | 809 | 2,271 |
 | With TLS and the audit log; 8 stores for each member; a claim instead of the previous row; batches of 120 | 923 | 2,731 |
+| Arrays instead of hash maps in each search. Unrelated requests were 20% slower in this run too, so it shows nothing | 782 | 2,356 |
 
 - **Planning is cache misses**, about 2 µs for each store that is compared. With 8 stores, 300 simulated
   nodes are booked from 0.990 to 1.019 of the mean, and with 16 from 0.992 to 1.017.

@@ -45,5 +45,5 @@ The rest appears to be the generator too. On 20 CPUs with 5 agent cores, single 
 | 5 | 470,000; 496,000 | 0.78; 0.69 |
 | 8 | 619,000; 490,000 | 0.87; 0.96 |
 
-Overloaded, each generator core completes 60,000 to 73,000 requests a second in all six runs. Four nodes
+Overloaded, each generator core completes 54,000 to 65,000 requests a second in all six runs. Four nodes
 therefore need 12, which the case now has.
