@@ -62,3 +62,6 @@ An independent check of the manual's promises found four more faults:
   bound on time and no proof; a store of terabytes also has 1/16 of headroom. The reported `used_bytes` is too old for this.
 - **`--with-snapshots` was a loop in the client,** and had deleted the older snapshots when a later one was refused.
 - **A restarted agent offered no dirty bitmaps until it had its lease.** It now records their names.
+
+After these fixes, three runs of `run_faults.py --partitions --volume-size 4MiB --rate 200` on an 8-vCPU guest passed: 35 minutes
+in all, with 893 faults, of which 29 were restores, 1,657 snapshots under load and 1,140 clones.
