@@ -26,6 +26,11 @@ latency. Scoring time instead of requests was rejected on paper: outside the pai
 so the score would say nothing. The first version never fired on a shard that blocks, because it slept
 through each request; it now wakes when the sampled request becomes late.
 
+At first, any late sample kept a slow device slow for 1.5 s more, so that each heartbeat's commit would
+keep out a device whose writes alone are slow. In 3 of 80,000 seeds a replica then never rejoined: an
+ordinary device has a late request that often. Now the score must return to zero. A device with fast reads
+and late writes therefore returns after each rejoin delay, for about 0.3 s.
+
 Reading the code for this showed a stall that no test had reached. A replica with slow media never
 rejoined, and nothing replaces a node that is up, so its witness eventually filled and writes waited for
 ever. A full witness now counts as slow. Allowing only the rejoin was not enough: the holder proposed the

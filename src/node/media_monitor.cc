@@ -15,9 +15,8 @@ constexpr Duration kHoldTime = 1s;
 constexpr int kLateFactor = 10;
 constexpr Duration kLateThresholdMin = 2ms;
 constexpr Duration kSampleInterval = 10ms;
+// The device is slow from when the score reaches this until it is zero.
 constexpr int kLateScoreMax = 30;
-// Outside the pairs, only the commit of each heartbeat shows that writes are still late.
-constexpr Duration kLateHoldTime = 1500ms;
 
 }  // namespace
 
@@ -30,7 +29,7 @@ std::uint8_t MediaMonitor::check(TimePoint oldest_request_time, TimePoint now) {
   if (oldest_request_time < now - kHungFactor * slow_threshold_) hung_end_ = now + kHoldTime;
   if (now >= next_sample_time_) sample_request(oldest_request_time, now);
   if (now < hung_end_) return wire::kFlagHungMedia;
-  return now < std::max(slow_end_, late_end_) ? wire::kFlagSlowMedia : 0;
+  return now < slow_end_ || is_mostly_late_ ? wire::kFlagSlowMedia : 0;
 }
 
 TimePoint MediaMonitor::get_next_deadline() const {
@@ -48,9 +47,7 @@ void MediaMonitor::sample_request(TimePoint oldest_request_time, TimePoint now) 
   sampled_request_time_ = kNever;
   next_sample_time_ = now + kSampleInterval;
   late_score_ = std::clamp(late_score_ + (is_outstanding ? 1 : -1), 0, kLateScoreMax);
-  if (is_outstanding && (late_score_ == kLateScoreMax || now < late_end_)) {
-    late_end_ = now + kLateHoldTime;
-  }
+  is_mostly_late_ = is_mostly_late_ ? late_score_ > 0 : late_score_ == kLateScoreMax;
 }
 
 }  // namespace keel::node

@@ -28,7 +28,7 @@ class MediaMonitor {
   TimePoint sampled_request_time_ = kNever;
   TimePoint next_sample_time_;
   int late_score_ = 0;  // Late samples less timely ones.
-  TimePoint late_end_;
+  bool is_mostly_late_ = false;
 };
 
 }  // namespace keel::node

@@ -95,7 +95,7 @@ TEST(FailoverTest, ADeviceThatTakes10MsForEveryRequestStaysOutOfThePair) {
     ASSERT_TRUE(index < 40 || write.completion_time - start_time < 10ms) << index;
     cluster.loop.run_for(10ms);
   }
-  device.set_options({});
+  device.set_options({.latency = {.outlier_probability = 0.3, .outlier_maximum = 20ms}});
   client.wait_until_clean();
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
 }
