@@ -42,8 +42,8 @@ alternating `0aae991` and `622f896`. No snapshots exist in this job.
 
 | | Before | After |
 |---|---|---|
-| IOPS per storage core, thousands | 108.1, 99.8 | 106.5, 108.5 |
-| Worst p99, µs | 289, 840 | 276, 281 |
+| IOPS per storage core, thousands | 108.1, 99.8, 121.6 | 106.5, 108.5, 120.0 |
+| Worst p99, µs | 289, 840, 255 | 276, 281, 399 |
 
 ## Deletion
 
@@ -54,8 +54,11 @@ Deleted layers use the garbage list of trims and deleted volumes, with its slice
 |---|---|---|---|
 | 3.4 GiB | 255; 1,342 | 246; 947 | 353; 2,963 |
 | 2.6 GiB | 492; 2,268 | 553; 2,821 | 317; 1,857 |
+| 2.6 GiB | 302; 1,044 | 354; 2,572 | 283; 748 |
+| 2.6 GiB | 292; 2,116 | 362; 1,538 | 300; 1,366 |
 
-No phase is consistently worse than idle, but the guest's noise would hide an effect below about 1.5×.
+The p99 is 0.96 to 1.24 times the idle one for a snapshot, and 0.64 to 1.38 times for a volume. The idle
+p99 itself varies more than that, so these runs neither show nor exclude an effect of 20%.
 
 ## Bugs
 
@@ -79,5 +82,6 @@ without the origin. `SnapshotCheckerTest` shows that the checker rejects an inco
 ## Not covered
 
 The simulator does not delete volumes or attach snapshots; the store's tests and the cluster tests do.
-In 1 of 26,000 seeds, with continuous scrubbing of four volumes, a node never rejoined after maintenance.
-The cause is unknown; holders may take its busy device for slow.
+
+Of 40,000 seeds, none gave a wrong read or a wrong or changed snapshot, and 9 failed: 6 did not end with
+exactly the kept snapshots, 2 did not become clean, and 1 had an unreadable replica. Their causes are open.
