@@ -83,5 +83,10 @@ without the origin. `SnapshotCheckerTest` shows that the checker rejects an inco
 
 The simulator does not delete volumes or attach snapshots; the store's tests and the cluster tests do.
 
-Of 40,000 seeds, none gave a wrong read or a wrong or changed snapshot, and 9 failed: 6 did not end with
-exactly the kept snapshots, 2 did not become clean, and 1 had an unreadable replica. Their causes are open.
+Of 40,000 seeds, none gave a wrong read or a wrong or changed snapshot, and 9 failed:
+
+- In 6, bit rot hit a snapshot's map page that its node had cached. The checker now restarts such a
+  node, as it does for live blocks, and these seeds pass.
+- In 2, both with bit rot and clones, a volume never became clean. The cause is open. In an earlier
+  such seed, no holder started a rejoin; they may take a device that scrubs continuously for slow.
+- In 1, a replica was unreadable 4 ms after its creation, probably because that was not yet durable.

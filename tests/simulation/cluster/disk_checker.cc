@@ -139,6 +139,8 @@ std::vector<std::vector<ContentId>> DiskChecker::read_snapshot(
       }
     }
   }
+  has_snapshot_read_met_damage_ =
+      std::ranges::any_of(stores, [](const auto& entry) { return !entry.second->is_ready(); });
   return copies;
 }
 

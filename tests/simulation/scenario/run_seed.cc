@@ -89,7 +89,8 @@ class Run {
   }
 
   bool check_redundancy() {
-    return progress_checker_.check_redundancy() && snapshot_workload_.check_redundancy();
+    return progress_checker_.check_redundancy() &&
+           snapshot_workload_.check_redundancy(disk_faults_);
   }
 
   void add_space() {

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "simulation/cluster/disk_checker.h"
+#include "simulation/scenario/disk_faults.h"
 #include "simulation/scenario/workload.h"
 
 namespace keel::simulation {
@@ -25,7 +26,7 @@ class SnapshotWorkload {
   void stop();
   // Requires clean volumes. Both replicas must have each snapshot intact, and no deleted one.
   // Returns false after a violation.
-  bool check_redundancy();
+  bool check_redundancy(DiskFaults& disk_faults);
 
  private:
   struct TrackedSnapshot {
