@@ -36,11 +36,16 @@ Summaries list_stripe_snapshots(const Orphans& members) {
   for (const store::SnapshotSummary& summary : replica.snapshots)
     if (summary.sequence <= replica.state.settled_through)
       summaries.emplace(summary.snapshot_id, summary);
-  for (const OrphanRecord* member : members)
-    for (const store::SnapshotSummary& summary : member->entry.snapshots)
-      if (summary.sequence > replica.state.settled_through &&
-          survives_takeover(members, member->entry, summary.sequence))
-        summaries.emplace(summary.snapshot_id, summary);
+  for (const OrphanRecord* member : members) {
+    for (const store::SnapshotSummary& summary : member->entry.snapshots) {
+      if (summary.sequence <= replica.state.settled_through ||
+          !survives_takeover(members, member->entry, summary.sequence))
+        continue;
+      // Each holder repeats the marker of a pending snapshot, and the replicas keep the first.
+      store::SnapshotSummary& first = summaries.emplace(summary.snapshot_id, summary).first->second;
+      if (summary.sequence < first.sequence) first = summary;
+    }
+  }
   for (const OrphanRecord* member : members)
     std::erase_if(summaries,
                   [&](const auto& entry) { return !member->entry.retention.is_kept(entry.first); });
