@@ -99,3 +99,19 @@ loss of everything. Refused stores are now quarantined instead: see `store-accep
   for it. Running I/O is unaffected.
 - Just after the control machines were reconnected, one status listed running nodes as down or without
   a heartbeat. No member was replaced.
+
+## Again, with snapshots
+
+The store and the transport changed after those runs, so they were repeated on a secured cluster from
+`keel cluster init`. A further client took snapshots and clones of one volume throughout, and compared
+the digest of each later read with that of the first.
+
+| Commit | Losses of one storage node, of all four, of every machine | Acknowledged writes | Reads | Snapshots | Result |
+|---|---|---|---|---|---|
+| 4ee0280 | 82 in all, and 10 partitions | 2,439,691 | 2,418,401 | 80 | One volume could not be attached again |
+| 1f74974 | 30, 42, 32 | 1,993,117 | 1,994,807 | 76 | Passed |
+
+Neither lost a write or returned a wrong block. The first met the takeover of a snapshot's marker
+(`snapshots.md`); with that fix, the same stores served all their data. In the second, one control
+machine disappeared for good before the 47th loss, and the other two carried on. Losses were 3 to 10 s
+apart, and the longest request took 6.9 s.
