@@ -91,4 +91,8 @@ In alternating runs of 3 s, targets of 2, 4 and 8 round trips gave 145 to 190, 1
 theory that the window expired between two decreases. The machines had become much noisier by then, with a
 p99 of 9 to 35 ms alone, so the change rests on the argument only. The outliers were not traced.
 
+A whole run of `bench/slow-link` with the third row had them too: 65 and 0.8 ms beside depth 256, and 11 ms
+beside the importers, against 0.5, 0.5 and 1.5 ms with the second row. One suspect is the rule that takes
+2 s of congestion for a longer path: two importers are always above the target, which then grows fourfold.
+
 **Not tried.** A DSCP mark on bulk connections, for networks that honor it.
