@@ -179,7 +179,7 @@ def test_overload_is_refused_or_held_back_without_an_error(
         [[group]]
         name = "neighbor"
         working_set = "1MiB"
-        rate_iops = 500
+        rate_iops = 200
         """, SHORT_PHASE, """
         [[phase]]
         name = "overload"
