@@ -94,7 +94,8 @@ void MemberTable::reconcile(const MemberList& list) {
   listed_ids.reserve(records.size());
   for (const store::MemberRecord& record : records) {
     listed_ids.insert(record.member_id);
-    if (store_.find_member(record.member_id) == nullptr) store_.create_member(record);
+    if (store_.find_member(record.member_id) == nullptr)
+      fork_from_origin(store_, store_.create_member(record));
   }
   // Clones come first, because this list may also delete their origins.
   if (!retentions.empty() || !deleted_member_ids || !deleted_member_ids->empty()) {
