@@ -35,6 +35,23 @@ sync completes rejoins only if recovery is faster than its writes. This was not 
 
 Snapshots are read through a read-only clone with its own lease, which needed no new message.
 
+## Clones of a snapshot that one replica lacks
+
+At first any snapshot could be cloned. If a parent replica was stale, the clone's replica beside it waited
+up to 30 s for it, and the controller neither deleted the snapshot nor moved the parent until the clone was
+clean. Seeds 267744, 269291, 512814 and 529466 failed at `080bdc9`. The second copy of the snapshot was on the
+parent's witness, which the clone's holder cannot read. One more fault on the clone's only complete replica
+then stalled it for ever, or failed a read as corrupt.
+
+| Option | Verdict |
+|---|---|
+| The clone's witness forks the parent's witness | Not built. Witnesses would share trees, and the clone would need the parent's `delta_base`, which only members know |
+| Clone only a clean volume | No volume on a node could be cloned while that node is down |
+| Clone only a snapshot that both replicas have | Chosen. Each stripe records the newest such snapshot, so the wait and both restrictions are gone |
+
+A read-only attach is still allowed, because it has no writes to lose. It depends on the parent's rejoin
+if its only complete replica fails.
+
 ## Cost to the main job
 
 `bench/main-job` with working sets of 6 MiB in place of 16, on 20 CPUs of a busy 32-vCPU guest,

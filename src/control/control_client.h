@@ -82,7 +82,7 @@ class ControlClient {
   SnapshotInfo create_snapshot(CreateSnapshotRequest request);
   SnapshotInfo get_snapshot(const SnapshotName& name);
   std::vector<SnapshotInfo> list_snapshots(const std::string& volume_name);  // The oldest first.
-  // Throws kConflict while the snapshot is attached, or has the second copy of a clone.
+  // Throws kConflict while the snapshot is attached.
   void delete_snapshot(const SnapshotName& name);
 
   // Throws kConflict if another holder has the lease, or an expected_* condition fails.

@@ -48,9 +48,8 @@ class HostedMember {
   std::uint32_t unanswered_credit = 0;
   store::CommitIndex promise_commit_index{};
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;
-  std::uint64_t sync_count = 0;        // A sync ends when a newer one starts.
-  std::uint64_t syncing_bytes = 0;     // Pulled since the last sync that completed.
-  TimePoint origin_deadline = kNever;  // See SyncRequest::must_wait_for_origin.
+  std::uint64_t sync_count = 0;     // A sync ends when a newer one starts.
+  std::uint64_t syncing_bytes = 0;  // Pulled since the last sync that completed.
   CorruptBlocks corrupt_blocks;
   std::uint64_t stripe_block_count = 0;
   std::uint64_t excess_block_count = 0;  // What a witness held above its quota when last counted.

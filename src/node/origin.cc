@@ -8,10 +8,9 @@ bool lacks_origin(const store::MemberStore& member) {
          member.get_state().settled_through < record.origin.sequence;
 }
 
-bool fork_from_origin(store::Store& store, store::MemberStore& member) {
-  if (!lacks_origin(member)) return false;
+void fork_from_origin(store::Store& store, store::MemberStore& member) {
+  if (!lacks_origin(member)) return;
   const store::Origin& origin = member.get_record().origin;
-  bool has_stale_parent = false;
   for (store::MemberStore* const parent : store.list_members()) {
     const store::MemberRecord& record = parent->get_record();
     if (record.volume_id != origin.volume_id || record.role != store::MemberRole::kReplica ||
@@ -21,10 +20,8 @@ bool fork_from_origin(store::Store& store, store::MemberStore& member) {
     // The snapshot is complete, even if its holder never told this replica.
     parent->settle(origin.sequence);
     member.fork_from(*parent);
-    if (!lacks_origin(member)) return false;
-    has_stale_parent |= parent->get_state().settled_through < origin.sequence;
+    if (!lacks_origin(member)) return;
   }
-  return has_stale_parent;
 }
 
 }  // namespace keel::node

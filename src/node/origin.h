@@ -7,8 +7,7 @@ namespace keel::node {
 // Whether `member` is a replica of a clone that has yet to share or copy the blocks of its origin.
 bool lacks_origin(const store::MemberStore& member);
 
-// If lacks_origin(member), forks it from a replica of its parent in `store`. Returns true if that
-// failed, but can succeed once such a replica has caught up.
-bool fork_from_origin(store::Store& store, store::MemberStore& member);
+// If lacks_origin(member), forks it from a replica of its parent in `store`.
+void fork_from_origin(store::Store& store, store::MemberStore& member);
 
 }  // namespace keel::node

@@ -11,8 +11,6 @@ using wire::Result;
 
 // The next listing starts while this many blocks remain to be pulled, so the pipeline stays full.
 constexpr std::size_t kMissingBlockCountLow = 128;
-// How long a replica of a clone waits for a stale replica of its parent, instead of copying it all.
-constexpr Duration kOriginTimeout = 30s;
 
 }  // namespace
 
@@ -22,19 +20,13 @@ SyncRequest::SyncRequest(Session& session, const wire::FrameHeader& header)
       local_list_(session.context, timer_) {}
 
 void SyncRequest::start(const wire::Frame& frame) {
-  if (must_wait_for_origin()) return finish_with_status(Result::kBehind);
+  store::MemberStore& member = get_member().get_store();
+  fork_from_origin(get_context().store, member);
+  // A read-only clone has no space booked for a copy, so it waits for its parent's replica.
+  if (session_->capability.is_read_only != 0 && lacks_origin(member))
+    return finish_with_status(Result::kBehind);
   start_pass(get_member().get_protocol().get_state().settled_through);
   PullRequest::start(frame);
-}
-
-bool SyncRequest::must_wait_for_origin() {
-  HostedMember& member = get_member();
-  const bool has_stale_parent = fork_from_origin(get_context().store, member.get_store());
-  if (session_->capability.is_read_only != 0) return lacks_origin(member.get_store());
-  if (!has_stale_parent || (header_.flags & wire::kFlagUrgent) != 0) return false;
-  const TimePoint now = get_context().timers.get_time();
-  member.origin_deadline = std::min(member.origin_deadline, now + kOriginTimeout);
-  return now < member.origin_deadline;
 }
 
 void SyncRequest::start_pass(Sequence after_sequence) {

@@ -27,7 +27,6 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   bool store_write(store::Write write) override;
   void on_commit() override;
 
-  bool must_wait_for_origin();
   void start_pass(Sequence after_sequence);
   wire::ListRequest make_list_request() const;
   void start_next_listing();

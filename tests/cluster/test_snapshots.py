@@ -148,23 +148,26 @@ def test_snapshot_and_clone_of_a_degraded_volume_get_their_second_copy(start_clu
     cluster = start_cluster(nodes=3, media="ram")
     disk = create_filled_volume(cluster)
     stale_replica, current_replica, _ = cluster.get_stripe_nodes("data")
+    old_data = take_snapshot(cluster, "data@old", disk)
     cluster.run_dev("kill", stale_replica)
     disk.write_random_blocks(100)
-    data = take_snapshot(cluster, "data@first", disk)
+    new_data = take_snapshot(cluster, "data@new", disk)
     disk.fill_volume()
-    cluster.run_keel("volume", "clone", "data@first", "clone")
-    contents = {"data@first": data, "clone": data}
+    result = cluster.run_keel("volume", "clone", "data@new", "new", expected_exit_code=1)
+    assert '"data@new" is not known to be on both replicas' in result.stderr
+    cluster.run_keel("volume", "clone", "data@old", "old")
+    contents = {"data@new": new_data, "old": old_data}
     verify_contents(cluster, contents)
     detach_all(cluster, contents)
-    result = cluster.run_keel("snapshot", "delete", "data@first", expected_exit_code=1)
-    assert 'second copy of its clone "clone"' in result.stderr
+    cluster.run_keel("snapshot", "delete", "data@old")
 
     cluster.run_dev("kill", current_replica)
     cluster.run_dev("wipe", current_replica)
     for node_name in stale_replica, current_replica:
         cluster.run_dev("start", node_name)
     cluster.wait_until_healthy()
-    verify_contents(cluster, contents)
+    cluster.run_keel("volume", "clone", "data@new", "new")
+    verify_contents(cluster, contents | {"new": new_data})
 
 
 @pytest.mark.parametrize("paused_names", [["agent"], ["node-0", "node-1"]],

@@ -27,6 +27,22 @@ VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot
 
 }  // namespace
 
+void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot) {
+  const VolumeRecord& volume = *state.find_volume(snapshot.volume_id);
+  const auto is_lost = [&](const Member& member) {
+    return member.is_lost || !state.get_store(member.store_id).is_current;
+  };
+  for (const StripeRecord& stripe : volume.stripes) {
+    if (stripe.replicated_snapshot_id < snapshot.snapshot_id || is_lost(stripe.members[0]) ||
+        is_lost(stripe.members[1])) {
+      throw Error(StatusCode::kBusy,
+                  fmt::format("snapshot \"{}\" is not known to be on both replicas; clone it when "
+                              "`keel volume show` reports its volume as clean",
+                              to_string(control::SnapshotName{volume.name, snapshot.name})));
+    }
+  }
+}
+
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone) {
   const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
   clone.origin = {.name = to_string(control::SnapshotName{parent.name, snapshot.name}),
@@ -46,7 +62,6 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
                               parent_stripe.members[slot].store_id};
     stripe.is_clean = parent_stripe.is_clean && context.is_reachable(stripe.members[0]) &&
                       context.is_reachable(stripe.members[1]);
-    stripe.needs_origin = !stripe.is_clean && !clone.is_reader;
   }
 }
 
@@ -71,13 +86,6 @@ void check_writable(const VolumeRecord& volume) {
   throw Error(StatusCode::kInvalidArgument,
               fmt::format("\"{}\" is a snapshot, and not a volume; see `keel snapshot --help`",
                           volume.name));
-}
-
-bool is_needed_by_clone(const ClusterState& state, const VolumeRecord& volume,
-                        std::size_t stripe_index) {
-  return std::ranges::any_of(state.get_clone_ids(volume.volume_id), [&](VolumeId clone_id) {
-    return state.find_volume(clone_id)->stripes[stripe_index].needs_origin;
-  });
 }
 
 bool shares_blocks(const ClusterState& state, const VolumeRecord& volume) {

@@ -10,6 +10,10 @@
 
 namespace keel::controller {
 
+// Throws Error with kBusy unless both replicas of every stripe are known to have `snapshot`. The
+// witness of a clone does not get the blocks that its parent's witness keeps for a stale replica.
+void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot);
+
 // Gives `clone` the key, the stripes and the stores of the snapshot's volume.
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone);
 
@@ -22,10 +26,6 @@ VolumeRecord get_attachment_record(const Context& context, const control::Attach
 
 // Throws Error with kInvalidArgument if `volume` is a reader.
 void check_writable(const VolumeRecord& volume);
-
-// Returns whether the stripe's replicas have the second copy of a clone, and so should not move.
-bool is_needed_by_clone(const ClusterState& state, const VolumeRecord& volume,
-                        std::size_t stripe_index);
 
 // Returns whether moving a replica of `volume` may copy blocks that stay on its store.
 bool shares_blocks(const ClusterState& state, const VolumeRecord& volume);

@@ -126,15 +126,24 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
   stripe.is_available = report.is_available;
   stripe.excluded_slot = report.excluded_slot;
-  stripe.needs_origin &= !stripe.is_clean;
+}
+
+// Unlike is_clean, this does not depend on the witness.
+bool has_current_replicas(const wire::StripeReport& report) {
+  return report.is_available && report.excluded_slot == wire::kWitnessSlot &&
+         !report.swap_membership_version;
 }
 
 // Adds the writes of other records than `volume` to `transaction`.
 void apply_report(const ClusterState& state, const wire::LeaseReport& report, VolumeRecord& volume,
                   Transaction& transaction) {
   complete_snapshot(state, report, volume, transaction);
-  for (std::size_t index = 0; index < report.stripes.size(); ++index)
-    apply_stripe_report(state, report.stripes[index], volume.stripes[index]);
+  for (std::size_t index = 0; index < report.stripes.size(); ++index) {
+    StripeRecord& stripe = volume.stripes[index];
+    apply_stripe_report(state, report.stripes[index], stripe);
+    if (has_current_replicas(report.stripes[index]))
+      stripe.replicated_snapshot_id = volume.get_last_complete_snapshot_id();
+  }
   volume.lease.report_number = report.report_number;
   if (volume.interim_allocation && !volume.has_destination()) {
     volume.interim_allocation.reset();

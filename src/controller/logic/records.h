@@ -52,8 +52,9 @@ struct StripeRecord {
   std::uint32_t excluded_slot = wire::kWitnessSlot;  // From the last report.
   std::uint64_t snapshot_block_count = 0;  // The sum of its snapshots' booked_block_count.
   Sequence origin_sequence{};              // Of a clone: see store::Origin.
-  // The clone's stripe has never been clean, so one replica may still have to fork the origin.
-  bool needs_origin = false;
+  // Both replicas have the snapshots up to it, unless they are lost. A candidate has them too by
+  // the time it is swapped in.
+  SnapshotId replicated_snapshot_id{};
 
   bool has_destination() const {
     return std::ranges::any_of(members,
@@ -148,6 +149,10 @@ struct VolumeRecord {
 
   bool is_pending(SnapshotId snapshot_id) const {
     return is_snapshot_pending && snapshot_id == last_snapshot_id;
+  }
+  // No snapshot up to the result is pending.
+  SnapshotId get_last_complete_snapshot_id() const {
+    return static_cast<SnapshotId>(to_integer(last_snapshot_id) - (is_snapshot_pending ? 1 : 0));
   }
   VolumeId get_family_id() const { return origin ? origin->family_id : volume_id; }
   store::Origin get_origin(const StripeRecord& stripe) const {

@@ -2,7 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include "controller/logic/clones.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/maintenance.h"
 
@@ -102,8 +101,6 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
   if (!slot) return std::nullopt;
   Member& member = stripe.members[*slot];
   const Urgency urgency = get_member_urgency(context, member);
-  if (urgency != Urgency::kLoss && is_needed_by_clone(context.state, volume, stripe_index))
-    return std::nullopt;
   std::optional<StoreId> store_id;
   if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, *slot)) {
     store_id = placer.start_move(stripe, *slot);

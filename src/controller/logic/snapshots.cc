@@ -128,19 +128,11 @@ void check_snapshots_unused(const ClusterState& state, VolumeId volume_id,
                             std::span<const SnapshotId> snapshot_ids) {
   for (const VolumeId clone_id : state.get_clone_ids(volume_id)) {
     const VolumeRecord& clone = *state.find_volume(clone_id);
-    if (!std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) continue;
-    if (clone.is_reader) {
+    if (clone.is_reader && std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) {
       throw Error(StatusCode::kConflict,
                   fmt::format("snapshot \"{}\" is attached to \"{}\"; detach it first, after "
                               "`keel snapshot attach --force` if that holder is gone",
                               clone.origin->name, clone.lease.holder));
-    }
-    if (std::ranges::any_of(clone.stripes, &StripeRecord::needs_origin)) {
-      throw Error(StatusCode::kConflict,
-                  fmt::format("snapshot \"{}\" has the second copy of its clone \"{}\", which was "
-                              "created while degraded; wait until `keel volume show` reports the "
-                              "clone as clean, or delete the clone",
-                              clone.origin->name, clone.name));
     }
   }
 }

@@ -191,6 +191,7 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
           state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
     is_claimed ? drop_missing_members(members, stripe) : assign_members(context, members, stripe);
     stripe.is_clean = false;
+    stripe.replicated_snapshot_id = {};
     // Each version took a revision, so this one is above all that the lost database issued.
     stripe.membership_version = to_integer(state.get_restore().base_revision);
     stripe.raise_membership_version();

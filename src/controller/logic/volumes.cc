@@ -78,6 +78,7 @@ VolumeRecord build_clone(const Context& context, control::CreateVolumeRequest re
   }
   check_family_size(context.state, parent);
   VolumeRecord clone = build_empty_volume(context, request);
+  check_replicated(context.state, snapshot);
   inherit_snapshot(context, snapshot, clone);
   return clone;
 }

@@ -44,13 +44,25 @@ TEST_F(SnapshotScheduleTest, NextHolderAdoptsAMarkerFromTheTail) {
   EXPECT_EQ(read(attach_clone(), kX), x1_);
 }
 
-TEST_F(SnapshotScheduleTest, CloneOfADegradedSnapshotSurvivesTheLossOfItsOnlyReplica) {
+TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {
   isolate(b_);
-  write(first_, kY);
-  execute_request(first_, Operation::kTrim, kY);
   request_snapshot();
   wait_for_snapshot();
+  EXPECT_THROW(attach_clone(), Error);
+
+  reconnect(b_);
+  wait_until([&] { return cluster_.get_record(volume_).stripes[0].is_clean; });
+  h1_.crash(CrashKind::kPowerLoss);
+  a_.crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(read(attach_clone(), kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, CloneOfADegradedVolumeFailsOverWithoutItsParentsHolder) {
+  request_snapshot();
+  wait_for_snapshot();
+  isolate(b_);
   write(first_, kX);
+  h1_.crash(CrashKind::kPowerLoss);
   LeaseSession& clone = attach_clone();
   EXPECT_EQ(read(clone, kX), x1_);
 

@@ -241,15 +241,31 @@ TEST_F(SnapshotTest, DeletionConflictsWithAConcurrentCloneOrAttach) {
   }
 }
 
-TEST_F(SnapshotTest, CloneOfADegradedStripePinsTheSnapshotUntilItIsClean) {
-  take_snapshot("first");
-  wire::LeaseReport report = make_clean_report(lease, ++report_number);
+TEST_F(SnapshotTest, CloneIsRefusedUntilBothReplicasOfEveryStripeHaveTheSnapshot) {
+  request_snapshot("first");
+  send_report(make_clean_report(lease, ++report_number));
+  wire::LeaseReport report = make_snapshot_report();
   report.stripes[1].is_clean = false;
+  report.stripes[1].excluded_slot = 0;
+  send_report(report);
+  EXPECT_ERROR(create_clone(), kBusy, "both replicas");
+  EXPECT_TRUE(attach_volume("a@first").is_read_only());
+
+  report = make_clean_report(lease, ++report_number);
+  report.stripes[0] = {.is_available = true, .excluded_slot = 0};
+  report.stripes[1].is_clean = false;  // Its witness is down.
   send_report(report);
   create_clone();
-  EXPECT_ERROR(delete_snapshot("first"), kConflict, "second copy");
-  finish_repair(run_planner(1s).at(0));
-  delete_snapshot("first");
+}
+
+TEST_F(SnapshotTest, CloneIsRefusedUntilALostReplicaIsReplaced) {
+  take_snapshot("first");
+  wire::LeaseReport report = make_clean_report(lease, ++report_number);
+  report.stripes[0].lost_member_ids = {get_stripe().members[1].member_id};
+  detach_volume(report);
+  EXPECT_ERROR(create_clone(), kBusy, "both replicas");
+  repair_until([&] { return !get_stripe().members[1].is_lost; });
+  create_clone();
 }
 
 TEST_F(SnapshotTest, CloneMovesIfItsParentsStoresLackTheIops) {
