@@ -85,6 +85,7 @@ p99 itself varies more than that, so these runs neither show nor exclude an effe
 | A takeover asked for the data of a marker for ever, so the volume could not be attached | Fault runs on real processes, and 7% of the simulator's seeds. It was on the main branch for 30 minutes, because the feature was pushed before the simulator took snapshots |
 | The scrubber skipped blocks that a repair had copied for one snapshot | 1 of the first 2,000 seeds. Such layers are now marked, and read in full |
 | A clone of a degraded volume stalled after its only replica lost power: the parent's idle holder never noticed, so the parent's stale replica never got the snapshot | A scripted schedule. A failed sync now renews at its source |
+| A replica of a clone that was never attached forked only when a later member list deleted something, so the two replicas differed | 6 of 400,000 seeds, such as 1099769. The list that creates a replica now forks it |
 
 A wrong guess: 1 seed in 1,400 ended with deleted snapshots on a node, always after a restore of the
 database. The guess was that the restore had brought back a snapshot which only some members had deleted.

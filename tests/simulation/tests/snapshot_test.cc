@@ -20,12 +20,17 @@ class SnapshotScheduleTest : public ScriptFixture {
     wait_until([&] { return !cluster_.get_record(volume_).is_snapshot_pending; });
   }
 
-  LeaseSession& attach_clone() {
-    LeaseSession& holder = h3_.create_session(
-        cluster_.create_volume({.origin = volume_.name + "@snapshot"}, volume_.layout));
+  TrackedVolume& create_clone() {
+    TrackedVolume& clone =
+        cluster_.create_volume({.origin = volume_.name + "@snapshot"}, volume_.layout);
     SnapshotContents contents(volume_.layout.get_register_count());
     std::fill_n(contents.begin(), RegisterLayout::kBlockRegisterCount, x1_);
-    holder.get_volume().history.start_from(contents, 1000);
+    clone.history.start_from(contents, 1000);
+    return clone;
+  }
+
+  LeaseSession& attach_clone() {
+    LeaseSession& holder = h3_.create_session(create_clone());
     holder.request_lease();
     wait_until([&] { return holder.is_holding(); });
     return holder;
@@ -48,7 +53,7 @@ TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {
   isolate(b_);
   request_snapshot();
   wait_for_snapshot();
-  EXPECT_THROW(attach_clone(), Error);
+  EXPECT_THROW(create_clone(), Error);
 
   reconnect(b_);
   wait_until([&] { return cluster_.get_record(volume_).stripes[0].is_clean; });
@@ -69,6 +74,14 @@ TEST_F(SnapshotScheduleTest, CloneOfADegradedVolumeFailsOverWithoutItsParentsHol
   a_.crash(CrashKind::kPowerLoss);
   reconnect(b_);
   EXPECT_EQ(read(clone, kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, ReplicasOfACloneForkBeforeItIsAttached) {
+  request_snapshot();
+  wait_for_snapshot();
+  cluster_.run_for(2 * cluster_.get_options().node.heartbeat_interval);
+  create_clone();
+  wait_for_probe(Probe::kCloneForked, a_.get_host());
 }
 
 TEST(SnapshotCheckerTest, AcceptsOnlyWhatAPowerLossCouldLeave) {
