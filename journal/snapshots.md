@@ -108,3 +108,6 @@ Of 40,000 seeds, none gave a wrong read or a wrong or changed snapshot, and 9 fa
 - In 2, both with bit rot and clones, a volume never became clean. The cause is open. In an earlier
   such seed, no holder started a rejoin; they may take a device that scrubs continuously for slow.
 - In 1, a replica was unreadable 4 ms after its creation, probably because that was not yet durable.
+
+Seed 74717 creates a clone with two members on wiped stores whose loss the controller has not yet noticed.
+That clone never becomes available.
