@@ -76,6 +76,8 @@ bool BlockRepair::is_gone(const MemberLink& link) const {
 }
 
 void BlockRepair::start_attempt() {
+  // The candidate may have been swapped in, and may then have the only good copy.
+  is_exhaustive_ &= !group_.is_swap_requested;
   MemberLink& target = get_target();
   const MemberLink& source = group_.get_link(attempt_index_ % wire::kMemberCount);
   if (&source == &target || !target.has_corrupt_blocks || is_gone(target) || is_gone(source)) {
