@@ -6,6 +6,8 @@
 #include <future>
 #include <mutex>
 
+#include "keel/status.h"
+
 namespace keel::controller {
 
 // Combines the concurrent calls of many threads. One batch runs at a time, on the thread of one of
@@ -27,7 +29,7 @@ class Batcher {
     if (!waiting_batches_.empty() && try_merge_(waiting_batches_.back()->input, input)) {
       const std::shared_future<Result> result = waiting_batches_.back()->result;
       lock.unlock();
-      return result.get();
+      return get_result(result);
     }
 
     Batch batch{std::move(input), std::packaged_task<Result(const Input&)>{run_batch_}};
@@ -40,7 +42,7 @@ class Batcher {
     lock.lock();
     is_running_ = false;
     batch_ended_.notify_all();
-    return batch.result.get();
+    return get_result(batch.result);
   }
 
  private:
@@ -49,6 +51,16 @@ class Batcher {
     std::packaged_task<Result(const Input&)> task;
     std::shared_future<Result> result = task.get_future().share();
   };
+
+  // Each caller gets an Error of its own, because ThreadSanitizer does not see the reference count
+  // of an exception that threads share.
+  static Result get_result(const std::shared_future<Result>& result) {
+    try {
+      return result.get();
+    } catch (const Error& error) {
+      throw Error(error.get_code(), error.what());
+    }
+  }
 
   const BatchFunction run_batch_;
   const MergeFunction try_merge_;
