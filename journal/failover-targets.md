@@ -87,7 +87,7 @@ weight only up to 4, or a volume of weight 1,000 would hold its equals to their 
 
 ## What remains
 
-The 100 ms target is still missed in most phases (`docs/bench.md`): 46 to 234 ms in two runs, and 354 to
+The 100 ms target was then missed in most phases: 46 to 234 ms in two runs, and 354 to
 1,121 ms in a third. Well-behaved volumes with no replica on the node stay within 21% of their p99.
 
 The survivors are close to saturation. Their load is 85% of the peak on paper, and about 90% in requests
@@ -102,3 +102,10 @@ the rejoin; two others had stalls of 125 and 177 ms before any fault, so they sh
 
 Untried: a smaller credit window. With 2,200 blocks queued, the shards served about 100,000 requests a
 second, which suggests that a long queue costs throughput.
+
+After the batching of `batching.md`, 5 of 12 phases met the target and the worst took 278 ms. The next
+guess was that the witnesses made the stores grow, which delays writes. A trace of each survivor every
+100 ms ruled that out: the write delay was zero throughout. A survivor served between 112,000 and 186,000
+requests a second with a backlog, against a load of about 163,000, and its backlog rose exactly while its
+iterations were slow. Ten nodes were no better than six: their slowest run had requests of 54 ms before
+any fault.
