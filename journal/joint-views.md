@@ -29,6 +29,10 @@ Swaps are answered within milliseconds in the simulator, so a new fault cuts the
 controller and from one node at 30% of the requests. With it, a failover that is not joint is detected at
 seed 296. Acknowledging without the candidate needs a scripted schedule.
 
-**Left.** A stripe whose replica is being moved waits for the answer with the witness in its pair, so a
+**Left.** If the controller applies the swap but its replies are lost, it deletes the old member within
+seconds, and the joint view is impossible. A second recorder met that in 3 of 17 such episodes, and in none
+of 49 with the controllers or etcd stopped.
+
+A stripe whose replica is being moved waits for the answer with the witness in its pair, so a
 failover then needs a sync. Moving through a joint *clean* view would avoid that, and the witness
 altogether, at the price of three copies of each write while the answer is outstanding.

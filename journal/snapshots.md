@@ -101,13 +101,13 @@ without the origin. `SnapshotCheckerTest` shows that the checker rejects an inco
 
 The simulator does not delete volumes or attach snapshots; the store's tests and the cluster tests do.
 
-Of 40,000 seeds, none gave a wrong read or a wrong or changed snapshot, and 9 failed:
+In the first 200,000 seeds, these failures had other causes than snapshots' logic in the store:
 
-- In 6, bit rot hit a snapshot's map page that its node had cached. The checker now restarts such a
-  node, as it does for live blocks, and these seeds pass.
-- In 2, both with bit rot and clones, a volume never became clean. The cause is open. In an earlier
-  such seed, no holder started a rejoin; they may take a device that scrubs continuously for slow.
-- In 1, a replica was unreadable 4 ms after its creation, probably because that was not yet durable.
+| Failure | Cause |
+|---|---|
+| A snapshot's copy stayed unreadable | Bit rot in a map page that its node had cached. The checker now restarts such a node, as it does for live blocks; the scrubber still does not notice |
+| A volume never became clean | A device was judged slow for ever (`slow-members.md`) |
+| A new clone's replicas differed | They forked only at the first attach. They now fork when they are created, and the checker waits for that commit |
+| A restored snapshot had no copy | Each holder repeats a pending marker, and the restore took the witness's later one. It now takes the first |
 
-Seed 74717 creates a clone with two members on wiped stores whose loss the controller has not yet noticed.
-That clone never becomes available.
+`docs/simulation.md` lists the seeds that still fail.
