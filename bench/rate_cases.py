@@ -68,11 +68,11 @@ class Cluster:
 @contextlib.contextmanager
 def run_cluster(arguments: argparse.Namespace, case: str, interface: str,
                 read_share: float) -> Iterator[Cluster]:
-    """Gives the clients every CPU that the nodes leave. With NBD, the agent gets half."""
+    """Gives the clients every CPU that the nodes leave. With NBD, the agent gets a third."""
     client_cpu_count = len(arguments.cpus) - 1 - arguments.nodes
     agent_core_count = 0
     if interface == "nbd":
-        agent_core_count = 1 if case == "client-core" else max(1, (client_cpu_count + 1) // 2)
+        agent_core_count = 1 if case == "client-core" else max(1, client_cpu_count // 3)
     worker_count = min(16, max(2, client_cpu_count - agent_core_count))
     cpu_plan = (harness.plan_cpus(arguments.cpus, arguments.nodes, worker_count, agent_core_count)
                 if agent_core_count

@@ -157,5 +157,23 @@ shard's queue made frames wait. Its own saturation now counts too. kIOPS of `cli
 
 Before that last change, seven agent cores with 71,000 reserved IOPS each gave a lowest second of 0.50 to
 0.57. Refusing an attach would keep a database down, so the agent balances its cores by reservation and warns
-above 45,000. A development cluster has three agent cores for two shards, and `bench/rates` gives the agent
-half of the client CPUs instead of a third.
+above 45,000. A development cluster has three agent cores for two shards.
+
+## Result, and NBD
+
+Native runs with 4 and 8 nodes on 32 vCPUs now give at least 1.04 in every phase. For NBD I gave the agent 12
+cores instead of 7, which left 11 for the load generator, and it got worse: 0.30 to 0.98, with about equal
+rates for all volumes. The guess was the NBD server's round robin, so exports below their reservation went
+first. Three nodes, 70% reads, the worst phase:
+
+| Agent cores; generator cores; `--slowdown` | Round robin | Reserved exports first |
+|---|---|---|
+| 3; 3; 1 | 0.49 | 0.53 |
+| 2; 2; 2 | 0.42, 0.43 | 0.37, 0.31 |
+| 2; 4; 2 | 1.01 | 1.01 |
+| 1; 3; 4 | 1.03, 1.03, 1.04 | 1.03, 1.03, 1.03 |
+
+That gained nothing and was dropped. The same agent load holds once the generator has enough cores. Without
+them, over 1 MB of replies lay unread in its sockets, and it served its connections in turn. `bench/rates`
+therefore keeps two thirds of the client CPUs for the generator. Full speed through NBD needs a larger machine,
+and is unmeasured there.
