@@ -179,7 +179,7 @@ def test_overload_is_refused_or_held_back_without_an_error(
         [[group]]
         name = "neighbor"
         working_set = "1MiB"
-        rate_iops = 200
+        rate_iops = 100
         """, SHORT_PHASE, """
         [[phase]]
         name = "overload"
@@ -192,9 +192,10 @@ def test_overload_is_refused_or_held_back_without_an_error(
     disk, neighbor = (group["total"] for group in report["phases"][1]["groups"])
     assert report["error_count"] == 0
     assert (disk["busy_latency"]["sample_count"] > 0) == (interface == "native")
-    # The replies that the agent sends while the generator is descheduled all arrive at once.
-    stall_seconds = report["phases"][1]["generator_lateness"]["max_us"] / 1e6
-    assert 0 < disk["iops_cap_ratio"] <= 1.05 + (stall_seconds if interface == "nbd" else 0)
+    # NBD replies accumulate in the socket of a slow generator, so a window of their arrival times
+    # says nothing about the gate. test_caps.py checks the cap of an export from its attach on.
+    assert disk["iops_cap_ratio"] > 0
+    assert interface == "nbd" or disk["iops_cap_ratio"] <= 1.05
     assert neighbor["busy_count"] == 0 and neighbor["iops"] > 0
 
 
