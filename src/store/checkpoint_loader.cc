@@ -1,6 +1,7 @@
 #include "store/checkpoint_loader.h"
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "store/codec.h"
@@ -54,29 +55,34 @@ std::vector<BlockPointer> read_pointers(Decoder& decoder, std::uint64_t count) {
   return pointers;
 }
 
-Task load_bitmap(Components& store, const std::vector<BlockPointer>& pointers) {
+// Claims each page that `pointers` names, and passes it to `use_page` with its index.
+Task load_pages(Components& store, const std::vector<BlockPointer>& pointers, unsigned cost_factor,
+                std::function<void(std::size_t, const PageCache::Pin&)> use_page) {
   PageStream stream(store.cache, pointers);
   for (std::size_t index = 0; index < pointers.size(); ++index) {
     const PageCache::Pin page = stream.take_next();
     if (!page.has_page()) continue;
     while (!page.is_loaded()) co_await store.runner.wait();
     store.allocator.claim(pointers[index].address);
-    store.allocator.load_region(index, pointers[index], page.get<Allocator::Bitmap>());
-    co_await store.runner.charge(2 * kPageCost);
+    use_page(index, page);
+    co_await store.runner.charge(cost_factor * kPageCost);
   }
 }
 
+Task load_bitmap(Components& store, const std::vector<BlockPointer>& pointers) {
+  return load_pages(
+      store, pointers, /*cost_factor=*/2, [&](std::size_t index, const PageCache::Pin& page) {
+        store.allocator.load_region(index, pointers[index], page.get<Allocator::Bitmap>());
+      });
+}
+
 Task load_share_counts(Components& store, const std::vector<BlockPointer>& pointers) {
-  PageStream stream(store.cache, pointers);
-  for (std::size_t index = 0; index < pointers.size(); ++index) {
-    const PageCache::Pin page = stream.take_next();
-    if (!page.has_page()) continue;
-    while (!page.is_loaded()) co_await store.runner.wait();
-    store.allocator.claim(pointers[index].address);
-    store.share_counts.get_page(index) = {
-        std::make_unique<ShareCounts::Counts>(page.get<ShareCounts::Counts>()), pointers[index]};
-    co_await store.runner.charge(kPageCost);
-  }
+  return load_pages(store, pointers, /*cost_factor=*/1,
+                    [&](std::size_t index, const PageCache::Pin& page) {
+                      store.share_counts.get_page(index) = {
+                          std::make_unique<ShareCounts::Counts>(page.get<ShareCounts::Counts>()),
+                          pointers[index]};
+                    });
 }
 
 void load_member(Components& store, Bucket& bucket, Decoder& decoder) {
