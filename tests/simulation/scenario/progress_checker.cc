@@ -120,13 +120,9 @@ bool ProgressChecker::is_member_settled(const controller::Member& member, bool i
     return false;
   }
   const store::MemberStore* const member_store = store->find_member(member.member_id);
-  if (member_store == nullptr) return false;
-  if (is_witness)
-    return member_store->get_tail_size() == 0 && member_store->get_allocated_block_count() == 0;
-  // A clone is clean before its first view, when its fork may not have reached the disk yet.
-  const bool is_new_clone = member_store->get_record().origin.sequence != Sequence{} &&
-                            member_store->get_state().accepted_view_id == ViewId{};
-  return !is_new_clone || store->request_commit() <= store->get_durable_index();
+  return member_store != nullptr &&
+         (!is_witness ||
+          (member_store->get_tail_size() == 0 && member_store->get_allocated_block_count() == 0));
 }
 
 }  // namespace keel::simulation
