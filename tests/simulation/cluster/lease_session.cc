@@ -47,8 +47,10 @@ bool LeaseSession::is_holding() const {
 bool LeaseSession::is_current() const {
   const controller::VolumeRecord& record =
       environment_.control_plane.get_state().get_volume(volume_.name);
+  if (record.lease.epoch != lease_epoch_) return false;
+  if (context_.get_probe_count(Probe::kDatabaseRestored) == 0) return true;
+  // Only a restore may end a lease without a new epoch.
   return record.provenance == controller::Provenance::kVerified &&
-         record.lease.epoch == lease_epoch_ &&
          record.lease.holder_kind != controller::HolderKind::kNone &&
          !environment_.control_plane.is_superseded(record.volume_id, lease_epoch_);
 }
