@@ -107,7 +107,7 @@ In the first 200,000 seeds, these failures had other causes than snapshots' logi
 |---|---|
 | A snapshot's copy stayed unreadable | Bit rot in a map page that its node had cached. The checker now restarts such a node, as it does for live blocks; the scrubber still does not notice |
 | A volume never became clean | A device was judged slow for ever (`slow-members.md`) |
-| A new clone's replicas differed | They forked only at the first attach. They now fork when they are created, and the checker waits for that commit |
+| A new clone's replicas differed | They forked only at the first attach. They now fork when they are created. A checker that also requested their commit was reverted, because it could hide a missing one, so seed 38382 still compares too early |
 | A restored snapshot had no copy | Each holder repeats a pending marker, and the restore took the witness's later one. It now takes the first |
 
 `docs/simulation.md` lists the seeds that still fail.
