@@ -109,8 +109,7 @@ class DevCluster:
         node, = [node for node in self.query_json("node", "list") if node["name"] == node_name]
         return sum(store["heartbeat"]["statistics"][counter_name] for store in node["stores"])
 
-    def get_failover_count(self):
-        """Returns the sum over the agent's attachments."""
+    def list_attachments(self):
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(tomllib.loads(self.config_path.read_text())["agent_socket"])
             token = (self.directory / "agent/host.token").read_bytes().strip()
@@ -118,7 +117,11 @@ class DevCluster:
                 b"GET /v1/attachments HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n" % token)
             response = http.client.HTTPResponse(connection)
             response.begin()
-            return sum(attachment["failover_count"] for attachment in json.load(response))
+            return json.load(response)
+
+    def get_failover_count(self):
+        """Returns the sum over the agent's attachments."""
+        return sum(attachment["failover_count"] for attachment in self.list_attachments())
 
     def wipe_node(self, node_name):
         """Restarts a running node with empty stores."""

@@ -1,0 +1,131 @@
+"""The stores, etcd data, backup and agent state that each release wrote open whole."""
+
+import json
+import shutil
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from checked_disk import BLOCK_BYTES
+from harness import MIB, run_command, run_keel, wait_until
+from release_state import (ARCHIVE_FILE_NAME, MANIFEST_FILE_NAME, VolumeWriter, compute_digest,
+                           connect_export, list_records, run_on_export)
+
+RELEASE_DIRECTORIES = sorted((Path(__file__).parent / "releases").iterdir())
+NODE_NAMES = [f"node-{index}" for index in range(4)]
+
+
+@pytest.fixture(params=RELEASE_DIRECTORIES, ids=lambda directory: directory.name)
+def release_directory(request):
+    return request.param
+
+
+@pytest.fixture
+def manifest(release_directory):
+    return json.loads((release_directory / MANIFEST_FILE_NAME).read_text())
+
+
+@pytest.fixture
+def stopped_cluster(cluster, release_directory):
+    """A cluster with its own ports, paths and certificates, and only the release's data."""
+    cluster.run_dev("down")
+    for name in cluster.get_processes():
+        for path in (cluster.directory / name).iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            elif path.stem != "config" and path.suffix != ".token":
+                path.unlink()
+    run_command("tar", "--extract", "--file", release_directory / ARCHIVE_FILE_NAME,
+                cwd=cluster.directory)
+    return cluster
+
+
+def read_blocks(uri):
+    """Returns a dict of the export's blocks by offset, without its holes of more than 4 MiB."""
+    handle = connect_export(uri)
+    return {offset: bytes(handle.pread(BLOCK_BYTES, offset))
+            for extent in json.loads(run_command("nbdinfo", "--map", "--json", uri).stdout)
+            if "zero" not in extent["description"] or extent["length"] <= 4 * MIB
+            for offset in range(extent["offset"], extent["offset"] + extent["length"], BLOCK_BYTES)}
+
+
+def verify_exports(cluster, digests):
+    assert digests == {name: compute_digest(read_blocks(run_on_export(cluster, "attach", name)))
+                       for name in digests}
+
+
+def verify_records(cluster, manifest):
+    assert list_records(cluster) == manifest["records"]
+    admin_token = tomllib.loads(cluster.config_path.read_text())["token"]
+    config_path = cluster.directory.parent / "tenant.toml"
+    for name, exit_code, expected_text in ("valid", 0, "sparse ü"), ("revoked", 1, "revoked"):
+        config_path.write_text(
+            cluster.config_path.read_text().replace(admin_token, manifest["tokens"][name]))
+        result = run_keel("volume", "list", config_path=config_path, expected_exit_code=exit_code)
+        assert expected_text in result.stdout + result.stderr
+
+
+def test_state_opens_whole_and_stays_usable(stopped_cluster, manifest):
+    cluster, digests = stopped_cluster, manifest["digests"]
+    cluster.run_dev("up")
+    verify_records(cluster, manifest)
+    verify_exports(cluster, digests)
+    cluster.wait_until_healthy()
+
+    cluster.run_keel("volume", "clone", "orders@tuesday", "new-clone")
+    digests["default/new-clone"] = digests["default/orders@tuesday"]
+    for command in "detach", "delete":
+        run_on_export(cluster, command, "default/orders@monday")
+    del digests["default/orders@monday"]
+    for name in "default/orders", "default/clone", "default/degraded", "acme/sparse ü":
+        blocks = read_blocks(run_on_export(cluster, "attach", name))
+        VolumeWriter(cluster, digests, name, blocks).take_snapshot("new")
+    cluster.run_dev("down")
+    cluster.run_dev("up")
+    verify_exports(cluster, digests)
+
+
+@pytest.mark.parametrize("missing_node", NODE_NAMES)
+def test_any_three_stores_have_all_data(stopped_cluster, manifest, missing_node):
+    """No rebuild can hide a store that did not open. Without the current replica of a degraded
+    stripe, its last writes are only on the witness.
+    """
+    for name in stopped_cluster.get_processes():
+        if name != missing_node:
+            stopped_cluster.run_dev("start", name)
+    verify_exports(stopped_cluster, manifest["digests"])
+
+
+def test_agent_resumes_its_exports_and_keeps_their_keys(stopped_cluster, manifest, tmp_path):
+    cluster, digests = stopped_cluster, manifest["digests"]
+    key_path, = (cluster.directory / "agent/state").glob("*.psk")
+    client_key_path = shutil.copy(key_path, tmp_path / "client.psk")
+    cluster.run_dev("up")
+
+    assert sorted(compute_digest(read_blocks(attachment["uri"]))
+                  for attachment in cluster.list_attachments()) == sorted(
+                      digests[name] for name in manifest["attached"])
+    address = tomllib.loads(cluster.get_config_path("agent").read_text())["nbd_listen"]
+    uri = f"nbds://{key_path.stem}@{address}/?tls-psk-file={client_key_path}"
+    assert compute_digest(read_blocks(uri)) == digests[manifest["attached_over_tcp"]]
+
+
+def test_backup_restores_every_volume(stopped_cluster, manifest):
+    cluster = stopped_cluster
+    shutil.rmtree(cluster.directory / "etcd-0/data")
+    shutil.rmtree(cluster.directory / "agent/state")
+    cluster.run_dev("start", "etcd-0")
+    cluster.run_etcdctl("endpoint", "health")
+    cluster.run_keel("controller", "restore", cluster.directory / "backup",
+                     "--config", cluster.get_config_path("controller-0"),
+                     "--audit-log", cluster.directory / "controller-0/audit.log")
+    cluster.run_dev("up")
+    wait_until(
+        lambda: cluster.query_json("cluster", "status")["restore"]["unreported_node_count"] == 0,
+        "every node has reported its members")
+    cluster.run_keel("cluster", "finish-restore")
+
+    verify_records(cluster, manifest)
+    verify_exports(cluster, manifest["digests"])
+    cluster.wait_until_healthy()
