@@ -221,16 +221,16 @@ def test_copies_are_thin_and_deletion_returns_their_space(start_cluster):
     assert cluster.query_json("cluster", "status")["booked_bytes"] == 0
 
 
+def run_documented_script(cluster, directory, name, **options):
+    manual = MANUAL_PATH.read_text().partition("## Backup and restore")[2].partition("\n## ")[0]
+    scripts = dict(zip(["full backup", "incremental backup", "full restore", "incremental restore"],
+                       re.findall(r"```sh\n(.*?)```", manual, re.DOTALL), strict=True))
+    run_command("bash", "-euo", "pipefail", "-c", scripts[name], cwd=directory, **options, env={
+        "KEEL_CONFIG": cluster.config_path, "PATH": f"{KEEL_BINARY.parent}:{os.environ['PATH']}"})
+
+
 def test_documented_backup_and_restore_copy_only_the_changes(shared_cluster, tmp_path):
     cluster = shared_cluster
-    manual = MANUAL_PATH.read_text().partition("## Backup and restore")[2].partition("\n## ")[0]
-    scripts = iter(re.findall(r"```sh\n(.*?)```", manual, re.DOTALL))
-
-    def run_next_script():
-        run_command("bash", "-euo", "pipefail", "-c", next(scripts), cwd=tmp_path, env={
-            "KEEL_CONFIG": cluster.config_path,
-            "PATH": f"{KEEL_BINARY.parent}:{os.environ['PATH']}"})
-
     for name in "orders", "restored":
         cluster.create_volume(name, "16MiB", stripes=3)
     disk = open_disk(cluster, "orders", b"")
@@ -245,17 +245,48 @@ def test_documented_backup_and_restore_copy_only_the_changes(shared_cluster, tmp
     cluster.run_keel("snapshot", "delete", "orders", "deleted")
     disk.fill_volume()
 
-    run_next_script()
-    run_next_script()
+    for script in "full backup", "incremental backup":
+        run_documented_script(cluster, tmp_path, script)
     extents = [line.split() for line in (tmp_path / "changes").read_text().splitlines()]
     assert [(int(offset), int(length)) for offset, length, _, state in extents if state == "dirty"
             ] == [(60 * KIB, 200 * KIB), (4 * MIB, MIB), (14 * MIB, BLOCK_BYTES)]
     assert (tmp_path / "tuesday.qcow2").stat().st_size < 2 * MIB
 
     open_disk(cluster, "restored", b"").fill_volume()
-    for expected_data in monday_data, tuesday_data:
-        run_next_script()
+    for script, data in ("full restore", monday_data), ("incremental restore", tuesday_data):
+        run_documented_script(cluster, tmp_path, script)
+        verify_contents(cluster, {"restored": data})
+
+
+def test_documented_restore_across_a_resize_leaves_no_old_bytes(cluster, tmp_path):
+    cluster.create_volume("orders", 2 * MIB + 512, stripes=3)
+    disk = open_disk(cluster, "orders", b"")
+    disk.write_range(MIB, MIB + 512)
+    monday_data = take_snapshot(cluster, "orders@monday", disk)
+    cluster.run_keel("volume", "resize", "orders", "--size=6MiB", "--wait=120")
+    disk = open_disk(cluster, "orders", monday_data)
+    disk.write_range(5 * MIB, 100 * KIB)
+    tuesday_data = take_snapshot(cluster, "orders@tuesday", disk)
+    for script in "full backup", "incremental backup":
+        run_documented_script(cluster, tmp_path, script)
+
+    def check_small_volume_is_refused(script, expected_data):
+        run_documented_script(cluster, tmp_path, script, expected_exit_code=1)
         verify_contents(cluster, {"restored": expected_data})
+
+    cluster.create_volume("restored", "1MiB")
+    disk = open_disk(cluster, "restored", b"")
+    disk.fill_volume()
+    check_small_volume_is_refused("full restore", disk.expected_data)
+
+    cluster.run_keel("volume", "resize", "restored", "--size=4MiB", "--wait=120")
+    open_disk(cluster, "restored", b"").fill_volume()
+    run_documented_script(cluster, tmp_path, "full restore")
+    check_small_volume_is_refused("incremental restore", monday_data)
+
+    cluster.run_keel("volume", "resize", "restored", "--size=7MiB", "--wait=120")
+    run_documented_script(cluster, tmp_path, "incremental restore")
+    verify_contents(cluster, {"restored": tuesday_data})
 
 
 def test_commands_print_json_and_name_the_cause_of_a_refusal(shared_cluster):
