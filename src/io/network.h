@@ -39,6 +39,9 @@ class Socket {
 
   virtual TransferResult receive(MutableBytes destination) = 0;
   virtual TransferResult send(Bytes source) = 0;
+
+  // Returns whether the peer is known to have closed both directions, whatever input is unread.
+  virtual bool has_hung_up() const { return false; }
 };
 
 class Listener {

@@ -59,6 +59,15 @@ void Connection::wake() {
   context_.server.schedule(context_.task);
 }
 
+// The volume applies overlapping requests in the order of submission. So it is enough that the
+// client was alive after the last request of another connection arrived.
+bool Connection::may_submit() {
+  if (socket_ == nullptr) return false;
+  if (context_.verified_connection != this && socket_->has_hung_up()) return false;
+  context_.verified_connection = this;
+  return true;
+}
+
 void Connection::on_readable() {
   is_readable_ = true;
   wake();
@@ -84,6 +93,7 @@ void Connection::on_resubmission(Command& command) { context_.flow_control.submi
 
 std::size_t Connection::receive_slice(std::size_t slice_bytes) {
   is_readable_ = false;
+  if (context_.verified_connection != this) context_.verified_connection = nullptr;
   io::TransferResult result;
   if (incoming_write_.remaining_bytes >= kDirectTransferBytesMin && !incoming_write_.error) {
     const MutableBytes rest =
@@ -203,8 +213,6 @@ std::size_t Connection::send_slice(std::size_t slice_bytes) {
     result = send_bytes(output_);
     output_ = output_.subspan(result.byte_count);
   }
-  // The writes that a dead client left in the socket must not run: they could overwrite newer,
-  // acknowledged writes of its successor.
   if (result.is_closed) close();
   return kSystemCallCostBytes + result.byte_count;
 }

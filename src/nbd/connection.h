@@ -26,6 +26,8 @@ struct ExportContext {
   FlowControl flow_control{server, volume};
   ObjectPool<Command> commands;
   IntrusiveList<Connection, Connection> ready_connections;
+  // The connection that was found alive after the last input of any other. It is only compared.
+  const Connection* verified_connection = nullptr;
 };
 
 // One client's socket: the handshake, then the stream of requests and replies. Small messages pass
@@ -41,7 +43,7 @@ class Connection : public ListNode<Connection>,
   // Sends and receives at most one slice each. Returns the cost of the work, in bytes.
   std::size_t serve(std::size_t slice_bytes);
 
-  // Closes the socket. Commands that have started still run, without a reply.
+  // Closes the socket. Commands that the volume has accepted still run, without a reply.
   void close();
 
   // Whether the connection has ended and no command refers to it, so that it can be destroyed.
@@ -66,6 +68,7 @@ class Connection : public ListNode<Connection>,
   };
 
   void wake() override;
+  bool may_submit() override;
   void on_readable() override;
   void on_writable() override;
   void on_reply(Command& command) override;

@@ -58,7 +58,7 @@ void FlowControl::cancel_reservation(Account& account) {
 }
 
 void FlowControl::submit(Account& account, Command& command) {
-  if (submission_waiters_.empty() && try_submit(command)) return;
+  if (submission_waiters_.empty() && try_submit(account, command)) return;
   if (account.deferred_commands_.empty()) submission_waiters_.push_back(account);
   account.deferred_commands_.push_back(command);
 }
@@ -67,7 +67,7 @@ void FlowControl::retry_deferred_commands() {
   while (!submission_waiters_.empty()) {
     Account& account = submission_waiters_.front();
     Command& command = take_front(account.deferred_commands_);
-    if (!try_submit(command)) return account.deferred_commands_.push_front(command);
+    if (!try_submit(account, command)) return account.deferred_commands_.push_front(command);
     submission_waiters_.pop_front();
     if (account.deferred_commands_.empty()) {
       account.wake();
@@ -78,8 +78,9 @@ void FlowControl::retry_deferred_commands() {
 }
 
 // Returns false if the volume is busy. Any other refusal completes the command.
-bool FlowControl::try_submit(Command& command) {
-  const Status status = volume_.submit(command);
+bool FlowControl::try_submit(Account& account, Command& command) {
+  const Status status =
+      account.may_submit() ? volume_.submit(command) : Status{StatusCode::kDetached};
   if (status.code == StatusCode::kBusy) {
     TimerQueue& timers = server_.get_timers();
     const Duration delay = std::max<Duration>(status.retry_delay, kRetryDelayMin);

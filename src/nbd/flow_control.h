@@ -25,6 +25,8 @@ class FlowControl {
 
     // The reason why the connection had to stop may be gone.
     virtual void wake() = 0;
+    // Returns false if the connection has ended, so that a command could overwrite a later one's.
+    virtual bool may_submit() = 0;
 
     bool has_commands() const { return memory_bytes_ > 0; }
 
@@ -52,7 +54,7 @@ class FlowControl {
   void retry_deferred_commands();
 
  private:
-  bool try_submit(Command& command);
+  bool try_submit(Account& account, Command& command);
   void wake_next_memory_waiter();
 
   Server& server_;

@@ -1,5 +1,6 @@
 #include "reactor/socket.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "base/assert.h"
@@ -54,6 +55,11 @@ io::TransferResult StreamSocket::send(Bytes source) {
     update_events();
   }
   return {.byte_count = byte_count};
+}
+
+bool StreamSocket::has_hung_up() const {
+  pollfd event{.fd = descriptor_.get()};
+  return poll(&event, 1, 0) > 0;
 }
 
 FileDescriptor StreamSocket::release_descriptor() {

@@ -18,6 +18,7 @@ class StreamSocket final : public io::Socket {
   void set_read_interest(bool is_enabled) override;
   io::TransferResult receive(MutableBytes destination) override;
   io::TransferResult send(Bytes source) override;
+  bool has_hung_up() const override;
 
   // Only destruction may follow.
   FileDescriptor release_descriptor();

@@ -28,8 +28,8 @@ class Channel {
   // SSL_get_app_data.
   void start_tls(SSL_CTX* context, void* callback_data);
 
-  // Copies in both directions, without a deadline, until one side ends.
-  friend void relay_bytes(Channel& first, Channel& second);
+  int get_socket() const { return socket_; }
+  BIO* get_stream() const { return stream_.get(); }
 
  private:
   int socket_;

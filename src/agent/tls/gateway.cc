@@ -63,7 +63,7 @@ void Gateway::add_connection(reactor::FileDescriptor socket) {
 void Gateway::serve_connection(Connection& connection) {
   const std::string client = reactor::get_remote_address(connection.socket.get());
   try {
-    run_session(connection.socket.get(), context_.get(), find_access_,
+    run_session(connection.socket.get(), context_.get(), relays_, find_access_,
                 [&](const std::string& identity) {
                   connection.state = Connection::State::kAuthenticated;
                   logging::log_info("accepted an NBD client",

@@ -41,6 +41,7 @@ class Gateway {
   const security::TlsContext context_ = create_nbd_context();
   const reactor::FileDescriptor listener_;
   std::atomic<TimePoint> next_warning_time_{};
+  RelaySet relays_;
   std::list<Connection> connections_;  // The oldest first. Only thread_ changes the list.
   std::jthread thread_;
 };

@@ -126,7 +126,7 @@ security::TlsContext create_nbd_context() {
   return context;
 }
 
-void run_session(int socket, SSL_CTX* context, const AccessLookup& find_access,
+void run_session(int socket, SSL_CTX* context, RelaySet& relays, const AccessLookup& find_access,
                  const std::function<void(const std::string& identity)>& on_authenticated) {
   const TimePoint deadline = BootClock::now() + kNegotiationTimeout;
   Authentication authentication{find_access};
@@ -145,7 +145,8 @@ void run_session(int socket, SSL_CTX* context, const AccessLookup& find_access,
   server.read_object<nbd::Greeting>();
   server.write_bytes(get_object_bytes(flags));
   relay_options(client, server);
-  relay_bytes(client, server);
+  relays.verify_clients(authentication.access->socket_path, deadline);
+  relays.run_relay(authentication.access->socket_path, client, server);
 }
 
 }  // namespace keel::agent::tls

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "agent/tls/relay.h"
 #include "security/openssl.h"
 
 namespace keel::agent::tls {
@@ -24,7 +25,7 @@ security::TlsContext create_nbd_context();
 
 // Serves a TCP client in the FORCEDTLS mode of NBD, as a client of the export that its key belongs
 // to. Returns when either side closes. Throws Error if that happens before the transmission phase.
-void run_session(int socket, SSL_CTX* context, const AccessLookup& find_access,
+void run_session(int socket, SSL_CTX* context, RelaySet& relays, const AccessLookup& find_access,
                  const std::function<void(const std::string& identity)>& on_authenticated);
 
 }  // namespace keel::agent::tls

@@ -78,6 +78,10 @@ class MemorySocket : public io::Socket {
     return {accepted.size()};
   }
 
+  bool has_hung_up() const override {
+    return channel_.is_input_closed && channel_.is_output_closed;
+  }
+
  private:
   Channel& channel_;
 };

@@ -126,6 +126,22 @@ TEST_F(TransmissionTest, BacklogOfADeadClientDoesNotOverwriteItsSuccessor) {
   EXPECT_EQ(disk_.nbd_export.get_connection_count(), 1);
 }
 
+TEST_F(TransmissionTest, DeferredWritesOfADeadClientDoNotOverwriteAnotherConnection) {
+  Channel& survivor = connect_client(disk_);
+  volume_.request_count_max = 0;
+  for (int index = 0; index < 8; ++index) write_request(client_, kWrite, index * 4096UL, 4096);
+  run_until_idle();
+  client_.is_input_closed = client_.is_output_closed = true;
+  write_request(survivor, kWriteZeroes, 0, 8 * 4096);
+  run_until_idle();
+
+  volume_.request_count_max = 100;
+  advance_time(1s);
+  EXPECT_THAT(take_errors(survivor), ElementsAre(0));
+  EXPECT_EQ(count_written_bytes(), 0);
+  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 1);
+}
+
 TEST_F(TransmissionTest, VolumeErrorsCarryNoData) {
   for (const auto& [code, expected_error] : {std::pair{StatusCode::kCorrupt, EIO},
                                              {StatusCode::kNoSpace, ENOSPC},
