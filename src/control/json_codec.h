@@ -95,7 +95,8 @@ template <typename T>
 concept ByteArray = Array<T> && std::same_as<typename T::value_type, std::uint8_t>;
 
 // With kPositional, which is for storage, a struct is an array of its fields in the order of
-// KEEL_JSON_FIELDS, and an identifier is an integer.
+// KEEL_JSON_FIELDS, and an identifier is an integer. The fields that a shorter array lacks keep
+// their defaults, so a new field goes at the end.
 enum class Layout : std::uint8_t { kNamed, kPositional };
 
 template <Layout kLayout = Layout::kNamed, typename T>
@@ -174,8 +175,7 @@ void read_positional_fields(const Json& json, const JsonPath& path, T& value) {
   if (!json.is_array()) path.reject_value("an array");
   auto element = json.begin();
   JsonFields<T>::visit(value, [&](const char* key, auto& field) {
-    if (element == json.end()) path.reject_value(fmt::format("an element for {}", key));
-    read_value<Layout::kPositional>(*element++, {&path, key}, field);
+    if (element != json.end()) read_value<Layout::kPositional>(*element++, {&path, key}, field);
   });
   if (element != json.end()) path.reject_value(fmt::format("{} elements", element - json.begin()));
 }

@@ -48,9 +48,9 @@ namespace {
 using control::Json;
 using control::Layout;
 
-// A record is CBOR. Fields are stored by position, so any change of a record's fields needs a new
-// version.
-constexpr std::uint32_t kFormatVersion = 1;
+// A record is CBOR, with its fields stored by position. A release that adds fields appends them and
+// raises the version. They have their defaults in a record of an earlier version.
+constexpr std::uint32_t kFormatVersion = 2;
 
 void require(bool condition, std::string_view reason) {
   if (!condition) throw Error(StatusCode::kInternal, std::string{reason});
@@ -61,9 +61,9 @@ T decode_envelope(const std::string& value) {
   const Json envelope = Json::from_cbor(value, /*strict=*/true, /*allow_exceptions=*/false);
   require(envelope.is_array() && envelope.size() == 2 && envelope[0].is_number(),
           "it has no format version");
-  if (envelope[0] != kFormatVersion) {
+  if (envelope[0] < 1 || envelope[0] > kFormatVersion) {
     throw Error(StatusCode::kInternal,
-                fmt::format("it has format version {}, but this program supports version {}; run "
+                fmt::format("it has format version {}, but this program supports 1 to {}; run "
                             "the release of Keel that wrote it",
                             envelope[0].dump(), kFormatVersion));
   }

@@ -148,7 +148,7 @@ void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
 bool ShardRunner::advance_report() {
   if (!report_promise_) return false;
   if (first_accepted_generation_ && !report_commit_index_) {
-    store_->raise_generation();
+    store_->set_generation(store_->get_generation() + 1);
     report_commit_index_ = store_->request_commit();
     return true;
   }

@@ -48,9 +48,9 @@ class DeviceStore final : public Store {
   }
 
   std::uint64_t get_generation() const override { return store_.state.generation; }
-  void raise_generation() override {
-    store_.log_writer.add_record(
-        {.type = RecordType::kSetGeneration, .value = ++store_.state.generation});
+  void set_generation(std::uint64_t generation) override {
+    store_.state.generation = generation;
+    store_.log_writer.add_record({.type = RecordType::kSetGeneration, .value = generation});
   }
 
   Revision get_reconciled_revision() const override { return store_.state.reconciled_revision; }

@@ -84,7 +84,7 @@ class Store : public io::Poller {
 
   // The control plane records the generation, to detect a disk that was rolled back.
   virtual std::uint64_t get_generation() const = 0;
-  virtual void raise_generation() = 0;
+  virtual void set_generation(std::uint64_t generation) = 0;
 
   // The control-plane revision whose list of members this store has applied.
   virtual Revision get_reconciled_revision() const = 0;

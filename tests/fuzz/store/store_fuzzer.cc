@@ -56,7 +56,7 @@ class Sample {
       driver_.create_member(2, MemberRole::kWitness);
       driver_.create_member(3);
     }
-    store.raise_generation();
+    store.set_generation(store.get_generation() + 1);
     store.set_reconciled_revision(Revision{first_new_id});
     for (const std::uint64_t member_id : {1, 2}) mutate_member(driver_.get_member(member_id));
     KEEL_ASSERT(driver_.get_member(3).merge(make_write(0)));

@@ -96,7 +96,7 @@ void NodeProcess::format_store() {
 void NodeProcess::poll_heartbeat(TimePoint now) {
   if (now < heartbeat_time_) return;
   if (first_accepted_generation_ && !generation_commit_index_) {
-    store_->raise_generation();
+    store_->set_generation(store_->get_generation() + 1);
     generation_commit_index_ = store_->request_commit();
   }
   if (generation_commit_index_ && store_->get_durable_index() < *generation_commit_index_) return;

@@ -29,7 +29,7 @@ class ObservedStore final : public store::Store {
   bool reclaim_space() override { return store_->reclaim_space(); }
   void probe_device() override { store_->probe_device(); }
   std::uint64_t get_generation() const override { return store_->get_generation(); }
-  void raise_generation() override { store_->raise_generation(); }
+  void set_generation(std::uint64_t generation) override { store_->set_generation(generation); }
   Revision get_reconciled_revision() const override { return store_->get_reconciled_revision(); }
   void set_reconciled_revision(Revision revision) override {
     store_->set_reconciled_revision(revision);

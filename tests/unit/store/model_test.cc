@@ -145,7 +145,7 @@ class ModelRun {
       commits_.emplace_back(get_store().request_commit(), history_.size());
     } else if (choice < 16) {
       const Revision revision{random_.draw()};
-      get_store().raise_generation();
+      get_store().set_generation(get_store().get_generation() + 1);
       record([](ReferenceStore& store) { ++store.generation; });
       get_store().set_reconciled_revision(revision);
       record([=](ReferenceStore& store) { store.reconciled_revision = revision; });

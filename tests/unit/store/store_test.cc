@@ -271,7 +271,7 @@ TEST_F(StoreTest, WritersAreDelayedBeforeTheLogIsFull) {
   // Each 168 records take one of the log's 16 blocks.
   for (unsigned block = 0; block < 15; ++block) {
     EXPECT_EQ(get_store().get_write_delay() > 0ns, block > 12) << "block=" << block;
-    for (unsigned count = 0; count < 168; ++count) get_store().raise_generation();
+    for (unsigned count = 0; count < 168; ++count) get_store().set_generation(count);
   }
   EXPECT_GT(get_store().get_write_delay(), 1ms);
   driver_->run_until_idle();
@@ -330,7 +330,7 @@ TEST_F(StoreTest, ReportsTheOldestOutstandingRequest) {
   driver_->get_device().set_hung(true);
   const TimePoint first_time = driver_->get_time() + 1s;
   for (const TimePoint time : {first_time, first_time + 1ms}) {
-    get_store().raise_generation();
+    get_store().set_generation(1);
     get_store().request_commit();
     get_store().poll(time);
   }
