@@ -104,8 +104,10 @@ AttachmentInfo AgentClient::export_over_tcp(const std::string& volume_name) cons
   return call_agent(kTcpExportRoute, make_selector(volume_name));
 }
 
-void AgentClient::detach_volume(const std::string& volume_name) const {
-  call_agent(kDetachRoute, make_selector(volume_name));
+void AgentClient::detach_volume(const std::string& volume_name, bool force) const {
+  nlohmann::json body = make_selector(volume_name);
+  body["force"] = force;
+  call_agent(kDetachRoute, body);
 }
 
 std::vector<AttachmentInfo> AgentClient::list_attachments() const {

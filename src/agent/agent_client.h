@@ -51,8 +51,8 @@ class AgentClient {
   AttachmentInfo export_over_tcp(const std::string& volume_name) const;
 
   // Closes the volume's NBD connections and releases its lease. Throws kNotFound if this agent has
-  // not attached the volume.
-  void detach_volume(const std::string& volume_name) const;
+  // not attached the volume, and kConflict if it has connections and `force` is false.
+  void detach_volume(const std::string& volume_name, bool force) const;
 
   // Those of all tenants, sorted by volume_name.
   std::vector<AttachmentInfo> list_attachments() const;

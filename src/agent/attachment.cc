@@ -11,6 +11,14 @@ Attachment::Attachment(Core& core, const AttachmentRecord& record,
   });
 }
 
+void Attachment::save_name(const StateStore& state_store, const std::string& volume_name) {
+  record_.volume_name = volume_name;
+  core_.run([&] {
+    if (volume_) volume_->set_name(volume_name);
+  });
+  state_store.save_record(record_);
+}
+
 void Attachment::save_size(const StateStore& state_store) {
   record_.size_bytes = size_bytes_;
   state_store.save_record(record_);

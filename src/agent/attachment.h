@@ -17,8 +17,10 @@ class Attachment {
   Attachment(Core& core, const AttachmentRecord& record, const std::filesystem::path& socket_path);
   ~Attachment() { close(); }
 
-  // Only its name and volume_id may be read while another thread changes the attachment.
+  // Only its tenant and volume_id may be read while another thread changes the attachment.
   const AttachmentRecord& get_record() const { return record_; }
+  VolumeId get_volume_id() const { return record_.volume_id; }
+  void save_name(const StateStore& state_store, const std::string& volume_name);
   // Returns whether the volume has grown beyond the size in the record.
   bool has_grown() const { return size_bytes_ != recorded_size_bytes_; }
   void save_size(const StateStore& state_store);

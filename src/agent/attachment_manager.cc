@@ -59,27 +59,41 @@ AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& l
               fmt::format("volume {} is not attached through this agent", to_string(volume_name)));
 }
 
+void check_no_connections(const Attachment& attachment, const VolumeName& volume_name) {
+  // The core may not have seen yet that a client has just closed its connection.
+  constexpr Duration kDisconnectTimeout = 2s;
+  const TimePoint deadline = BootClock::now() + kDisconnectTimeout;
+  while (const auto count = attachment.get_info().value_or(AttachmentInfo{}).connection_count) {
+    if (BootClock::now() >= deadline) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("volume {} is in use, with connection_count={}; stop its NBD "
+                              "clients, or use --force to disconnect them",
+                              to_string(volume_name), count));
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 }  // namespace
 
-// Excludes other operations on one volume.
+// Excludes other operations on one name or one volume. A thread may lock one name, and then one
+// volume at a time.
 class AttachmentManager::VolumeLock {
  public:
-  VolumeLock(AttachmentManager& manager, VolumeName volume_name)
-      : manager_(manager), volume_name_(std::move(volume_name)) {
+  VolumeLock(AttachmentManager& manager, LockKey key) : manager_(manager), key_(std::move(key)) {
     std::unique_lock lock(manager_.mutex_);
-    manager_.condition_.wait(
-        lock, [this] { return manager_.locked_volume_names_.insert(volume_name_).second; });
+    manager_.condition_.wait(lock, [this] { return manager_.locked_keys_.insert(key_).second; });
   }
   VolumeLock(const VolumeLock&) = delete;
   ~VolumeLock() {
     const std::lock_guard lock(manager_.mutex_);
-    manager_.locked_volume_names_.erase(volume_name_);
+    manager_.locked_keys_.erase(key_);
     manager_.condition_.notify_all();
   }
 
  private:
   AttachmentManager& manager_;
-  VolumeName volume_name_;
+  LockKey key_;
 };
 
 AttachmentManager::AttachmentManager(const AgentConfig& config)
@@ -132,11 +146,11 @@ AttachmentInfo AttachmentManager::export_over_tcp(const VolumeName& volume_name)
                 "the volume is only on its Unix socket, because the agent's configuration has no "
                 "nbd_listen; set it to an address and a port");
   }
-  const VolumeLock lock(*this, volume_name);
-  const std::shared_ptr<Attachment> attachment = find_attachment(volume_name);
+  const VolumeId volume_id = resolve_name(volume_name).value_or(VolumeId{});
+  const VolumeLock lock(*this, volume_id);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
   std::optional<AttachmentInfo> info = attachment ? attachment->get_info() : std::nullopt;
   if (!info) throw_not_attached(volume_name);
-  const VolumeId volume_id = attachment->get_record().volume_id;
   info->uri =
       format_tcp_uri(*nbd_listen_, volume_id, state_store_.create_pre_shared_key(volume_id));
   return *info;
@@ -150,13 +164,22 @@ std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
   return tls::ExportAccess{*key, get_socket_path(socket_directory_, *volume_id)};
 }
 
-void AttachmentManager::detach_volume(const VolumeName& volume_name) {
-  const VolumeLock lock(*this, volume_name);
-  const std::shared_ptr<Attachment> attachment = find_attachment(volume_name);
-  if (attachment == nullptr) {
-    if (lease_client_.release_unused_lease(volume_name)) return;
-    throw_not_attached(volume_name);
-  }
+void AttachmentManager::detach_volume(const VolumeName& volume_name, bool force) {
+  const VolumeLock name_lock(*this, volume_name);
+  const std::optional<VolumeId> volume_id = resolve_name(volume_name);
+  if (volume_id && try_detach_volume(volume_name, *volume_id, force)) return;
+  for (const VolumeId deleted_id : list_volume_ids(volume_name))
+    if (try_detach_volume(volume_name, deleted_id, force)) return;
+  throw_not_attached(volume_name);
+}
+
+bool AttachmentManager::try_detach_volume(const VolumeName& volume_name, VolumeId volume_id,
+                                          bool force) {
+  const VolumeLock lock(*this, volume_id);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
+  if (attachment == nullptr)
+    return lease_client_.release_unused_lease(volume_name.tenant, volume_id);
+  if (!force) check_no_connections(*attachment, volume_name);
   if (attachment->needs_lease()) resume_attachment(*attachment);
   // The record goes first: if it outlived the lease, a restart would attach the volume again.
   remove_attachment(*attachment);
@@ -168,6 +191,7 @@ void AttachmentManager::detach_volume(const VolumeName& volume_name) {
   }
   logging::log_info("detached a volume",
                     {{"tenant", volume_name.tenant}, {"volume", volume_name.name}});
+  return true;
 }
 
 std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
@@ -175,6 +199,7 @@ std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
   for (const auto& attachment : get_attachments()) {
     if (auto info = attachment->get_info()) infos.push_back(std::move(*info));
   }
+  std::ranges::sort(infos, {}, &AttachmentInfo::volume_name);
   return infos;
 }
 
@@ -190,15 +215,57 @@ void AttachmentManager::stop() {
   background_thread_.request_stop();
   control_client_.cancel_calls();
   for (const auto& attachment : get_attachments()) {
-    const VolumeLock lock(*this, attachment->get_record().get_name());
+    const VolumeLock lock(*this, attachment->get_volume_id());
     attachment->close();
   }
 }
 
+std::optional<VolumeId> AttachmentManager::resolve_name(const VolumeName& volume_name) {
+  const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
+  std::optional<control::VolumeInfo> volume;
+  try {
+    volume = lease_client_.find_volume(volume_name);
+  } catch (const Error&) {
+    if (recorded_ids.size() != 1) throw;
+    return recorded_ids.front();
+  }
+  for (const VolumeId volume_id : recorded_ids) {
+    if (volume && volume->volume_id == volume_id) continue;
+    if (const auto renamed = lease_client_.find_volume(volume_name.tenant, volume_id))
+      rename_attachment(volume_id, renamed->name);
+  }
+  if (!volume) return std::nullopt;
+  rename_attachment(volume->volume_id, volume->name);
+  return volume->volume_id;
+}
+
+void AttachmentManager::rename_attachment(VolumeId volume_id, const std::string& name) {
+  const VolumeLock volume_lock(*this, volume_id);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
+  if (attachment == nullptr || attachment->get_record().volume_name == name) return;
+  {
+    const std::lock_guard lock(mutex_);
+    entries_.at(volume_id).volume_name.name = name;
+  }
+  attachment->save_name(state_store_, name);
+}
+
+std::vector<VolumeId> AttachmentManager::list_volume_ids(const VolumeName& volume_name) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<VolumeId> volume_ids;
+  for (const auto& [volume_id, entry] : entries_)
+    if (entry.volume_name == volume_name) volume_ids.push_back(volume_id);
+  return volume_ids;
+}
+
 std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeName& volume_name,
                                                                  bool force) {
-  const VolumeLock lock(*this, volume_name);
-  std::shared_ptr<Attachment> previous = find_attachment(volume_name);
+  const VolumeLock name_lock(*this, volume_name);
+  const std::optional<VolumeId> volume_id = resolve_name(volume_name);
+  const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
+  std::optional<VolumeLock> lock;
+  if (volume_id) lock.emplace(*this, *volume_id);
+  std::shared_ptr<Attachment> previous = volume_id ? find_attachment(*volume_id) : nullptr;
   if (previous != nullptr) {
     if (previous->needs_lease()) resume_attachment(*previous);
     if (has_current_lease(*previous)) return previous;
@@ -208,12 +275,16 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
         fmt::format("this agent has its maximum of {} volumes; detach one", kAttachmentCountMax));
   }
 
-  const wire::Lease lease = lease_client_.acquire_lease(volume_name, force);
-  if (previous != nullptr) {
-    remove_attachment(*previous);
-    previous->close();
+  const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, force);
+  if (!lock) lock.emplace(*this, lease.volume_id);
+  discard_attachment(lease.volume_id);
+  std::shared_ptr<Attachment> attachment = export_lease(lease);
+  for (const VolumeId deleted_id : recorded_ids) {
+    if (deleted_id == lease.volume_id) continue;
+    lock.emplace(*this, deleted_id);
+    discard_attachment(deleted_id);
   }
-  return export_lease(volume_name, lease);
+  return attachment;
 }
 
 bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
@@ -221,15 +292,16 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
   if (!info || info->state == AttachmentState::kFenced) return false;
   // An idle volume learns of a takeover only with its next report, so the controller decides.
   try {
-    return lease_client_.find_held_volume(attachment.get_record().get_name()).has_value();
+    return lease_client_.is_holder(
+        lease_client_.find_volume(info->tenant, attachment.get_volume_id()));
   } catch (const Error& error) {
     if (error.get_code() == StatusCode::kUnavailable) return true;
     throw;
   }
 }
 
-std::shared_ptr<Attachment> AttachmentManager::export_lease(const VolumeName& volume_name,
-                                                            const wire::Lease& lease) {
+std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease) {
+  const VolumeName volume_name{lease.volume_name, lease.tenant};
   const AttachmentRecord record = make_record(volume_name, lease);
   std::shared_ptr<Attachment> attachment;
   try {
@@ -237,7 +309,7 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const VolumeName& vo
     attachment = add_attachment(record);
   } catch (const Error&) {
     state_store_.remove_record(record.volume_id);
-    lease_client_.release_unused_lease(volume_name);
+    lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
     throw;
   }
   attachment->hold_lease(lease_manager_, lease);
@@ -252,7 +324,7 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
   const std::size_t core_index = core_balancer_.select_core(record.reservation_iops);
   auto attachment = std::make_shared<Attachment>(
       *cores_[core_index], record, get_socket_path(socket_directory_, record.volume_id));
-  entries_[record.get_name()] = {attachment, core_index};
+  entries_[record.volume_id] = {attachment, core_index, record.get_name()};
   core_balancer_.add_volume(core_index, record.reservation_iops);
   if (const std::uint64_t iops = core_balancer_.get_reserved_iops(core_index); iops > kCoreIops) {
     logging::log_warning(
@@ -266,14 +338,20 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
 void AttachmentManager::remove_attachment(const Attachment& attachment) {
   state_store_.remove_record(attachment.get_record().volume_id);
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.extract(attachment.get_record().get_name());
+  const auto entry = entries_.extract(attachment.get_volume_id());
   core_balancer_.remove_volume(entry.mapped().core_index, attachment.get_record().reservation_iops);
 }
 
-std::shared_ptr<Attachment> AttachmentManager::find_attachment(
-    const VolumeName& volume_name) const {
+void AttachmentManager::discard_attachment(VolumeId volume_id) {
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
+  if (attachment == nullptr) return;
+  remove_attachment(*attachment);
+  attachment->close();
+}
+
+std::shared_ptr<Attachment> AttachmentManager::find_attachment(VolumeId volume_id) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(volume_name);
+  const auto entry = entries_.find(volume_id);
   return entry == entries_.end() ? nullptr : entry->second.attachment;
 }
 
@@ -281,7 +359,7 @@ std::vector<std::shared_ptr<Attachment>> AttachmentManager::get_attachments() co
   const std::lock_guard lock(mutex_);
   std::vector<std::shared_ptr<Attachment>> attachments;
   attachments.reserve(entries_.size());
-  for (const auto& [volume_name, entry] : entries_) attachments.push_back(entry.attachment);
+  for (const auto& [volume_id, entry] : entries_) attachments.push_back(entry.attachment);
   return attachments;
 }
 
@@ -303,9 +381,10 @@ void AttachmentManager::resume_attachments(
   for (bool has_failed = true; has_failed && !stop_token.stop_requested();) {
     has_failed = false;
     for (const auto& attachment : attachments) {
-      const VolumeName volume_name = attachment->get_record().get_name();
+      VolumeName volume_name;
       try {
-        const VolumeLock lock(*this, volume_name);
+        const VolumeLock lock(*this, attachment->get_volume_id());
+        volume_name = attachment->get_record().get_name();
         if (attachment->needs_lease()) resume_attachment(*attachment);
       } catch (const Error& error) {
         if (stop_token.stop_requested()) return;
@@ -341,10 +420,11 @@ void AttachmentManager::save_sizes(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     for (const auto& attachment : get_attachments()) {
       if (!attachment->has_grown()) continue;
+      const VolumeLock lock(*this, attachment->get_volume_id());
       const VolumeName volume_name = attachment->get_record().get_name();
       try {
-        const VolumeLock lock(*this, volume_name);
-        if (find_attachment(volume_name) == attachment) attachment->save_size(state_store_);
+        if (find_attachment(attachment->get_volume_id()) == attachment)
+          attachment->save_size(state_store_);
       } catch (const Error& error) {
         logging::log_warning("cannot record the size of a volume", {{"tenant", volume_name.tenant},
                                                                     {"volume", volume_name.name},

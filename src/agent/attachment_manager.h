@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <thread>
+#include <variant>
 #include <vector>
 
 #include "agent/agent_daemon.h"
@@ -21,6 +22,9 @@ inline constexpr std::size_t kAttachmentCountMax = 4096;
 
 // The agent's attachments, and the cores that serve them. Any number of threads may call it at
 // once; operations on one volume run one at a time. See AgentClient for the operations.
+//
+// A VolumeId identifies an attachment. Its name is only a label, because a rename, a deletion or a
+// restore can give that name to another volume.
 class AttachmentManager {
  public:
   // Exports the recorded volumes, and starts to resume their leases in the background.
@@ -30,7 +34,7 @@ class AttachmentManager {
 
   AttachmentInfo attach_volume(const VolumeName& volume_name, bool force);
   AttachmentInfo export_over_tcp(const VolumeName& volume_name);
-  void detach_volume(const VolumeName& volume_name);
+  void detach_volume(const VolumeName& volume_name, bool force);
   std::vector<AttachmentInfo> list_attachments() const;
   std::vector<VolumeSample> sample_volumes() const;
 
@@ -40,14 +44,25 @@ class AttachmentManager {
   void stop();
 
  private:
+  using LockKey = std::variant<VolumeName, VolumeId>;
   class VolumeLock;
+
+  // Returns the volume that has the name now. Afterwards, any other attachment with this name is
+  // that of a deleted volume. If no controller answers, returns the only attachment with the name.
+  std::optional<VolumeId> resolve_name(const VolumeName& volume_name);
+  void rename_attachment(VolumeId volume_id, const std::string& name);
+  std::vector<VolumeId> list_volume_ids(const VolumeName& volume_name) const;
 
   std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name, bool force);
   bool has_current_lease(const Attachment& attachment) const;
-  std::shared_ptr<Attachment> export_lease(const VolumeName& volume_name, const wire::Lease& lease);
+  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record);
   void remove_attachment(const Attachment& attachment);
-  std::shared_ptr<Attachment> find_attachment(const VolumeName& volume_name) const;
+  // Closes and removes any attachment of the volume, whose lease must have ended.
+  void discard_attachment(VolumeId volume_id);
+  // Returns false if the agent has neither an attachment nor a lease of the volume.
+  bool try_detach_volume(const VolumeName& volume_name, VolumeId volume_id, bool force);
+  std::shared_ptr<Attachment> find_attachment(VolumeId volume_id) const;
   std::vector<std::shared_ptr<Attachment>> get_attachments() const;
 
   void resume_all_attachments(const std::stop_token& stop_token);
@@ -68,12 +83,13 @@ class AttachmentManager {
   struct Entry {
     std::shared_ptr<Attachment> attachment;
     std::size_t core_index = 0;
+    VolumeName volume_name;
   };
 
   mutable std::mutex mutex_;  // Guards the following. Never held during a call to a controller.
   std::condition_variable_any condition_;
-  std::set<VolumeName> locked_volume_names_;
-  std::map<VolumeName, Entry> entries_;
+  std::set<LockKey> locked_keys_;
+  std::map<VolumeId, Entry> entries_;
   CoreBalancer core_balancer_;
 
   std::jthread background_thread_;

@@ -8,7 +8,7 @@ namespace keel::agent {
 
 // POST {"volume_name": text, "force": boolean} returns an AttachmentInfo.
 inline constexpr const char* kAttachRoute = "/v1/attach";
-// POST {"volume_name": text} returns {}.
+// POST {"volume_name": text, "force": boolean} returns {}.
 inline constexpr const char* kDetachRoute = "/v1/detach";
 // POST {"volume_name": text} returns an AttachmentInfo with the URI for TCP.
 inline constexpr const char* kTcpExportRoute = "/v1/export-over-tcp";

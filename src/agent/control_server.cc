@@ -79,7 +79,7 @@ void ControlServer::add_routes(AttachmentManager& manager) {
          return json(manager.export_over_tcp(get_volume_name(body)));
        }));
   Post(kDetachRoute, make_handler(verifier_, [&manager](const json& body) {
-         manager.detach_volume(get_volume_name(body));
+         manager.detach_volume(get_volume_name(body), body.value("force", false));
          return json::object();
        }));
   Get(kAttachmentsRoute, make_handler(verifier_, [&manager](const json&) {

@@ -29,6 +29,8 @@ class ExportedVolume final : private nbd::Volume {
   // Closes the export, and releases the lease if it has one.
   void start_detach(runtime::HeldVolume::DetachCallback on_detached);
 
+  // The NBD export keeps its name, with which clients may reconnect.
+  void set_name(const std::string& volume_name) { info_.volume_name = volume_name; }
   AttachmentInfo get_info() const;
   VolumeSample get_sample() const;
 

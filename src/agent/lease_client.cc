@@ -1,10 +1,34 @@
 #include "agent/lease_client.h"
 
 namespace keel::agent {
+namespace {
 
-wire::Lease LeaseClient::acquire_lease(const VolumeName& volume_name, bool force) const {
-  return attach_volume(volume_name.tenant,
-                       {.volume_name = volume_name.name, .holder = holder_, .is_forced = force});
+// `selector` is a name or a VolumeId.
+std::optional<control::VolumeInfo> find_selected_volume(control::ControlClient client,
+                                                        const auto& selector) try {
+  return client.get_volume(selector);
+} catch (const Error& error) {
+  if (error.get_code() != StatusCode::kNotFound) throw;
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<control::VolumeInfo> LeaseClient::find_volume(const VolumeName& volume_name) const {
+  return find_selected_volume(control_client_.with_tenant(volume_name.tenant), volume_name.name);
+}
+
+std::optional<control::VolumeInfo> LeaseClient::find_volume(const std::string& tenant,
+                                                            VolumeId volume_id) const {
+  return find_selected_volume(control_client_.with_tenant(tenant), volume_id);
+}
+
+wire::Lease LeaseClient::acquire_lease(const VolumeName& volume_name,
+                                       std::optional<VolumeId> volume_id, bool force) const {
+  return attach_volume(volume_name.tenant, {.volume_name = volume_name.name,
+                                            .holder = holder_,
+                                            .is_forced = force,
+                                            .expected_volume_id = volume_id});
 }
 
 std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& record) const {
@@ -20,26 +44,14 @@ std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& rec
   }
 }
 
-std::optional<control::VolumeInfo> LeaseClient::find_held_volume(
-    const VolumeName& volume_name) const {
-  try {
-    control::VolumeInfo volume =
-        control_client_.with_tenant(volume_name.tenant).get_volume(volume_name.name);
-    if (volume.holder == holder_ && !volume.is_held_for_repair) return volume;
-  } catch (const Error& error) {
-    // A snapshot is known as a volume only while it is attached.
-    if (error.get_code() != StatusCode::kNotFound ||
-        !control::split_snapshot_name(volume_name.name))
-      throw;
-  }
-  return std::nullopt;
+bool LeaseClient::is_holder(const std::optional<control::VolumeInfo>& volume) const {
+  return volume && volume->holder == holder_ && !volume->is_held_for_repair;
 }
 
-bool LeaseClient::release_unused_lease(const VolumeName& volume_name) const {
-  const auto volume = find_held_volume(volume_name);
-  if (!volume) return false;
-  control_client_.detach_volume(
-      {.volume_id = volume->volume_id, .lease_epoch = volume->lease_epoch});
+bool LeaseClient::release_unused_lease(const std::string& tenant, VolumeId volume_id) const {
+  const auto volume = find_volume(tenant, volume_id);
+  if (!is_holder(volume)) return false;
+  control_client_.detach_volume({.volume_id = volume_id, .lease_epoch = volume->lease_epoch});
   return true;
 }
 
@@ -51,10 +63,12 @@ wire::Lease LeaseClient::attach_volume(const std::string& tenant,
     return client.attach_volume(request);
   } catch (const Error& error) {
     if (error.get_code() != StatusCode::kConflict) throw;
-    const auto volume = find_held_volume({request.volume_name, tenant});
-    if (!volume) throw;
+    const auto volume = request.expected_volume_id
+                            ? find_volume(tenant, *request.expected_volume_id)
+                            : find_volume({request.volume_name, tenant});
+    if (!is_holder(volume)) throw;
     request.expected_lease_epoch = volume->lease_epoch;
-    request.expected_volume_id = request.expected_volume_id.value_or(volume->volume_id);
+    request.expected_volume_id = volume->volume_id;
   }
   return client.attach_volume(request);
 }

@@ -18,17 +18,21 @@ class LeaseClient {
   LeaseClient(control::ControlClient& control_client, std::string holder)
       : control_client_(control_client), holder_(std::move(holder)) {}
 
-  wire::Lease acquire_lease(const VolumeName& volume_name, bool force) const;
+  std::optional<control::VolumeInfo> find_volume(const VolumeName& volume_name) const;
+  std::optional<control::VolumeInfo> find_volume(const std::string& tenant,
+                                                 VolumeId volume_id) const;
+  bool is_holder(const std::optional<control::VolumeInfo>& volume) const;
+
+  // `volume_id` is absent for a snapshot that is not attached, which has none.
+  wire::Lease acquire_lease(const VolumeName& volume_name, std::optional<VolumeId> volume_id,
+                            bool force) const;
 
   // Returns a new lease, or nothing if the volume was deleted or has had another holder since
   // `record` was saved.
   std::optional<wire::Lease> resume_lease(const AttachmentRecord& record) const;
 
-  // Returns the volume if this agent is its holder.
-  std::optional<control::VolumeInfo> find_held_volume(const VolumeName& volume_name) const;
-
   // Releases a lease that no engine uses. Returns false if this agent is not the holder.
-  bool release_unused_lease(const VolumeName& volume_name) const;
+  bool release_unused_lease(const std::string& tenant, VolumeId volume_id) const;
 
  private:
   wire::Lease attach_volume(const std::string& tenant, control::AttachRequest request) const;

@@ -123,7 +123,7 @@ std::map<std::string, std::uint64_t> ClusterVolumes::take_failover_counts() {
 void ClusterVolumes::delete_volumes() {
   for (const auto& [agent_socket, volumes] : attachments_) {
     for (const auto& volume : volumes)
-      agent::AgentClient{agent_socket, config_}.detach_volume(volume.first);
+      agent::AgentClient{agent_socket, config_}.detach_volume(volume.first, /*force=*/true);
   }
   for (; !created_names_.empty(); created_names_.pop_back()) {
     control_.delete_volume(created_names_.back());

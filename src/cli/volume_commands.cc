@@ -61,7 +61,7 @@ void print_volume(const VolumeInfo& volume, Format format) {
   std::vector<Row> rows{
       {"Name:", volume.name},
       {"Tenant:", volume.tenant},
-      {"ID:", fmt::format("{:016x}", to_integer(volume.volume_id))},
+      {"ID:", control::format_volume_id(volume.volume_id)},
       {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
                             format_count(volume.size_bytes))},
       {"Tier:", format_tier(volume)},
@@ -182,7 +182,7 @@ void update_volume(const UpdateOptions& options, Format format) {
   if (volume.is_update_pending) {
     poll_controllers(options.timeout.value_or(kConfirmationTimeout),
                      [&](control::ControlClient& client) -> Pending {
-                       volume = client.get_volume(options.request.name);
+                       volume = client.get_volume(volume.volume_id);
                        if (!volume.is_update_pending) return std::nullopt;
                        return volume.pending_allocation
                                   ? "members are moving to stores with room"
@@ -263,7 +263,7 @@ void attach_volume(const std::string& name, const AttachFlags& flags, Format for
 }
 
 void detach_volume(const std::string& name, Format format) {
-  connect_to_agent().detach_volume(name);
+  connect_to_agent().detach_volume(name, /*force=*/true);
   if (format == Format::kJson) print_json({{"detached", name}});
 }
 

@@ -227,12 +227,18 @@ VolumeInfo ControlClient::create_volume(CreateVolumeRequest request) {
 VolumeInfo ControlClient::update_volume(UpdateVolumeRequest request) {
   validate_name("volume name", request.name);
   if (!request.request_id) request.request_id = generate_request_id();
+  if (!request.volume_id) request.volume_id = get_volume(request.name).volume_id;
   return transport_->post_json<VolumeInfo>(kUpdatePath, request);
 }
 
 VolumeInfo ControlClient::get_volume(const std::string& name) {
   validate_attachment_name(name);
   return transport_->get_json<VolumeInfo>(kVolumePath, {{"name", name}});
+}
+
+VolumeInfo ControlClient::get_volume(VolumeId volume_id) {
+  return transport_->get_json<VolumeInfo>(kVolumePath,
+                                          {{"volume_id", format_volume_id(volume_id)}});
 }
 
 VolumePage ControlClient::list_volume_page(const std::string& start_after,
@@ -253,7 +259,7 @@ std::vector<VolumeInfo> ControlClient::list_volumes() {
 
 // Deleting by identifier keeps a retry from deleting a new volume of the same name.
 void ControlClient::delete_volume(const std::string& name, bool deletes_snapshots) {
-  const std::string volume_id = fmt::format("{:016x}", to_integer(get_volume(name).volume_id));
+  const std::string volume_id = format_volume_id(get_volume(name).volume_id);
   transport_->send_with_retries(
       {"DELETE",
        kVolumePath,
@@ -264,6 +270,7 @@ void ControlClient::delete_volume(const std::string& name, bool deletes_snapshot
 SnapshotInfo ControlClient::create_snapshot(CreateSnapshotRequest request) {
   validate_snapshot_name({request.volume_name, request.name});
   if (!request.request_id) request.request_id = generate_request_id();
+  if (!request.volume_id) request.volume_id = get_volume(request.volume_name).volume_id;
   while (true) {
     auto snapshot = transport_->post_json<SnapshotInfo>(kSnapshotsPath, request);
     if (!snapshot.is_pending) return snapshot;
@@ -287,7 +294,7 @@ void ControlClient::delete_snapshot(const SnapshotName& name) {
   transport_->send_with_retries(
       {.method = "DELETE",
        .path = kSnapshotPath,
-       .query = {{"volume_id", fmt::format("{:016x}", to_integer(snapshot.volume_id))},
+       .query = {{"volume_id", format_volume_id(snapshot.volume_id)},
                  {"snapshot_id", std::to_string(to_integer(snapshot.snapshot_id))}}});
 }
 

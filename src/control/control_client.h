@@ -71,6 +71,7 @@ class ControlClient {
   // is pending.
   VolumeInfo update_volume(UpdateVolumeRequest request);
   VolumeInfo get_volume(const std::string& name);
+  VolumeInfo get_volume(VolumeId volume_id);
   VolumePage list_volume_page(const std::string& start_after,
                               std::uint32_t volume_count_max = kPageVolumeCountMax);
   std::vector<VolumeInfo> list_volumes();  // Reads every page.

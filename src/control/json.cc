@@ -18,7 +18,7 @@ KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, stripe_count, request_id, origin);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
-                 limit_bytes_per_second, weight, reset_rates, request_id);
+                 limit_bytes_per_second, weight, reset_rates, request_id, volume_id);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
@@ -26,7 +26,7 @@ KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99
                  pending_allocation, is_update_pending, origin, snapshot_count, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
-KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id);
+KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id, volume_id);
 KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
                  creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder);
 KEEL_JSON_FIELDS(node::MemberRetention, member_id, retention);

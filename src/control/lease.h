@@ -26,7 +26,7 @@ struct AttachRequest {
   // For a holder that restarts: succeeds, with a new epoch and without is_forced, if and only if
   // the volume's latest attach returned this epoch. Detaches and repairs since then do not count.
   std::optional<LeaseEpoch> expected_lease_epoch;
-  // Fails if the name now belongs to another volume.
+  // Selects the volume whatever its name is now. The attach fails if that volume is deleted.
   std::optional<VolumeId> expected_volume_id;
   // A repeated request with the same value returns the same lease, so a value must never outlive
   // the process that uses the lease. ControlClient chooses one if absent.

@@ -28,7 +28,7 @@ std::vector<Operation> list_volume_operations() {
        "Show a volume and its stripes",
        nullptr,
        describe_json<VolumeInfo>,
-       {kVolumeName}},
+       {{"name", "The volume's name"}, {"volume_id", "16 hexadecimal digits, instead of name"}}},
       {"post", kUpdatePath, "update_volume", "Change a volume's size, tier or rates",
        describe_json<UpdateVolumeRequest>, describe_json<VolumeInfo>},
       {"delete",

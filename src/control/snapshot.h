@@ -35,6 +35,7 @@ struct CreateSnapshotRequest {
   // A repeated request with the same value returns the same snapshot. ControlClient chooses one if
   // absent.
   std::optional<std::string> request_id;
+  std::optional<VolumeId> volume_id;  // As in UpdateVolumeRequest.
 };
 
 struct SnapshotInfo {

@@ -37,4 +37,8 @@ std::string format_volume_name(std::string_view tenant, std::string_view name) {
                                   : fmt::format("\"{}\" of tenant \"{}\"", name, tenant);
 }
 
+std::string format_volume_id(VolumeId volume_id) {
+  return fmt::format("{:016x}", to_integer(volume_id));
+}
+
 }  // namespace keel::control

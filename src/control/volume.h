@@ -24,6 +24,9 @@ void validate_name(std::string_view parameter, std::string_view name);
 // For messages: returns the name in quotes, followed by the tenant unless that is the default one.
 std::string format_volume_name(std::string_view tenant, std::string_view name);
 
+// Returns 16 hexadecimal digits.
+std::string format_volume_id(VolumeId volume_id);
+
 struct Tier {
   std::string name;
   qos::Settings qos;
@@ -74,6 +77,9 @@ struct UpdateVolumeRequest {
   std::vector<Rate> reset_rates;  // Overrides to remove, so that the tier's values apply.
   // A repeated request with the same value changes nothing. ControlClient chooses one if absent.
   std::optional<std::string> request_id;
+  // Selects the volume instead of `name`, which may pass to another volume before a retry.
+  // ControlClient looks it up if absent.
+  std::optional<VolumeId> volume_id;
 };
 
 // The settings of a volume that admission books.

@@ -82,17 +82,25 @@ bool Api::try_merge_creations(std::vector<Creation*>& batch, std::vector<Creatio
 }
 
 std::string Api::update_volume(const ApiRequest& request) {
-  const auto update = decode_identified_request<control::UpdateVolumeRequest>(request);
+  auto update = decode_identified_request<control::UpdateVolumeRequest>(request);
   return execute_request(
-      request, [&](const Context& context) { return plan_update(context, update); },
+      request,
       [&](const Context& context) {
-        return describe_volume(context, context.get_volume(update.name));
+        update.volume_id = select_volume(context, update.name, update.volume_id).volume_id;
+        request.audit_object = control::format_volume_id(*update.volume_id);
+        return plan_update(context, update);
+      },
+      [&](const Context& context) {
+        return describe_volume(context, select_volume(context, update.name, update.volume_id));
       });
 }
 
 std::string Api::show_volume(const ApiRequest& request) {
+  std::optional<VolumeId> volume_id;
+  if (request.query.contains("volume_id")) volume_id = get_volume_id_parameter(request);
   return execute_request(request, {}, [&](const Context& context) {
-    return describe_volume(context, context.get_volume(get_parameter(request, "name")));
+    return describe_volume(context,
+                           select_volume(context, get_parameter(request, "name"), volume_id));
   });
 }
 
@@ -116,9 +124,15 @@ std::string Api::delete_volume(const ApiRequest& request) {
 }
 
 std::string Api::attach_volume(const ApiRequest& request) {
-  const auto attach = decode_identified_request<control::AttachRequest>(request);
+  auto attach = decode_identified_request<control::AttachRequest>(request);
   return execute_request(
-      request, [&](const Context& context) { return plan_attach(context, attach); },
+      request,
+      [&](const Context& context) {
+        if (const VolumeRecord* volume =
+                context.find_volume(attach.expected_volume_id.value_or(VolumeId{})))
+          attach.volume_name = volume->name;
+        return plan_attach(context, attach);
+      },
       [&](const Context& context) {
         return build_lease(context, context.get_volume(attach.volume_name));
       },

@@ -15,8 +15,8 @@ namespace {
 
 using Json = nlohmann::json;
 using Records = std::map<std::string, Record>;
-
-constexpr absl::Duration kClockSkewMax = absl::Minutes(1);
+// By format_volume_id, and by record key.
+using VolumeIndex = std::map<std::string, VolumeRecord*>;
 
 void replay_revocation(const Json& event, Records& records) {
   const auto selector = control::decode_json<control::TokenSelector>(event.at("body").dump());
@@ -24,32 +24,45 @@ void replay_revocation(const Json& event, Records& records) {
   records[get_record_key(token)] = token;
 }
 
-void replay_growth(const Json& event, absl::Time backup_time, Records& records) {
-  // An earlier event may be about another volume of the same name.
+VolumeIndex index_volumes(Records& records) {
+  VolumeIndex volumes;
+  for (auto& [key, record] : records)
+    if (auto* volume = std::get_if<VolumeRecord>(&record))
+      volumes[control::format_volume_id(volume->volume_id)] = volumes[key] = volume;
+  return volumes;
+}
+
+// Returns the key in a VolumeIndex of the volume that `event` updated, or an empty string.
+std::string identify_volume(const Json& event, const std::string& name, absl::Time backup_time) {
+  if (event.contains("object")) return event["object"];
+  // Version 0.1.0 logged only the name, and could not rename. After backup_time, the name therefore
+  // belongs to the backup's volume for as long as that exists.
   absl::Time time;
   absl::ParseTime(absl::RFC3339_full, event.value("time", ""), &time, nullptr);
-  if (time < backup_time - kClockSkewMax) return;
-
-  const auto update = control::decode_json<control::UpdateVolumeRequest>(event.at("body").dump());
+  if (time < backup_time || event["status"] != 200) return {};
   const std::string tenant =
       event.value("/query/tenant"_json_pointer,
                   event.value("/token/tenant"_json_pointer, control::kDefaultTenant));
-  const auto entry =
-      records.find(get_record_key(VolumeRecord{.name = update.name, .tenant = tenant}));
-  auto* volume = entry == records.end() ? nullptr : std::get_if<VolumeRecord>(&entry->second);
-  if (volume == nullptr || update.size_bytes <= volume->size_bytes) return;
-  validate_size(*update.size_bytes);
-  volume->size_bytes = *update.size_bytes;
+  return get_record_key(VolumeRecord{.name = name, .tenant = tenant});
 }
 
-void replay_event(const Json& event, absl::Time backup_time, Records& records) try {
+void replay_growth(const Json& event, absl::Time backup_time, const VolumeIndex& volumes) {
+  const auto update = control::decode_json<control::UpdateVolumeRequest>(event.at("body").dump());
+  const auto entry = volumes.find(identify_volume(event, update.name, backup_time));
+  if (entry == volumes.end() || update.size_bytes <= entry->second->size_bytes) return;
+  validate_size(*update.size_bytes);
+  entry->second->size_bytes = *update.size_bytes;
+}
+
+void replay_event(const Json& event, absl::Time backup_time, Records& records,
+                  const VolumeIndex& volumes) try {
   // A request that timed out may have been applied.
   if (!event.contains("token") || !event.contains("body") ||
       (event["status"] != 200 && event["status"] < 500))
     return;
   const std::string path = event.value("path", "");
   if (path == control::kRevokePath) replay_revocation(event, records);
-  if (path == control::kUpdatePath) replay_growth(event, backup_time, records);
+  if (path == control::kUpdatePath) replay_growth(event, backup_time, volumes);
 } catch (const Error&) {
   // The request is invalid, so it was not applied.
 }
@@ -57,6 +70,7 @@ void replay_event(const Json& event, absl::Time backup_time, Records& records) t
 }  // namespace
 
 void replay_audit_log(const std::filesystem::path& path, absl::Time backup_time, Records& records) {
+  const VolumeIndex volumes = index_volumes(records);
   std::ifstream file(path);
   std::uint64_t line_count = 0;
   bool has_event = false;
@@ -65,7 +79,7 @@ void replay_audit_log(const std::filesystem::path& path, absl::Time backup_time,
     const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
     if (!event.contains("status")) continue;
     has_event = true;
-    replay_event(event, backup_time, records);
+    replay_event(event, backup_time, records, volumes);
   }
   if (!file.eof()) reactor::throw_system_error("read", path.native());
   if (line_count > 0 && !has_event)

@@ -18,7 +18,7 @@ struct ApiRequest {
   const Query& query;
   const control::TokenInfo& token;
   std::string tenant;  // The one whose volumes the request names.
-  // The handler may name the request's object here, if the request has only an identifier of it.
+  // The handler may store the name or the identifier of the request's object, whichever it lacks.
   std::string& audit_object;
   // Keeps a short response from being sent until the returned function is called, on any thread.
   std::function<std::function<void()>()> hold_response;

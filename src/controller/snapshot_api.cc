@@ -5,6 +5,7 @@
 #include "control/protocol.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/snapshots.h"
+#include "controller/logic/volumes.h"
 
 namespace keel::controller {
 namespace {
@@ -33,10 +34,12 @@ std::vector<Route> SnapshotApi::get_routes() {
 }
 
 std::string SnapshotApi::create_snapshot(const ApiRequest& request) {
-  const auto creation = decode_identified_request<control::CreateSnapshotRequest>(request);
+  auto creation = decode_identified_request<control::CreateSnapshotRequest>(request);
   const std::uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   control::SnapshotInfo info;
   const auto plan = [&](const Context& context) {
+    const VolumeRecord& volume = select_volume(context, creation.volume_name, creation.volume_id);
+    creation.volume_name = volume.name;
     return plan_snapshot_creation(context, creation, time_ms);
   };
   const auto read = [&](const Context& context) {

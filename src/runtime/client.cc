@@ -140,6 +140,7 @@ struct Volume::State {
         const client::VolumeOptions& options)
       : context(context),
         name(std::move(name)),
+        volume_id(lease.volume_id),
         held_volume(context.client.lease_manager, context.reactor, *context.engine, lease,
                     options) {}
 
@@ -188,6 +189,7 @@ struct Volume::State {
 
   IoContext::State& context;
   std::string name;
+  VolumeId volume_id;
   runtime::HeldVolume held_volume;
   bool is_detach_started = false;
   bool is_detached = false;
@@ -218,7 +220,8 @@ void Volume::create_snapshot(const std::string& name) {
   IoContext::State& context = state_->context;
   context.check_outside_completion();
   std::future<void> creation = std::async(std::launch::async, [&] {
-    context.client.control_client.create_snapshot({state_->name, name});
+    context.client.control_client.create_snapshot(
+        {.volume_name = state_->name, .name = name, .volume_id = state_->volume_id});
   });
   context.poll_until([&] { return creation.wait_for(0s) == std::future_status::ready; });
   creation.get();

@@ -99,6 +99,10 @@ class DevCluster:
         """Returns the NBD URI."""
         return self.run_keel("volume", "attach", name, *flags).stdout.rstrip("\n")
 
+    def detach_volume(self, name, *flags):
+        """Also disconnects the volume's NBD clients."""
+        self.run_keel("volume", "detach", name, *flags)
+
     def get_stripe_nodes(self, volume_name, stripe_index=0):
         """Returns the node names of the two replicas, the witness and any candidate."""
         stripe = self.query_json("volume", "show", volume_name)["stripes"][stripe_index]

@@ -1,66 +1,16 @@
 """A restore of the control plane from a backup that is older than the cluster's state."""
 
 import os
-import shutil
 import signal
 
 import pytest
 
 from checked_disk import CheckedDisk, create_filled_volume
 from harness import run_keel, wait_until
+from restore_operator import Operator
 
 # A restored database counts its revisions from the Unix time in microseconds.
 RESTORED_REVISION_MIN = 10**15
-
-
-class Operator:
-    def __init__(self, cluster, backup_path):
-        self.cluster = cluster
-        self.backup_path = backup_path
-        self.disks = {}
-
-    def run_controller(self, command, *flags, **options):
-        config_path = self.cluster.get_config_path("controller-0")
-        return self.cluster.run_keel(
-            "controller", command, self.backup_path, "--config", config_path, *flags, **options)
-
-    def run_restore(self, *flags, **options):
-        audit_path = self.cluster.directory / "controller-0/audit.log"
-        return self.run_controller("restore", "--audit-log", audit_path, *flags, **options)
-
-    def create_disk(self, name):
-        self.cluster.create_volume(name, "8MiB", stripes=4)
-        self.disks[name] = CheckedDisk(self.cluster.attach_volume(name))
-        self.disks[name].fill_volume()
-
-    def lose_database(self):
-        for name in "controller-0", "etcd-0":
-            self.cluster.run_dev("kill", name)
-        shutil.rmtree(self.cluster.directory / "etcd-0/data")
-        self.cluster.run_dev("start", "etcd-0")
-        self.cluster.run_etcdctl("endpoint", "health")
-
-    def restore_database(self):
-        self.lose_database()
-        self.run_restore()
-        self.cluster.run_dev("start", "controller-0")
-
-    def wait_for_restore_status(self, **expected):
-        wait_until(lambda: expected.items()
-                   <= self.cluster.query_json("cluster", "status")["restore"].items(),
-                   f"the restore has {expected}")
-
-    def wait_for_member_lists(self, revision):
-        wait_until(lambda: all(node["stores"][0]["heartbeat"]["reconciled_revision"] > revision
-                               for node in self.cluster.query_json("node", "list")),
-                   f"every node has applied a member list above revision {revision}")
-
-    def get_volumes(self):
-        return {volume["name"]: volume for volume in self.cluster.query_json("volume", "list")}
-
-    def count_replica_bytes(self):
-        return sum(store["heartbeat"]["statistics"]["member_sizes"]["replica_bytes"]
-                   for node in self.cluster.query_json("node", "list") for store in node["stores"])
 
 
 @pytest.fixture
@@ -131,20 +81,15 @@ def test_orphans_outlive_a_restore_until_they_are_discarded(operator, tmp_path):
     later_operator = Operator(cluster, tmp_path / "later-backup")
     later_operator.run_controller("backup")
 
-    def restore_and_finish(restorer):
-        restorer.restore_database()
-        restorer.wait_for_restore_status(unreported_node_count=0)
-        return cluster.query_json("cluster", "finish-restore")
-
-    status = restore_and_finish(operator)
+    status = operator.restore_and_finish()
     assert status["restore"]["orphan_member_count"] == 12
     operator.wait_for_member_lists(RESTORED_REVISION_MIN)
-    assert restore_and_finish(later_operator)["restore"]["orphan_member_count"] == 0
+    assert later_operator.restore_and_finish()["restore"]["orphan_member_count"] == 0
     operator.disks["new"].connect(cluster.attach_volume("new"))
     operator.disks["new"].verify_volume()
     cluster.run_keel("volume", "detach", "new")
 
-    restore_and_finish(operator)
+    operator.restore_and_finish()
     assert operator.count_replica_bytes() > 0
     cluster.run_keel("cluster", "discard-orphans")
     wait_until(lambda: operator.count_replica_bytes() == 0, "the nodes have deleted the orphans")

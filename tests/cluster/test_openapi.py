@@ -147,7 +147,8 @@ def test_every_operation_has_a_valid_response(client):
     for name, function in globals().items():
         if name.startswith("call_"):
             function(client.call_operation)
-    for operation_id, operation in client.operations.items():
+    for operation_id in client.operations.keys() - client.succeeded_operations:
+        operation = client.operations[operation_id]
         if operation["method"] == "get" and not list_required_parameters(operation):
             client.call_operation(operation_id)
     assert client.succeeded_operations == set(client.operations)

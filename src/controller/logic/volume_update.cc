@@ -8,6 +8,7 @@
 #include "controller/logic/replacement.h"
 #include "controller/logic/tenants.h"
 #include "controller/logic/volume_settings.h"
+#include "controller/logic/volumes.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -80,7 +81,7 @@ void admit_increase(const Context& context, const VolumeRecord& previous, Volume
 Transaction plan_update(const Context& context, const UpdateVolumeRequest& request) {
   const ClusterState& state = context.state;
   control::validate_name("request_id", request.request_id.value_or(""));
-  const VolumeRecord& previous = context.get_volume(request.name);
+  const VolumeRecord& previous = select_volume(context, request.name, request.volume_id);
   check_writable(previous);
   if (absl::c_linear_search(previous.update_request_ids, *request.request_id)) return {};
 

@@ -108,6 +108,15 @@ const VolumeRecord* find_created_volume(const Context& context,
 
 }  // namespace
 
+const VolumeRecord& select_volume(const Context& context, std::string_view name,
+                                  std::optional<VolumeId> volume_id) {
+  if (!volume_id) return context.get_volume(name);
+  if (const VolumeRecord* volume = context.find_volume(*volume_id)) return *volume;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("the volume with volume_id={} does not exist; see `keel volume list`",
+                          control::format_volume_id(*volume_id)));
+}
+
 Transaction plan_creations(const Context& context, std::span<Creation* const> creations) {
   const ClusterState& state = context.state;
   Transaction transaction;

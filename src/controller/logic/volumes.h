@@ -22,6 +22,11 @@ struct Creation {
   control::VolumeInfo volume;
 };
 
+// Returns the tenant's volume with `volume_id` if that is present, and otherwise the one with
+// `name`. Throws Error with kNotFound.
+const VolumeRecord& select_volume(const Context& context, std::string_view name,
+                                  std::optional<VolumeId> volume_id);
+
 // Plans up to kTransactionVolumeCountMax creations, each of which may be refused by itself.
 Transaction plan_creations(const Context& context, std::span<Creation* const> creations);
 // Plans one creation, and throws its refusal.

@@ -1,0 +1,81 @@
+"""A name that passes to another volume never redirects an attachment or a change."""
+
+import json
+
+import nbd
+import pytest
+
+from api_client import ApiClient, create_tenant
+from harness import MIB
+from restore_operator import Operator
+
+
+@pytest.fixture
+def operator(start_cluster, tmp_path):
+    return Operator(start_cluster(media="ram"), tmp_path / "backup")
+
+
+@pytest.mark.parametrize("next_step", ["restart_agent", "reuse_name", "detach"])
+def test_attachment_follows_a_volume_that_a_restore_renames(operator, next_step):
+    cluster = operator.cluster
+    cluster.create_volume("v", "8MiB")
+    operator.run_controller("backup")
+    cluster.run_keel("volume", "delete", "v")
+    operator.create_disk("v")
+    disk, uri = operator.disks["v"], cluster.attach_volume("v")
+    operator.restore_and_finish(claimed_volume_count=1)
+    restored_name, = operator.get_volumes().keys() - {"v"}
+
+    if next_step == "restart_agent":
+        cluster.reconfigure_process("agent")
+        disk.connect(uri)
+    if next_step == "reuse_name":
+        cluster.run_keel("volume", "delete", "v")
+        operator.create_disk("v")
+        cluster.detach_volume("v")
+    disk.write_random_blocks(100)
+    disk.verify_volume()
+
+    cluster.detach_volume(restored_name)
+    with pytest.raises(nbd.Error):
+        disk.handle.pread(512, 0)
+    disk.connect(cluster.attach_volume(restored_name))
+    disk.verify_volume()
+
+
+@pytest.mark.parametrize("has_identifiers", [True, False])
+def test_replayed_resize_applies_only_to_the_resized_volume(operator, has_identifiers):
+    cluster = operator.cluster
+    for name in "v", "grown":
+        cluster.create_volume(name, "8MiB")
+    cluster.run_keel("volume", "resize", "v", "--size=16MiB")
+    cluster.run_keel("volume", "delete", "v")
+    cluster.create_volume("v", "4MiB")
+    operator.run_controller("backup")
+    cluster.run_keel("volume", "resize", "grown", "--size=32MiB")
+    if not has_identifiers:  # As in version 0.1.0.
+        path = cluster.directory / "controller-0/audit.log"
+        events = [json.loads(line) for line in path.read_text().splitlines()]
+        for event in events:
+            event.pop("object", None)
+            event.get("body", {}).pop("volume_id", None)
+        path.write_text("".join(json.dumps(event) + "\n" for event in events))
+
+    operator.restore_and_finish()
+    sizes = {name: volume["size_bytes"] for name, volume in operator.get_volumes().items()}
+    assert sizes == {"v": 4 * MIB, "grown": 32 * MIB}
+
+
+def test_request_with_an_identifier_reaches_no_other_volume(shared_cluster):
+    cluster = shared_cluster
+    deleted_id = cluster.create_volume("v", "4MiB")["volume_id"]
+    cluster.run_keel("volume", "delete", "v")
+    current_id = cluster.create_volume("v", "4MiB")["volume_id"]
+    for client, volume_id in [(ApiClient(cluster), deleted_id),
+                              (create_tenant(cluster, "other"), current_id)]:
+        assert client.call_api("get", "/v1/volume", name="v", volume_id=volume_id)[0] == 404
+        for path, body in [("/v1/volume/update", {"name": "v", "size_bytes": 8 * MIB}),
+                           ("/v1/snapshots", {"volume_name": "v", "name": "s"})]:
+            assert client.call_api("post", path, body | {"volume_id": volume_id})[0] == 404
+    volume = cluster.query_json("volume", "show", "v")
+    assert (volume["size_bytes"], volume["snapshot_count"]) == (4 * MIB, 0)
