@@ -37,8 +37,6 @@ TAKEOVER = "attaching 1; attached 1"
     pytest.param(f"{TAKEOVER}; send a 0 write 0 1; error a EIO", id="fenced"),
     pytest.param("snapshotting s; send a 0 write 0 1; send b 0 write 1 1; ok a; ok b;"
                  "snapshotted s; contents s zeros*1 b*1", id="snapshot_between_concurrent_writes"),
-    pytest.param("send a 0 write 0 1; error a ENOTCONN; snapshotting s; snapshotted s;"
-                 "send r 0 read 0 1; ok r a*1; contents s zeros*1", id="snapshot_during_a_detach"),
 ])
 def test_checker_accepts(events):
     assert check_events(events)
@@ -71,6 +69,12 @@ def test_checker_accepts(events):
     pytest.param("send a 0 write 0 1; error a ENOTCONN; send r 0 read 0 1; ok r a*1;"
                  "snapshotting s; snapshotted s; contents s zeros*1",
                  id="snapshot_lacks_a_write_that_was_read"),
+    pytest.param("send a 0 write 0 1; error a ENOTCONN; snapshotting s; snapshotted s;"
+                 "send r 0 read 0 1; ok r a*1; contents s zeros*1",
+                 id="failed_write_appears_after_a_snapshot"),
+    pytest.param(f"send a 0 write 0 1; {TAKEOVER}; snapshotting s; snapshotted s;"
+                 "send r 1 read 0 1; ok r a*1; contents s zeros*1",
+                 id="fenced_write_appears_after_a_snapshot"),
     pytest.param(f"snapshotting s; {WRITE_A}; send b 0 write 1 1; ok b; snapshotted s;"
                  "contents s zeros*1 b*1", id="snapshot_reorders_writes"),
 ])

@@ -26,7 +26,7 @@ The checks:
     ever read.
   * The holder returns no error, unless the lease moves during the request.
   * A snapshot is crash-consistent: there is one instant during its creation such that it has every
-    write that had been acknowledged or read by then, and none that was sent later.
+    write that had taken effect by then, and none that was sent later.
 """
 
 import argparse
@@ -70,18 +70,13 @@ class Version:
     earliest_end: float = math.inf
     # The earliest end of any version that this one precedes and that is known to have taken effect.
     overwrite_time: float = math.inf
-    # The same two times without errors. A detach closes the connections before it completes their
-    # writes, and only a snapshot can observe the volume in between.
-    observed_end: float = math.inf
-    observed_overwrite_time: float = math.inf
 
 
-def overwrite_versions(versions, start, end, observed_end):
+def overwrite_versions(versions, start, end):
     """Records that another value was current at some time after `start`, and at or before `end`."""
     for version in versions:
-        if version.earliest_end < start:
-            version.overwrite_time = min(version.overwrite_time, end)
-            version.observed_overwrite_time = min(version.observed_overwrite_time, observed_end)
+        if version.earliest_end < start and end < version.overwrite_time:
+            version.overwrite_time = end
 
 
 def expand_runs(runs):
@@ -141,12 +136,12 @@ class Checker:
         start, end, versions = self.snapshots.pop(name)
         for sector, value in enumerate(expand_runs(runs)):
             matches = [version for version in versions[sector] if version.value == value
-                       and version.write_start < end and version.observed_overwrite_time > start]
+                       and version.write_start < end and version.overwrite_time > start]
             if not matches:
                 raise Violation(f"snapshot {name} was taken between the lines {start} and {end}, "
                                 f"but has {value} in sector {sector}")
             start = max(start, min(version.write_start for version in matches))
-            end = min(end, max(version.observed_overwrite_time for version in matches))
+            end = min(end, max(version.overwrite_time for version in matches))
         self.statistics["snapshot_count"] += 1
 
     def handle_send(self, request_id, host, operation, first_sector, sector_count):
@@ -197,13 +192,12 @@ class Checker:
         """Adds an operation from `start` until now, which shows that `version` took effect."""
         version.latest_start = max(version.latest_start, start)
         version.earliest_end = min(version.earliest_end, self.now)
-        version.observed_end = min(version.observed_end, self.now)
         if version.overwrite_time < version.latest_start:
             raise Violation(f"sector {sector} holds {version.value} after line "
                             f"{version.latest_start}, but that value was overwritten by line "
                             f"{version.overwrite_time}")
         overwrite_versions([other for other in self.versions[sector] if other is not version],
-                           version.latest_start, version.earliest_end, version.observed_end)
+                           version.latest_start, version.earliest_end)
 
     def check_read(self, request, runs):
         previous = None
@@ -229,7 +223,7 @@ class Checker:
             return matches[0]
         # Zeros do not say which of several trims took effect, but they rule out the other values.
         overwrite_versions([version for version in versions if version.value != value],
-                           start, self.now, self.now)
+                           start, self.now)
         return None
 
 
