@@ -90,9 +90,6 @@ class DevCluster:
     def create_volume(self, name, size, **options):
         """Returns the volume. `options` are flags, and by default the caps are out of the way."""
         options = {"limit_iops": 10_000_000, "limit_bandwidth": "64GiB", **options}
-        if self.read_settings()["media"] == "file":
-            # Otherwise admission depends on how busy the disk was during calibration.
-            options.setdefault("reservation_iops", 0)
         return self.query_json("volume", "create", name, f"--size={size}", *format_flags(options))
 
     def attach_volume(self, name, *flags):

@@ -317,9 +317,10 @@ class Nemesis:
 
     def change_rates(self):
         volume = self.generator.choice(self.volumes)
-        flags = [f"--limit-iops={self.generator.choice([500, 5000, 10_000_000])}",
+        limit_iops = self.generator.choice([500, 5000, 10_000_000])
+        flags = [f"--limit-iops={limit_iops}",
                  f"--weight={self.generator.choice(['tier', 1000])}",
-                 f"--reservation-iops={self.generator.choice([0, 10])}"]
+                 f"--reservation-iops={self.generator.choice([10, min(limit_iops, 2000)])}"]
         self.count_fault("change_rates", volume.name, *flags)
         self.commands.append(
             self.executor.submit(self.repeat_keel, "volume", "update", volume.name, *flags))

@@ -27,6 +27,8 @@ from snapshot_workload import SnapshotWorkload
 from workload import RecordedVolume, finish_volumes, run_recorder_command
 
 STRIPE_COUNTS = [1, 2, 4, 8]
+# The default rate is within the first two reservations, and slightly above the third.
+TIERS = ["performance", "premium", "standard"]
 
 
 def parse_options():
@@ -54,8 +56,7 @@ def start_volumes(cluster, options):
     volumes = []
     for index in range(options.volumes):
         name = f"volume-{index}"
-        # Without a reservation, admission does not depend on the calibration of a busy disk.
-        cluster.create_volume(name, options.volume_size, reservation_iops=0,
+        cluster.create_volume(name, options.volume_size, tier=TIERS[index % len(TIERS)],
                               stripes=STRIPE_COUNTS[index % len(STRIPE_COUNTS)])
         # The agent may still be starting.
         uri = wait_until(lambda: cluster.try_keel("volume", "attach", name).stdout.strip(),

@@ -101,7 +101,7 @@ class SnapshotWorkload:
 
     def clone_snapshot(self, snapshot):
         name = f"{self.volume.name}-clone-{next(self.numbers)}"
-        self.cluster.repeat_keel("volume", "clone", snapshot.name, name, "--reservation-iops=0",
+        self.cluster.repeat_keel("volume", "clone", snapshot.name, name, "--reservation-iops=100",
                                  final_error="already exists")
         if snapshot.expected_data is None:
             self.check_copy(snapshot)
