@@ -9,7 +9,7 @@ namespace {
 
 // How often a request checks whether the lease has arrived.
 constexpr auto kLeaseRetryDelay = 10ms;
-// How long a detach waits for requests in flight. Their clients are already disconnected.
+// How long a detach waits for requests in flight. They get no reply.
 constexpr Duration kDetachTimeout = 5s;
 
 }  // namespace

@@ -43,7 +43,10 @@ std::size_t Connection::serve(std::size_t slice_bytes) {
 }
 
 void Connection::close() {
-  socket_.reset();
+  if (socket_ != nullptr) {
+    socket_->set_read_interest(false);
+    retired_socket_ = std::move(socket_);
+  }
   end_input();
   output_ = {};
   while (!replies_.empty()) destroy_command(replies_.front());

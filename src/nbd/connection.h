@@ -43,7 +43,8 @@ class Connection : public ListNode<Connection>,
   // Sends and receives at most one slice each. Returns the cost of the work, in bytes.
   std::size_t serve(std::size_t slice_bytes);
 
-  // Closes the socket. Commands that the volume has accepted still run, without a reply.
+  // Stops all transfers. Commands that the volume has accepted still run, without a reply. The
+  // socket closes after them, so that no write takes effect once the client has seen the end.
   void close();
 
   // Whether the connection has ended and no command refers to it, so that it can be destroyed.
@@ -95,6 +96,7 @@ class Connection : public ListNode<Connection>,
 
   ExportContext& context_;
   std::unique_ptr<io::Socket> socket_;
+  std::unique_ptr<io::Socket> retired_socket_;  // Takes socket_ at close().
   Negotiation negotiation_;
   Timer negotiation_timer_;
 

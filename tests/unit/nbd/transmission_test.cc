@@ -165,12 +165,14 @@ TEST_F(TransmissionTest, ClosingTheExportSendsNoErrorForIncompleteRequests) {
   write_reads(client_, 4, 4096);
   run_until_idle();
   disk_.nbd_export.close();
-  EXPECT_TRUE(client_.is_server_closed());
+  run_until_idle();
+  EXPECT_FALSE(client_.is_server_closed());
 
   volume_.is_paused = false;
   volume_.completion_code = StatusCode::kDetached;
   run_until_idle();
   EXPECT_THAT(client_.output, SizeIs(0));
+  EXPECT_TRUE(client_.is_server_closed());
   EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
 }
 
