@@ -43,6 +43,28 @@ and 60 more requests in the standard tier.
 A cluster test required at most 1.05 times the cap in each second of an NBD client's replies, and failed
 on a loaded machine with 1.06 to 1.12. Allowing for the generator's recorded lateness was not enough.
 With the cluster, the generator and 8 busy loops on 2 CPUs, commit 1dc60bd exceeded 1.05 in 14 of 18 runs
-(up to 1.16), and f74dc80 in 17 of 18 (up to 1.23). Replies probably accumulate between the gate and a
-descheduled reader; that was not traced. The test now checks this bound only for the native API, and
-`bench/rates` measures it for NBD on dedicated CPUs.
+(up to 1.16), and f74dc80 in 17 of 18 (up to 1.23). The test now checks this bound only for the native API.
+
+The guess was that replies wait in the socket of a descheduled reader. `experiments/nbd_reply_times` logs
+each `send` of the agent and each `recv` of the client, with 8 KiB reads, a cap of 2,000 and 4 busy loops on
+2 CPUs of a loaded machine. In 18 runs at 14b41bd:
+
+| Busiest second ÷ cap | Range | Runs above 1.05 |
+|---|---|---|
+| Received by the client | 1.056 to 1.230 | 18 |
+| Sent by the agent | 1.049 to 1.227 | 16 |
+| Sent, in windows that start while the agent holds no reply | 0.75 to 1.134 | 8 |
+
+So the guess was wrong: the socket holds about 25 such replies, and adds at most 0.014. The excess builds up
+in the agent, between the gate and the socket, in two ways. `nbd_caps_test.cc` reproduces both on simulated time.
+
+| Case | Simulated | Cause |
+|---|---|---|
+| The nodes stall for 300 ms | 1.034 | The gate's burst of 3.5% |
+| The agent is descheduled without unsent replies | 1.020 | |
+| The client does not read for 200 ms | 1.200 | Its socket is full, and the replies of that time leave together. The volume was served at its cap throughout |
+| The agent is descheduled just after the gate has released a burst | 1.069 | The gate refills before the burst is sent |
+
+The last case is a real miss of the promise. It needs a stall of the nodes or the agent, and then another of the
+agent within about 1 ms. Several in a row would explain the measured 1.134, which was not reproduced. A gate at
+the socket would close both cases.

@@ -193,7 +193,7 @@ def test_overload_is_refused_or_held_back_without_an_error(
     assert report["error_count"] == 0
     assert (disk["busy_latency"]["sample_count"] > 0) == (interface == "native")
     # NBD replies accumulate in the socket of a slow generator, so a window of their arrival times
-    # says nothing about the gate. test_caps.py checks the cap of an export from its attach on.
+    # says nothing about the gate. nbd_caps_test.cc checks those windows on simulated time.
     assert disk["iops_cap_ratio"] > 0
     assert interface == "nbd" or disk["iops_cap_ratio"] <= 1.05
     assert neighbor["busy_count"] == 0 and neighbor["iops"] > 0

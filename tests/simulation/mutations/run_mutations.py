@@ -19,7 +19,6 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[2]
 BASELINE_NAME = "unmutated_simulator"
 SIMULATOR_PROGRAM = "bin/keel_simulator"
-SCHEDULE_PROGRAM = "test_bin/simulation_test"
 
 
 @dataclasses.dataclass
@@ -29,6 +28,7 @@ class Mutation:
     find: str
     replace: str
     schedule: str | None = None
+    schedule_program: str = "simulation_test"
     cluster_test: str | None = None
 
     def apply(self, text: str) -> str:
@@ -68,11 +68,11 @@ def build_program(directory: Path, program: str, job_count: int) -> Path:
     return directory / "build" / program
 
 
-def run_schedule(directory: Path, schedule: str, job_count: int) -> str | None:
+def run_schedule(directory: Path, mutation: Mutation, job_count: int) -> str | None:
     """Builds and runs a scripted schedule. Returns its name if it failed."""
-    result = subprocess.run([build_program(directory, SCHEDULE_PROGRAM, job_count),
-                             f"--gtest_filter=*.{schedule}"], capture_output=True)
-    return f"schedule {schedule}" if result.returncode != 0 else None
+    program = build_program(directory, f"test_bin/{mutation.schedule_program}", job_count)
+    result = subprocess.run([program, f"--gtest_filter=*.{mutation.schedule}"], capture_output=True)
+    return f"schedule {mutation.schedule}" if result.returncode != 0 else None
 
 
 def run_cluster_test(directory: Path, name: str, job_count: int) -> str | None:
@@ -107,7 +107,7 @@ def detect_mutation(mutation: Mutation, directory: Path, options: argparse.Names
         if mutation.cluster_test:
             failure = run_cluster_test(directory, mutation.cluster_test, options.jobs)
         elif mutation.schedule:
-            failure = run_schedule(directory, mutation.schedule, options.jobs)
+            failure = run_schedule(directory, mutation, options.jobs)
         else:
             failure = find_failure(directory, options)
     finally:

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "qos/usage_auditor.h"
+#include "unit/data_plane/busiest_second.h"
 #include "unit/data_plane/test_client.h"
 #include "wire/frame.h"
 
@@ -60,12 +61,7 @@ class CapsTest : public testing::Test {
         }
       }
     }
-    std::ranges::sort(times);
-    std::ptrdiff_t count_max = 0;
-    for (auto start = times.begin(); start != times.end(); ++start) {
-      count_max = std::max(count_max, std::lower_bound(start, times.end(), *start + 1s) - start);
-    }
-    return count_max;
+    return data_plane_test::count_busiest_second(std::move(times));
   }
 
   void stall_two_nodes_and_finish(TestClient& client) {
