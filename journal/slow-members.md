@@ -31,6 +31,11 @@ keep out a device whose writes alone are slow. In 3 of 80,000 seeds a replica th
 ordinary device has a late request that often. Now the score must return to zero. A device with fast reads
 and late writes therefore returns after each rejoin delay, for about 0.3 s.
 
+That was not enough for a device that never idles. In 1 of 18,000 seeds the scrubber kept one busy, and 63% of
+10,432 samples were late although at most a tenth of its requests were: the oldest outstanding request is
+more likely a long one. Sampling one arbitrary request was rejected on paper, because it would miss a device
+whose writes alone are slow. A slow device now samples only requests that start after the sample is due.
+
 Reading the code for this showed a stall that no test had reached. A replica with slow media never
 rejoined, and nothing replaces a node that is up, so its witness eventually filled and writes waited for
 ever. A full witness now counts as slow. Allowing only the rejoin was not enough: the holder proposed the

@@ -39,7 +39,10 @@ TimePoint MediaMonitor::get_next_deadline() const {
 // A request counts as late only while it is outstanding, so a pause of the shard does not count.
 void MediaMonitor::sample_request(TimePoint oldest_request_time, TimePoint now) {
   if (sampled_request_time_ == kNever) {
-    sampled_request_time_ = oldest_request_time;
+    // A request that is already outstanding is more likely a late one, because those last longer.
+    // That bias finds a slow device sooner, but it would keep a busy one slow for ever.
+    if (!is_mostly_late_ || oldest_request_time >= next_sample_time_)
+      sampled_request_time_ = oldest_request_time;
     return;
   }
   const bool is_outstanding = oldest_request_time == sampled_request_time_;

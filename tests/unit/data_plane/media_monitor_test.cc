@@ -1,0 +1,25 @@
+#include "node/media_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/frame.h"
+
+namespace keel::node {
+namespace {
+
+TEST(MediaMonitorTest, BusyDeviceRecoversAlthoughItsFewLateRequestsTakeMostOfTheTime) {
+  MediaMonitor monitor{50ms, 100us};
+  TimePoint now{1h};
+  const auto run_request = [&](Duration latency) {
+    for (const TimePoint start_time = now; now < start_time + latency; now += 100us)
+      monitor.check(start_time, now);
+  };
+  for (int count = 0; count < 100; ++count) run_request(9ms);
+  ASSERT_EQ(monitor.check(kNever, now), wire::kFlagSlowMedia);
+
+  for (int count = 0; count < 10'000; ++count) run_request(count % 10 == 0 ? 30ms : 200us);
+  EXPECT_EQ(monitor.check(kNever, now), 0);
+}
+
+}  // namespace
+}  // namespace keel::node
