@@ -48,6 +48,8 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
   return first->get_booked_allocation() == second->get_booked_allocation() &&
          first->snapshot_ids == second->snapshot_ids &&
          first->is_snapshot_pending == second->is_snapshot_pending &&
+         first->stripes[stripe_index].snapshot_block_count ==
+             second->stripes[stripe_index].snapshot_block_count &&
          first->stripes[stripe_index].members == second->stripes[stripe_index].members &&
          first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
 }
@@ -278,7 +280,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
       store.node_name = record.name;
       store.failure_domain = record.failure_domain;
-      store.domain_id = DomainId{std::hash<std::string>{}(record.failure_domain)};
+      set_domain(store, DomainId{std::hash<std::string>{}(record.failure_domain)});
       store.node_state = record.state;
       store.is_current = stores == &record.stores;
       store.shard_index = store.is_current ? index : 0;
@@ -422,15 +424,33 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
     if (member.destination && !stripe.is_replacing(slot))
       adjust_counter(get_or_create_store(*member.destination).arriving_member_count, 1, is_added);
   });
-  visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
-    Booking& booking = stores_[store_id].booking;
-    is_added ? booking.add_demand(demand) : booking.remove_demand(demand);
-  });
+  book_stripe(volume, stripe_index, is_added);
   if (stripe.candidate && stripe.candidate->replaced_slot != wire::kWitnessSlot) {
     const Member& source = stripe.members[1 - stripe.candidate->replaced_slot];
     adjust_counter(stores_[source.store_id].outgoing_rebuild_count, 1, is_added);
     adjust_counter(stores_[stripe.candidate->member.store_id].incoming_rebuild_count, 1, is_added);
   }
+}
+
+void ClusterState::book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,
+                               bool is_added) {
+  visit_demands(volume, volume.stripes[stripe_index], [&](StoreId store_id, const Demand& demand) {
+    Booking& booking = stores_[store_id].booking;
+    is_added ? booking.add_demand(demand) : booking.remove_demand(demand);
+  });
+}
+
+// A member's demand names the domains of its stripe's replicas, and must be removed as it was
+// added. During a restore, a claim can name a store before its first heartbeat gives it a domain.
+void ClusterState::set_domain(StoreEntry& store, DomainId domain_id) {
+  if (store.domain_id == domain_id) return;
+  // A candidate may be on the store of the member that it replaces.
+  std::set<std::pair<VolumeId, std::uint32_t>> stripes;
+  for (const auto& [member_id, record] : store.members)
+    stripes.emplace(record.volume_id, record.stripe_index);
+  for (const auto& [volume_id, index] : stripes) book_stripe(*find_volume(volume_id), index, false);
+  store.domain_id = domain_id;
+  for (const auto& [volume_id, index] : stripes) book_stripe(*find_volume(volume_id), index, true);
 }
 
 StoreEntry& ClusterState::get_or_create_store(StoreId store_id) {

@@ -187,6 +187,8 @@ class ClusterState {
   void index_usage(const VolumeRecord& volume, bool is_added);
   void drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next);
   void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
+  void book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
+  void set_domain(StoreEntry& store, DomainId domain_id);
   void index_node_start(const StoreEntry& store);
   StoreEntry& get_or_create_store(StoreId store_id);
 

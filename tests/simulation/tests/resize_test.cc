@@ -1,3 +1,5 @@
+#include "controller/logic/restore.h"
+#include "simulation/cluster/booking_checker.h"
 #include "simulation/tests/script_fixture.h"
 
 namespace keel::simulation {
@@ -39,6 +41,35 @@ TEST_F(ResizeTest, SyncThatStartedBeforeTheGrowthCopiesTheAddedBlock) {
   wait_for_probe(Probe::kSyncCompleted, b_.get_host());
   ASSERT_EQ(get_member(b_).get_state().settled_through, get_member(a_).get_state().settled_through);
   EXPECT_EQ(get_member(b_).get_allocated_block_count(), 3);
+}
+
+// The claim names a store that the restored database knows only after B's next heartbeat.
+TEST_F(ResizeTest, VolumeGrowsAfterAClaimThatPrecededTheHeartbeatOfANewStore) {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  const controller::ClusterState& state = control_plane.get_state();
+  const ControlPlane::Backup backup = control_plane.take_backup();
+  const StoreId lost_store_id = get_stripe().members[1].store_id;
+  cluster_.set_node_state(c_, control::NodeState::kDraining);
+  b_.crash(CrashKind::kKill);
+  b_.wipe_disk();
+  b_.start();
+  wait_until([&] { return get_stripe().members[1].store_id != lost_store_id; });
+  wait_until_clean(holder_);
+
+  partition(b_.get_host(), kControllerHost);
+  cluster_.set_controller_available(false);
+  cluster_.run_for(100ms);
+  control_plane.restore_backup(backup);
+  cluster_.set_controller_available(true);
+  wait_until(
+      [&] { return cluster_.get_record(volume_).provenance == controller::Provenance::kClaim; });
+  heal(b_.get_host(), kControllerHost);
+  wait_until([&] { return describe_restore(state).unreported_node_count == 0; });
+  control_plane.execute(controller::plan_restore_confirmation);
+  wait_until([&] { return !state.is_restoring(); });
+  cluster_.update_volume(volume_, {.reservation_iops = 100});
+  grow_volume();
+  check_bookings(cluster_);
 }
 
 }  // namespace
