@@ -163,8 +163,11 @@ void Holder::step() {
 
 // Any reply says whether the member has corrupt blocks. The grant does not change if a scrub finds
 // another block directly after a repair, so the holder asks for as long as the grant says so.
+//
+// It also asks while the stripe is degraded, because only an unanswered request reveals a silent
+// pair member, and the reader of a snapshot may wait for the failover to sync the stale replica.
 void Holder::inspect_members() {
-  if (!group_.get_grant().needs_inspection) return;
+  if (!group_.get_grant().needs_inspection && group_.pair.is_clean()) return;
   if (group_.get_time() >= inspection_time_) {
     activity_time_ = group_.get_time();
     inspection_time_ = activity_time_ + kInspectionInterval;

@@ -170,6 +170,19 @@ def test_snapshot_and_clone_of_a_degraded_volume_get_their_second_copy(start_clu
     verify_contents(cluster, contents | {"new": new_data})
 
 
+def test_snapshot_of_a_detached_volume_is_read_without_its_only_replica(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    disk = create_filled_volume(cluster)
+    stale_replica, current_replica, _ = cluster.get_stripe_nodes("data")
+    cluster.wait_until_healthy()
+    cluster.run_keel("node", "maintain", stale_replica)
+    disk.write_random_blocks(100)
+    data = take_snapshot(cluster, "data@first", disk)
+    detach_all(cluster, ["data"])
+    cluster.run_dev("kill", current_replica)
+    verify_contents(cluster, {"data@first": data})
+
+
 @pytest.mark.parametrize("paused_names", [["agent"], ["node-0", "node-1"]],
                          ids=["before_the_marker", "marker_in_the_tails"])
 def test_pending_snapshot_outlives_its_holder_and_the_leader(

@@ -88,6 +88,23 @@ void check_writable(const VolumeRecord& volume) {
                           volume.name));
 }
 
+bool has_waiting_reader(const Context& context, const VolumeRecord& volume) {
+  const auto is_live = [&](const Member& member) { return context.is_live(member); };
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const StripeRecord& stripe = volume.stripes[index];
+    const auto is_waiting = [&](VolumeId clone_id) {
+      const VolumeRecord& clone = *context.state.find_volume(clone_id);
+      return clone.is_reader && !clone.stripes[index].is_available &&
+             stripe.replicated_snapshot_id < clone.origin->snapshot_id;
+    };
+    if (stripe.replicated_snapshot_id < volume.last_snapshot_id &&
+        std::ranges::count_if(stripe.members, is_live) >= 2 &&
+        std::ranges::any_of(context.state.get_clone_ids(volume.volume_id), is_waiting))
+      return true;
+  }
+  return false;
+}
+
 bool shares_blocks(const ClusterState& state, const VolumeRecord& volume) {
   return state.get_family_size(volume.get_family_id()) > 1 + volume.snapshot_ids.size();
 }

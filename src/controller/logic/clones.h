@@ -27,6 +27,10 @@ VolumeRecord get_attachment_record(const Context& context, const control::Attach
 // Throws Error with kInvalidArgument if `volume` is a reader.
 void check_writable(const VolumeRecord& volume);
 
+// Returns whether a reader of `volume` waits for a stale replica of `volume` to copy its snapshot,
+// and two members of that stripe are live. Only a holder of `volume` can start that sync.
+bool has_waiting_reader(const Context& context, const VolumeRecord& volume);
+
 // Returns whether moving a replica of `volume` may copy blocks that stay on its store.
 bool shares_blocks(const ClusterState& state, const VolumeRecord& volume);
 

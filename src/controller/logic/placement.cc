@@ -107,16 +107,20 @@ void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint3
   stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
 }
 
+// The controller hears of a lost disk only seconds later. With a witness on a store of its own
+// choice, a clone could start with two lost members while its parent has only one.
 void Placer::place_clone(VolumeRecord& clone) {
   for (StripeRecord& stripe : clone.stripes) {
-    const Search search = start_search(clone, stripe, wire::kWitnessSlot);
-    const Target* witness = find_target(search, [&](const Target& option) {
-      return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
-    });
-    if (witness != nullptr) stripe.members[wire::kWitnessSlot].store_id = witness->store->get_id();
+    if (Member& witness = stripe.members[wire::kWitnessSlot]; !context_.is_reachable(witness)) {
+      const Search search = start_search(clone, stripe, wire::kWitnessSlot);
+      const Target* target = find_target(search, [&](const Target& option) {
+        return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
+      });
+      if (target != nullptr) witness.store_id = target->store->get_id();
+    }
     book_stripes(clone, {&stripe, 1}, &Booking::add_demand);
   }
-  require_space(clone, "a clone starts on its parent's shards, and");
+  require_space(clone, "a clone starts on its parent's shards, and", /*includes_witnesses=*/false);
   move_excess_members(clone);
   require_reclaimed_space(clone);
   if (clone.has_destination()) clone.interim_allocation = {.size_bytes = clone.size_bytes};
@@ -125,7 +129,8 @@ void Placer::place_clone(VolumeRecord& clone) {
 void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume) {
   book_stripes(previous, previous.stripes, &Booking::remove_demand);
   book_stripes(volume, volume.stripes, &Booking::add_demand);
-  require_space(volume, "a snapshot books the volume's size until it is taken, and");
+  require_space(volume, "a snapshot books the volume's size until it is taken, and",
+                /*includes_witnesses=*/true);
   require_reclaimed_space(volume);
 }
 
@@ -146,9 +151,11 @@ void Placer::require_reclaimed_space(const VolumeRecord& volume) {
   }
 }
 
-void Placer::require_space(const VolumeRecord& volume, std::string_view purpose) {
+void Placer::require_space(const VolumeRecord& volume, std::string_view purpose,
+                           bool includes_witnesses) {
   for (const StripeRecord& stripe : volume.stripes) {
-    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand&) {
+    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
+      if (demand.is_witness && !includes_witnesses) return;
       const Target& target = get_target(store_id);
       if (!target.store->is_current || !exceeds_bytes(target)) return;
       using config::format_size;

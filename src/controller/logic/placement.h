@@ -23,9 +23,9 @@ class Placer {
   // if it must wait for a deletion.
   void place_volume(VolumeRecord& volume);
 
-  // Admits a clone whose members are on its parent's stores, and gives it better witnesses if there
-  // are any. If the stores lack the IOPS, the clone starts without its reservation and moves.
-  // Throws like place_volume.
+  // Admits a clone whose members are on its parent's stores, and replaces the witnesses that are
+  // down. If the stores lack the IOPS, or the space for a witness, the clone starts without its
+  // reservation and moves. Throws like place_volume.
   void place_clone(VolumeRecord& clone);
 
   // Throws like place_volume unless the stores admit the snapshot that `volume` adds to `previous`.
@@ -94,7 +94,7 @@ class Placer {
   // Throws Error with kBusy if the volume needs space that one of its stores is still freeing.
   void require_reclaimed_space(const VolumeRecord& volume);
   // Throws unless the volume's stores have the space that this transaction books for `purpose`.
-  void require_space(const VolumeRecord& volume, std::string_view purpose);
+  void require_space(const VolumeRecord& volume, std::string_view purpose, bool includes_witnesses);
 
   [[noreturn]] void refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
                                   const Search& search);

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "controller/logic/clones.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/maintenance.h"
 
@@ -189,6 +190,7 @@ void cancel_moves(const Context& context, VolumeRecord& volume) {
 }
 
 bool has_repair_work(const Context& context, const VolumeRecord& volume) {
+  if (has_waiting_reader(context, volume)) return true;
   return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
     if (const auto& candidate = stripe.candidate) {
       return context.is_reachable(candidate->member) &&

@@ -83,6 +83,11 @@ TrackedVolume& Cluster::create_volume(control::CreateVolumeRequest request, Regi
   return volume;
 }
 
+TrackedVolume& Cluster::add_reader(const TrackedVolume& parent, std::string_view snapshot_name) {
+  return readers_.emplace_back(context_, fmt::format("{}@{}", parent.name, snapshot_name),
+                               parent.layout);
+}
+
 void Cluster::update_volume(const TrackedVolume& volume, control::UpdateVolumeRequest request) {
   request.name = volume.name;
   request.request_id = std::to_string(context_.random.draw());

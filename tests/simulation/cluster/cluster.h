@@ -38,6 +38,9 @@ class Cluster {
 
   // The size defaults to that of `layout`.
   TrackedVolume& create_volume(control::CreateVolumeRequest request, RegisterLayout layout);
+  // Returns the volume through which a session attaches a snapshot. It has a record only while it
+  // is attached, and get_volumes() omits it.
+  TrackedVolume& add_reader(const TrackedVolume& parent, std::string_view snapshot_name);
   // Does nothing if the controller refuses.
   void update_volume(const TrackedVolume& volume, control::UpdateVolumeRequest request);
   const controller::VolumeRecord& get_record(const TrackedVolume& volume) const;
@@ -65,6 +68,7 @@ class Cluster {
   const ClusterOptions options_;
   ControlPlane control_plane_;
   std::deque<TrackedVolume> volumes_;
+  std::deque<TrackedVolume> readers_;
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedClient> clients_;
   SimulatedClient repair_client_;

@@ -34,8 +34,11 @@ class ObservedStore final : public store::Store {
   void set_reconciled_revision(Revision revision) override {
     store_->set_reconciled_revision(revision);
   }
-  store::CommitIndex request_commit() override { return store_->request_commit(); }
+  store::CommitIndex request_commit() override {
+    return requested_index_ = store_->request_commit();
+  }
   store::CommitIndex get_durable_index() const override { return store_->get_durable_index(); }
+  bool has_outstanding_commit() const { return get_durable_index() < requested_index_; }
 
   std::vector<store::MemberStore*> list_members() override;
   store::MemberStore* find_member(MemberId member_id) override;
@@ -48,6 +51,7 @@ class ObservedStore final : public store::Store {
   Context& context_;
   HostId host_;
   std::unique_ptr<store::Store> store_;
+  store::CommitIndex requested_index_{};
   std::map<MemberId, std::unique_ptr<store::MemberStore>> members_;
 };
 

@@ -67,6 +67,7 @@ namespace keel::simulation {
   X(kDurabilityChecked, "acknowledgement checked against recovered disks")         \
   X(kReplicasCompared, "clean replicas compared")                                  \
   X(kSnapshotChecked, "snapshot checked against the history")                      \
+  X(kSnapshotAttached, "snapshot attached and read")                               \
   X(kDegradedProgress, "progress checked with a node down")                        \
   X(kDiskLost, "disk wiped or rolled back")                                        \
   X(kSecondDiskLost, "another disk lost after a rebuild")

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/logic/replacement.h"
+#include "simulation/cluster/observed_store.h"
 
 namespace keel::simulation {
 namespace {
@@ -16,9 +17,7 @@ bool ProgressChecker::check_service() {
   if (!cluster_.expect_progress("every request completes", [&] { return is_idle(); })) return false;
   for (TrackedVolume& volume : cluster_.get_volumes()) {
     const RegisterLayout& layout = volume.layout;
-    for (std::uint32_t index = 0; index < layout.get_window_count(); ++index) {
-      if (!execute_request(volume, {Operation::kRead, layout.get_window(index)})) return false;
-    }
+    if (!check_reads(volume)) return false;
     if (volume.may_run_out_of_space &&
         !execute_request(volume, {Operation::kTrim, {0, layout.get_register_count()}})) {
       return false;
@@ -29,6 +28,13 @@ bool ProgressChecker::check_service() {
         !execute_request(volume, {Operation::kRead, block})) {
       return false;
     }
+  }
+  return true;
+}
+
+bool ProgressChecker::check_reads(TrackedVolume& volume) {
+  for (std::uint32_t index = 0; index < volume.layout.get_window_count(); ++index) {
+    if (!execute_request(volume, {Operation::kRead, volume.layout.get_window(index)})) return false;
   }
   return true;
 }
@@ -120,9 +126,16 @@ bool ProgressChecker::is_member_settled(const controller::Member& member, bool i
     return false;
   }
   const store::MemberStore* const member_store = store->find_member(member.member_id);
-  return member_store != nullptr &&
-         (!is_witness ||
-          (member_store->get_tail_size() == 0 && member_store->get_allocated_block_count() == 0));
+  if (member_store == nullptr) return false;
+  if (is_witness)
+    return member_store->get_tail_size() == 0 && member_store->get_allocated_block_count() == 0;
+  // A clone is clean before its first view. Its fork must be on the disk once the shard has applied
+  // the list of its members, and the commits that the shard itself requested have completed.
+  const bool is_new_clone = member_store->get_record().origin.sequence != Sequence{} &&
+                            member_store->get_state().accepted_view_id == ViewId{};
+  return !is_new_clone ||
+         (store->get_reconciled_revision() >= entry.member_log.get_last_revision() &&
+          !static_cast<const ObservedStore*>(store)->has_outstanding_commit());
 }
 
 }  // namespace keel::simulation

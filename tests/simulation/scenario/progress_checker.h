@@ -17,6 +17,8 @@ class ProgressChecker {
 
   // Every request completes, and every volume can be read and written.
   bool check_service();
+  // All registers of `volume` can be read.
+  bool check_reads(TrackedVolume& volume);
   // Every stripe returns to three intact members on active nodes, with
   // identical replicas and an empty witness.
   bool check_redundancy();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "controller/logic/restore.h"
+#include "simulation/cluster/booking_checker.h"
 #include "simulation/scenario/fault_injector.h"
 #include "simulation/scenario/progress_checker.h"
 #include "simulation/scenario/snapshot_workload.h"
@@ -89,6 +90,7 @@ class Run {
   }
 
   bool check_redundancy() {
+    check_bookings(cluster_);
     return progress_checker_.check_redundancy() &&
            snapshot_workload_.check_redundancy(disk_faults_);
   }
@@ -133,6 +135,9 @@ class Run {
     SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
     if (scenario_.has_small_stores || !disk_faults_.can_lose(node)) return true;
     node.crash(context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));
+    // The snapshot comes first, because it must not depend on requests to its volume.
+    TrackedVolume* const reader = snapshot_workload_.choose_reader();
+    if (reader != nullptr && !progress_checker_.check_reads(*reader)) return false;
     if (!progress_checker_.check_service()) return false;
     context_.record_probe(Probe::kDegradedProgress, node.get_host());
     node.start();

@@ -26,6 +26,21 @@ void SnapshotWorkload::stop() {
   for (TrackedSnapshot& snapshot : snapshots_) delete_snapshot(snapshot);
 }
 
+TrackedVolume* SnapshotWorkload::choose_reader() {
+  update_snapshots();
+  if (snapshots_.empty()) return nullptr;
+  TrackedSnapshot& snapshot =
+      context_.random.draw_chance(0.5) ? snapshots_.back() : draw_snapshot();
+  if (!snapshot.completion_time || check_copies(snapshot) == 0 ||
+      find_record(snapshot)->size_bytes < snapshot.volume.layout.get_volume_bytes()) {
+    return nullptr;
+  }
+  TrackedVolume& reader = cluster_.add_reader(snapshot.volume, find_record(snapshot)->name);
+  reader.history.start_from(snapshot.contents, 0);
+  context_.record_probe(Probe::kSnapshotAttached, kControllerHost);
+  return &reader;
+}
+
 bool SnapshotWorkload::check_redundancy(DiskFaults& disk_faults) {
   bool has_restarted = false;
   return cluster_.expect_progress("the replicas have exactly the kept snapshots", [&] {
@@ -50,12 +65,15 @@ void SnapshotWorkload::run_action() {
   const std::uint64_t choice = context_.random.draw_below(4);
   try {
     if (choice < 2 || snapshots_.empty()) return create_snapshot();
-    TrackedSnapshot& snapshot =
-        *std::next(snapshots_.begin(), context_.random.draw_below(snapshots_.size()));
+    TrackedSnapshot& snapshot = draw_snapshot();
     choice == 2 ? clone_snapshot(snapshot) : delete_snapshot(snapshot);
   } catch (const Error& refusal) {
     context_.trace("{}", refusal.what());
   }
+}
+
+SnapshotWorkload::TrackedSnapshot& SnapshotWorkload::draw_snapshot() {
+  return *std::next(snapshots_.begin(), context_.random.draw_below(snapshots_.size()));
 }
 
 void SnapshotWorkload::create_snapshot() {

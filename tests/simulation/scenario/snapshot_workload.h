@@ -24,6 +24,8 @@ class SnapshotWorkload {
 
   void start();
   void stop();
+  // Returns the reader of a random snapshot whose registers are all known, or else null.
+  TrackedVolume* choose_reader();
   // Requires clean volumes. Both replicas must have each snapshot intact, and no deleted one.
   // Returns false after a violation.
   bool check_redundancy(DiskFaults& disk_faults);
@@ -38,6 +40,7 @@ class SnapshotWorkload {
   };
 
   void run_action();
+  TrackedSnapshot& draw_snapshot();
   void create_snapshot();
   void clone_snapshot(TrackedSnapshot& snapshot);
   void delete_snapshot(TrackedSnapshot& snapshot);

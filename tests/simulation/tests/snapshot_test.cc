@@ -20,24 +20,41 @@ class SnapshotScheduleTest : public ScriptFixture {
     wait_until([&] { return !cluster_.get_record(volume_).is_snapshot_pending; });
   }
 
-  TrackedVolume& create_clone() {
-    TrackedVolume& clone =
-        cluster_.create_volume({.origin = volume_.name + "@snapshot"}, volume_.layout);
+  TrackedVolume& start_history(TrackedVolume& clone) {
     SnapshotContents contents(volume_.layout.get_register_count());
     std::fill_n(contents.begin(), RegisterLayout::kBlockRegisterCount, x1_);
     clone.history.start_from(contents, 1000);
     return clone;
   }
 
-  LeaseSession& attach_clone() {
-    LeaseSession& holder = h3_.create_session(create_clone());
+  TrackedVolume& create_clone() {
+    return start_history(
+        cluster_.create_volume({.origin = volume_.name + "@snapshot"}, volume_.layout));
+  }
+
+  LeaseSession& attach_volume(TrackedVolume& volume) {
+    LeaseSession& holder = h3_.create_session(volume);
     holder.request_lease();
     wait_until([&] { return holder.is_holding(); });
     return holder;
   }
 
+  LeaseSession& attach_clone() { return attach_volume(create_clone()); }
+  LeaseSession& attach_snapshot() {
+    return attach_volume(start_history(cluster_.add_reader(volume_, "snapshot")));
+  }
+
+  // Afterwards only B and the witness have the snapshot, and its version of block X.
+  void take_snapshot_during_maintenance() {
+    cluster_.set_node_state(a_, control::NodeState::kMaintenance);
+    wait_until([&] { return get_stripe().excluded_slot == 0 && get_stripe().is_available; });
+    x1_ = write(first_, kX);
+    request_snapshot();
+    wait_for_snapshot();
+  }
+
   LeaseSession& first_ = attach(h1_);
-  const ContentId x1_ = write(first_, kX);
+  ContentId x1_ = write(first_, kX);
 };
 
 TEST_F(SnapshotScheduleTest, NextHolderAdoptsAMarkerFromTheTail) {
@@ -82,6 +99,36 @@ TEST_F(SnapshotScheduleTest, ReplicasOfACloneForkBeforeItIsAttached) {
   cluster_.run_for(2 * cluster_.get_options().node.heartbeat_interval);
   create_clone();
   wait_for_probe(Probe::kCloneForked, a_.get_host());
+}
+
+TEST_F(SnapshotScheduleTest, SnapshotOfADetachedVolumeIsReadWithoutItsOnlyReplica) {
+  take_snapshot_during_maintenance();
+  first_.start_detach(1s);
+  wait_until([&] { return first_.is_finished(); });
+  b_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(attach_snapshot(), kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, SnapshotOfAnIdleVolumeIsReadAfterItsOnlyReplicaFallsSilent) {
+  take_snapshot_during_maintenance();
+  LeaseSession& reader = attach_snapshot();
+  EXPECT_EQ(read(reader, kX), x1_);
+  b_.crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(read(reader, kX), x1_);
+}
+
+// The parent loses one member, and no stripe refers to C. The controller knows of neither loss.
+TEST_F(SnapshotScheduleTest, CloneSurvivesTheUnnoticedLossesThatItsParentSurvives) {
+  request_snapshot();
+  wait_for_snapshot();
+  for (SimulatedNode* node : {&b_, &c_}) {
+    node->crash(CrashKind::kPowerLoss);
+    node->wipe_disk();
+  }
+  LeaseSession& clone = attach_clone();
+  b_.start();
+  c_.start();
+  EXPECT_EQ(read(clone, kX), x1_);
 }
 
 TEST(SnapshotCheckerTest, AcceptsOnlyWhatAPowerLossCouldLeave) {

@@ -223,6 +223,17 @@ TEST_F(SnapshotTest, CloneStartsBesideItsParentAndOutlivesIt) {
   EXPECT_EQ(clone.stripes.at(1).capability.origin, (store::Origin{lease.volume_id, Sequence{2}}));
 }
 
+TEST_F(SnapshotTest, CloneKeepsItsParentsWitnessUnlessThatIsDown) {
+  take_snapshot("first");
+  create_clone();
+  EXPECT_EQ(list_store_ids("clone", 3), list_store_ids("a", 3));
+
+  silent_nodes.insert(get_node_index(get_stripe().members[wire::kWitnessSlot].store_id));
+  advance_time(policy.node_timeout);
+  expect_three_domains(create_clone({.name = "second"}));
+  EXPECT_TRUE(get_context().is_live(get_stripe("second").members[wire::kWitnessSlot]));
+}
+
 TEST_F(SnapshotTest, DeletionConflictsWithAConcurrentCloneOrAttach) {
   take_snapshot("first");
   const Transaction creation =
