@@ -29,7 +29,7 @@ class FilteredSocket final : public ForwardingSocket {
     const MutableBytes frame = MutableBytes{output_}.subspan(edited_bytes_);
     wire::FrameHeader header;
     if (!wire::BodyReader{frame}.read(header)) return false;
-    const std::size_t data_offset = sizeof(header) + header.body_bytes;
+    const std::size_t data_offset = sizeof(header) + header.get_body_bytes();
     const std::size_t frame_bytes =
         data_offset + std::size_t{header.data_block_count} * kBlockBytes;
     if (frame.size() < frame_bytes) return false;

@@ -19,9 +19,8 @@ struct EngineContext {
                          .ping_timeout = options.ping_timeout,
                          .skips_backoff = options.skips_backoff,
                          .on_version_mismatch = options.on_version_mismatch}),
-        holders{.connection_pool = connection_pool,
-                .buffer_pool = buffer_pool,
-                .read_lease = options.read_lease} {}
+        holders{.connection_pool = connection_pool, .buffer_pool = buffer_pool},
+        read_lease_duration(options.read_lease) {}
 
   Duration get_saturation_time() const {
     return timers.get_time() - std::min(saturation_start, timers.get_time());
@@ -32,6 +31,7 @@ struct EngineContext {
   transport::ConnectionSet connections;
   transport::ConnectionPool connection_pool;
   replication::HolderContext holders;
+  const Duration read_lease_duration;
   // Tenants share the core's time for encrypting and sending, as they share a shard.
   qos::Scheduler scheduler;
   // Since then, the scheduler has had more slices than the core can issue.

@@ -17,6 +17,7 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
     : context_(context),
       observer_(observer),
       timer_([this] { step(); }),
+      read_lease_(context.read_lease_duration),
       accounting_(context.timers, observer, lease.volume_id),
       pipeline_(context, lease, options, holders_, accounting_),
       granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
@@ -24,10 +25,11 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
   HolderObserver& holder_observer = *this;
   accounting_.set_p99_budget(lease.stripes.front().p99_budget_us * 1us);
   for (const wire::StripeGrant& grant : lease.stripes) {
-    holders_.emplace_back(context.holders, holder_observer, pipeline_.service_counters, grant,
-                          lease.is_takeover);
+    holders_.emplace_back(context.holders, holder_observer, pipeline_.service_counters, read_lease_,
+                          grant);
     settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
   }
+  if (!lease.is_takeover) set_exclusive_time(kImmediately);
   start_snapshot(lease.stripes.front());
   update_report();
 }
@@ -91,8 +93,16 @@ void LeasedVolume::fence() {
   on_stripe_change();
 }
 
+void LeasedVolume::set_exclusive_time(TimePoint time) {
+  exclusive_time_ = time;
+  for (Holder& holder : holders_) holder.set_first_write_time(time);
+}
+
 void LeasedVolume::step() {
   if (is_stopped()) return;
+  // A previous holder can renew its read lease through any one stripe.
+  if (exclusive_time_ == kNever && std::ranges::all_of(holders_, &Holder::has_promises))
+    set_exclusive_time(context_.timers.get_time() + read_lease_.get_takeover_delay());
   is_fenced_ |= std::ranges::any_of(holders_, &Holder::is_fenced);
   if (is_fenced_) {
     stop(VolumeState::kFenced, StatusCode::kFenced);
@@ -125,8 +135,7 @@ void LeasedVolume::continue_detach() {
     return context_.timers.schedule(timer_, deadline);
   }
   // If this holder's own wait has not ended, its predecessor may still read.
-  report_.is_releasable = std::ranges::all_of(
-      holders_, [&](const Holder& holder) { return holder.get_exclusive_time() <= now; });
+  report_.is_releasable = exclusive_time_ <= now;
   ++report_.report_number;
   stop(VolumeState::kDetached, StatusCode::kDetached);
 }

@@ -29,6 +29,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
     return state_ == VolumeState::kDetached || state_ == VolumeState::kFenced;
   }
   void start_snapshot(const wire::StripeGrant& grant);
+  void set_exclusive_time(TimePoint time);
   void step();
   void continue_detach();
   void stop(VolumeState state, StatusCode code);
@@ -38,6 +39,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   EngineContext& context_;
   VolumeObserver& observer_;
   Timer timer_;
+  replication::ReadLease read_lease_;
   std::deque<replication::Holder> holders_;
   VolumeAccounting accounting_;
   RequestPipeline pipeline_;
@@ -45,6 +47,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeState state_ = VolumeState::kAttaching;
   VolumeState notified_state_ = VolumeState::kAttaching;
   bool is_fenced_ = false;
+  TimePoint exclusive_time_ = kNever;  // From then on, no previous holder reads.
   Revision settings_revision_{};
   SnapshotId last_snapshot_id_{};
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.

@@ -27,7 +27,8 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
       authentication_timer_([this] { disconnect(); }) {
   ++context.statistics.connection_count;
   attach_socket(std::move(socket));
-  send({.type = MessageType::kHello}, {get_object_bytes(wire::Hello{.challenge = challenge})});
+  send({.type = MessageType::kHello, .protocol_version = wire::kProtocolVersion},
+       {get_object_bytes(wire::Hello{.challenge = challenge})});
   context.timers.schedule(authentication_timer_,
                           context.timers.get_time() + kAuthenticationTimeout);
 }

@@ -19,9 +19,6 @@ constexpr Duration kInspectionInterval = 1s;
 constexpr Duration kRejoinTimeoutMin = 30ms;
 constexpr Duration kRejoinTimeoutMax = 4s;
 
-// The clocks of two holders may differ in rate by this fraction.
-constexpr int kClockDriftDivisor = 64;
-
 // A pair is as slow as its slower member, so a failover must remove all members of a worse kind.
 // Where all members are slow now and then, leaving each in turn would keep the stripe degraded.
 bool justifies_failover(const PairDefects& present, const PairDefects& best) {
@@ -32,19 +29,19 @@ bool justifies_failover(const PairDefects& present, const PairDefects& best) {
 }  // namespace
 
 Holder::Holder(HolderContext& context, HolderObserver& observer,
-               const qos::ServiceCounters& counters, const wire::StripeGrant& grant, bool must_wait)
+               const qos::ServiceCounters& counters, ReadLease& read_lease,
+               const wire::StripeGrant& grant)
     : context_(context),
       observer_(observer),
       timer_([this] { request_step(); }),
       group_(context.connection_pool, *this, timer_, counters, grant),
       repair_(group_),
       recovery_(group_, repair_),
-      reads_(group_, repair_, context.read_lease),
+      reads_(group_, repair_, read_lease),
       writes_(group_, recovery_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
       takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
-      exclusive_time_(must_wait ? kNever : kImmediately),
       rejoin_timeout_(kRejoinTimeoutMin) {
   request_step();
 }
@@ -100,6 +97,11 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   group_.set_grant(grant);
   needs_connection_ = !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
                                                  has_new_membership || must_change_pair);
+  request_step();
+}
+
+void Holder::set_first_write_time(TimePoint time) {
+  writes_.set_first_write_time(time);
   request_step();
 }
 
@@ -182,11 +184,7 @@ void Holder::step_takeover() {
   auto writes = takeover_->step();
   if (!writes) return;
   takeover_.reset();
-  if (exclusive_time_ == kNever) {
-    exclusive_time_ =
-        group_.get_time() + context_.read_lease + context_.read_lease / kClockDriftDivisor;
-  }
-  writes_.adopt(std::move(*writes), exclusive_time_);
+  writes_.adopt(std::move(*writes));
   observer_.on_stripe_change();
 }
 
@@ -301,6 +299,7 @@ void Holder::update_report() {
 void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
   if (is_fenced_) return;
   const wire::FrameHeader& header = frame.header;
+  reads_.record_shard_time(link, header.shard_time_ns);
   // The reply has returned credit.
   if (view_change_ || reads_.has_queued() || writes_.has_queued())
     link_once(context_.runnable, *this);
@@ -324,11 +323,15 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
   }
 }
 
+TimePoint Holder::get_send_time(const wire::FrameHeader& header) const {
+  return std::min(TimePoint{Duration{header.request_id}}, group_.get_time());
+}
+
 void Holder::handle_renewal(MemberLink& link, const wire::FrameHeader& header) {
   link.is_renewing = false;
   if (header.result == wire::Result::kStaleView) return;
   if (header.result != wire::Result::kOk) return group_.penalize(link);
-  reads_.extend_lease(link, std::min(TimePoint{Duration{header.request_id}}, group_.get_time()));
+  reads_.extend_lease(link, get_send_time(header));
   if ((header.flags & wire::kFlagCommit) != 0) {
     link.committed_view_id = header.view_id;
     link.committed_through = header.settled_through;
@@ -358,6 +361,7 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
   if (header.type != MessageType::kAppend || header.result != wire::Result::kOk || !status) {
     return false;
   }
+  reads_.extend_lease(link, get_send_time(header));
   writes_.record_stored(link.slot, status->last_sequence);
   writes_.acknowledge(header.phase, header.shard_times);
   return true;

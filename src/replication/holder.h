@@ -17,7 +17,6 @@ class Holder;
 struct HolderContext {
   transport::ConnectionPool& connection_pool;
   BufferPool& buffer_pool;
-  Duration read_lease;
   // Holders that may have something to send. The core calls Holder::run on each, and unlinks it.
   IntrusiveList<Holder, Holder> runnable;
 };
@@ -26,8 +25,8 @@ class HolderObserver {
  public:
   virtual ~HolderObserver() = default;
 
-  // The holder's report, is_fenced, has_taken_over, is_flushed or is_witness_full may have
-  // changed. The observer must not call the holder's mutating functions from here.
+  // The holder's report, is_fenced, has_promises, has_taken_over, is_flushed or is_witness_full may
+  // have changed. The observer must not call the holder's mutating functions from here.
   virtual void on_stripe_change() = 0;
 };
 
@@ -35,9 +34,9 @@ class HolderObserver {
 // the control plane. docs/replication.md states the rules.
 class Holder final : public ListNode<Holder>, private LinkObserver {
  public:
-  // With `must_wait`, the first write waits until a previous holder's read lease has ended.
+  // `counters` and `read_lease` are the volume's.
   Holder(HolderContext& context, HolderObserver& observer, const qos::ServiceCounters& counters,
-         const wire::StripeGrant& grant, bool must_wait);
+         ReadLease& read_lease, const wire::StripeGrant& grant);
 
   // Queues `operation`. Overlapping writes take effect in the order of submission.
   void submit(StripeOperation& operation);
@@ -56,6 +55,10 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // Returns that of the more congested path to the pair. See transport::CongestionDetector.
   double get_congestion() const;
 
+  // No previous holder can renew its read lease through this stripe any more.
+  bool has_promises() const { return !takeover_; }
+  // New writes wait until this call, and then until `time`, from which no previous holder reads.
+  void set_first_write_time(TimePoint time);
   // No further write of a previous holder can take effect. That takes an accepted view: after the
   // promises alone, a later holder could still adopt a write that reached the third member.
   bool has_taken_over() const { return has_served_; }
@@ -63,8 +66,6 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_fenced() const { return is_fenced_; }
   // Writes wait until the stale replica rejoins or the witness has space again.
   bool is_witness_full() const { return is_witness_full_; }
-  // The time from which no previous holder reads, or kNever if it is not known yet.
-  TimePoint get_exclusive_time() const { return exclusive_time_; }
 
   // Has the members settle their tails durably, so that the next holder has nothing to adopt.
   void start_flush();
@@ -93,6 +94,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool flush_members();
   void update_report();
 
+  // Returns the time that a kRenew or kAppend, and so its reply, carries as its request_id.
+  TimePoint get_send_time(const wire::FrameHeader& header) const;
   void handle_renewal(MemberLink& link, const wire::FrameHeader& header);
   // Returns false if a working member does not give this reply.
   bool handle_view_reply(MemberLink& link, const wire::Frame& frame);
@@ -120,7 +123,6 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_flush_requested_ = false;
   bool is_flushed_ = false;
   bool is_witness_full_ = false;
-  TimePoint exclusive_time_;
   TimePoint view_start_time_;
   TimePoint activity_time_;
   TimePoint inspection_time_;

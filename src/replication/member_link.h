@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "replication/read_lease.h"
 #include "transport/channel.h"
 
 namespace keel::replication {
@@ -60,8 +61,9 @@ class MemberLink final : private transport::ChannelObserver {
   TimePoint reply_time;
 
   bool is_renewing = false;
-  // Until this time, no later holder can have acknowledged a write through this member.
-  TimePoint read_lease_end;
+  // The member had not promised a later holder at this time.
+  TimePoint renewal_time;
+  ShardClock shard_clock;
   // The view and the member's settled_through at its last renewal with kFlagCommit.
   ViewId committed_view_id{};
   Sequence committed_through{};

@@ -14,6 +14,7 @@ wire::ListRequest make_list_request(const StripeOperation& operation) {
 
 // Returns false if the reply is malformed.
 bool deliver_result(StripeOperation& operation, const wire::Frame& frame) {
+  if (operation.kind == StripeOperation::Kind::kLeaseCheck) return true;
   if (operation.kind == StripeOperation::Kind::kList) {
     const auto list = wire::parse_list(frame, make_list_request(operation));
     if (list) operation.on_list(*list);
@@ -42,13 +43,11 @@ std::uint32_t get_load(const MemberLink& link) {
 }  // namespace
 
 bool ReadPath::start_next() {
-  if (queued_.empty() || !has_read_lease()) return false;
-  if (queued_.front().kind == StripeOperation::Kind::kLeaseCheck) {
-    complete_read(take_front(queued_), StatusCode::kOk, qos::Phase::kWeight);
-    return true;
-  }
+  if (queued_.empty()) return false;
+  renew_ended_lease();
   MemberLink* const replica = choose_replica(queued_.front());
   if (replica == nullptr) return false;
+  if (lease_.claim_early_renewal(group_.get_time())) renew_lease_early(*replica);
 
   StripeOperation& operation = take_front(queued_);
   if (free_ids_.empty()) {
@@ -58,7 +57,8 @@ bool ReadPath::start_next() {
   wire::FrameHeader header{.flags = operation.take_cap_flags(),
                            .request_id = free_ids_.back(),
                            .has_priority = operation.has_priority,
-                           .slack_us = operation.slack_us};
+                           .slack_us = operation.slack_us,
+                           .lease_end_ns = get_lease_end_ns(*replica).value_or(0)};
   free_ids_.pop_back();
   in_flight_[header.request_id] = &operation;
   operation.send_time = group_.get_time();
@@ -69,31 +69,51 @@ bool ReadPath::start_next() {
   } else {
     const store::Extent& range = operation.write.extent;
     header.type = wire::MessageType::kRead;
-    header.credit = range.block_count;
+    header.credit = operation.kind == StripeOperation::Kind::kRead ? range.block_count : 0;
     group_.send(*replica, header,
-                {get_object_bytes(wire::ReadRequest{range.first_block, range.block_count})});
+                {get_object_bytes(wire::ReadRequest{range.first_block, header.credit})});
   }
   return true;
 }
 
-// A later holder needs the promise of a member of this pair, and then waits for one read lease
-// before it writes. So a read that starts within both members' leases misses no write.
-bool ReadPath::has_read_lease() {
-  const TimePoint now = group_.get_time();
-  bool is_valid = true;
-  for (const std::uint32_t slot : group_.pair.get_slots()) {
-    MemberLink& link = group_.get_link(slot);
-    const bool has_expired = now >= link.read_lease_end;
-    if (now + read_lease_ / 2 >= link.read_lease_end) {
-      group_.renew(link, /*flags=*/0, has_expired && queued_.front().has_priority);
-    }
-    is_valid &= !has_expired;
+// All members are asked, so that a read waits only for the first two.
+void ReadPath::renew_ended_lease() {
+  std::optional<TimePoint> reading_time;
+  for (const std::uint32_t slot : {0, 1}) {
+    const MemberLink& replica = group_.get_link(slot);
+    if (!group_.pair.contains(slot) || get_lease_end_ns(replica)) continue;
+    reading_time = std::max(reading_time, std::optional{replica.shard_clock.get_reading_time()});
   }
-  return is_valid;
+  if (!reading_time) return;
+  const TimePoint outdated_time =
+      std::max(*reading_time, group_.get_time() - lease_.get_duration() / 2);
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    MemberLink& link = group_.get_link(slot);
+    if (link.renewal_time <= outdated_time)
+      group_.renew(link, /*flags=*/0, queued_.front().has_priority);
+  }
+}
+
+// The reply to the read counts for `read_replica`, so one other member suffices.
+void ReadPath::renew_lease_early(const MemberLink& read_replica) {
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    if (slot == read_replica.slot) continue;
+    const bool is_late = group_.get_link(slot).is_renewing;
+    group_.renew(group_.get_link(is_late ? group_.pair.excluded_slot : slot));
+  }
 }
 
 void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
-  link.read_lease_end = std::max(link.read_lease_end, send_time + read_lease_);
+  link.renewal_time = std::max(link.renewal_time, send_time);
+  const auto get_renewal_time = [&](std::uint32_t slot) {
+    const TimePoint time = group_.get_link(slot).renewal_time;
+    // A later holder may have either the candidate or the replaced member in this slot.
+    const bool is_joint =
+        group_.is_swap_requested && slot == group_.get_grant().capability.replaced_slot;
+    return is_joint ? std::min(time, group_.get_link(wire::kCandidateSlot).renewal_time) : time;
+  };
+  const auto [earlier, later] = std::minmax({get_renewal_time(0), get_renewal_time(1)});
+  lease_.renew(std::clamp(get_renewal_time(wire::kWitnessSlot), earlier, later));  // The median.
 }
 
 // Returns the less loaded replica, and alternates between equal ones.
@@ -103,7 +123,8 @@ MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
   for (const std::uint32_t slot : {preferred_slot_, preferred_slot_ ^ 1}) {
     MemberLink& link = group_.get_link(slot);
     if (group_.pair.contains(slot) && (operation.corrupt_slot_mask_ >> slot & 1) == 0 &&
-        link.channel.has_credit() && (best == nullptr || get_load(link) < get_load(*best))) {
+        link.channel.has_credit() && get_lease_end_ns(link) &&
+        (best == nullptr || get_load(link) < get_load(*best))) {
       best = &link;
     }
   }
@@ -118,12 +139,17 @@ bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
   }
   StripeOperation& operation = *in_flight_[header.request_id];
   const bool is_corrupt = header.result == wire::Result::kCorrupt;
-  if (!is_corrupt && (header.result != wire::Result::kOk || !deliver_result(operation, frame))) {
+  const bool has_lease_ended = header.result == wire::Result::kLeaseEnded;
+  if (!is_corrupt && !has_lease_ended &&
+      (header.result != wire::Result::kOk || !deliver_result(operation, frame))) {
     return false;
   }
   in_flight_[header.request_id] = nullptr;
   free_ids_.push_back(header.request_id);
-  if (is_corrupt) {
+  if (has_lease_ended) {
+    queued_.push_front(operation);
+    group_.step_at(group_.get_time());
+  } else if (is_corrupt) {
     link.has_corrupt_blocks = true;
     // Only a failure that has outlasted a round of repair is final.
     const wire::CorruptionId id{
@@ -132,6 +158,7 @@ bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
       operation.repair_ticket_.reset();
     handle_corruption(operation, link);
   } else {
+    extend_lease(link, operation.send_time);
     operation.corrupt_slot_mask_ = 0;
     operation.shard_times = header.shard_times;
     complete_read(operation, StatusCode::kOk, header.phase);

@@ -10,8 +10,8 @@ namespace keel::replication {
 // The reads and listings of one stripe: the read lease, the choice of a replica, and retries.
 class ReadPath {
  public:
-  ReadPath(StripeGroup& group, BlockRepair& repair, Duration read_lease)
-      : group_(group), repair_(repair), read_lease_(read_lease) {}
+  ReadPath(StripeGroup& group, BlockRepair& repair, ReadLease& lease)
+      : group_(group), repair_(repair), lease_(lease) {}
 
   void enqueue(StripeOperation& operation) {
     queued_.push_back(operation);
@@ -29,20 +29,27 @@ class ReadPath {
   [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
   // Records that `link` had no later holder's promise at `send_time`.
   void extend_lease(MemberLink& link, TimePoint send_time) const;
+  void record_shard_time(MemberLink& link, std::uint64_t shard_time_ns) const {
+    link.shard_clock.record_reading({shard_time_ns, group_.get_time()}, lease_);
+  }
 
   void retry_in_flight();
   void retry_corrupt();
   void clear();
 
  private:
-  bool has_read_lease();
+  std::optional<std::uint64_t> get_lease_end_ns(const MemberLink& replica) const {
+    return replica.shard_clock.get_lease_end_ns(lease_, group_.get_time());
+  }
+  void renew_ended_lease();
+  void renew_lease_early(const MemberLink& read_replica);
   MemberLink* choose_replica(const StripeOperation& operation);
   void complete_read(StripeOperation& operation, StatusCode code, qos::Phase phase);
   void handle_corruption(StripeOperation& operation, const MemberLink& link);
 
   StripeGroup& group_;
   BlockRepair& repair_;
-  const Duration read_lease_;
+  ReadLease& lease_;
   OperationList queued_;
   OperationList awaiting_repair_;
   std::vector<StripeOperation*> in_flight_;  // By request_id, which is unique within a view.

@@ -126,7 +126,7 @@ void StripeGroup::renew(MemberLink& link, std::uint8_t flags, bool has_priority)
   link.is_renewing = true;
   send(link, {.type = wire::MessageType::kRenew,
               .flags = flags,
-              .request_id = static_cast<std::uint64_t>(get_time().time_since_epoch().count()),
+              .request_id = wire::to_nanoseconds(get_time()),
               .has_priority = has_priority});
 }
 

@@ -20,7 +20,7 @@ class StripeOperation : public ListNode<StripeOperation> {
     kRead,
     kList,
     kWrite,
-    kLeaseCheck,  // A read that has its data already, and completes once a read could start.
+    kLeaseCheck,  // A read that has its data already, so a replica only checks the read lease.
   };
 
   virtual ~StripeOperation() = default;

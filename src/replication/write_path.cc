@@ -18,8 +18,7 @@ WritePath::WritePath(StripeGroup& group, Recovery& recovery)
       recovery_(recovery),
       last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {}
 
-void WritePath::adopt(std::vector<store::Write> writes, TimePoint first_write_time) {
-  first_write_time_ = first_write_time;
+void WritePath::adopt(std::vector<store::Write> writes) {
   const wire::StripeGrant& grant = group_.get_grant();
   snapshots_through_ = grant.last_snapshot_id == SnapshotId{} ? grant.capability.origin.sequence
                                                               : group_.settled_through;
@@ -63,6 +62,7 @@ bool WritePath::start_next() {
     group_.send_write(group_.get_link(slot),
                       {.type = wire::MessageType::kAppend,
                        .flags = flags,
+                       .request_id = wire::to_nanoseconds(operation.send_time),
                        .has_priority = operation.has_priority,
                        .slack_us = operation.slack_us},
                       operation.write, previous_sequence);

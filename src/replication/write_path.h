@@ -16,8 +16,9 @@ class WritePath {
  public:
   WritePath(StripeGroup& group, Recovery& recovery);
 
-  // Starts with the unsettled writes of earlier holders. New writes wait for `first_write_time`.
-  void adopt(std::vector<store::Write> writes, TimePoint first_write_time);
+  // Starts with the unsettled writes of earlier holders.
+  void adopt(std::vector<store::Write> writes);
+  void set_first_write_time(TimePoint time) { first_write_time_ = time; }
 
   void enqueue(StripeOperation& operation) { queued_.push_back(operation); }
   bool has_queued() const { return !queued_.empty(); }

@@ -64,7 +64,7 @@ void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> bod
   std::size_t data_bytes = 0;
   for (const Bytes segment : body) body_bytes += segment.size();
   for (const Bytes segment : data) data_bytes += segment.size();
-  header.body_bytes = body_bytes;
+  header.set_body_bytes(body_bytes);
   header.data_block_count = data_bytes / kBlockBytes;
 
   const std::size_t frame_offset = output_.size();
@@ -134,14 +134,15 @@ bool Connection::handle_frames(Bytes& input) {
     wire::Frame frame;
     std::memcpy(&frame.header, input.data(), sizeof(frame.header));
     const wire::FrameHeader& header = frame.header;
-    if (header.body_bytes > wire::kBodyBytesMax || header.data_block_count > kChunkBlockCount) {
+    if (header.get_body_bytes() > wire::kBodyBytesMax ||
+        header.data_block_count > kChunkBlockCount) {
       return false;
     }
-    const std::size_t data_offset = sizeof(header) + header.body_bytes;
+    const std::size_t data_offset = sizeof(header) + header.get_body_bytes();
     const std::size_t data_bytes = std::size_t{header.data_block_count} * kBlockBytes;
     if (input.size() < data_offset + data_bytes) break;
     if (compute_frame_checksum(input.first(data_offset)) != header.checksum) return false;
-    frame.body = input.subspan(sizeof(header), header.body_bytes);
+    frame.body = input.subspan(sizeof(header), header.get_body_bytes());
     frame.data = input.subspan(data_offset, data_bytes);
     input = input.subspan(data_offset + data_bytes);
     if (!on_frame(frame)) return false;

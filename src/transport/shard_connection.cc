@@ -114,9 +114,9 @@ bool ShardConnection::on_frame(const wire::Frame& frame) {
 bool ShardConnection::handle_hello(const wire::Frame& frame) {
   const auto hello = wire::read_body<wire::Hello>(frame);
   if (frame.header.type != wire::MessageType::kHello || !hello) return false;
-  if (hello->protocol_version != wire::kProtocolVersion) {
+  if (frame.header.protocol_version != wire::kProtocolVersion) {
     if (!std::exchange(has_reported_version_, true))
-      pool_.report_version_mismatch(key_.endpoint, hello->protocol_version);
+      pool_.report_version_mismatch(key_.endpoint, frame.header.protocol_version);
     return false;
   }
   challenge_ = hello->challenge;

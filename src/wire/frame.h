@@ -26,7 +26,7 @@ enum class MessageType : std::uint8_t {
   // From the lease holder to a member.
   kPromise,   // Returns the tail's extents, for a takeover.
   kReadTail,  // Returns the data of the tail's write whose sequence is request_id.
-  kRenew,     // Only applies the header. Its reply renews the read lease.
+  kRenew,     // Only applies the header.
   kStage,     // One unsettled write of the view that is being proposed.
   kAccept,    // Replaces the tail with the staged writes and records the view.
   kAppend,
@@ -52,6 +52,7 @@ enum class Result : std::uint8_t {
   kNoSpace,
   kCorrupt,
   kSourceFailed,  // The source of kSync or kRepair is unreachable or refused.
+  kLeaseEnded,    // The request arrived after its lease_end_ns.
 };
 
 // Flags of requests. A reply repeats them.
@@ -90,9 +91,12 @@ inline std::uint32_t to_microseconds(Duration duration) {
   return std::min<Duration::rep>((duration + 500ns) / 1us, UINT32_MAX);
 }
 
+inline std::uint64_t to_nanoseconds(TimePoint time) { return time.time_since_epoch().count(); }
+
 struct FrameHeader {
   std::uint32_t checksum = 0;  // CRC32C of the rest of the header and the body
-  std::uint16_t body_bytes = 0;
+  // Of the last field and the body. Every protocol version has this field count from byte 64.
+  std::uint16_t length_bytes = 0;
   std::uint8_t data_block_count = 0;  // The body has each block's checksum.
   MessageType type{};
   std::uint32_t channel_id = 0;
@@ -114,8 +118,18 @@ struct FrameHeader {
   };
   // How long the frame may wait for others to share its packet. A reply repeats it.
   std::uint16_t slack_us = 0;
+  // The times are on the shard's clock. See replication/read_lease.h.
+  union {
+    std::uint64_t lease_end_ns = UINT64_MAX;  // Requests: kRead and kList must arrive before it.
+    std::uint64_t shard_time_ns;              // Replies.
+    std::uint64_t protocol_version;           // kHello.
+  };
+
+  // The result exceeds kBodyBytesMax if length_bytes is too small.
+  std::size_t get_body_bytes() const { return length_bytes - sizeof(lease_end_ns); }
+  void set_body_bytes(std::size_t body_bytes) { length_bytes = sizeof(lease_end_ns) + body_bytes; }
 };
-static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 64);
+static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 72);
 
 inline constexpr std::size_t kFrameBytesMax = sizeof(FrameHeader) + kBodyBytesMax + kChunkBytes;
 

@@ -18,7 +18,6 @@ inline constexpr std::uint64_t kProtocolVersion = 1;
 
 // kHello. Every later protocol version keeps this frame's layout.
 struct Hello {
-  std::uint64_t protocol_version = kProtocolVersion;
   Challenge challenge{};
 };
 
@@ -58,7 +57,8 @@ struct AcceptRequest {
 enum class CorruptionId : std::uint32_t {};
 
 // kRead. The reply is a store::BlockInfo for each block, and the data of those in state kData. With
-// kCorrupt, it is only the store::BlockInfo of the first corrupt block.
+// kCorrupt, it is only the store::BlockInfo of the first corrupt block. A read of no blocks only
+// checks the read lease.
 struct ReadRequest {
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;

@@ -52,7 +52,7 @@ class ShardClient {
 
  private:
   Result send_request(wire::FrameHeader header, Bytes body) {
-    header.body_bytes = body.size();
+    header.set_body_bytes(body.size());
     std::vector<std::byte> frame(sizeof(header) + body.size());
     std::ranges::copy(body, std::ranges::copy(get_object_bytes(header), frame.begin()).out);
     header.checksum = compute_checksum(Bytes{frame}.subspan(sizeof(header.checksum)));
@@ -60,7 +60,7 @@ class ShardClient {
     stream_.write_bytes(frame);
 
     const auto reply = stream_.read_object<wire::FrameHeader>();
-    frame.resize(reply.body_bytes + reply.data_block_count * kBlockBytes);
+    frame.resize(reply.get_body_bytes() + reply.data_block_count * kBlockBytes);
     stream_.read_bytes(frame);
     return reply.result;
   }

@@ -56,4 +56,8 @@ void SimulatedClient::set_paused(bool is_paused) {
   if (process_) process_->process.set_paused(is_paused);
 }
 
+void SimulatedClient::pause_with_clock() {
+  if (process_) process_->process.pause_with_clock();
+}
+
 }  // namespace keel::simulation

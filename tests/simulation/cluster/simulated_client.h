@@ -31,6 +31,7 @@ class SimulatedClient {
   void crash(CrashKind kind);
   // It lasts until the next call or crash.
   void set_paused(bool is_paused);
+  void pause_with_clock();
 
  private:
   struct ClientProcess;

@@ -220,8 +220,10 @@ void FaultInjector::detach_current_holder(TrackedVolume& volume) {
 }
 
 void FaultInjector::pause_client_for(SimulatedClient& client, Duration duration) {
-  context_.trace("host {}: paused", to_integer(client.get_host()));
-  client.set_paused(true);
+  const bool stops_clock = random_.draw_chance(0.5);
+  context_.trace("host {}: paused{}", to_integer(client.get_host()),
+                 stops_clock ? " with its clock" : "");
+  stops_clock ? client.pause_with_clock() : client.set_paused(true);
   schedule_undo(
       [this, &client] {
         context_.trace("host {}: resumed", to_integer(client.get_host()));

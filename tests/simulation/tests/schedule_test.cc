@@ -259,6 +259,61 @@ TEST_F(ScheduleTest, ReadWaitsForAnOverlappingWriteThatWasAdopted) {
   EXPECT_FALSE(outcome->has_value());
 }
 
+TEST_F(ScheduleTest, HolderWhoseClockStoodStillReadsNoOldData) {
+  leave_first_holder_with_one_replica();
+  h1_.pause_with_clock();
+  write(attach(h2_), kX);
+  h1_.set_paused(false);
+  const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(outcome->has_value());
+}
+
+// The read takes its data from the write, whose replies wait in H1's sockets during the pause.
+TEST_F(ScheduleTest, HolderWhoseClockStoodStillDoesNotReadItsOwnOldWrite) {
+  partition(h1_.get_host(), kControllerHost);
+  cluster_.run_for(100ms);
+  start_request(first_, Operation::kWrite, kX);
+  wait_for_probe(Probe::kReplicaAppend, a_.get_host());
+  h1_.pause_with_clock();
+  write(attach(h2_), kX);
+  h1_.set_paused(false);
+  EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kRead, kX)).code,
+            StatusCode::kFenced);
+}
+
+// B answers H1's write before the takeover, and A after it, with the present time of its clock.
+TEST_F(ScheduleTest, ReplyFromBeforeAPauseWithTheClockRenewsNoReadLease) {
+  partition(h1_.get_host(), kControllerHost);
+  partition(h2_.get_host(), a_.get_host());
+  write(first_, kY);
+  a_.set_paused(true);
+  const PendingOutcome old_write = start_request(first_, Operation::kWrite, kY);
+  wait_for_probe(Probe::kReplicaAppend, b_.get_host());
+  h1_.pause_with_clock();
+  write(attach(h2_), kX);
+  for (const SimulatedNode* node : {&b_, &w_})
+    context_.network.block_link(h1_.get_host(), node->get_host());
+  a_.set_paused(false);
+  h1_.set_paused(false);
+  EXPECT_EQ(wait_for_outcome(old_write).code, StatusCode::kOk);
+  const PendingOutcome first_read = start_request(first_, Operation::kRead, kX);
+  const PendingOutcome second_read = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(first_read->has_value() || second_read->has_value());
+}
+
+TEST_F(ScheduleTest, ReplacedMemberRenewsNoReadLeaseDuringAnUnansweredSwap) {
+  apply_swap_without_answer(b_);
+  partition(h1_.get_host(), w_.get_host());
+  partition(h1_.get_host(), c_.get_host());
+  partition(h2_.get_host(), a_.get_host());
+  write(attach(h2_), kX);
+  const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(outcome->has_value());
+}
+
 TEST_F(ScheduleTest, PromiseSurvivesARestart) {
   partition(h1_.get_host(), kControllerHost);
   isolate(w_);

@@ -28,7 +28,20 @@ Process::Poster Process::get_poster() const {
   };
 }
 
+void Process::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (is_paused) return;
+  if (const auto stopped_time = std::exchange(stopped_local_time_, std::nullopt))
+    clock_.offset -= get_local_time() - *stopped_time;
+}
+
+void Process::pause_with_clock() {
+  is_paused_ = true;
+  stopped_local_time_ = get_local_time();
+}
+
 TimePoint Process::get_local_time() const {
+  if (stopped_local_time_) return *stopped_local_time_;
   return loop_.get_time() + clock_.offset + loop_.get_elapsed_time() * clock_.drift_ppm / kMillion;
 }
 

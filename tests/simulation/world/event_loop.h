@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -42,7 +43,9 @@ class Process {
   Poster get_poster() const;
 
   // The clock of a paused process keeps running.
-  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  void set_paused(bool is_paused);
+  // Pauses the process as a hypervisor does: its clock stands still until set_paused(false).
+  void pause_with_clock();
   bool is_paused() const { return is_paused_; }
 
   TimePoint get_local_time() const;
@@ -61,6 +64,7 @@ class Process {
   std::vector<io::Poller*> pollers_;
   std::shared_ptr<TaskList> tasks_ = std::make_shared<TaskList>();
   bool is_paused_ = false;
+  std::optional<TimePoint> stopped_local_time_;
   TimePoint busy_until_;
   std::uint64_t iteration_count_ = 0;
 };

@@ -72,6 +72,7 @@ void SimulatedNetwork::reset_connections(HostId host, double probability) {
 }
 
 TimePoint SimulatedNetwork::occupy_link(std::size_t byte_count) {
+  ++segment_count_;
   if (options_.link_bytes_per_second == 0) return loop_.get_time();
   const Duration transfer_time = Duration{1s} * byte_count / options_.link_bytes_per_second;
   link_free_time_ = std::max(link_free_time_, loop_.get_time()) + transfer_time;

@@ -54,6 +54,7 @@ class SimulatedNetwork {
   void reset_connections(HostId host, double probability);
 
   void set_options(const NetworkOptions& options) { options_ = options; }
+  std::uint64_t get_segment_count() const { return segment_count_; }
 
  private:
   friend class NetworkInterface;
@@ -69,6 +70,7 @@ class SimulatedNetwork {
   Random random_;
   NetworkOptions options_;
   TimePoint link_free_time_;
+  std::uint64_t segment_count_ = 0;
   std::multiset<std::pair<HostId, HostId>> blocked_links_;
   std::set<HostId> unpowered_hosts_;
   std::map<Endpoint, SimulatedListener*> listeners_;
