@@ -17,7 +17,8 @@ TEST(MediaMonitorTest, BusyDeviceRecoversAlthoughItsFewLateRequestsTakeMostOfThe
   for (int count = 0; count < 100; ++count) run_request(9ms);
   ASSERT_EQ(monitor.check(kNever, now), wire::kFlagSlowMedia);
 
-  for (int count = 0; count < 10'000; ++count) run_request(count % 10 == 0 ? 30ms : 200us);
+  for (int count = 0; count < 10'000 && monitor.check(now, now) != 0; ++count)
+    run_request(count % 10 == 0 ? 30ms : 200us);
   EXPECT_EQ(monitor.check(kNever, now), 0);
 }
 
