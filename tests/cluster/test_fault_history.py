@@ -15,13 +15,13 @@ from harness import DevCluster, run_command
 FAULTS_DIRECTORY = Path(__file__).parents[1] / "faults"
 sys.path.append(str(FAULTS_DIRECTORY))
 
-from check_history import Violation, check_history  # noqa: E402
+from check_history import check_history  # noqa: E402
 from network import can_partition  # noqa: E402
 
 
-def check_events(events):
+def find_violation(events):
     """`events` are the lines of a history without their times, separated by semicolons."""
-    return check_history(f"0 {event}" for event in events.split(";"))
+    return check_history(f"0 {event}" for event in events.split(";")).get("violation")
 
 
 WRITE_A = "send a 0 write 0 1; ok a"
@@ -35,11 +35,14 @@ TAKEOVER = "attaching 1; attached 1"
     pytest.param(f"send a 0 write 0 1; {TAKEOVER}; ok a; send r 1 read 0 1; ok r a*1",
                  id="delayed_acknowledgement"),
     pytest.param(f"{TAKEOVER}; send a 0 write 0 1; error a EIO", id="fenced"),
+    pytest.param("send a 0 write 0 1; begin outage; ok a; send b 0 write 0 1; end outage; ok b",
+                 id="acknowledgements_around_an_outage"),
+    pytest.param("begin full; send a 0 write 0 1; error a ENOSPC", id="full_store"),
     pytest.param("snapshotting s; send a 0 write 0 1; send b 0 write 1 1; ok a; ok b;"
                  "snapshotted s; contents s zeros*1 b*1", id="snapshot_between_concurrent_writes"),
 ])
 def test_checker_accepts(events):
-    assert check_events(events)
+    assert not find_violation(events)
 
 
 @pytest.mark.parametrize("events", [
@@ -79,8 +82,21 @@ def test_checker_accepts(events):
                  "contents s zeros*1 b*1", id="snapshot_reorders_writes"),
 ])
 def test_checker_rejects(events):
-    with pytest.raises(Violation):
-        check_events(events)
+    assert find_violation(events)
+
+
+@pytest.mark.parametrize("promise, events", [
+    ("TWO_NODES", f"begin outage; {WRITE_A}"),
+    ("DURABILITY", f"{WRITE_A}; send r 0 scan 0 1; ok r zeros*1"),
+    ("LATEST_READ", f"{WRITE_A}; send r 0 read 0 1; ok r zeros*1"),
+    ("FENCING", f"{TAKEOVER}; send a 0 write 0 1; send r 1 read 0 1; ok r a*1"),
+    ("ENDED_WRITES", f"send b 0 write 0 1; start; {WRITE_A}; send r 0 scan 0 1; ok r b*1"),
+    ("INTEGRITY", "send r 0 scan 0 1; ok r corrupt*1"),
+    ("NO_ERRORS", "begin full; end full; send a 0 write 0 1; error a ENOSPC"),
+    ("NO_ERRORS", "begin full; send r 0 read 0 1; error r ENOSPC"),
+])
+def test_checker_names_the_violated_promise(promise, events):
+    assert find_violation(events)["promise"] == promise
 
 
 def generate_operations(generator):
@@ -113,11 +129,7 @@ def is_accepted(operations):
         events[start] = f"send {index} 0 {kind.replace('failed', 'write')} 0 1"
         events[end] = {"read": f"ok {index} {value}*1",
                        "failed": f"error {index} ENOTCONN"}.get(kind, f"ok {index}")
-    try:
-        check_events(";".join(event for _, event in sorted(events.items())))
-    except Violation:
-        return False
-    return True
+    return not find_violation(";".join(event for _, event in sorted(events.items())))
 
 
 def test_checker_agrees_with_exhaustive_search():

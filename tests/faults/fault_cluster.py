@@ -6,13 +6,14 @@
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import time
 import tomllib
 from pathlib import Path
 
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_command
 
 FIRST_GROUP_ID = 60_000
 
@@ -25,6 +26,7 @@ class Process:
         self.ports = ports
         self.group_id = group_id  # None keeps the caller's.
         self.child = None
+        self.log_offset = 0
 
     def __str__(self):
         return self.name
@@ -32,9 +34,14 @@ class Process:
     def start(self):
         group_flags = [f"--regid={self.group_id}", "--keep-groups"] if self.group_id else []
         with (self.directory / "log").open("a") as log:
+            self.log_offset = log.tell()
             self.child = subprocess.Popen(
                 ["setpriv", "--pdeathsig=KILL", *group_flags, *self.arguments], cwd=self.directory,
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def has_logged(self, text):
+        """Searches the log since the last start."""
+        return text.encode() in (self.directory / "log").read_bytes()[self.log_offset:]
 
     def check_is_alive(self):
         assert not self.child or self.child.poll() is None, (
@@ -62,6 +69,11 @@ def read_config(directory):
     return tomllib.loads(path.read_text())
 
 
+def replace_in_config(directory, pattern, replacement):
+    path, = directory.glob("*.toml")
+    path.write_text(re.sub(pattern, replacement, path.read_text()))
+
+
 def list_ports(config):
     addresses = [table[key] for table in [config, *config.get("shard", [])]
                  for key in table if key.startswith("listen")]
@@ -76,7 +88,8 @@ class FaultCluster(DevCluster):
         self.group_ids = itertools.count(FIRST_GROUP_ID) if network else itertools.repeat(None)
         self.processes = []
 
-    def start(self, **options):
+    def start(self, store_size, **options):
+        """`store_size` is None for stores without a limit."""
         defaults = {"polling": "block", "controllers": 3, "capacity_iops_min": 40_000}
         self.run_dev("up", *format_flags(defaults | options))
         for name, status in reversed(self.get_processes().items()):
@@ -88,6 +101,8 @@ class FaultCluster(DevCluster):
         self.agents, self.controllers, self.etcd_members, self.nodes = (
             [process for process in self.processes if process.name.startswith(prefix)]
             for prefix in ("agent", "controller", "etcd", "node"))
+        for node in self.nodes if store_size else []:
+            replace_in_config(node.directory, r"\[\[shard]]", f"[[shard]]\nsize = '{store_size}'")
         if self.network:
             self.network.mark_connections(self.processes)
         for process in self.processes:
@@ -107,6 +122,14 @@ class FaultCluster(DevCluster):
         (self.directory / "client-1.toml").write_text(
             f'{access}agent_socket = "agent-1/agent.sock"\n')
         self.add_process(directory, [KEEL_BINARY, "agent", "run", "--config", "agent.toml"])
+
+    def copy_node(self, node):
+        """Returns a process with a copy of a stopped node's directory, and other ports."""
+        directory = node.directory.with_name(f"copy-of-{node}")
+        run_command("cp", "--archive", node.directory, directory)
+        replace_in_config(directory, r"(listen = .*):\d+", r"\1:0")
+        return Process(directory, [KEEL_BINARY, "node", "run", "--config", "config.toml"], [],
+                       node.group_id)
 
     def kill_processes(self):
         for process in self.processes:

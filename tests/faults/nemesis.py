@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import KIB, run_command, wait_until
+from promises import Promise, check_promise
 from workload import run_recorder_command
 
 
@@ -36,6 +37,7 @@ class Nemesis:
         self.generator = random.Random(seed)
         self.repair_delay_seconds = repair_delay_seconds
         self.fault_counts = collections.Counter()
+        self.counts = collections.Counter()  # See Promise.
         self.table_names = (f"partition{index}" for index in itertools.count())
         self.busy_targets = set()  # The processes and volumes that this episode has used.
         # Commands that need the control plane are repeated in the background during the faults.
@@ -43,6 +45,9 @@ class Nemesis:
         self.commands = []
         self.is_healthy = True  # No fault has happened since the last wait_until_healthy.
         self.run_backup_command("backup")
+        # Release 0.1.0 disconnects NBD clients without this flag.
+        self.detach_flags = ["--force"] * (
+            "--force" in cluster.run_keel("volume", "detach", "--help").stdout)
 
         self.node_faults = {self.kill_node: 6, self.pause_node: 5}
         self.other_faults = {
@@ -54,11 +59,15 @@ class Nemesis:
             self.node_faults[self.isolate_node] = 4
             self.other_faults |= {self.isolate_process: 3, self.cut_links: 4, self.split_cluster: 2}
 
-    def run_episode(self):
+    def run_episode(self, directed_episode=None):
+        """Runs a random episode, or the given function of directed_episodes.py."""
         self.busy_targets.clear()
-        kind, = self.generator.choices(["single", "overlap", "loss", "restore"], [2, 7, 2, 1])
+        kind, = ["directed"] if directed_episode else self.generator.choices(
+            ["single", "overlap", "loss", "restore"], [2, 7, 2, 1])
         log_event("episode:", kind)
-        if kind == "single":
+        if kind == "directed":
+            directed_episode(self)
+        elif kind == "single":
             self.run_single_fault()
         elif kind == "overlap":
             self.run_overlapping_faults(self.generator.randint(2, 4))
@@ -72,15 +81,15 @@ class Nemesis:
         self.commands.clear()
         self.check_progress()
         # Mostly, the next episode begins while the cluster still recovers.
-        if kind in ("loss", "restore") or self.generator.random() < 0.2:
+        if kind in ("directed", "loss", "restore") or self.generator.random() < 0.2:
             self.wait_until_healthy()
             run_recorder_command(self.volumes, "scan")
+        self.counts["episode_count"] += 1
 
     def run_single_fault(self):
-        """I/O must continue while one node is away."""
         self.wait_until_healthy()
         end_fault = self.inject_fault(self.node_faults)
-        self.check_progress()
+        self.check_failover()
         self.hold_faults()
         end_fault()
 
@@ -99,9 +108,14 @@ class Nemesis:
         """Destroys one node's data, and injects other faults during the rebuild."""
         self.wait_until_healthy()
         node = self.generator.choice(self.cluster.nodes)
+        with self.expect_new_stores(node):
+            self.inject_fault({self.wipe_node: 3, self.roll_back_node: 2}, node)
+            self.run_overlapping_faults(self.generator.randint(0, 2))
+
+    @contextlib.contextmanager
+    def expect_new_stores(self, node):
         store_ids = self.get_store_ids(node)
-        self.inject_fault({self.wipe_node: 3, self.roll_back_node: 2}, node)
-        self.run_overlapping_faults(self.generator.randint(0, 2))
+        yield
         wait_until(lambda: store_ids.isdisjoint(self.get_store_ids(node) or store_ids),
                    f"{node} has new stores")
 
@@ -147,6 +161,11 @@ class Nemesis:
         for process in self.cluster.processes:
             process.check_is_alive()
         run_recorder_command(self.volumes, "probe")
+
+    def check_failover(self):
+        with check_promise(Promise.FAILOVER):
+            self.check_progress()
+        self.counts["failover_check_count"] += 1
 
     def wait_until_healthy(self):
         if not self.is_healthy:
@@ -266,8 +285,8 @@ class Nemesis:
     def wipe_node(self, node):
         self.count_fault("wipe_node", node)
         node.stop()
-        for path in self.cluster.list_store_paths(node):
-            path.unlink()
+        self.cluster.run_dev("wipe", node)
+        self.cluster.list_store_paths(node)[0].parent.mkdir(exist_ok=True)
         node.start()
 
     def roll_back_node(self, node):
@@ -293,11 +312,14 @@ class Nemesis:
         self.cluster.repeat_keel(*arguments, host=host, final_error=final_error)
         log_event("     done:", *arguments, f"(host {host})")
 
+    def detach_volume(self, volume):
+        self.repeat_keel("volume", "detach", volume.name, *self.detach_flags, host=volume.holder,
+                         final_error="is not attached")
+
     def attach_volume(self, volume, host, is_forced):
         run_recorder_command([volume], f"attaching {host}")
         if not is_forced:
-            self.repeat_keel("volume", "detach", volume.name, host=volume.holder,
-                             final_error="is not attached")
+            self.detach_volume(volume)
         self.repeat_keel("volume", "attach", volume.name, *["--force"] * is_forced, host=host)
         run_recorder_command([volume], f"attached {host}")
         volume.holder = host

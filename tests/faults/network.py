@@ -6,6 +6,7 @@ import subprocess
 from harness import run_command
 
 CLONE_NEWNET = 0x40000000
+PORT_PROTOCOLS = "meta l4proto { tcp, udp }"
 
 
 class Network:
@@ -29,9 +30,9 @@ class Network:
         rules = ""
         for sender, receiver in links:
             for port in receiver.ports:
-                rules += f"ct mark {sender.group_id} tcp dport {port} drop\n"
+                rules += f"ct mark {sender.group_id} {PORT_PROTOCOLS} th dport {port} drop\n"
             for port in sender.ports:
-                rules += f"ct mark {receiver.group_id} tcp sport {port} drop\n"
+                rules += f"ct mark {receiver.group_id} {PORT_PROTOCOLS} th sport {port} drop\n"
         # A drop on output would be reported to the sender.
         run_command("nft", "-f", "-", input=format_table(table_name, "input", rules))
 

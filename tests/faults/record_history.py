@@ -12,7 +12,9 @@ Without --seconds, each line of standard input is a command, which is echoed whe
 Each URI is then a host, numbered from 0, and host 0 holds the lease at first.
 
     fill            Writes the whole volume.
-    load, idle      Starts the random requests, or stops them and waits for every reply.
+    load, unload    Starts or stops the random requests.
+    idle            Stops them, and waits for every reply.
+    disconnect      Ends every connection without waiting, as the death of a client does.
     probe           Waits for the holder's requests, and for a write and a read on every stripe.
     scan            Reads the whole volume.
     attaching HOST  Records that the lease may move to HOST from now on.
@@ -21,6 +23,8 @@ Each URI is then a host, numbered from 0, and host 0 holds the lease at first.
     snapshotting NAME    Records that the snapshot NAME may be taken from now on.
     snapshotted NAME     Records that it has been taken.
     contents NAME FILE   Records that FILE is a raw image of it.
+
+    begin CONDITION, end CONDITION    Record what the cluster is known to be in.
 
 check_history.py documents the history's format.
 """
@@ -34,6 +38,7 @@ import os
 import random
 import select
 import signal
+import socket
 import struct
 import sys
 import time
@@ -47,6 +52,7 @@ STRIPE_COUNT_MAX = 32
 CONNECTIONS_PER_HOST = 2
 BURST_REQUEST_COUNT_MAX = 8
 RETRY_DELAY_SECONDS = 0.1
+READ_OPERATIONS = "read", "scan"
 
 # A sector repeats the id of its write and its own index.
 STAMP = struct.Struct("<QQ")
@@ -120,6 +126,12 @@ class Connection:
     def is_usable(self, now):
         return self.is_open() and not self.handle.aio_is_connecting() and now >= self.retry_time
 
+    def abort(self):
+        """Fails the pending requests at the next poll, and sends no NBD_CMD_DISC."""
+        if self.is_open():
+            with socket.socket(fileno=os.dup(self.fileno())) as duplicate:
+                duplicate.shutdown(socket.SHUT_RDWR)
+
     def fileno(self):
         return self.handle.aio_get_fd()
 
@@ -159,7 +171,7 @@ class Recorder:
         offset = request.first_sector * SECTOR_BYTES
         byte_count = request.sector_count * SECTOR_BYTES
         # libnbd 1.14 never frees the memory of an nbd.Buffer.
-        buffer = bytearray(byte_count if request.operation == "read" else 0)
+        buffer = bytearray(byte_count if request.operation in READ_OPERATIONS else 0)
 
         def finish_request(error_number):
             connection.pending_ids.remove(request_id)
@@ -181,7 +193,7 @@ class Recorder:
             self.awaited_ids.add(request_id)
         options = {"offset": offset, "completion": lambda error: finish_request(error.value)}
         try:
-            if request.operation == "read":
+            if request.operation in READ_OPERATIONS:
                 connection.handle.aio_pread(buffer, **options)
             elif request.operation == "write":
                 sectors = range(request.first_sector, request.first_sector + request.sector_count)
@@ -249,10 +261,15 @@ class Recorder:
 
     def run_command(self, command, *arguments):
         if command in ("fill", "scan"):
-            self.complete_requests("write" if command == "fill" else "read", 4 * CHUNK_SECTORS,
+            self.complete_requests("write" if command == "fill" else "scan", 4 * CHUNK_SECTORS,
                                    range(0, self.sector_count, 4 * CHUNK_SECTORS))
         elif command == "load":
             self.burst_time = time.monotonic()
+        elif command == "unload":
+            self.burst_time = None
+        elif command == "disconnect":
+            for connection in self.connections:
+                connection.abort()
         elif command == "idle":
             self.burst_time = None
             self.wait_for_replies(range(len(self.options.uris)))
@@ -264,7 +281,7 @@ class Recorder:
         elif command in ("attaching", "attached"):
             self.holder = int(arguments[0])
             self.record_event(command, *arguments)
-        elif command in ("snapshotting", "snapshotted"):
+        elif command in ("snapshotting", "snapshotted", "begin", "end"):
             self.record_event(command, *arguments)
         elif command == "contents":
             name, image_path = arguments

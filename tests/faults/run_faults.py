@@ -3,7 +3,7 @@
 
     tests/faults/run_faults.py --directory /tmp/faults --seconds 3600 --seed 1 --partitions
 
-Prints each fault, and at the end one line of JSON. The directory keeps the histories and the logs.
+Prints each fault, and at the end DIR/result.json. The directory keeps the histories and the logs.
 After a failure it also keeps the stores, until `keel dev down --delete` runs on DIR/cluster.
 """
 
@@ -19,10 +19,12 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from directed_episodes import DIRECTED_EPISODES
 from fault_cluster import FaultCluster
 from harness import CRASH_PATTERN, wait_until
 from nemesis import Nemesis, log_event
 from network import Network
+from promises import Promise, Violation, check_promise
 from snapshot_workload import SnapshotWorkload
 from workload import RecordedVolume, finish_volumes, run_recorder_command
 
@@ -39,6 +41,9 @@ def parse_options():
     parser.add_argument("--seconds", type=float, default=30, help="duration of the faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--partitions", action="store_true", help="needs root, ip and nft")
+    parser.add_argument("--episode", choices=DIRECTED_EPISODES, metavar="NAME",
+                        help="repeats one of %(choices)s; use it with --partitions")
+    parser.add_argument("--store-size", help="the limit of each store")
     parser.add_argument("--media", choices=["file", "ram"], default="file")
     parser.add_argument("--nodes", type=int, default=5, help="at least 4")
     parser.add_argument("--cores-per-node", type=int, default=1)
@@ -71,19 +76,16 @@ def start_volumes(cluster, options):
 
 
 def run_episodes(nemesis, workloads, options):
-    """Returns their duration in seconds."""
     stop_event = threading.Event()
     executor = ThreadPoolExecutor(len(workloads))
     results = [executor.submit(workload.run_operations, stop_event, options.snapshot_interval)
                for workload in workloads]
-    start_time = time.monotonic()
-    while ((seconds := time.monotonic() - start_time) < options.seconds
-           and not any(result.done() for result in results)):
-        nemesis.run_episode()
+    deadline = time.monotonic() + options.seconds
+    while time.monotonic() < deadline and not any(result.done() for result in results):
+        nemesis.run_episode(DIRECTED_EPISODES.get(options.episode))
     stop_event.set()
     for result in results:
         result.result()
-    return seconds
 
 
 def read_without_each_node(cluster, volumes, workloads):
@@ -112,22 +114,43 @@ def stop_cluster(cluster):
         assert "store is damaged" not in log, f"{log_path} reports a damaged store"
         crash = CRASH_PATTERN.search(log)
         assert not crash, f"{log_path} has {crash[0]!r}"
-    cluster.run_dev("down", "--delete")
 
 
-def run_faults(cluster, options):
-    cluster.start(media=options.media, nodes=options.nodes, cores_per_node=options.cores_per_node,
-                  repair_delay=options.repair_delay)
+def print_cluster_state(cluster, volumes):
+    for arguments in [("cluster", "status"), ("node", "list"), ("volume", "list"), *(
+            ("volume", "show", volume.name) for volume in volumes)]:
+        print(cluster.try_keel(*arguments).stdout, file=sys.stderr, flush=True)
+
+
+def run_faults(options):
+    """Returns the counts and the violations."""
+    cluster = FaultCluster(options.directory / "cluster", Network() if options.partitions else None)
+    cluster.start(options.store_size, media=options.media, nodes=options.nodes,
+                  cores_per_node=options.cores_per_node, repair_delay=options.repair_delay)
     volumes = start_volumes(cluster, options)
     workloads = [SnapshotWorkload(cluster, volume, options.seed) for volume in volumes]
     nemesis = Nemesis(cluster, volumes, workloads, options.seed, options.repair_delay)
-    run_recorder_command(volumes, "load")
-    seconds = run_episodes(nemesis, workloads, options)
-    read_without_each_node(cluster, volumes, workloads)
-    statistics = finish_volumes(volumes)
-    stop_cluster(cluster)
-    return {"seconds": round(seconds), "fault_count": nemesis.fault_counts.total(), **statistics,
-            "faults": dict(nemesis.fault_counts.most_common()),
+    violations = []
+    try:
+        with check_promise(Promise.RECOVERY):
+            run_recorder_command(volumes, "load")
+            run_episodes(nemesis, workloads, options)
+            read_without_each_node(cluster, volumes, workloads)
+            for volume in volumes:
+                volume.stop_recorder()
+            stop_cluster(cluster)
+    except Violation as violation:
+        traceback.print_exc()
+        print_cluster_state(cluster, volumes)
+        violations.append(violation.to_json())
+    statistics, history_violations = finish_volumes(volumes)
+    # A violation in a history also fails the next command to its recorder.
+    violations = history_violations or violations
+    if not violations:
+        cluster.run_dev("down", "--delete")
+    return {"violations": violations, "fault_count": nemesis.fault_counts.total(), **statistics,
+            "copy_check_count": sum(workload.check_count for workload in workloads),
+            **nemesis.counts, "faults": dict(nemesis.fault_counts.most_common()),
             "snapshot_operations": sum((workload.operation_counts for workload in workloads),
                                        collections.Counter())}
 
@@ -136,16 +159,16 @@ def main():
     options = parse_options()
     options.directory = options.directory.resolve()
     options.directory.mkdir(parents=True)
-    cluster = FaultCluster(options.directory / "cluster", Network() if options.partitions else None)
     try:
-        print(json.dumps(run_faults(cluster, options)))
+        result = run_faults(options)
+        (options.directory / "result.json").write_text(json.dumps(result))
+        print(json.dumps(result), flush=True)
+        if not result["violations"]:
+            return
     except Exception:
         traceback.print_exc()
-        for arguments in [("cluster", "status"), ("node", "list"), ("volume", "list"), *(
-                ("volume", "show", f"volume-{index}") for index in range(options.volumes))]:
-            print(cluster.try_keel(*arguments).stdout, file=sys.stderr, flush=True)
-        # Does not wait for the background commands. Every child ends with this process.
-        os._exit(1)
+    # Does not wait for the background commands. Every child ends with this process.
+    os._exit(1)
 
 
 if __name__ == "__main__":

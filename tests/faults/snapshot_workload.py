@@ -11,6 +11,7 @@ import threading
 
 from harness import KIB, TIMEOUT_SECONDS, wait_until
 from nemesis import log_event
+from promises import Promise, Violation
 from workload import run_recorder_command
 
 COPY_COUNT_MAX = 6
@@ -41,6 +42,7 @@ class SnapshotWorkload:
         self.copies = []
         self.operation_lock = threading.Lock()
         self.operation_counts = collections.Counter()
+        self.check_count = 0
 
     def run_operations(self, stop_event, interval_seconds):
         while not stop_event.wait(self.generator.expovariate(1 / interval_seconds)):
@@ -156,7 +158,8 @@ class SnapshotWorkload:
         if data != copy.expected_data:
             image_path.write_bytes(data)
             image_path.with_suffix(".expected").write_bytes(copy.expected_data)
-            raise AssertionError(f"{copy.name} has wrong contents; see {image_path}")
+            raise Violation(Promise.COPIES, f"{copy.name} has wrong contents; see {image_path}")
+        self.check_count += 1
 
     def check_copies(self):
         for copy in self.copies:

@@ -40,15 +40,18 @@ class RecordedVolume:
         assert self.checker.poll() is None, f"the history of {self.name} has a violation"
         assert self.recorder.poll() is None, f"the recorder of {self.name} has failed"
 
-    def finish(self):
-        """Returns the checker's statistics."""
+    def stop_recorder(self):
         self.recorder.stdin.close()
         assert self.recorder.wait() == 0, f"the recorder of {self.name} has failed"
-        statistics, _ = self.checker.communicate()
+
+    def finish(self):
+        """Returns the checker's result. Kills the recorder unless it has stopped."""
+        self.recorder.kill()
+        self.recorder.wait()
+        result, _ = self.checker.communicate()
         self.tail.kill()
         self.tail.wait()
-        assert self.checker.returncode == 0, f"the history of {self.name} has a violation"
-        return json.loads(statistics)
+        return json.loads(result)
 
 
 def run_recorder_command(volumes, command):
@@ -71,10 +74,14 @@ def wait_for_recorders(volumes, command):
 
 
 def finish_volumes(volumes):
-    """Returns the statistics of all histories together."""
+    """Returns the statistics of all histories together, and a list of their violations."""
     totals = collections.Counter()
+    violations = []
     for volume in volumes:
-        for name, value in volume.finish().items():
+        result = volume.finish()
+        if violation := result.pop("violation", None):
+            violations.append(violation | {"message": f"{volume.name}, {violation['message']}"})
+        for name, value in result.items():
             totals[name] = value + totals[name] if name.endswith("count") \
                 else max(value, totals[name])
-    return dict(totals)
+    return dict(totals), violations

@@ -1,0 +1,103 @@
+#!/usr/bin/python3
+"""Checks the promises about durability and consistency on real clusters, and prints a verdict for
+each. Every run of run_faults.py has a cluster of its own, so one violation hides no other.
+
+Needs root, for the partitions. The exit code is 0 only if every promise was checked and kept.
+"""
+
+import argparse
+import collections
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from directed_episodes import DIRECTED_EPISODES
+from harness import DevCluster
+from network import can_partition
+from promises import Promise
+
+CPU_COUNT_MAX = 8
+CONCURRENT_RUN_COUNT = 6
+RANDOM_RUNS = {"random_file": ["--media=file"], "random_ram": ["--media=ram", "--cores-per-node=2"]}
+EPISODE_FLAGS = {"trim_full_stores": ["--store-size=128MiB"]}
+
+
+def list_runs(seconds):
+    """Returns the flags of each run, by its name."""
+    return {name: [*flags, f"--seconds={seconds}"] for name, flags in RANDOM_RUNS.items()} | {
+        name: [f"--episode={name}", f"--seconds={seconds / 4}", "--volume-size=4MiB",
+               *EPISODE_FLAGS.get(name, [])] for name in DIRECTED_EPISODES}
+
+
+def execute_run(directory, flags):
+    """Returns the result of run_faults.py, or None if it has failed without one."""
+    with directory.with_suffix(".log").open("w") as log:
+        subprocess.run(
+            ["setpriv", "--pdeathsig=KILL", Path(__file__).with_name("run_faults.py"),
+             f"--directory={directory}", "--partitions", *flags], stdout=log, stderr=log)
+    # The stores of a failed run move from shared memory to its directory.
+    if (directory / "cluster/dev-cluster.toml").exists():
+        DevCluster(directory / "cluster").run_dev("down")
+    result_path = directory / "result.json"
+    result = json.loads(result_path.read_text()) if result_path.exists() else None
+    outcome = "ERROR" if not result else "FAILED" if result["violations"] else "passed"
+    print(f"{outcome:6}  {directory.name}", file=sys.stderr)
+    return result
+
+
+def print_verdicts(results):
+    """Takes each run's result by its name. Returns whether every promise was checked and kept."""
+    counts = collections.Counter()
+    messages = collections.defaultdict(list)
+    for name, result in results.items():
+        counts.update({key: value for key, value in result.items() if key.endswith("_count")})
+        for violation in result["violations"]:
+            messages[Promise[violation["promise"]]].append(f"{name}: {violation['message']}")
+    verdicts = set()
+    for promise in Promise:
+        is_checked = all(counts[name] for name in promise.count_names)
+        verdict = "VIOLATED" if messages[promise] else "kept" if is_checked else "UNCHECKED"
+        verdicts.add(verdict)
+        print(f"{verdict:10} {promise.statement}")
+        for line in [" ".join(f"{name}={counts[name]}" for name in promise.count_names),
+                     *messages[promise]]:
+            print(" " * 12, textwrap.shorten(line, 300))
+    return verdicts == {"kept"}
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=180,
+                        help="duration of the random faults; each directed episode repeats for a "
+                             "quarter of it (default: 180)")
+    options = parser.parse_args()
+    if not can_partition():
+        sys.exit("cannot filter packets in a new network namespace; run as root, with nftables")
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CPU_COUNT_MAX])
+
+    # A short path, for the Unix sockets. Unlike /tmp, /var/tmp is on a disk.
+    directory = Path(tempfile.mkdtemp(prefix="keel-", dir="/var/tmp"))
+    print(f"The histories and logs are in {directory}, and stay after a failure.", file=sys.stderr)
+    with ThreadPoolExecutor(CONCURRENT_RUN_COUNT) as executor:
+        runs = {name: executor.submit(execute_run, directory / name,
+                                      [f"--seed={options.seed}", *flags])
+                for name, flags in list_runs(options.seconds).items()}
+    results = {name: run.result() for name, run in runs.items() if run.result()}
+    are_kept = print_verdicts(results)
+    if missing_names := runs.keys() - results.keys():
+        sys.exit(f"the check is incomplete: no result from {', '.join(sorted(missing_names))}")
+    if not are_kept:
+        sys.exit(1)
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+../cluster/checked_disk.py

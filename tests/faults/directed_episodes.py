@@ -1,0 +1,260 @@
+"""Sequences of faults that random ones do not produce. Each function takes the Nemesis, starts with
+a healthy cluster under load, and ends with every process running and every volume attached.
+"""
+
+import contextlib
+import shutil
+import struct
+import time
+
+import nbd
+
+from checked_disk import BLOCK_BYTES, CheckedDisk
+from harness import GIB, MIB, wait_until
+from nemesis import apply_to_processes, log_event
+from promises import Promise, check_promise
+from workload import run_recorder_command
+
+HOLDER_TIMEOUT_SECONDS = 30  # The controllers' default.
+
+
+@contextlib.contextmanager
+def suspend_snapshots(nemesis):
+    with contextlib.ExitStack() as stack:
+        for workload in nemesis.snapshot_workloads:
+            stack.enter_context(workload.operation_lock)
+        yield
+
+
+def run_commands(nemesis, *commands):
+    for command in commands:
+        run_recorder_command(nemesis.volumes, command)
+
+
+def kill_all_nodes_but_one(nemesis):
+    nodes = nemesis.cluster.nodes
+    # Requests that wait from before would fill the clients' queues.
+    run_commands(nemesis, "idle")
+    restart_nodes = nemesis.kill_processes(
+        "kill_all_nodes_but_one", nemesis.choose_targets(nodes, len(nodes) - 1))
+    run_commands(nemesis, "begin outage", "load")
+    time.sleep(3)
+    run_commands(nemesis, "end outage")
+    restart_nodes()
+
+
+def wipe_node_while_degraded(nemesis):
+    """The last writes of some stripes then exist only on their witness."""
+    with suspend_snapshots(nemesis):
+        restart_node = nemesis.kill_node()
+        nemesis.check_failover()
+        node, = nemesis.choose_targets(nemesis.cluster.nodes)
+        with nemesis.expect_new_stores(node):
+            nemesis.wipe_node(node)
+            restart_node()
+
+
+def kill_clients_with_queued_writes(nemesis):
+    """A restarted agent queues requests until it has the lease, which the paused controllers delay.
+
+    No snapshot is taken meanwhile, because nothing orders it with the writes of a dead client.
+    """
+    cluster = nemesis.cluster
+    with suspend_snapshots(nemesis):
+        resume_controllers = nemesis.pause_processes("pause_group", cluster.controllers)
+        nemesis.kill_processes("kill_agent", cluster.agents)()
+        for _ in range(3):
+            time.sleep(1)
+            nemesis.count_fault("kill_clients")
+            run_commands(nemesis, "disconnect")
+        time.sleep(1)
+        # Further writes would hide the late ones.
+        run_commands(nemesis, "unload")
+        resume_controllers()
+        run_commands(nemesis, "idle", "scan", "load")
+
+
+def wait_for_service(node):
+    """Gives up after 5 s, because a controller may refuse the node."""
+    deadline = time.monotonic() + 5
+    while not (is_serving := node.has_logged("serving a store")) and time.monotonic() < deadline:
+        time.sleep(0.01)
+    log_event("    ", node, "serves" if is_serving else "does not serve")
+
+
+def start_node_and_copy(nemesis, node):
+    """Returns the copy. The first heartbeats of both processes arrive together."""
+    node.stop()
+    copy = nemesis.cluster.copy_node(node)
+    resume_controllers = nemesis.pause_processes("pause_group", nemesis.cluster.controllers)
+    apply_to_processes("start", [node, copy])
+    wait_until(lambda: all(process.has_logged("opened the stores") for process in (node, copy)),
+               f"{node} and its copy have opened their stores")
+    resume_controllers()
+    wait_for_service(node)
+    node.pause()
+    return copy
+
+
+def start_copy_of_paused_node(nemesis, node):
+    """Returns the copy."""
+    node.pause()
+    copy = nemesis.cluster.copy_node(node)
+    copy.start()
+    return copy
+
+
+def serve_from_copied_store(nemesis):
+    """A copy of a node gets time to serve while the original is paused, but none to record further
+    generations. It is discarded once no holder remembers it.
+    """
+    cluster = nemesis.cluster
+    node, = nemesis.choose_targets(cluster.nodes)
+    with suspend_snapshots(nemesis):
+        # Writes during the failover would tell the witness that the original is stale.
+        run_commands(nemesis, "idle")
+        start_copy = [start_copy_of_paused_node, start_node_and_copy][
+            nemesis.counts["episode_count"] % 2]
+        nemesis.count_fault(start_copy.__name__, node)
+        copy = start_copy(nemesis, node)
+        wait_for_service(copy)
+        cluster.network.drop_packets("copy", [(copy, other) for other in cluster.controllers])
+        for command in "load", "idle":
+            time.sleep(2)
+            run_commands(nemesis, command)
+        for volume in nemesis.volumes:
+            nemesis.detach_volume(volume)
+        copy.stop()
+        shutil.rmtree(copy.directory)
+        restart_node = nemesis.kill_node()
+        cluster.network.restore_packets("copy")
+        node.resume()
+
+        # The copy may have been the one that served, so these may wait for the killed node.
+        def attach_and_scan(volume):
+            nemesis.attach_volume(volume, volume.holder, is_forced=False)
+            run_recorder_command([volume], "scan")
+        scans = nemesis.executor.map(attach_and_scan, nemesis.volumes)
+        time.sleep(3)
+        restart_node()
+        list(scans)
+    run_commands(nemesis, "load")
+
+
+def restart_nodes_without_disks(nemesis):
+    """A rolling restart, which goes on while the cluster reports itself healthy. Each node finds an
+    empty directory in place of its disk, until all disks are mounted again.
+    """
+    cluster = nemesis.cluster
+    mount_points = {}
+    for node in nemesis.choose_targets(cluster.nodes, len(cluster.nodes)):
+        nemesis.count_fault("restart_node_without_disk", node)
+        node.stop()
+        mount_points[node] = cluster.list_store_paths(node)[0].parent
+        mount_points[node].rename(mount_points[node].with_suffix(".disk"))
+        mount_points[node].mkdir()
+        node.start()
+        nemesis.check_failover()
+        time.sleep(2)
+        if cluster.try_keel("cluster", "status", "--wait-healthy=15").returncode != 0:
+            break
+    log_event("     mount the disks of", *mount_points)
+    for node, mount_point in mount_points.items():
+        node.stop()
+        shutil.rmtree(mount_point)
+        mount_point.with_suffix(".disk").rename(mount_point)
+        node.start()
+
+
+def list_leaf_page_offsets(store_path):
+    """Finds the blocks with the layout of a well-filled leaf of docs/store.md, also free ones."""
+    data = store_path.read_bytes()
+    block_count = len(data) // BLOCK_BYTES
+
+    def is_leaf_page(block):
+        entries = list(struct.iter_unpack("<IIQ", block))
+        return (all(address < block_count for address, _, _ in entries)
+                and sum(all(entry) for entry in entries) >= 128)
+    return [offset for offset in range(0, len(data), BLOCK_BYTES)
+            if is_leaf_page(data[offset:offset + BLOCK_BYTES])]
+
+
+def damage_map_pages(nemesis):
+    cluster = nemesis.cluster
+    node = cluster.nodes[0]  # A second node's damage could meet pages that nobody has read yet.
+    store_ids = nemesis.get_store_ids(node)
+    node.stop()
+    path = cluster.list_store_paths(node)[0]
+    offsets = list_leaf_page_offsets(path)[nemesis.generator.randrange(2)::2]
+    nemesis.count_fault("damage_map_pages", node, len(offsets))
+    with path.open("r+b") as store_file:
+        for offset in offsets:
+            store_file.seek(offset)
+            byte, = store_file.peek(1)[:1]
+            store_file.write(bytes([byte ^ 1]))
+    node.start()
+    run_commands(nemesis, "probe", "scan")
+    time.sleep(3)  # A checkpoint reads the pages of the blocks that were written.
+    cluster.wait_until_healthy()
+    nemesis.counts["damaged_page_count"] += len(offsets)
+    with check_promise(Promise.CONFINED_DAMAGE):
+        assert nemesis.get_store_ids(node) == store_ids, f"{node} has discarded a store"
+
+
+def has_space_for(operation, *arguments):
+    try:
+        operation(*arguments)
+    except nbd.Error as error:
+        assert error.errno == "ENOSPC", error
+        return False
+    return True
+
+
+def trim_full_stores(nemesis):
+    """A neighbor fills the stores, and then alternates between snapshots and scattered trims."""
+    cluster = nemesis.cluster
+    with suspend_snapshots(nemesis), check_promise(Promise.FULL_STORES):
+        nemesis.count_fault("fill_stores")
+        run_commands(nemesis, "begin full")
+        cluster.create_volume("filler", "512MiB", stripes=len(cluster.nodes))
+        disk = CheckedDisk(cluster.attach_volume("filler"))
+        end_offset = 0
+        while has_space_for(disk.write_range, end_offset, 4 * MIB):
+            end_offset += 4 * MIB
+        del disk.expected_data[end_offset:]  # A part of the failed write may have been stored.
+        nemesis.repeat_keel("volume", "resize", "filler", "--size=4GiB", "--wait=30")
+        disk.connect(cluster.attach_volume("filler"))
+        for index in range(3):
+            nemesis.repeat_keel("snapshot", "create", f"filler@{index}")
+            # Each of these trims needs a map page.
+            cookies = {offset: disk.handle.aio_trim(BLOCK_BYTES, offset)
+                       for offset in range(index * BLOCK_BYTES, 4 * GIB, MIB)}
+            for offset, cookie in cookies.items():
+                if has_space_for(disk.wait_for_request, cookie) and offset < end_offset:
+                    disk.expected_data[offset:offset + BLOCK_BYTES] = bytes(BLOCK_BYTES)
+                nemesis.counts["full_trim_count"] += 1
+        disk.verify_volume()
+        run_commands(nemesis, "idle", "scan")
+        disk.handle.shutdown()
+        nemesis.repeat_keel("volume", "detach", "filler")
+        nemesis.repeat_keel("volume", "delete", "filler", "--with-snapshots")
+        run_commands(nemesis, "fill", "end full", "load")
+
+
+def drain_node_without_holder(nemesis):
+    """The agents still reach the nodes, but no controller, for longer than holder_timeout."""
+    cluster = nemesis.cluster
+    node, = nemesis.choose_targets(cluster.nodes)
+    heal_partition = nemesis.partition("cut_agents_off", cluster.agents, cluster.controllers)
+    nemesis.repeat_keel("node", "drain", node)
+    time.sleep(HOLDER_TIMEOUT_SECONDS + 5)
+    nemesis.check_progress()
+    heal_partition()
+    nemesis.repeat_keel("node", "drain", node, "--wait=30")
+    nemesis.repeat_keel("node", "activate", node)
+
+
+DIRECTED_EPISODES = {episode.__name__: episode for episode in [
+    drain_node_without_holder, trim_full_stores, restart_nodes_without_disks,
+    serve_from_copied_store, damage_map_pages, kill_clients_with_queued_writes,
+    wipe_node_while_degraded, kill_all_nodes_but_one]}

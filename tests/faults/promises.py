@@ -1,0 +1,52 @@
+"""What Keel promises about durability and consistency, and the evidence that a run counts."""
+
+import contextlib
+import enum
+import subprocess
+
+
+class Promise(enum.Enum):
+    """Each value is a statement, followed by the counts that show how often it was checked."""
+
+    TWO_NODES = ("P1: one node alone acknowledges no write", "outage_write_count")
+    DURABILITY = ("P1: an acknowledged write survives the crash, partition or loss of a node",
+                  "write_count", "fault_count", "scanned_sector_count")
+    LATEST_READ = ("P2: a read returns the latest acknowledged write", "read_count")
+    FENCING = ("P2: a write under a stale lease is neither acknowledged nor read",
+               "attach_count", "fenced_write_count")
+    ENDED_WRITES = ("P2: a write takes effect before its error or its connection's end, or never",
+                    "indeterminate_write_count")
+    INTEGRITY = ("No read returns corrupt or misplaced data, or a torn 4 KiB block",
+                 "read_sector_count")
+    NO_ERRORS = ("Only another client's attach or a full store fails a request",
+                 "write_count", "read_count", "no_space_count")
+    SNAPSHOTS = ("A snapshot is its volume's state at one instant of its creation",
+                 "snapshot_count")
+    COPIES = ("A snapshot never changes, and a clone only by its own writes", "copy_check_count")
+    FAILOVER = ("Every stripe serves I/O while one node is away", "failover_check_count")
+    CONFINED_DAMAGE = ("A damaged map page is repaired, and costs no store", "damaged_page_count")
+    FULL_STORES = ("A full store with snapshots answers reads and trims", "full_trim_count")
+    RECOVERY = ("After faults, I/O resumes, commands succeed and the cluster heals unaided",
+                "episode_count")
+
+    def __init__(self, statement, *count_names):
+        self.statement = statement
+        self.count_names = count_names
+
+
+class Violation(Exception):
+    def __init__(self, promise, message):
+        super().__init__(message)
+        self.promise = promise
+
+    def to_json(self):
+        return {"promise": self.promise.name, "message": str(self)}
+
+
+@contextlib.contextmanager
+def check_promise(promise):
+    """Turns a failed assertion or a timeout into a violation of `promise`."""
+    try:
+        yield
+    except (AssertionError, subprocess.TimeoutExpired) as error:
+        raise Violation(promise, str(error)) from error
