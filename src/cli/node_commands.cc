@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/units.h"
+#include "node_daemon/shard_device.h"
 
 namespace keel::cli {
 namespace {
@@ -26,7 +28,10 @@ Row format_node(const NodeInfo& node) {
   return {node.name,
           node.failure_domain,
           fmt::format("{}, {}", node.is_up ? "up" : "down", to_string(node.state)),
-          format_count(node.stores.size()),
+          node.offline_shards.empty()
+              ? format_count(node.stores.size())
+              : fmt::format("{} of {}", node.stores.size(),
+                            node.stores.size() + node.offline_shards.size()),
           format_count(total.replica_count),
           format_count(total.witness_count),
           fmt::format("{} of {}", format_count(total.booked_iops),
@@ -106,6 +111,60 @@ CLI::App& add_node_command(CLI::App& group, const std::string& command_name,
   return command;
 }
 
+// An empty `shard_indexes` selects the shards that have no store.
+void format_shards(const node_daemon::NodeConfig& node,
+                   const std::vector<std::uint32_t>& shard_indexes) {
+  for (const std::uint32_t index : shard_indexes) {
+    if (index >= node.shards.size()) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("--shard={} is out of range; expected 0 to {}", index,
+                              node.shards.size() - 1));
+    }
+  }
+  std::size_t formatted_count = 0;
+  for (std::uint32_t index = 0; index < node.shards.size(); ++index) {
+    if (!shard_indexes.empty() && std::ranges::count(shard_indexes, index) == 0) continue;
+    if (!node_daemon::format_blank_shard(node, node.shards[index])) continue;
+    fmt::print("Formatted shard {} at {}\n", index, node.shards[index].path.native());
+    ++formatted_count;
+  }
+  if (formatted_count > 0) return;
+  throw Error(
+      StatusCode::kConflict,
+      "each selected shard has a store, which is unchanged; to discard one, remove its file "
+      "or zero its device's first 1 MiB");
+}
+
+void add_shard_option(CLI::App& command, std::vector<std::uint32_t>& shard_indexes,
+                      const std::string& description) {
+  const auto parse_indexes = [](const std::string& text) {
+    std::vector<std::uint32_t> indexes;
+    for (const absl::string_view item : absl::StrSplit(text, ','))
+      indexes.push_back(parse_decimal(std::string{item}, 0, control::kNodeShardCountMax - 1));
+    return indexes;
+  };
+  add_parsed_option(command, "--shard", shard_indexes, parse_indexes, description)
+      ->type_name("N,...");
+}
+
+void add_format_command(CLI::App& group) {
+  struct Arguments {
+    std::string config_file = "/etc/keel/node.toml";
+    std::vector<std::uint32_t> shard_indexes;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *group.add_subcommand("format", "Give this machine's shards without a store an empty one");
+  command
+      .add_option("--config", arguments->config_file,
+                  "The node's configuration; /etc/keel/node.toml by default")
+      ->type_name("FILE");
+  add_shard_option(command, arguments->shard_indexes, "Only these shards, counted from 0");
+  command.callback([arguments] {
+    format_shards(node_daemon::load_node_config(arguments->config_file), arguments->shard_indexes);
+  });
+}
+
 }  // namespace
 
 void add_node_commands(CLI::App& node) {
@@ -133,6 +192,7 @@ void add_node_commands(CLI::App& node) {
   add_node_command(
       node, "remove", "Remove a node that is drained or down",
       [](const std::string& name) { return connect_to_controllers().remove_node(name); });
+  add_format_command(node);
 }
 
 }  // namespace keel::cli

@@ -29,6 +29,7 @@ struct StoreInfo {
   std::uint64_t witness_count = 0;
   std::uint64_t booked_iops = 0;  // What admission compares with heartbeat.capacity_iops.
   std::uint64_t booked_bytes = 0;
+  std::uint32_t shard_index = 0;  // The position of its [[shard]] table, from 0.
 };
 
 struct NodeInfo {
@@ -41,6 +42,7 @@ struct NodeInfo {
   std::vector<StoreInfo> stores;
   // Only in maintenance: the stripes that its stop would stall or leave without two members.
   std::optional<std::uint64_t> dependent_stripe_count;
+  std::vector<OfflineShard> offline_shards;
 };
 
 // Of resyncs, rebuilds, drains and moves together.

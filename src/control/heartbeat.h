@@ -19,8 +19,8 @@ inline constexpr std::size_t kCorruptMemberCountMax = 64;
 
 struct StoreHeartbeat {
   StoreId store_id{};
-  // Must be durable. Until the store is accepted, every heartbeat must carry the same value: a
-  // rolled-back store that kept raising it would overtake the controller's record.
+  // Must be durable. Only StoreDirective::next_generation changes it, so a store that was rolled
+  // back or displaced never overtakes the controller's record.
   std::uint64_t generation = 0;
   Endpoint endpoint;
   std::uint64_t capacity_iops = 0;
@@ -38,6 +38,21 @@ struct StoreInventory {
   std::vector<node::InventoryEntry> entries;
 };
 
+enum class OfflineCause : std::uint8_t {
+  kBlank,        // The shard's path holds no store.
+  kMissing,      // The controller records this instead of kBlank if the node has lost a store.
+  kQuarantined,  // The store is damaged or refused.
+  kFailed,       // The device cannot be opened, read or written.
+};
+
+// A shard without an open store.
+struct OfflineShard {
+  std::uint32_t shard_index = 0;
+  OfflineCause cause = OfflineCause::kBlank;
+  Endpoint endpoint;
+  std::string reason;  // It names the path.
+};
+
 struct Heartbeat {
   std::string node_name;
   std::string failure_domain;  // Empty means the node's name.
@@ -47,9 +62,8 @@ struct Heartbeat {
   std::uint64_t heartbeat_number = 0;
   // In shard order. The members of a store that the node no longer lists are replaced at once.
   std::vector<StoreHeartbeat> stores;
-  // The shards that `stores` omits because their store is damaged or refused.
-  std::vector<Endpoint> quarantined_endpoints;
-  std::vector<StoreInventory> inventories;  // Of the stores whose last directive asked for one.
+  std::vector<OfflineShard> offline_shards;  // Those that `stores` omits, in shard order.
+  std::vector<StoreInventory> inventories;   // Of the stores whose last directive asked for one.
   // A request that omits it has the controller's.
   std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
 };
@@ -63,15 +77,20 @@ struct StoreDirective {
   node::RecoveryBudget recovery_budget;
   std::uint64_t witness_space_bytes = 0;  // For Shard::set_witness_space.
   bool needs_inventory = false;  // The database was restored, so the store may know more than it.
-  // A restored database lacks the generations that expose a rolled-back store, so one that does not
-  // serve yet waits until its members have been compared with the others.
+  // The recorded generation was issued to this process, so no other copy of the store has it. A
+  // restored database lacks the generations that expose a rolled-back store, so one that does not
+  // serve yet also waits until its members have been compared with the others.
   bool may_start_serving = true;
+  // The store makes it durable before its next heartbeat. Zero if this one was not recorded.
+  std::uint64_t next_generation = 0;
 };
 
 struct HeartbeatReply {
   std::vector<StoreDirective> stores;  // In the order of Heartbeat::stores.
   // No quarantined store can hold the last copy of anything, so the node formats them.
   bool may_format_quarantined = false;
+  // The node has lost no store, so its blank shards are new ones, and it formats them.
+  bool may_format_blank = false;
 };
 
 }  // namespace keel::control

@@ -63,7 +63,7 @@ KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_c
 
 KEEL_JSON_FIELDS(StoreInventory, store_id, entries);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
-                 quarantined_endpoints, protocol_version, inventories);
+                 offline_shards, protocol_version, inventories);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
 KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
 KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
@@ -73,12 +73,13 @@ KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
 KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids, retentions);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
-                 witness_space_bytes, needs_inventory, may_start_serving);
-KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined);
+                 witness_space_bytes, needs_inventory, may_start_serving, next_generation);
+KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
 
-KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes);
+KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
+                 shard_index);
 KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores,
-                 dependent_stripe_count);
+                 dependent_stripe_count, offline_shards);
 KEEL_JSON_FIELDS(RecoveryProgress, remaining_bytes, bytes_per_second, remaining_seconds);
 KEEL_JSON_FIELDS(RestoreStatus, phase, unreported_node_count, unverified_volume_count,
                  claimed_volume_count, orphan_member_count, orphan_bytes);

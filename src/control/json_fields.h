@@ -12,6 +12,7 @@ namespace keel::control {
 
 KEEL_JSON_ENUMERATORS(Role, "admin", "host", "node", "tenant");
 KEEL_JSON_ENUMERATORS(NodeState, "active", "draining", "removed", "maintenance");
+KEEL_JSON_ENUMERATORS(OfflineCause, "blank", "missing", "quarantined", "failed");
 KEEL_JSON_ENUMERATORS(RestorePhase, "writing", "collecting", "verifying", "finished");
 KEEL_JSON_ENUMERATORS(qos::Algorithm, "keel", "dmclock", "mclock", "fifo");
 
@@ -32,6 +33,7 @@ KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, bus
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  replica_cost_percent, capacity_bytes, used_bytes, reconciled_revision, statistics,
                  demand, overcommitted_iops);
+KEEL_JSON_FIELDS(OfflineShard, shard_index, cause, endpoint, reason);
 KEEL_JSON_FIELDS(TokenInfo, name, sha256, roles, tenant, node_name);
 KEEL_JSON_FIELDS(Quota, volume_count, size_bytes, reservation_iops, snapshot_count);
 

@@ -196,6 +196,7 @@ void Cluster::wipe_node(std::string_view name) const {
                 fmt::format("{0} is not stopped; run `keel dev kill {0}` first", node.name));
   }
   delete_stores(layout, node);
+  format_stores(layout, node);
 }
 
 }  // namespace keel::dev

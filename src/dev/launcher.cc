@@ -40,7 +40,7 @@ std::string read_log_tail(const Service& service) {
                      fmt::join(lines, "\n  "));
 }
 
-Command make_command(const Service& service) {
+Command make_command(const Service& service, const std::string& verb = "run") {
   Command command{.working_directory = service.directory,
                   .log_file = service.get_log_file(),
                   .cpus = service.cpus};
@@ -48,7 +48,7 @@ Command make_command(const Service& service) {
     command.arguments = {"etcd", "--config-file", service.get_config_file()};
   } else {
     const std::string subcommand = service.name.substr(0, service.name.find('-'));
-    command.arguments = {std::filesystem::read_symlink("/proc/self/exe"), subcommand, "run",
+    command.arguments = {std::filesystem::read_symlink("/proc/self/exe"), subcommand, verb,
                          "--config", service.get_config_file()};
   }
   return command;
@@ -107,8 +107,9 @@ class Launcher {
     return *nodes;
   }
 
-  // Waits for a heartbeat from each spawned node. The instance in `previous_nodes` does not count,
-  // because a killed node still appears to be up for some seconds.
+  // Waits until each spawned node has formatted its new shards and sent a heartbeat. The instance
+  // in `previous_nodes` does not count, because a killed node still appears to be up for some
+  // seconds.
   void wait_for_heartbeats(NodesByName previous_nodes, bool is_first_start) {
     NodesByName nodes;
     for (const auto& entry : spawned_) {
@@ -117,12 +118,19 @@ class Launcher {
                               previous_nodes[name].state == control::NodeState::kRemoved;
       if (entry.first.role != Role::kNode || (is_removed && !is_first_start)) continue;
       const auto has_reported = [&] {
-        return nodes[name].is_up && nodes[name].instance_id != previous_nodes[name].instance_id;
+        const control::NodeInfo& node = nodes[name];
+        return node.is_up && node.instance_id != previous_nodes[name].instance_id &&
+               std::ranges::count(node.offline_shards, control::OfflineCause::kBlank,
+                                  &control::OfflineShard::cause) == 0;
       };
       wait_until(entry.first, [&] {
         if (!has_reported()) nodes = try_list_nodes().value_or(NodesByName{});
         return has_reported();
       });
+      if (is_first_start && !nodes[name].offline_shards.empty()) {
+        throw Error(StatusCode::kInternal, fmt::format("{} did not start: {}", name,
+                                                       nodes[name].offline_shards.front().reason));
+      }
     }
   }
 
@@ -223,6 +231,13 @@ void start_service(const Layout& layout, const Service& service, bool is_first_s
   } else if (previous_nodes) {
     launcher.wait_for_heartbeats(*previous_nodes, is_first_start || previous_nodes->empty());
   }
+}
+
+void format_stores(const Layout& layout, const Service& node) {
+  prepare_directories(layout, node);
+  if (Process::spawn(make_command(node, "format")).wait_for_success()) return;
+  throw Error(StatusCode::kInternal,
+              fmt::format("cannot format the stores of {}; {}", node.name, read_log_tail(node)));
 }
 
 void kill_service(const Service& service) {

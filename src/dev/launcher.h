@@ -21,4 +21,7 @@ void kill_service(const Service& service);
 // Lets each process shut down before those that it depends on, and kills any that takes too long.
 void stop_all_services(const Layout& layout);
 
+// Runs `keel node format` for a node whose stores have been deleted.
+void format_stores(const Layout& layout, const Service& node);
+
 }  // namespace keel::dev

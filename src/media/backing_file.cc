@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
@@ -64,6 +66,30 @@ std::uint64_t get_usable_bytes(std::uint64_t bytes) {
 }
 
 }  // namespace
+
+void check_durable_path(const std::filesystem::path& path) {
+  std::error_code ignored;
+  if (is_block_file(path, ignored)) return;
+  const bool is_missing = !exists(path, ignored);
+  if (is_missing &&
+      (is_symlink(path, ignored) ||
+       absolute(path).lexically_normal().native().starts_with("/dev/")) &&
+      !path.native().starts_with("/dev/shm/")) {
+    throw Error(StatusCode::kNotFound,
+                fmt::format("the device or link target {} does not exist; attach its disk, or "
+                            "correct the path",
+                            path.native()));
+  }
+  struct statfs status {};
+  if (statfs((is_missing ? absolute(path).parent_path() : path).c_str(), &status) != 0)
+    throw_system_error("open the directory of", path.native());
+  if (status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("{} is on a file system in memory, which a reboot erases; use a path "
+                            "on a disk, or media = \"ram\"",
+                            path.native()));
+  }
+}
 
 BackingFile open_backing_file(const DeviceOptions& options, int open_flags) {
   const std::filesystem::path& path = options.path;

@@ -31,6 +31,10 @@ struct BackingFile {
   std::uint64_t size_bytes_max = 0;  // The limit of the options, or the size of the file system.
 };
 
+// Throws Error unless `path` is a block device or names a file that would survive a reboot. A path
+// below /dev or a symbolic link must exist, because a file in its place would hide a missing disk.
+void check_durable_path(const std::filesystem::path& path);
+
 // Creates the file if it is missing. Its name and contents are durable on return. `open_flags` are
 // added to those of open(2). Throws Error, with kConflict if the file is in use.
 BackingFile open_backing_file(const DeviceOptions& options, int open_flags);

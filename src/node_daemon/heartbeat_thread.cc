@@ -47,10 +47,12 @@ void HeartbeatThread::send_heartbeats() {
   Duration startup_delay = kStartupDelayMin;
   Duration delay{};
   while (stop_signal_.wait_for(delay * jitter(random)) == std::future_status::timeout) {
+    const std::size_t previous_store_count = heartbeat_.stores.size();
     const bool is_serving = collect_reports();
-    const bool has_reconnected = exchange_heartbeat();
+    const bool has_progressed =
+        exchange_heartbeat() || heartbeat_.stores.size() > previous_store_count;
     startup_delay =
-        is_serving || has_reconnected ? kStartupDelayMin : std::min(2 * startup_delay, interval_);
+        is_serving || has_progressed ? kStartupDelayMin : std::min(2 * startup_delay, interval_);
     delay = is_serving ? interval_ : startup_delay;
   }
 }
@@ -60,13 +62,13 @@ bool HeartbeatThread::collect_reports() {
   const auto deadline = std::chrono::steady_clock::now() + interval_ / 2;
   bool is_serving = true;
   heartbeat_.stores.clear();
-  heartbeat_.quarantined_endpoints.clear();
+  heartbeat_.offline_shards.clear();
   heartbeat_.inventories.clear();
   std::vector<ShardReport> reports;
   for (ShardThread& shard : shards_) {
     const ShardReport& report = reports.emplace_back(shard.wait_for_report(deadline));
-    if (report.is_quarantined) {
-      heartbeat_.quarantined_endpoints.push_back(report.heartbeat.endpoint);
+    if (report.offline) {
+      heartbeat_.offline_shards.push_back(*report.offline);
     } else {
       heartbeat_.stores.push_back(report.heartbeat);
       if (report.inventory) heartbeat_.inventories.push_back(*report.inventory);

@@ -122,6 +122,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
       read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, node.map_cache_bytes);
   node.heartbeat_interval =
       read_duration(root, "heartbeat_interval", 10ms, 1min, node.heartbeat_interval);
+  node.open_timeout = read_duration(root, "open_timeout", 1s, 24h, node.open_timeout);
   node.scrub_interval = read_duration(root, "scrub_interval", 1s, 8760h, node.scrub_interval);
   node.shards = read_shards(root);
   node.metrics_listen = metrics::read_metrics_endpoint(root);

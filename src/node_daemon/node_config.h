@@ -41,6 +41,7 @@ struct ShardConfig {
 //   calibration_file = "disk.calibration"    # then the same file for all of them
 //   map_cache = "256MiB"                     # of each shard
 //   heartbeat_interval = "1s"
+//   open_timeout = "60s"                     # how long one store may delay the others at start
 //   scrub_interval = "168h"                  # between the starts of two passes over a store
 //   metrics_listen = "127.0.0.1:7402"        # default: no metrics
 //
@@ -51,7 +52,7 @@ struct ShardConfig {
 //   bandwidth = "2GiB"
 //
 //   [[shard]]                                # 1 to 256
-//   path = "shard0.store"                    # a file, created if missing, or a block device
+//   path = "shard0.store"                    # a file or a block device
 //   size = "100GiB"                          # limit of growth; default: the file system's size
 //   listen = "127.0.0.1:7500"                # as clients reach it; port 0 picks a free port
 //   cpu = 2                                  # default: not pinned, and blocks when idle
@@ -72,6 +73,7 @@ struct NodeConfig {
   std::optional<std::filesystem::path> calibration_file;
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;
   Duration heartbeat_interval = 1s;
+  Duration open_timeout = 1min;
   Duration scrub_interval = node::ShardOptions{}.scrub_interval;
   std::optional<Endpoint> metrics_listen;
   std::vector<ShardConfig> shards;

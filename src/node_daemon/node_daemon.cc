@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <deque>
 
+#include "keel/status.h"
 #include "logging/log.h"
 #include "metrics/metrics_server.h"
 #include "node_daemon/heartbeat_thread.h"
@@ -22,6 +23,20 @@ std::vector<unsigned> list_polling_cpus(const NodeConfig& config) {
   return cpus;
 }
 
+// The controller replaces the members of a store that a heartbeat omits, so the first heartbeat
+// waits for all stores. After open_timeout, a device that hangs no longer delays the others.
+void wait_for_stores(std::deque<ShardThread>& shards, Duration open_timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + open_timeout;
+  std::vector<std::string> failures;
+  for (ShardThread& shard : shards) {
+    shard.wait_until_started();
+    const std::optional<control::OfflineShard>& offline = shard.wait_for_report(deadline).offline;
+    if (!shard.is_report_pending() && offline && offline->cause == control::OfflineCause::kFailed)
+      failures.push_back(offline->reason);
+  }
+  if (failures.size() == shards.size()) throw Error(StatusCode::kInternal, failures.front());
+}
+
 }  // namespace
 
 void exit_after_failure(const std::string& message) {
@@ -31,6 +46,7 @@ void exit_after_failure(const std::string& message) {
 
 struct NodeDaemon::State {
   NodeConfig config;
+  std::optional<ResourcePlanner> planner;
   std::deque<ShardThread> shards;
   std::optional<HeartbeatThread> heartbeat;
   std::optional<UsageThread> usage;
@@ -42,13 +58,12 @@ NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failur
   state_->config = config;
   const std::vector<unsigned> background_cpus =
       reactor::get_background_cpus(list_polling_cpus(config));
-  const std::vector<ShardResources> resources = determine_resources(config, background_cpus);
-  for (std::size_t index = 0; index < config.shards.size(); ++index) {
-    state_->shards.emplace_back(state_->config, index, resources[index], on_failure);
-  }
-  for (ShardThread& shard : state_->shards) shard.wait_until_open();
+  ResourcePlanner& planner = state_->planner.emplace(state_->config, background_cpus);
+  for (std::uint32_t index = 0; index < config.shards.size(); ++index)
+    state_->shards.emplace_back(state_->config, index, planner, on_failure);
+  wait_for_stores(state_->shards, config.open_timeout);
   logging::log_info("opened the stores, which serve once the controller accepts them",
-                    {{"node", config.name}, {"store_count", config.shards.size()}});
+                    {{"node", config.name}, {"shard_count", config.shards.size()}});
   state_->heartbeat.emplace(state_->config, state_->shards, background_cpus);
   state_->usage.emplace(state_->config, state_->shards, background_cpus);
   state_->metrics.emplace(

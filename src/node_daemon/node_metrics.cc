@@ -60,9 +60,8 @@ void add_node_metrics(MetricSet& metrics, const std::string& node_name, const No
   for (std::size_t index = 0; index < report.shards.size(); ++index) {
     const ShardReport& shard = report.shards[index];
     const Labels labels = add_label(node_labels, "shard", std::to_string(index));
-    metrics.add_gauge("keel_shard_serving",
-                      "1 unless the store is quarantined or not yet accepted.", shard.is_serving,
-                      labels);
+    metrics.add_gauge("keel_shard_serving", "1 unless the shard is offline or not yet accepted.",
+                      shard.is_serving, labels);
     metrics.add_gauge("keel_shard_report_age_seconds",
                       "The age of the shard's values, which grows while its device or core hangs.",
                       metrics::to_seconds(now - shard.time), labels);

@@ -4,11 +4,12 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include <map>
+#include <future>
 
 #include "logging/log.h"
 #include "media/calibration.h"
 #include "node_daemon/cpu_calibration.h"
+#include "reactor/thread.h"
 
 namespace keel::node_daemon {
 namespace {
@@ -21,14 +22,14 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kCoreIopsMax = 200'000;
 
 // Returns the same value for the files of one file system, and for the partitions of one disk.
-std::string identify_disk(const fs::path& path) {
+std::optional<std::string> identify_disk(const fs::path& path) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0 && stat(path.parent_path().c_str(), &status) != 0)
-    reactor::throw_system_error("open the directory of", path.native());
+    return std::nullopt;
   if (!S_ISBLK(status.st_mode)) return std::to_string(status.st_dev);
   const fs::path entry = fs::weakly_canonical(
       fmt::format("/sys/dev/block/{}:{}", major(status.st_rdev), minor(status.st_rdev)));
-  return exists(entry / "partition") ? entry.parent_path() : entry;
+  return (exists(entry / "partition") ? entry.parent_path() : entry).native();
 }
 
 // Otherwise each file without a size would offer all the free space to admission.
@@ -38,8 +39,9 @@ void split_free_space(std::vector<media::DeviceOptions>& files) {
   std::int64_t shared_bytes = space(exists(path) ? path : path.parent_path()).available;
   std::int64_t sharing_count = 0;
   for (const media::DeviceOptions& file : files) {
-    shared_bytes +=
-        (exists(file.path) ? file_size(file.path) : 0) - file.size_limit_bytes.value_or(0);
+    std::error_code error;
+    const std::uint64_t size_bytes = file_size(file.path, error);
+    shared_bytes += (error ? 0 : size_bytes) - file.size_limit_bytes.value_or(0);
     sharing_count += !file.size_limit_bytes;
   }
   for (media::DeviceOptions& file : files)
@@ -73,37 +75,66 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
 
 }  // namespace
 
-std::vector<ShardResources> determine_resources(const NodeConfig& node,
-                                                const std::vector<unsigned>& background_cpus) {
-  const media::CpuCosts cpu_costs = measure_cpu_costs();
+struct DiskCalibration {
+  std::mutex mutex;
+  std::optional<media::MediaCosts> costs;
+};
+
+ResourcePlanner::ResourcePlanner(const NodeConfig& node, std::vector<unsigned> background_cpus)
+    : node_(node),
+      allowed_cpus_(reactor::get_allowed_cpus()),
+      background_cpus_(std::move(background_cpus)),
+      cpu_costs_(measure_cpu_costs()) {
   logging::log_info("measured the CPU time of requests",
-                    {{"read_ns", cpu_costs.read.per_request.count()},
-                     {"read_block_ns", cpu_costs.read.per_block.count()},
-                     {"write_ns", cpu_costs.write.per_request.count()},
-                     {"write_block_ns", cpu_costs.write.per_block.count()}});
+                    {{"read_ns", cpu_costs_.read.per_request.count()},
+                     {"read_block_ns", cpu_costs_.read.per_block.count()},
+                     {"write_ns", cpu_costs_.write.per_request.count()},
+                     {"write_block_ns", cpu_costs_.write.per_block.count()}});
+}
 
-  std::map<std::string, std::vector<std::size_t>> shard_indexes_by_disk;
-  for (std::size_t index = 0; index < node.shards.size(); ++index)
-    shard_indexes_by_disk[identify_disk(node.shards[index].path)].push_back(index);
-
-  std::vector<ShardResources> resources(node.shards.size());
-  for (const auto& [disk, shard_indexes] : shard_indexes_by_disk) {
-    std::vector<media::DeviceOptions> devices;
-    for (const std::size_t index : shard_indexes)
-      devices.push_back({node.shards[index].path, node.shards[index].size_bytes, background_cpus});
-    split_free_space(devices);
-    media::MediaCosts costs;
-    if (node.media == MediaKind::kFile) {
-      const std::size_t shard_count = std::max(node.disk_shard_count, devices.size());
-      const fs::path cache_path =
-          node.calibration_file.value_or(devices.front().path.native() + ".calibration");
-      costs =
-          media::split_costs(media::calibrate_disk(devices, shard_count, cache_path), shard_count);
-    }
-    for (std::size_t index = 0; index < devices.size(); ++index)
-      resources[shard_indexes[index]] = build_resources(node, devices[index], cpu_costs, costs);
+ShardResources ResourcePlanner::determine_resources(std::size_t shard_index) {
+  const ShardConfig& shard = node_.shards[shard_index];
+  const std::optional<std::string> disk_id = identify_disk(shard.path);
+  if (!disk_id) reactor::throw_system_error("open the directory of", shard.path.native());
+  std::vector<media::DeviceOptions> devices;
+  std::size_t device_index = 0;
+  for (const ShardConfig& other : node_.shards) {
+    if (&other == &shard) device_index = devices.size();
+    if (&other == &shard || identify_disk(other.path) == disk_id)
+      devices.push_back({other.path, other.size_bytes, background_cpus_});
   }
+  split_free_space(devices);
+
+  const std::shared_ptr<DiskCalibration> calibration = get_calibration(*disk_id);
+  media::MediaCosts costs;
+  if (node_.media == MediaKind::kFile) {
+    const std::size_t shard_count = std::max(node_.disk_shard_count, devices.size());
+    const std::scoped_lock lock(calibration->mutex);
+    if (!calibration->costs) calibration->costs = calibrate_disk(devices, shard_count);
+    costs = media::split_costs(*calibration->costs, shard_count);
+  }
+  ShardResources resources = build_resources(node_, devices[device_index], cpu_costs_, costs);
+  resources.calibration = calibration;
   return resources;
+}
+
+std::shared_ptr<DiskCalibration> ResourcePlanner::get_calibration(const std::string& disk_id) {
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<DiskCalibration> calibration = calibrations_[disk_id].lock();
+  if (!calibration) calibrations_[disk_id] = calibration = std::make_shared<DiskCalibration>();
+  return calibration;
+}
+
+// The calibration's threads must not inherit the single CPU of a pinned shard.
+media::MediaCosts ResourcePlanner::calibrate_disk(const std::vector<media::DeviceOptions>& devices,
+                                                  std::size_t shard_count) const {
+  const fs::path cache_path =
+      node_.calibration_file.value_or(devices.front().path.native() + ".calibration");
+  const auto run_calibration = [&] {
+    reactor::set_allowed_cpus(allowed_cpus_);
+    return media::calibrate_disk(devices, shard_count, cache_path);
+  };
+  return std::async(std::launch::async, run_calibration).get();
 }
 
 }  // namespace keel::node_daemon

@@ -4,43 +4,70 @@
 
 #include "keel/status.h"
 #include "logging/log.h"
-#include "media/file_device.h"
-#include "media/ram_device.h"
-#include "node_daemon/foreign_data.h"
 #include "node_daemon/random.h"
+#include "node_daemon/shard_device.h"
 #include "reactor/socket_setup.h"
 
 namespace keel::node_daemon {
 namespace {
 
+using control::OfflineCause;
+
 constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
+// The delay before a failed device is opened again doubles with each failure.
+constexpr Duration kRetryDelayMin = 1s;
+constexpr Duration kRetryDelayMax = 1min;
 
 }  // namespace
 
 ShardRunner::ShardRunner(reactor::Reactor& reactor, const NodeConfig& node,
-                         const ShardConfig& shard, ShardResources resources)
+                         std::uint32_t shard_index, ResourcePlanner& planner)
     : reactor_(reactor),
       node_(node),
-      resources_(std::move(resources)),
-      port_reservation_(reactor::reserve_tcp_port(shard.endpoint)),
-      endpoint_{shard.endpoint.address, reactor::get_local_port(port_reservation_)},
-      buffer_pool_(kPreallocatedBufferBytes) {
-  reject_foreign_data(shard.path);
-  open_store(false);
-}
+      shard_index_(shard_index),
+      path_(node.shards[shard_index].path.native()),
+      planner_(planner),
+      port_reservation_(reactor::reserve_tcp_port(node.shards[shard_index].endpoint)),
+      endpoint_{node.shards[shard_index].endpoint.address,
+                reactor::get_local_port(port_reservation_)},
+      buffer_pool_(kPreallocatedBufferBytes) {}
 
 ShardRunner::~ShardRunner() { close_store(); }
 
+ShardReport ShardRunner::build_opening_report() const {
+  return {.offline = control::OfflineShard{
+              shard_index_, OfflineCause::kFailed, endpoint_,
+              fmt::format("the store at {} is still being opened; check its device", path_)}};
+}
+
 void ShardRunner::request_report(std::promise<ShardReport> promise) {
   report_promise_ = std::move(promise);
-  if (store_ == nullptr) send_report();
+  if (!offline_) return;
+  send_report();
+  if (BootClock::now() >= retry_time_) open_store(Formatting::kNever);
+}
+
+void ShardRunner::apply_offline_reply(const control::HeartbeatReply& reply) {
+  if (!offline_) return;
+  if (offline_->cause == OfflineCause::kQuarantined && reply.may_format_quarantined) {
+    logging::log_warning(
+        "formatting the quarantined store; its members are rebuilt from other nodes",
+        {{"path", path_}});
+    return open_store(Formatting::kIfPresent);
+  }
+  if (offline_->cause != OfflineCause::kBlank) return;
+  if (reply.may_format_blank) return open_store(Formatting::kIfBlank);
+  if (!std::exchange(has_logged_missing_store_, true))
+    logging::log_error("the store is missing",
+                       {{"shard", shard_index_}, {"error", offline_->reason}});
 }
 
 void ShardRunner::apply_directive(const control::StoreDirective& directive,
                                   std::uint64_t reported_generation) {
-  // The store may have been quarantined or formatted since the report.
+  // The store may have been closed or replaced since the report.
   if (store_ == nullptr || store_->get_status() != store::StoreStatus::kReady ||
-      store_->get_store_id() != directive.store_id) {
+      store_->get_store_id() != directive.store_id ||
+      store_->get_generation() < reported_generation) {
     return;
   }
   if (directive.is_refused) {
@@ -48,8 +75,7 @@ void ShardRunner::apply_directive(const control::StoreDirective& directive,
     return;
   }
   needs_inventory_ = directive.needs_inventory;
-  if (!first_accepted_generation_) first_accepted_generation_ = reported_generation;
-  if (reported_generation == *first_accepted_generation_) return;
+  next_generation_ = directive.next_generation;
   if (shard_ == nullptr && !directive.may_start_serving) return;
 
   if (shard_ == nullptr) start_serving(directive.recovery_budget);
@@ -74,30 +100,37 @@ bool ShardRunner::poll(TimePoint now) {
     quarantine_store("it is damaged: " + store_->get_error());
     return true;
   }
-  const std::string_view remedy =
-      status == store::StoreStatus::kUnsupported
-          ? "it is unchanged; check the path, or run the version of Keel that wrote it"
-          : "check the device and its free space, then restart the node";
-  throw Error(StatusCode::kInternal,
-              fmt::format("cannot use the store at {}: {}; {}",
-                          resources_.device_options.path.native(), store_->get_error(), remedy));
+  fail_shard(status == store::StoreStatus::kUnsupported
+                 ? store_->get_error() +
+                       "; it is unchanged; check the path, or run the version of Keel that wrote it"
+                 : store_->get_error() + "; check the device and its free space");
+  return true;
 }
 
 TimePoint ShardRunner::get_next_deadline() const {
   return shard_ != nullptr ? shard_->get_next_deadline() : store_->get_next_deadline();
 }
 
-void ShardRunner::open_store(bool is_format_forced) {
-  device_ = node_.media == MediaKind::kFile
-                ? media::open_file_device(reactor_, resources_.device_options)
-                : media::open_ram_device(reactor_, resources_.device_options);
-  if (node_.device_profile) device_ = apply_profile(std::move(device_), *node_.device_profile);
-  store_ = store::open_store(*device_, buffer_pool_,
-                             {.new_store_id = generate_random<StoreId>(),
-                              .new_log_salt = generate_random<std::uint64_t>(),
-                              .is_format_forced = is_format_forced,
-                              .map_cache_bytes = node_.map_cache_bytes});
-  is_formatting_ = is_format_forced;
+void ShardRunner::open_store(Formatting formatting) {
+  is_formatting_ = formatting == Formatting::kIfPresent;
+  try {
+    if (!has_store(node_, path_) && formatting != Formatting::kIfBlank) {
+      retry_time_ = kImmediately;
+      retry_delay_ = {};
+      return set_offline(
+          OfflineCause::kBlank,
+          fmt::format("{} holds no store; mount its disk or, if the data is lost, run `keel node "
+                      "format --shard {}` on the node",
+                      path_, shard_index_));
+    }
+    resources_ = planner_.determine_resources(shard_index_);
+    device_ = open_device(reactor_, node_, resources_.device_options);
+  } catch (const std::exception& error) {
+    return fail_shard(error.what());
+  }
+  store_ = store::open_store(*device_, buffer_pool_, make_store_options(node_, is_formatting_));
+  offline_.reset();
+  has_logged_missing_store_ = false;
   reactor_.add_poller(*device_);
   reactor_.add_poller(*this);
 }
@@ -109,25 +142,37 @@ void ShardRunner::close_store() {
   shard_.reset();
   device_.reset();  // Before the store, whose requests the kernel may still be serving.
   store_.reset();
-  first_accepted_generation_.reset();
+  next_generation_ = 0;
   report_commit_index_.reset();
+}
+
+void ShardRunner::set_offline(OfflineCause cause, std::string reason) {
+  close_store();
+  resources_ = {};
+  offline_ = {shard_index_, cause, endpoint_, std::move(reason)};
+  if (report_promise_) send_report();
 }
 
 void ShardRunner::quarantine_store(std::string_view reason) {
   logging::log_error(
       "the store is quarantined: it stays unchanged until the controller confirms that other nodes "
-      "have all its data. To discard it now, stop the node and remove the file or zero the "
-      "device's first 1 MiB",
-      {{"path", resources_.device_options.path.native()}, {"reason", reason}});
-  close_store();
-  if (report_promise_) send_report();
+      "have all its data. To discard it now, stop the node, remove the file or zero the device's "
+      "first 1 MiB, and run `keel node format`",
+      {{"path", path_}, {"reason", reason}});
+  retry_time_ = kNever;
+  set_offline(OfflineCause::kQuarantined,
+              fmt::format("the store at {} is quarantined, because {}", path_, reason));
 }
 
-void ShardRunner::format_quarantined_store() {
-  if (store_ != nullptr) return;
-  logging::log_warning("formatting the quarantined store; its members are rebuilt from other nodes",
-                       {{"path", resources_.device_options.path.native()}});
-  open_store(true);
+void ShardRunner::fail_shard(std::string_view reason) {
+  std::string message = fmt::format("cannot use the store at {}: {}", path_, reason);
+  if (!offline_ || offline_->reason != message) {
+    logging::log_error("the shard has failed, and is retried",
+                       {{"shard", shard_index_}, {"error", message}});
+  }
+  retry_delay_ = std::clamp(2 * retry_delay_, kRetryDelayMin, kRetryDelayMax);
+  retry_time_ = BootClock::now() + retry_delay_;
+  set_offline(OfflineCause::kFailed, std::move(message));
 }
 
 void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
@@ -138,7 +183,7 @@ void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
                           .cost_model = resources_.cost_model,
                           .recovery_budget = recovery_budget,
                           .scrub_interval = node_.scrub_interval});
-  logging::log_info("serving a store", {{"path", resources_.device_options.path.native()},
+  logging::log_info("serving a store", {{"path", path_},
                                         {"endpoint", to_string(endpoint_)},
                                         {"store_id", store_->get_store_id()},
                                         {"generation", store_->get_generation()},
@@ -147,8 +192,8 @@ void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
 
 bool ShardRunner::advance_report() {
   if (!report_promise_) return false;
-  if (first_accepted_generation_ && !report_commit_index_) {
-    store_->set_generation(store_->get_generation() + 1);
+  if (next_generation_ > store_->get_generation()) {
+    store_->set_generation(next_generation_);
     report_commit_index_ = store_->request_commit();
     return true;
   }
@@ -168,7 +213,7 @@ void ShardRunner::send_report() {
 }
 
 ShardReport ShardRunner::build_report() const {
-  if (store_ == nullptr) return {.heartbeat = {.endpoint = endpoint_}, .is_quarantined = true};
+  if (offline_) return {.offline = offline_};
   const store::StoreUsage usage = store_->get_usage();
   return {
       .heartbeat =

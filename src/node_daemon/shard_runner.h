@@ -16,36 +16,43 @@ namespace keel::node_daemon {
 struct ShardReport {
   control::StoreHeartbeat heartbeat;
   bool is_serving = false;
-  bool is_quarantined = false;  // Then only the endpoint of `heartbeat` is meaningful.
+  std::optional<control::OfflineShard> offline;  // It replaces `heartbeat`.
   node::RecoveryBudget recovery_budget;
   TimePoint time = BootClock::now();
   std::optional<control::StoreInventory> inventory;
 };
 
-// The life cycle of one shard, on the thread of its reactor: it opens the store, serves once the
-// controller has accepted it, and quarantines a store that is damaged or refused. A quarantined
-// store is closed and unchanged, because it may hold the last copy of some data.
+// The life cycle of one shard, on the thread of its reactor: it opens the store, and serves once
+// the controller has accepted it. A shard without an open store is offline:
 //
-// Acceptance takes two heartbeats. The first carries the generation found on the device, however
-// often the node restarts, so a rolled-back store never overtakes the controller's record. The
-// second records a higher one before the first write, so every earlier image of the device is
-// refused from then on. See journal/store-acceptance.md.
+// - A blank one writes nothing to its path until the controller confirms that it is new, and opens
+// a
+//   store that appears there.
+// - A quarantined one keeps its store unchanged, because that may hold the last copy of some data.
+// - A failed one opens its device again after a delay.
 //
-// The constructor, poll() and apply_directive() throw Error if the shard cannot continue.
+// Acceptance takes two heartbeats. The first carries the generation found on the device, and the
+// second the one that the controller has issued to this process. Every other image of the device
+// is refused from then on. See journal/store-acceptance.md.
 class ShardRunner final : public io::Poller {
  public:
-  // Registers its pollers with `reactor`. `node` and `reactor` must outlive the runner.
-  ShardRunner(reactor::Reactor& reactor, const NodeConfig& node, const ShardConfig& shard,
-              ShardResources resources);
+  // Accesses no device yet. Throws Error if the shard's port is in use. The arguments must outlive
+  // the runner.
+  ShardRunner(reactor::Reactor& reactor, const NodeConfig& node, std::uint32_t shard_index,
+              ResourcePlanner& planner);
   ~ShardRunner() override;
 
-  // Raises the generation of an accepted store, and fulfills `promise` once the store is open and
-  // the generation is durable. Only one request may be outstanding.
+  // Starts to open the store, if the shard's path has one.
+  void start_opening() { open_store(Formatting::kNever); }
+  // Returns the report for as long as the first opening has not ended.
+  ShardReport build_opening_report() const;
+  // Fulfills `promise` once the shard is offline, or its store is open and has made the last issued
+  // generation durable. Only one request may be outstanding.
   void request_report(std::promise<ShardReport> promise);
   // `directive` answers a heartbeat that carried `reported_generation`.
   void apply_directive(const control::StoreDirective& directive, std::uint64_t reported_generation);
-  // Replaces a quarantined store with an empty one. Does nothing to any other.
-  void format_quarantined_store();
+  // `reply` answers a heartbeat that listed the shard as offline.
+  void apply_offline_reply(const control::HeartbeatReply& reply);
   // Returns null unless the shard serves.
   node::Shard* get_shard() { return shard_.get(); }
 
@@ -53,9 +60,13 @@ class ShardRunner final : public io::Poller {
   TimePoint get_next_deadline() const override;
 
  private:
-  void open_store(bool is_format_forced);
+  enum class Formatting : std::uint8_t { kNever, kIfBlank, kIfPresent };
+
+  void open_store(Formatting formatting);
   void close_store();
+  void set_offline(control::OfflineCause cause, std::string reason);
   void quarantine_store(std::string_view reason);
+  void fail_shard(std::string_view reason);
   void start_serving(const node::RecoveryBudget& recovery_budget);
   bool advance_report();
   void send_report();
@@ -63,18 +74,26 @@ class ShardRunner final : public io::Poller {
 
   reactor::Reactor& reactor_;
   const NodeConfig& node_;
-  const ShardResources resources_;
+  const std::uint32_t shard_index_;
+  const std::string& path_;
+  ResourcePlanner& planner_;
   reactor::FileDescriptor port_reservation_;
   Endpoint endpoint_;
   BufferPool buffer_pool_;
 
+  std::optional<control::OfflineShard> offline_;
+  TimePoint retry_time_;  // When an offline shard next tries to open its store.
+  Duration retry_delay_{};
+  bool has_logged_missing_store_ = false;
+
+  ShardResources resources_;
   std::unique_ptr<io::Device> device_;
-  std::unique_ptr<store::Store> store_;  // Null in quarantine.
+  std::unique_ptr<store::Store> store_;  // Null while the shard is offline.
   std::unique_ptr<node::Shard> shard_;   // Null until the store is accepted.
   bool is_formatting_ = false;
   bool needs_inventory_ = false;
   node::RecoveryBudget recovery_budget_;
-  std::optional<std::uint64_t> first_accepted_generation_;
+  std::uint64_t next_generation_ = 0;
 
   std::optional<std::promise<ShardReport>> report_promise_;
   std::optional<store::CommitIndex> report_commit_index_;

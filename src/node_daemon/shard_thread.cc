@@ -9,21 +9,21 @@
 
 namespace keel::node_daemon {
 
-ShardThread::ShardThread(const NodeConfig& node, std::size_t shard_index,
-                         const ShardResources& resources, NodeDaemon::FailureHandler on_failure)
-    : reactor_({.is_spinning = node.is_spinning && node.shards[shard_index].cpu.has_value()}),
+ShardThread::ShardThread(const NodeConfig& node, std::uint32_t shard_index,
+                         ResourcePlanner& planner, NodeDaemon::FailureHandler on_failure)
+    : shard_index_(shard_index),
+      reactor_({.is_spinning = node.is_spinning && node.shards[shard_index].cpu.has_value()}),
       on_failure_(std::move(on_failure)),
+      start_result_(opening_report_.get_future()),
       pending_report_(first_report_.get_future()),
       thread_(reactor::start_thread(fmt::format("keel-shard-{}", shard_index),
                                     node.shards[shard_index].cpu,
-                                    [this, &node, shard_index, resources] {
-                                      run_shard(node, node.shards[shard_index], resources);
-                                    })) {}
+                                    [this, &node, &planner] { run_shard(node, planner); })) {}
 
-void ShardThread::wait_until_open() { report_ = pending_report_.get(); }
+void ShardThread::wait_until_started() { report_ = start_result_.get(); }
 
 void ShardThread::request_report() {
-  if (pending_report_.valid()) return;
+  if (is_report_pending()) return;
   std::promise<ShardReport> promise;
   pending_report_ = promise.get_future();
   reactor_.post([this, promise = std::move(promise)]() mutable {
@@ -32,7 +32,7 @@ void ShardThread::request_report() {
 }
 
 const ShardReport& ShardThread::wait_for_report(std::chrono::steady_clock::time_point deadline) {
-  if (pending_report_.wait_until(deadline) == std::future_status::ready) {
+  if (is_report_pending() && pending_report_.wait_until(deadline) == std::future_status::ready) {
     try {
       report_ = pending_report_.get();
     } catch (const std::future_error&) {
@@ -43,9 +43,11 @@ const ShardReport& ShardThread::wait_for_report(std::chrono::steady_clock::time_
 }
 
 void ShardThread::apply_reply(const control::HeartbeatReply& reply) {
-  if (report_.is_quarantined) {
-    if (!reply.may_format_quarantined) return;
-    reactor_.post([this] { runner_->format_quarantined_store(); });
+  if (report_.offline) {
+    const control::HeartbeatReply permissions{
+        .may_format_quarantined = reply.may_format_quarantined,
+        .may_format_blank = reply.may_format_blank};
+    reactor_.post([this, permissions] { runner_->apply_offline_reply(permissions); });
     return;
   }
   const auto directive = std::ranges::find(reply.stores, report_.heartbeat.store_id,
@@ -57,7 +59,10 @@ void ShardThread::apply_reply(const control::HeartbeatReply& reply) {
     return;
   }
   // Repeating the refused report for a hung device would keep all heartbeats from being recorded.
-  report_.is_quarantined = directive->is_refused;
+  if (directive->is_refused) {
+    report_.offline = {shard_index_, control::OfflineCause::kQuarantined,
+                       report_.heartbeat.endpoint, directive->refusal_reason};
+  }
   reactor_.post([this, directive = *directive, generation = report_.heartbeat.generation] {
     runner_->apply_directive(directive, generation);
   });
@@ -81,26 +86,23 @@ void ShardThread::restrict_leases(std::vector<qos::LeaseRestriction> leases) {
   });
 }
 
-void ShardThread::run_shard(const NodeConfig& node, const ShardConfig& shard,
-                            const ShardResources& resources) {
-  bool is_open = false;
+void ShardThread::run_shard(const NodeConfig& node, ResourcePlanner& planner) {
+  bool is_started = false;
   try {
-    if (shard.cpu) reactor::prefault_heap();
-    runner_.emplace(reactor_, node, shard, resources);
-    std::promise<ShardReport> promise;
-    std::future<ShardReport> report = promise.get_future();
-    runner_->request_report(std::move(promise));
-    while (report.wait_for(0s) != std::future_status::ready) reactor_.run_once(Duration::max());
-    first_report_.set_value(report.get());
-    is_open = true;
+    if (node.shards[shard_index_].cpu) reactor::prefault_heap();
+    runner_.emplace(reactor_, node, shard_index_, planner);
+    opening_report_.set_value(runner_->build_opening_report());
+    is_started = true;
+    runner_->start_opening();
+    runner_->request_report(std::move(first_report_));
     reactor_.run();
     runner_.reset();
   } catch (const std::exception& error) {
     runner_.reset();
-    if (is_open) {
+    if (is_started) {
       on_failure_(error.what());
     } else {
-      first_report_.set_exception(std::current_exception());
+      opening_report_.set_exception(std::current_exception());
     }
   }
 }

@@ -12,13 +12,17 @@ namespace keel::node_daemon {
 // Runs a ShardRunner on a thread of its own. Its methods are for one other thread at a time.
 class ShardThread {
  public:
-  // Starts to open the store. `node` must outlive the thread.
-  ShardThread(const NodeConfig& node, std::size_t shard_index, const ShardResources& resources,
+  // Starts to open the store, and requests the first report. `node` and `planner` must outlive the
+  // thread.
+  ShardThread(const NodeConfig& node, std::uint32_t shard_index, ResourcePlanner& planner,
               NodeDaemon::FailureHandler on_failure);
   ~ShardThread() { reactor_.stop(); }
 
-  // Throws what kept the store from opening. Later failures go to `on_failure`. Call it first.
-  void wait_until_open();
+  // Throws what kept the runner from being created. Later exceptions go to `on_failure`; a failed
+  // device causes none. Call it first.
+  void wait_until_started();
+  // Whether the last request for a report is still unanswered.
+  bool is_report_pending() const { return pending_report_.valid(); }
 
   // Asks for a new report, unless the last request is still unanswered.
   void request_report();
@@ -33,11 +37,14 @@ class ShardThread {
   void restrict_leases(std::vector<qos::LeaseRestriction> leases);
 
  private:
-  void run_shard(const NodeConfig& node, const ShardConfig& shard, const ShardResources& resources);
+  void run_shard(const NodeConfig& node, ResourcePlanner& planner);
 
+  const std::uint32_t shard_index_;
   reactor::Reactor reactor_;
   NodeDaemon::FailureHandler on_failure_;
   std::optional<ShardRunner> runner_;  // Only the shard's thread uses it.
+  std::promise<ShardReport> opening_report_;
+  std::future<ShardReport> start_result_;
   std::promise<ShardReport> first_report_;
   std::future<ShardReport> pending_report_;
   ShardReport report_;

@@ -108,7 +108,7 @@ def call_snapshot_operations(call):
 
 def call_node_operations(call):
     call("send_heartbeat", {"node_name": "empty", "failure_domain": "", "instance_id": 1,
-                            "heartbeat_number": 1, "stores": [], "quarantined_endpoints": [],
+                            "heartbeat_number": 1, "stores": [], "offline_shards": [],
                             "inventories": []})
     call("report_usage", {"start_time_us": 0, "leases": []})
     for operation_id in "maintain_node", "drain_node", "activate_node", "remove_node":

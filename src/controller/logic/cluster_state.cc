@@ -271,8 +271,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
     node.heartbeat_time = now;
   }
   for (auto* stores : {&record.stores, &record.former_stores}) {
-    for (std::uint32_t index = 0; index < stores->size(); ++index) {
-      StoreRecord& store_record = (*stores)[index];
+    for (StoreRecord& store_record : *stores) {
       resolve_revision(store_record.grant_revision, revision);
       StoreEntry& store = get_or_create_store(store_record.heartbeat.store_id);
       update_sync_rate(store, store_record.heartbeat.statistics);
@@ -283,7 +282,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       set_domain(store, DomainId{std::hash<std::string>{}(record.failure_domain)});
       store.node_state = record.state;
       store.is_current = stores == &record.stores;
-      store.shard_index = store.is_current ? index : 0;
+      store.shard_index = store_record.shard_index;
       if (std::exchange(store.start_revision, record.start_revision) != record.start_revision)
         index_node_start(store);
       store.start_time = node.start_time;

@@ -16,11 +16,14 @@ namespace {
 
 using control::Heartbeat;
 using control::NodeState;
+using control::OfflineCause;
+using control::OfflineShard;
 using control::StoreHeartbeat;
 
 // A node's record keeps the former stores that have members, and this many recent ones.
 constexpr std::size_t kFormerStoreCountMax = 16;
 constexpr std::uint64_t kCapacityIopsMax = 1'000'000'000;
+constexpr std::size_t kOfflineReasonBytesMax = 1000;
 
 [[noreturn]] void refuse_node(const std::string& node_name, std::string_view reason) {
   throw Error(StatusCode::kConflict, fmt::format("node \"{}\" {}", node_name, reason));
@@ -51,9 +54,10 @@ void validate_heartbeat(const Heartbeat& heartbeat) {
                               to_integer(store.store_id), kCapacityIopsMax));
     }
   }
-  if (heartbeat.instance_id == 0 || store_ids.size() > control::kNodeShardCountMax) {
+  if (heartbeat.instance_id == 0 ||
+      store_ids.size() + heartbeat.offline_shards.size() > control::kNodeShardCountMax) {
     throw Error(StatusCode::kInvalidArgument,
-                fmt::format("a heartbeat needs an instance_id above 0 and at most {} stores",
+                fmt::format("a heartbeat needs an instance_id above 0 and at most {} shards",
                             control::kNodeShardCountMax));
   }
 }
@@ -62,6 +66,11 @@ bool is_recorded(const ClusterState& state, const Heartbeat& heartbeat) {
   const NodeEntry* node = state.find_node(heartbeat.node_name);
   return node != nullptr && node->record.instance_id == heartbeat.instance_id &&
          node->record.heartbeat_number >= heartbeat.heartbeat_number;
+}
+
+bool is_latest_recorded(const ClusterState& state, const Heartbeat& heartbeat) {
+  return is_recorded(state, heartbeat) &&
+         state.get_node(heartbeat.node_name).record.heartbeat_number == heartbeat.heartbeat_number;
 }
 
 // A stale state has a lower recorded generation, so it never causes a refusal. Neither does a
@@ -105,23 +114,34 @@ void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat
   }
 }
 
-// Two processes with one name would keep retiring each other's stores. A node that was emptied and
-// restarted takes over its endpoints, which shows that its previous process has ended.
+// Returns whether the process has taken over an endpoint, which shows that the recorded one ended.
+bool has_recorded_endpoint(const NodeRecord& node, const Heartbeat& heartbeat) {
+  const auto is_taken_over = [&](const Endpoint& endpoint) {
+    return std::ranges::count(heartbeat.stores, endpoint, &StoreHeartbeat::endpoint) > 0 ||
+           std::ranges::count(heartbeat.offline_shards, endpoint, &OfflineShard::endpoint) > 0;
+  };
+  return std::ranges::any_of(node.offline_shards, is_taken_over, &OfflineShard::endpoint) ||
+         std::ranges::any_of(node.stores, is_taken_over,
+                             [](const StoreRecord& store) { return store.heartbeat.endpoint; });
+}
+
+// A process at other addresses may be a copy of the node. It never takes the name from a process
+// that is up, and without an accepted store it cannot retire the stores of one that is down.
 void check_duplicate_name(const Context& context, const NodeEntry& node,
                           const Heartbeat& heartbeat) {
-  if (node.record.instance_id == heartbeat.instance_id || !context.is_up(node)) return;
-  for (const StoreRecord& record : node.record.stores) {
-    if (lists_store(heartbeat, record) ||
-        absl::c_linear_search(heartbeat.quarantined_endpoints, record.heartbeat.endpoint)) {
-      return;
-    }
-    for (const StoreHeartbeat& store : heartbeat.stores)
-      if (store.endpoint == record.heartbeat.endpoint) return;
+  const NodeRecord& record = node.record;
+  if (record.instance_id == heartbeat.instance_id || has_recorded_endpoint(record, heartbeat))
+    return;
+  if (!context.is_down(node)) {
+    refuse_node(record.name,
+                "is already up at other endpoints; give each node a unique name, or wait for "
+                "node_timeout after stopping the other process");
   }
-  if (context.state.count_members(node.record) > 0) {
-    refuse_node(node.record.name,
-                "is already up with other stores and endpoints; give each node a unique name, or "
-                "wait for node_timeout after stopping the other process");
+  if (heartbeat.stores.empty() && record.state != NodeState::kRemoved &&
+      record.stores.size() + record.former_stores.size() > 0) {
+    refuse_node(record.name,
+                "is recorded at other endpoints, and this process has no usable store; if it "
+                "replaces that node, empty its devices and run `keel node format`");
   }
 }
 
@@ -147,6 +167,19 @@ NodeState check_known_node(const Context& context, const NodeEntry& node,
   return NodeState::kRemoved;
 }
 
+// A process that reports a store for the first time gets a generation above all that were issued
+// before. Two copies of a store thus never get the same one. See journal/store-acceptance.md.
+std::uint64_t get_first_generation(const ClusterState& state, const Heartbeat& heartbeat,
+                                   const StoreHeartbeat& store) {
+  const StoreEntry* entry = find_reported_store(state, store.store_id);
+  if (entry == nullptr) return store.generation + 1;
+  if (entry->is_current &&
+      state.get_node(entry->node_name).record.instance_id == heartbeat.instance_id) {
+    return entry->record.first_generation;
+  }
+  return std::max(store.generation, entry->record.get_next_generation()) + 1;
+}
+
 StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& heartbeat,
                                std::span<const control::StoreInventory> inventories) {
   StoreRecord record{heartbeat};
@@ -165,13 +198,58 @@ StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& 
   return record;
 }
 
+std::vector<StoreRecord> build_store_records(const ClusterState& state,
+                                             const Heartbeat& heartbeat) {
+  std::vector<StoreRecord> records;
+  std::uint32_t shard_index = 0;
+  for (const StoreHeartbeat& store : heartbeat.stores) {
+    while (std::ranges::count(heartbeat.offline_shards, shard_index, &OfflineShard::shard_index) >
+           0)
+      ++shard_index;
+    records.push_back(build_store_record(state, store, heartbeat.inventories));
+    records.back().shard_index = shard_index++;
+    records.back().first_generation = get_first_generation(state, heartbeat, store);
+  }
+  return records;
+}
+
+// A blank shard is a new one only while the node has as many stores as ever. Otherwise its disk may
+// be unmounted, and a new store would hide that. Paths and indexes may change, so it counts stores.
+void record_offline_shards(const NodeEntry* previous, const Heartbeat& heartbeat,
+                           NodeRecord& record) {
+  std::uint64_t expected_count = 0;
+  if (previous != nullptr && previous->record.state != NodeState::kRemoved) {
+    expected_count =
+        std::max(previous->record.expected_store_count, previous->record.stores.size());
+  }
+  const std::uint64_t store_count = heartbeat.stores.size();
+  record.expected_store_count =
+      std::clamp(expected_count, store_count, store_count + heartbeat.offline_shards.size());
+  record.offline_shards = heartbeat.offline_shards;
+  for (OfflineShard& shard : record.offline_shards) {
+    shard.reason.resize(std::min(shard.reason.size(), kOfflineReasonBytesMax));
+    if (shard.cause == OfflineCause::kBlank && store_count < record.expected_store_count)
+      shard.cause = OfflineCause::kMissing;
+  }
+}
+
+bool has_offline_shard(const ClusterState& state, const Heartbeat& heartbeat, OfflineCause cause) {
+  return is_latest_recorded(state, heartbeat) &&
+         std::ranges::count(state.get_node(heartbeat.node_name).record.offline_shards, cause,
+                            &OfflineShard::cause) > 0;
+}
+
 std::vector<StoreRecord> get_former_stores(const ClusterState& state, const NodeRecord& previous,
                                            const Heartbeat& heartbeat) {
   std::vector<StoreRecord> stores;
   for (const StoreRecord& record : previous.former_stores)
     if (!lists_store(heartbeat, record)) stores.push_back(record);
-  for (const StoreRecord& record : previous.stores)
-    if (!lists_store(heartbeat, record)) stores.push_back({record.heartbeat, kCommitRevision});
+  for (const StoreRecord& record : previous.stores) {
+    if (lists_store(heartbeat, record)) continue;
+    StoreRecord& former = stores.emplace_back(record);
+    former.grant_revision = kCommitRevision;
+    former.is_inventoried = false;
+  }
   // Stores that became former ones in this heartbeat may still receive members from a concurrent
   // transaction, so only earlier ones are dropped.
   std::size_t index = 0;
@@ -213,9 +291,14 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
   const ClusterState& state = context.state;
   control::StoreDirective directive{
       .store_id = store.store_id,
-      .recovery_budget = get_recovery_budget(context, store.capacity_iops)};
+      .recovery_budget = get_recovery_budget(context, store.capacity_iops),
+      .may_start_serving = false};
   const StoreEntry* entry = state.find_store(store.store_id);
   if (entry == nullptr) return directive;
+  if (is_recorded && entry->is_current && !is_rolled_back(state, store)) {
+    directive.next_generation = entry->record.get_next_generation();
+    directive.may_start_serving = store.generation >= entry->record.first_generation;
+  }
   directive.witness_space_bytes = get_witness_space_bytes(context.policy, *entry);
   // Members that changed after the node's record was written are sent with the next heartbeat.
   const Revision revision = get_node_revision(state, entry->node_name);
@@ -252,7 +335,7 @@ bool is_redundant(const ClusterState& state, const StoreEntry& former) {
 // A damaged store may have lost its id, so all former stores of the node must be redundant. If
 // there is none, the store may belong to another cluster.
 bool may_format_quarantined(const ClusterState& state, const Heartbeat& heartbeat) {
-  if (heartbeat.quarantined_endpoints.empty() || !is_recorded(state, heartbeat)) return false;
+  if (!has_offline_shard(state, heartbeat, OfflineCause::kQuarantined)) return false;
   // After a restore, it may hold any member that was not found.
   const StoreEntry* missing = state.find_store(kMissingStoreId);
   if (state.is_restoring() || (missing != nullptr && !is_redundant(state, *missing))) return false;
@@ -289,12 +372,13 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   NodeRecord record{.name = heartbeat.node_name,
                     .failure_domain = get_failure_domain(heartbeat),
                     .instance_id = heartbeat.instance_id,
-                    .heartbeat_number = heartbeat.heartbeat_number};
-  for (const StoreHeartbeat& store : heartbeat.stores)
-    record.stores.push_back(build_store_record(state, store, heartbeat.inventories));
+                    .heartbeat_number = heartbeat.heartbeat_number,
+                    .stores = build_store_records(state, heartbeat)};
+  const NodeEntry* node = state.find_node(record.name);
+  record_offline_shards(node, heartbeat, record);
 
   Transaction transaction;
-  if (const NodeEntry* node = state.find_node(record.name)) {
+  if (node != nullptr) {
     record.state = check_known_node(context, *node, heartbeat);
     record.former_stores = get_former_stores(state, node->record, heartbeat);
     if (record.instance_id == node->record.instance_id)
@@ -309,8 +393,9 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
 }
 
 control::HeartbeatReply build_heartbeat_reply(const Context& context, const Heartbeat& heartbeat) {
-  control::HeartbeatReply reply{.may_format_quarantined =
-                                    may_format_quarantined(context.state, heartbeat)};
+  control::HeartbeatReply reply{
+      .may_format_quarantined = may_format_quarantined(context.state, heartbeat),
+      .may_format_blank = has_offline_shard(context.state, heartbeat, OfflineCause::kBlank)};
   for (const StoreHeartbeat& store : heartbeat.stores)
     reply.stores.push_back(build_directive(context, store, is_recorded(context.state, heartbeat)));
   return reply;

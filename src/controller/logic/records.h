@@ -212,6 +212,14 @@ struct StoreRecord {
   // maintenance. For a former store, the heartbeat that first omitted it.
   Revision grant_revision = kCommitRevision;
   bool is_inventoried = false;  // It has reported its members since the last restore.
+  std::uint32_t shard_index = 0;
+  // The generations from this one on were issued to the node's current process, and to no other.
+  std::uint64_t first_generation = 0;
+
+  // Returns the highest generation that has been issued to any process.
+  std::uint64_t get_next_generation() const {
+    return std::max(first_generation, heartbeat.generation + 1);
+  }
 };
 
 struct NodeRecord {
@@ -225,6 +233,9 @@ struct NodeRecord {
   // Stores that the node no longer lists, the oldest first. One may return, for example if its
   // device was merely not mounted, and its generation is then checked as usual.
   std::vector<StoreRecord> former_stores;
+  std::vector<control::OfflineShard> offline_shards;
+  // The most stores that the node has had at once, but no more than it has shards.
+  std::uint64_t expected_store_count = 0;
 };
 
 struct LeaderRecord {

@@ -84,6 +84,10 @@ void count_nodes(const Context& context, ClusterStatus& status) {
       add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
     if (node.record.state == NodeState::kMaintenance)
       add_problem(status, fmt::format("node \"{}\" is in maintenance", name));
+    for (const control::OfflineShard& shard : node.record.offline_shards) {
+      add_problem(status, fmt::format("shard {} of node \"{}\" is offline: {}", shard.shard_index,
+                                      name, shard.reason));
+    }
     if (context.is_up(node)) {
       ++status.up_node_count;
     } else {
@@ -187,14 +191,15 @@ control::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
                          .state = record.state,
                          .is_up = context.is_up(node),
                          .instance_id = record.instance_id,
-                         .member_count = context.state.count_members(record)};
+                         .member_count = context.state.count_members(record),
+                         .offline_shards = record.offline_shards};
   if (record.state == NodeState::kMaintenance)
     info.dependent_stripe_count = count_dependent_stripes(context, node);
   for (const StoreRecord& store_record : record.stores) {
     const StoreEntry& store = context.state.get_store(store_record.heartbeat.store_id);
     info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
                            store.booking.get_witness_count(), get_booked_iops(context, store),
-                           store.booking.get_bytes()});
+                           store.booking.get_bytes(), store.shard_index});
   }
   return info;
 }

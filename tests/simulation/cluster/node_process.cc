@@ -83,7 +83,7 @@ void NodeProcess::close_store() {
   shard_.reset();
   device_.reset();
   store_.reset();
-  first_accepted_generation_.reset();
+  next_generation_ = 0;
   generation_commit_index_.reset();
 }
 
@@ -95,8 +95,8 @@ void NodeProcess::format_store() {
 
 void NodeProcess::poll_heartbeat(TimePoint now) {
   if (now < heartbeat_time_) return;
-  if (first_accepted_generation_ && !generation_commit_index_) {
-    store_->set_generation(store_->get_generation() + 1);
+  if (next_generation_ > store_->get_generation()) {
+    store_->set_generation(next_generation_);
     generation_commit_index_ = store_->request_commit();
   }
   if (generation_commit_index_ && store_->get_durable_index() < *generation_commit_index_) return;
@@ -143,11 +143,8 @@ void NodeProcess::apply_directive(const control::StoreDirective& directive,
     return format_store();
   }
   needs_inventory_ = directive.needs_inventory;
-  if (!first_accepted_generation_) {
-    first_accepted_generation_ = reported_generation;
+  if (std::exchange(next_generation_, directive.next_generation) == 0)
     heartbeat_time_ = kImmediately;
-  }
-  if (reported_generation == *first_accepted_generation_) return;
   if (!shard_ && !directive.may_start_serving) return;
   if (!shard_) {
     node::ShardOptions shard_options = options_.shard;

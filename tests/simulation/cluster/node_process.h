@@ -20,7 +20,7 @@ struct NodeOptions {
 
 // One run of a node with one shard, from its start to its crash. Its life cycle is that of
 // node_daemon::ShardRunner: the shard serves once the controller has accepted the generation found
-// on the device and then a higher one, and a damaged or refused store is formatted.
+// on the device and then the issued one, and a damaged or refused store is formatted.
 class NodeProcess final : private io::Poller {
  public:
   // It must not destroy the process from inside a call.
@@ -70,7 +70,7 @@ class NodeProcess final : private io::Poller {
   control::Heartbeat heartbeat_;
   TimePoint heartbeat_time_ = kImmediately;
   std::optional<store::CommitIndex> generation_commit_index_;
-  std::optional<std::uint64_t> first_accepted_generation_;
+  std::uint64_t next_generation_ = 0;
   bool needs_inventory_ = false;
   bool has_failed_ = false;
 };

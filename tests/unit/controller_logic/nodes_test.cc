@@ -5,6 +5,7 @@ namespace keel::controller {
 namespace {
 
 using control::NodeState;
+using control::OfflineCause;
 
 class NodesTest : public LogicTest {
  protected:
@@ -16,13 +17,33 @@ class NodesTest : public LogicTest {
 
   control::StoreHeartbeat& get_store() { return nodes[0].stores[0]; }
 
-  // Restarts the node with its only store quarantined.
-  void quarantine_store(std::size_t node_index) {
+  // Restarts the node with its only shard offline.
+  void set_offline(std::size_t node_index, OfflineCause cause) {
     control::Heartbeat& node = nodes[node_index];
-    node.quarantined_endpoints = {node.stores[0].endpoint};
+    node.offline_shards = {{0, cause, node.stores[0].endpoint, "the reason"}};
     node.stores.clear();
     restart_node(node_index);
   }
+  void quarantine_store(std::size_t node_index) {
+    set_offline(node_index, OfflineCause::kQuarantined);
+  }
+
+  // Adds a second process of node 0 as nodes[kCopy], with an image of its store.
+  void add_copy() {
+    nodes.push_back(nodes[0]);
+    nodes[kCopy].instance_id = 100;
+    silent_nodes.insert(kCopy);
+  }
+
+  // Sends a heartbeat, and makes the issued generation durable as a shard does.
+  control::StoreDirective exchange_generation(std::size_t node_index) {
+    control::StoreDirective directive = send_heartbeat(node_index).stores[0];
+    std::uint64_t& generation = nodes[node_index].stores[0].generation;
+    generation = std::max(generation, directive.next_generation);
+    return directive;
+  }
+
+  static constexpr std::size_t kCopy = 3;
 };
 
 TEST_F(NodesTest, MemberListIsSentOnlyWhenItChanged) {
@@ -56,6 +77,57 @@ TEST_F(NodesTest, RolledBackStoreIsRefusedWithoutAWrite) {
 
   get_store().generation = 5;
   EXPECT_FALSE(send_heartbeat(0).stores[0].is_refused);
+}
+
+// Each schedule has 6 steps, in which either copy sends a heartbeat, with or without a restart. The
+// copies have the same endpoint, so only their generations distinguish them.
+TEST_F(NodesTest, NoScheduleLetsBothCopiesOfAStoreServe) {
+  add_copy();
+  ++nodes[0].instance_id;
+  const auto initial = std::pair{state, nodes};
+  std::size_t serving_schedule_count = 0;
+  for (unsigned schedule = 0; schedule < 1U << 12; ++schedule) {
+    std::tie(state, nodes) = initial;
+    std::set<std::size_t> serving_indexes;
+    for (unsigned shift = 0; shift < 12; shift += 2) {
+      const std::size_t index = (schedule >> shift & 1) != 0 ? kCopy : 0;
+      nodes[index].instance_id += schedule >> shift & 2;
+      if (exchange_generation(index).may_start_serving) serving_indexes.insert(index);
+    }
+    ASSERT_LE(serving_indexes.size(), 1) << "schedule=" << schedule;
+    serving_schedule_count += serving_indexes.size();
+  }
+  EXPECT_GT(serving_schedule_count, 0);
+}
+
+TEST_F(NodesTest, CopyAtAnotherAddressNeverDisplacesTheOriginal) {
+  add_copy();
+  nodes[kCopy].stores[0].endpoint.port += 100;
+  EXPECT_ERROR(send_heartbeat(kCopy), kConflict, "already up");
+  exchange_generation(0);
+  EXPECT_TRUE(exchange_generation(0).may_start_serving);
+
+  silent_nodes.insert(0);
+  advance_time(policy.node_timeout);
+  EXPECT_TRUE(exchange_generation(kCopy).is_refused);
+  EXPECT_ERROR(quarantine_store(kCopy), kConflict, "no usable store");
+  EXPECT_TRUE(state.get_store(get_store().store_id).is_current);
+}
+
+TEST_F(NodesTest, BlankShardIsFormattedOnlyIfNoStoreHasVanished) {
+  const control::OfflineShard added{1, OfflineCause::kBlank};
+  nodes[1].offline_shards = {added};
+  EXPECT_TRUE(send_heartbeat(1).may_format_blank);
+
+  set_offline(0, OfflineCause::kBlank);
+  const VolumeId volume_id = state.get_volume("a").volume_id;
+  execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+  restart_node(0);
+  EXPECT_FALSE(send_heartbeat(0).may_format_blank);
+  EXPECT_THAT(get_status().problems,
+              testing::Contains("shard 0 of node \"node-0\" is offline: the reason"));
+  nodes[0].offline_shards.push_back(added);
+  EXPECT_FALSE(send_heartbeat(0).may_format_blank);
 }
 
 TEST_F(NodesTest, QuarantinedStoreIsFormattedOnlyAfterHeartbeatsOfBothOtherMembers) {

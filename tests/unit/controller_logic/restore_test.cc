@@ -197,6 +197,8 @@ TEST_F(RestoreTest, HolderThatIsStillAttachingIsFencedBeforeARestartedStoreServe
   restore_backup();
   send_claim(lease);
   EXPECT_TRUE(send_report(make_clean_report(lease, 1)).is_fenced);
+  const control::StoreDirective directive = send_heartbeat(0).stores[0];
+  nodes[0].stores[0].generation = directive.next_generation;
   EXPECT_FALSE(send_heartbeat(0).stores[0].may_start_serving);
   finish_restore();
   EXPECT_TRUE(send_heartbeat(0).stores[0].may_start_serving);

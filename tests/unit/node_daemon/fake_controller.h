@@ -20,6 +20,7 @@ class FakeController {
   struct State {
     bool is_available = true;
     bool may_format_quarantined = true;
+    bool may_format_blank = true;
     std::optional<node::MemberList> members;  // Sent to every store.
     std::map<StoreId, std::uint64_t> generations;
     std::vector<control::Heartbeat> heartbeats;  // Also those that it did not answer.
@@ -64,13 +65,17 @@ class FakeController {
       response.body = control::encode_json(control::ErrorBody{"unavailable", "etcd is down"});
       return;
     }
-    control::HeartbeatReply reply{.may_format_quarantined = state_.may_format_quarantined};
+    control::HeartbeatReply reply{.may_format_quarantined = state_.may_format_quarantined,
+                                  .may_format_blank = state_.may_format_blank};
     for (const control::StoreHeartbeat& store : heartbeat.stores) {
       std::uint64_t& recorded_generation = state_.generations[store.store_id];
-      reply.stores.push_back({.store_id = store.store_id,
-                              .is_refused = store.generation < recorded_generation,
-                              .members = state_.members,
-                              .recovery_budget = {1000, 10'000}});
+      reply.stores.push_back(
+          {.store_id = store.store_id,
+           .is_refused = store.generation<recorded_generation, .members = state_.members,
+                                          .recovery_budget = {1000, 10'000},
+                                          .may_start_serving = store.generation>
+                             recorded_generation,
+           .next_generation = store.generation + 1});
       recorded_generation = std::max(recorded_generation, store.generation);
     }
     response.set_content(control::encode_json(reply), "application/json");

@@ -1,16 +1,17 @@
 #include "node_daemon/node_daemon.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 
 #include <csignal>
 #include <fstream>
-#include <future>
 #include <set>
 
 #include "config/files.h"
 #include "keel/status.h"
+#include "node_daemon/shard_device.h"
 #include "reactor/socket_setup.h"
 #include "support/resource_limit.h"
 #include "support/temporary_directory.h"
@@ -39,8 +40,29 @@ class NodeDaemonTest : public testing::Test {
     config.shards = {{store_path, 64 << 20, parse_endpoint("127.0.0.1:0")}};
   }
 
-  void start_node() {
-    node.emplace(config, [this](const std::string& message) { failure.set_value(message); });
+  void start_node() { node.emplace(config); }
+
+  // The new shard becomes shard 0. Returns its path.
+  std::filesystem::path prepend_shard() {
+    config.shards.insert(config.shards.begin(), config.shards[0])->path += "2";
+    return config.shards[0].path;
+  }
+
+  control::Heartbeat wait_for_heartbeat(
+      const std::function<bool(const control::Heartbeat&)>& matches) {
+    for (const TimePoint deadline = BootClock::now() + 60s; BootClock::now() < deadline;) {
+      control::Heartbeat heartbeat = controller.wait_for_heartbeats(1).back();
+      if (matches(heartbeat)) return heartbeat;
+    }
+    throw std::runtime_error("no heartbeat matched within 60 s");
+  }
+
+  // Returns the offline shard.
+  control::OfflineShard wait_until_one_of_two_shards_serves() {
+    const auto matches = [](const control::Heartbeat& heartbeat) {
+      return heartbeat.stores.size() == 1 && is_listening(heartbeat.stores[0].endpoint);
+    };
+    return wait_for_heartbeat(matches).offline_shards.at(0);
   }
 
   void set_controller_available(bool is_available) {
@@ -51,18 +73,18 @@ class NodeDaemonTest : public testing::Test {
   StoreHeartbeat wait_for_report() {
     for (const TimePoint deadline = BootClock::now() + 60s; BootClock::now() < deadline;) {
       const control::Heartbeat heartbeat = controller.wait_for_heartbeats(2).back();
-      if (heartbeat.quarantined_endpoints.empty()) return heartbeat.stores.back();
+      if (heartbeat.offline_shards.empty()) return heartbeat.stores.back();
     }
-    throw std::runtime_error("the store was still quarantined after 60 s");
+    throw std::runtime_error("a shard was still offline after 60 s");
   }
 
   // Expects that the store stays closed and unchanged until the controller releases it.
   void expect_quarantine(const StoreHeartbeat& original) {
-    while (controller.wait_for_heartbeats(1)[0].quarantined_endpoints.empty()) continue;
+    while (controller.wait_for_heartbeats(1)[0].offline_shards.empty()) continue;
     const std::string contents = read_store_prefix();
     const control::Heartbeat heartbeat = controller.wait_for_heartbeats(5).back();
     EXPECT_THAT(heartbeat.stores, testing::IsEmpty());
-    EXPECT_FALSE(is_listening(heartbeat.quarantined_endpoints.at(0)));
+    EXPECT_FALSE(is_listening(heartbeat.offline_shards.at(0).endpoint));
     EXPECT_TRUE(read_store_prefix() == contents);
 
     controller.update_state([](auto& state) { state.may_format_quarantined = true; });
@@ -89,11 +111,11 @@ class NodeDaemonTest : public testing::Test {
   NodeConfig config{.name = "node0",
                     .controller_access = {{controller.get_url()}, "token"},
                     .heartbeat_interval = 10ms};
-  std::promise<std::string> failure;
   std::optional<NodeDaemon> node;
 };
 
 TEST_F(NodeDaemonTest, ServesOnlyOnceAcceptedAndThenWithoutTheController) {
+  format_blank_shard(config, config.shards[0]);
   set_controller_available(false);
   start_node();
   const StoreHeartbeat unaccepted = wait_for_report();
@@ -193,18 +215,58 @@ TEST_F(NodeDaemonTest, PortInUseIsAStartError) {
   EXPECT_THAT([&] { start_node(); }, ThrowsMessage<Error>(HasSubstr("cannot listen")));
 }
 
-TEST_F(NodeDaemonTest, WriteErrorClosesTheShardAndReportsTheFailure) {
+TEST_F(NodeDaemonTest, WriteErrorTakesTheShardOfflineUntilTheDeviceWorks) {
   use_directory(disk_directory, MediaKind::kFile);
   start_node();
-  const Endpoint endpoint = wait_until_serving().endpoint;
+  const StoreHeartbeat original = wait_until_serving();
   std::signal(SIGXFSZ, SIG_IGN);
-  std::future<std::string> message = failure.get_future();
+  control::Heartbeat heartbeat;
+  bool is_listening_while_failed = true;
   {
     const test::ScopedResourceLimit limit(RLIMIT_FSIZE, 0);
-    ASSERT_EQ(message.wait_for(60s), std::future_status::ready);
+    heartbeat = wait_for_heartbeat([](const auto& candidate) { return candidate.stores.empty(); });
+    is_listening_while_failed = is_listening(original.endpoint);
   }
-  EXPECT_THAT(message.get(), HasSubstr(store_path.native()));
-  EXPECT_FALSE(is_listening(endpoint));
+  EXPECT_FALSE(is_listening_while_failed);
+  EXPECT_EQ(heartbeat.offline_shards.at(0).cause, control::OfflineCause::kFailed);
+  EXPECT_THAT(heartbeat.offline_shards.at(0).reason, HasSubstr(store_path.native()));
+  EXPECT_EQ(wait_until_serving().store_id, original.store_id);
+}
+
+TEST_F(NodeDaemonTest, UnreadableDeviceDoesNotPreventTheStart) {
+  const std::filesystem::path path = prepend_shard();
+  create_directory(path);
+  start_node();
+  EXPECT_THAT(wait_until_one_of_two_shards_serves().reason, HasSubstr(path.native()));
+}
+
+TEST_F(NodeDaemonTest, HungDeviceDelaysTheOtherShardOnlyUntilTheOpenTimeout) {
+  use_directory(disk_directory, MediaKind::kFile);
+  const std::filesystem::path path = prepend_shard();
+  std::ofstream{path}.close();
+  // A write lease makes every open(2) of the file block.
+  std::signal(SIGIO, SIG_IGN);
+  reactor::FileDescriptor lease{open(path.c_str(), O_RDWR | O_CLOEXEC)};
+  ASSERT_EQ(fcntl(lease.get(), F_SETLEASE, F_WRLCK), 0);
+  config.open_timeout = 100ms;
+  start_node();
+  EXPECT_THAT(controller.wait_for_heartbeats(1)[0].offline_shards.at(0).reason,
+              HasSubstr(path.native() + " is still being opened"));
+  lease = {};
+  wait_until_serving();
+}
+
+TEST_F(NodeDaemonTest, BlankShardWritesNothingUntilItIsFormatted) {
+  use_directory(disk_directory, MediaKind::kFile);
+  controller.update_state([](auto& state) { state.may_format_blank = false; });
+  start_node();
+  EXPECT_EQ(controller.wait_for_heartbeats(5).back().offline_shards.at(0).cause,
+            control::OfflineCause::kBlank);
+  EXPECT_TRUE(is_empty(disk_directory.get_path()));
+
+  EXPECT_TRUE(format_blank_shard(config, config.shards[0]));
+  wait_until_serving();
+  EXPECT_FALSE(format_blank_shard(config, config.shards[0]));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ class ShardResourcesTest : public testing::Test {
         "read_per_block_ns": 1000, "write_per_block_ns": 1000, "idle_latency_ns": 2000000})";
   }
 
-  ShardResources get_resources() const { return determine_resources(node_, {}).back(); }
+  ShardResources get_resources() const { return ResourcePlanner(node_, {}).determine_resources(1); }
 
   const test::TemporaryDirectory directory_{"/var/tmp"};
   NodeConfig node_{.calibration_file = directory_.get_path() / "calibration",
