@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "config/files.h"
+#include "config/key_depth.h"
 #include "config/units.h"
 #include "keel/status.h"
 
@@ -103,6 +104,7 @@ Table Table::load_file(const std::filesystem::path& path) {
 }
 
 Table Table::parse_text(std::string_view text, const std::filesystem::path& path) {
+  check_key_depth(text, path);
   try {
     auto document = std::make_shared<Document>(Document{path, toml::parse(text)});
     return Table{std::make_shared<Scope>(Scope{document, &document->root})};

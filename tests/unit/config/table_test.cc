@@ -29,6 +29,37 @@ TEST(TableTest, AbsentKeyTakesTheFallbackOrIsAnError) {
   EXPECT_THAT([&] { table.get_string("name"); }, throws_message("name: this required key"));
 }
 
+std::string repeat_text(const std::string& text, unsigned count) {
+  std::string result;
+  while (count-- > 0) result += text;
+  return result;
+}
+
+TEST(TableTest, DottedKeyHasAtMost16Parts) {
+  EXPECT_TRUE(parse_table(repeat_text("a.", 15) + "a = 1.5").has_key("a"));
+  for (const std::string& key : {repeat_text("a.", 16) + "a", repeat_text("a.", 1'000'000) + "a",
+                                 repeat_text(R"("=\"" . '#\'.)", 100'000) + "a"}) {
+    for (const std::string& line : {key + " = 1", "[" + key + "]", "[[" + key + "]]",
+                                    R"(b = {c = """"d"""", )" + key + " = 1}"}) {
+      EXPECT_THAT([&] { parse_table("# It's a comment.\n" + line); },
+                  throws_message("test.toml:2: a dotted key exceeds the limit of 16 parts"));
+    }
+  }
+}
+
+TEST(TableTest, DotsInValuesAndCommentsHaveNoLimit) {
+  const std::string dots(100, '.');
+  for (const std::string& value : {"'" + dots + "'", R"("\")" + dots + '"', "'''\n'" + dots + "'''",
+                                   "1 # " + dots, "[" + repeat_text("1.5, ", 100) + "]"})
+    EXPECT_TRUE(parse_table("a = " + value).has_key("a"));
+}
+
+TEST(TableTest, DeepestDocumentFitsTheStack) {
+  const std::string level = repeat_text("a.", 15) + "a = {";
+  EXPECT_TRUE(parse_table(repeat_text(level, 255) + repeat_text("}", 255)).has_key("a"));
+  EXPECT_THAT([&] { parse_table(repeat_text(level, 100'000)); }, throws_message("nested"));
+}
+
 TEST(TableTest, ErrorNamesFileLineAndKey) {
   const Table table = parse_table("[[shard]]\ncpu = 1\n[[shard]]\ncpu = 'one'\nsize = '1 XB'");
   const Table shard = table.get_tables("shard")[1];
