@@ -1,23 +1,19 @@
 #include "agent/agent_client.h"
 
 #include <fmt/core.h>
-#include <httplib.h>
 
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
 #include "agent/control_routes.h"
-#include "base/time.h"
 #include "control/snapshot.h"
 #include "control/volume.h"
+#include "http/client_connection.h"
 #include "keel/status.h"
 
 namespace keel::agent {
 namespace {
-
-// Longer than any operation of the agent, which has timeouts of its own with better messages.
-constexpr auto kReplyTimeout = 3min;
 
 constexpr std::array<std::string_view, 3> kStateNames{"attaching", "attached", "fenced"};
 
@@ -30,6 +26,17 @@ AttachmentState parse_state(std::string_view name) {
   return static_cast<AttachmentState>(position - kStateNames.begin());
 }
 
+http::Response send_request(const std::filesystem::path& control_socket,
+                            const http::Request& request) try {
+  return http::ClientConnection{{.socket_path = control_socket, .timeout = kReplyTimeout}}
+      .send_request(request);
+} catch (const Error& error) {
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("no agent answers on {} ({}); start it with `keel agent run`, and check "
+                          "agent_socket and its permissions",
+                          control_socket.native(), error.what()));
+}
+
 }  // namespace
 
 AgentClient::AgentClient(std::filesystem::path control_socket, const config::ClientConfig& caller)
@@ -38,28 +45,20 @@ AgentClient::AgentClient(std::filesystem::path control_socket, const config::Cli
       tenant_(caller.tenant.empty() ? control::kDefaultTenant : caller.tenant) {}
 
 nlohmann::json AgentClient::call_agent(const char* route, const nlohmann::json& body) const {
-  httplib::Client client(control_socket_, /*port=*/80);
-  client.set_bearer_token_auth(token_);
-  client.set_address_family(AF_UNIX);
-  client.set_default_headers({{"Host", "localhost"}});
-  client.set_read_timeout(kReplyTimeout);
-  const httplib::Result result =
-      body.is_null() ? client.Get(route) : client.Post(route, body.dump(), kJsonContentType);
-  if (!result) {
-    throw Error(StatusCode::kUnavailable,
-                fmt::format("no agent answers on {} ({} error); start it with `keel agent run`, "
-                            "and check agent_socket and its permissions",
-                            control_socket_.native(), httplib::to_string(result.error())));
-  }
-  auto reply = nlohmann::json::parse(result->body, nullptr, /*allow_exceptions=*/false);
-  if (result->status == 200 && !reply.is_discarded()) return reply;
+  http::Request request{.method = body.is_null() ? "GET" : "POST",
+                        .path = route,
+                        .headers = {{"Authorization", "Bearer " + token_}}};
+  if (!body.is_null()) request.body = body.dump();
+  const http::Response response = send_request(control_socket_, request);
+  auto reply = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (response.status == 200 && !reply.is_discarded()) return reply;
   if (reply.contains("code") && reply.contains("message")) {
     throw Error(reply["code"].get<StatusCode>(), reply["message"].get<std::string>());
   }
   throw Error(StatusCode::kInternal,
               fmt::format("{} answered {} with HTTP status {} and an unexpected body; check that "
                           "it is an agent's control socket",
-                          control_socket_.native(), route, result->status));
+                          control_socket_.native(), route, response.status));
 }
 
 std::string_view to_string(AttachmentState state) {

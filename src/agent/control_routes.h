@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/time.h"
+
 // The HTTP API on the control socket. Bodies are JSON. A failure has a status other than 200 and
 // the body {"code": StatusCode as a number, "message": text}. A request needs a host's bearer
 // token. Beside "volume_name" it may have "tenant".
@@ -15,6 +17,7 @@ inline constexpr const char* kTcpExportRoute = "/v1/export-over-tcp";
 // GET returns an array of AttachmentInfo.
 inline constexpr const char* kAttachmentsRoute = "/v1/attachments";
 
-inline constexpr const char* kJsonContentType = "application/json";
+// Longer than any operation of the agent, which has timeouts of its own with better messages.
+inline constexpr Duration kReplyTimeout = 3min;
 
 }  // namespace keel::agent

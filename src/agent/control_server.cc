@@ -1,6 +1,6 @@
 #include "agent/control_server.h"
 
-#include <fcntl.h>
+#include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
 
@@ -15,32 +15,24 @@ namespace {
 using nlohmann::json;
 
 // An attach occupies a thread until the previous holder is fenced.
-constexpr std::size_t kThreadCount = 32;
+constexpr std::size_t kThreadCountMax = 32;
 constexpr std::size_t kBodyBytesMax = 16 << 10;
 
-void set_body(httplib::Response& response, const json& body) {
-  response.set_content(body.dump(-1, ' ', false, json::error_handler_t::replace), kJsonContentType);
+http::Response make_response(int status, const json& body) {
+  return {status, body.dump(-1, ' ', false, json::error_handler_t::replace)};
 }
 
-void set_error(httplib::Response& response, StatusCode code, const char* message) {
+http::Response make_error_response(StatusCode code, const std::string& message) {
   const bool is_server_error = code == StatusCode::kUnavailable || code == StatusCode::kInternal;
-  response.status = is_server_error ? 500 : 400;
-  set_body(response, {{"code", code}, {"message", message}});
+  return make_response(is_server_error ? 500 : 400, {{"code", code}, {"message", message}});
 }
 
-// Adapts a function from the request's body to the reply's body.
-template <typename Function>
-httplib::Server::Handler make_handler(CallerVerifier& verifier, Function function) {
-  return [&verifier, function](const httplib::Request& request, httplib::Response& response) {
-    try {
-      verifier.verify_token(control::parse_bearer_token(request.get_header_value("Authorization")));
-      set_body(response, function(request.body.empty() ? json{} : json::parse(request.body)));
-    } catch (const Error& error) {
-      set_error(response, error.get_code(), error.what());
-    } catch (const json::exception& error) {
-      set_error(response, StatusCode::kInvalidArgument, error.what());
-    }
-  };
+http::PooledServerOptions make_server_options() {
+  return {.thread_count_max = kThreadCountMax,
+          .body_bytes_max = kBodyBytesMax,
+          .server = {.handler_timeout = kReplyTimeout,
+                     .make_error_response =
+                         std::bind_front(make_error_response, StatusCode::kInvalidArgument)}};
 }
 
 VolumeName get_volume_name(const json& body) {
@@ -55,46 +47,47 @@ VolumeName get_volume_name(const json& body) {
 ControlServer::ControlServer(std::filesystem::path socket_path,
                              const config::ClientConfig& controller_access,
                              AttachmentManager& manager)
-    : socket_path_(std::move(socket_path)), verifier_(controller_access) {
-  new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  set_payload_max_length(kBodyBytesMax);
-  add_routes(manager);
-  open_socket();
-  thread_ = std::jthread([this] { listen_after_bind(); });
-  // stop() has no effect before the server runs.
-  while (!is_running()) std::this_thread::yield();
+    : socket_path_(std::move(socket_path)),
+      routes_(make_routes(manager)),
+      verifier_(controller_access),
+      server_(reactor::open_unix_listener(socket_path_, 0600), make_server_options(),
+              std::bind_front(&ControlServer::handle_request, this)) {}
+
+ControlServer::~ControlServer() { unlink(socket_path_.c_str()); }
+
+ControlServer::Routes ControlServer::make_routes(AttachmentManager& manager) {
+  Routes routes;
+  routes[{"POST", kAttachRoute}] = [&manager](const json& body) {
+    const VolumeName volume_name = get_volume_name(body);
+    return json(manager.attach_volume(volume_name, body.value("force", false)));
+  };
+  routes[{"POST", kTcpExportRoute}] = [&manager](const json& body) {
+    return json(manager.export_over_tcp(get_volume_name(body)));
+  };
+  routes[{"POST", kDetachRoute}] = [&manager](const json& body) {
+    manager.detach_volume(get_volume_name(body), body.value("force", false));
+    return json::object();
+  };
+  routes[{"GET", kAttachmentsRoute}] = [&manager](const json&) {
+    return json(manager.list_attachments());
+  };
+  return routes;
 }
 
-ControlServer::~ControlServer() {
-  unlink(socket_path_.c_str());
-  stop();
-}
-
-void ControlServer::add_routes(AttachmentManager& manager) {
-  Post(kAttachRoute, make_handler(verifier_, [&manager](const json& body) {
-         const VolumeName volume_name = get_volume_name(body);
-         return json(manager.attach_volume(volume_name, body.value("force", false)));
-       }));
-  Post(kTcpExportRoute, make_handler(verifier_, [&manager](const json& body) {
-         return json(manager.export_over_tcp(get_volume_name(body)));
-       }));
-  Post(kDetachRoute, make_handler(verifier_, [&manager](const json& body) {
-         manager.detach_volume(get_volume_name(body), body.value("force", false));
-         return json::object();
-       }));
-  Get(kAttachmentsRoute, make_handler(verifier_, [&manager](const json&) {
-        return json(manager.list_attachments());
-      }));
-}
-
-// httplib's own bind has a backlog of 5, past which a Unix socket refuses concurrent clients, and
-// it fails on the socket file of a crashed agent.
-void ControlServer::open_socket() {
-  const reactor::FileDescriptor listener = reactor::open_unix_listener(socket_path_, 0600);
-  if (fcntl(listener.get(), F_SETFL, /*blocking*/ 0) != 0 ||
-      (svr_sock_ = fcntl(listener.get(), F_DUPFD_CLOEXEC, 0)) < 0) {
-    reactor::throw_system_error("set up", socket_path_.native());
+http::Response ControlServer::handle_request(const http::Request& request) try {
+  const auto route = routes_.find({request.method, request.path});
+  if (route == routes_.end()) {
+    return make_response(404, {{"code", StatusCode::kNotFound},
+                               {"message", fmt::format("the agent has no {:.16} {:.200}",
+                                                       request.method, request.path)}});
   }
+  verifier_.verify_token(control::parse_bearer_token(request.get_header("Authorization")));
+  return make_response(200,
+                       route->second(request.body.empty() ? json{} : json::parse(request.body)));
+} catch (const Error& error) {
+  return make_error_response(error.get_code(), error.what());
+} catch (const json::exception& error) {
+  return make_error_response(StatusCode::kInvalidArgument, error.what());
 }
 
 }  // namespace keel::agent

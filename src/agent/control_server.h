@@ -1,31 +1,37 @@
 #pragma once
 
-#include <httplib.h>
-
 #include <filesystem>
-#include <thread>
+#include <functional>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
 
 #include "agent/attachment_manager.h"
 #include "agent/caller_verifier.h"
+#include "http/pooled_server.h"
 
 namespace keel::agent {
 
 // Serves control_routes.h on a Unix socket that only the agent's user may connect to.
-class ControlServer : private httplib::Server {
+class ControlServer {
  public:
   // `manager` must outlive the server. Throws Error.
   ControlServer(std::filesystem::path socket_path, const config::ClientConfig& controller_access,
                 AttachmentManager& manager);
   // Waits for the requests in progress.
-  ~ControlServer() override;
+  ~ControlServer();
 
  private:
-  void add_routes(AttachmentManager& manager);
-  void open_socket();
+  // For each method and path, a function from the request's body to the reply's body.
+  using Routes = std::map<std::pair<std::string, std::string>,
+                          std::function<nlohmann::json(const nlohmann::json&)>>;
 
-  std::filesystem::path socket_path_;
+  static Routes make_routes(AttachmentManager& manager);
+  http::Response handle_request(const http::Request& request);
+
+  const std::filesystem::path socket_path_;
+  const Routes routes_;
   CallerVerifier verifier_;
-  std::jthread thread_;
+  http::PooledServer server_;
 };
 
 }  // namespace keel::agent

@@ -11,10 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
-
-namespace httplib {
-class Client;
-}
+#include "http/client_connection.h"
 
 namespace keel::control {
 
@@ -37,7 +34,7 @@ struct HttpRequest {
   std::string path;
   std::string body;  // JSON
   std::multimap<std::string, std::string> query;
-  // If set, receives the response body in pieces until it returns false.
+  // If set, receives the response body in pieces until it returns false. It must not throw.
   std::function<bool(std::string_view)> on_data;
   Duration hold_time{};  // How long the server may delay its response on purpose.
 };
@@ -56,7 +53,6 @@ class HttpClient {
   // Throws Error with kInvalidArgument unless there is a URL and each is a scheme, host and port.
   // The scheme must be https unless the host is a loopback address.
   explicit HttpClient(HttpClientOptions options);
-  ~HttpClient();
 
   // Makes one attempt. After a server failure, later attempts go to the next server.
   // `chosen_index` overrides the choice of the server for this attempt.
@@ -68,20 +64,18 @@ class HttpClient {
   void cancel_requests();
 
  private:
-  std::unique_ptr<httplib::Client> create_connection(std::size_t server_index) const;
-
   // Returns the first server from `server_index` on that answers a probe.
   std::optional<std::size_t> find_live_server(std::size_t server_index) const;
 
   const HttpClientOptions options_;
-  std::vector<std::pair<std::string, int>> addresses_;  // The host and the port of each URL.
+  std::vector<http::ClientOptions> servers_;  // One for each URL.
 
   std::mutex mutex_;
   bool is_cancelled_ = false;
   std::size_t server_index_ = 0;
   bool has_answered_ = false;  // That server has, since it was chosen.
-  std::vector<std::unique_ptr<httplib::Client>> idle_connections_;  // All to server_index_.
-  std::set<httplib::Client*> active_connections_;
+  std::vector<std::unique_ptr<http::ClientConnection>> idle_connections_;  // All to server_index_.
+  std::set<http::ClientConnection*> active_connections_;
 };
 
 }  // namespace keel::control

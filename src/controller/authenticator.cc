@@ -44,7 +44,8 @@ Authenticator::Authenticator(Database& database, const std::filesystem::path& to
     : database_(database), tokens_({tokens_file}, std::bind_front(load_tokens, tokens_file)) {}
 
 // Only hashes are compared, so the time of a lookup says nothing about a valid token.
-control::TokenInfo Authenticator::authenticate_token(std::string_view token) {
+std::optional<control::TokenInfo> Authenticator::look_up_token(std::string_view token,
+                                                               TokenSource source) {
   const security::Sha256 sha256 = security::compute_sha256(token);
   if (sha256 == repair_token_info_.sha256) return repair_token_info_;
   const std::shared_ptr<const ConfiguredTokens> configured = get_configured_tokens();
@@ -52,15 +53,12 @@ control::TokenInfo Authenticator::authenticate_token(std::string_view token) {
   const auto find = [&](const ClusterState& state) {
     if (const control::TokenInfo* found = find_token(state, *configured, sha256)) info = *found;
   };
-  database_.read_cached_state(find);
-  // Another controller may have created it a moment ago.
-  if (!info && !token.empty())
+  if (source == TokenSource::kCache) {
+    database_.read_cached_state(find);
+  } else if (!token.empty()) {
     database_.execute_request({}, [&](const Context& context) { find(context.state); });
-  if (info) return *std::move(info);
-  throw Error(
-      StatusCode::kPermissionDenied,
-      "the bearer token is missing, unknown or revoked; an administrator can issue one with "
-      "`keel token create`");
+  }
+  return info;
 }
 
 }  // namespace keel::controller

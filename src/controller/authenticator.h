@@ -4,6 +4,7 @@
 #include <string>
 
 #include "controller/database.h"
+#include "controller/http_server.h"
 #include "controller/logic/tokens.h"
 #include "controller/reloading_file.h"
 
@@ -22,9 +23,10 @@ class Authenticator {
   // `database` must outlive this object. Throws Error if the file is invalid.
   Authenticator(Database& database, const std::filesystem::path& tokens_file);
 
-  // Throws Error with kPermissionDenied, or with kUnavailable if only etcd could tell. It uses the
-  // cache, which may lack the latest revocations; execute_request checks those.
-  control::TokenInfo authenticate_token(std::string_view token);
+  // The cache may lack a token that another controller has just created, and the latest
+  // revocations, which execute_request checks. Throws Error with kUnavailable if etcd is needed and
+  // does not answer.
+  std::optional<control::TokenInfo> look_up_token(std::string_view token, TokenSource source);
 
   std::shared_ptr<const ConfiguredTokens> get_configured_tokens() { return tokens_.get_value(); }
   // A host's token for this process's repairs, which no other controller accepts.

@@ -54,10 +54,9 @@ struct ControllerDaemon::Components {
   AccessApi access_api{database, authenticator};
   RestoreApi restore_api{database};
   ControllerMetrics metrics{database, api, config.tls};
-  HttpServer server{
-      {config.listen, std::bind_front(&Authenticator::authenticate_token, &authenticator),
-       config.tls.certificate_file, config.tls.key_file, config.audit_log},
-      collect_routes()};
+  HttpServer server{{config.listen, std::bind_front(&Authenticator::look_up_token, &authenticator),
+                     config.tls.certificate_file, config.tls.key_file, config.audit_log},
+                    collect_routes()};
   RepairRunner repair_runner{
       {.controller_urls = {config.url.empty() ? server.get_url() : config.url},
        .token = authenticator.get_repair_token(),

@@ -4,8 +4,8 @@
 #include <prometheus/counter.h>
 #include <prometheus/histogram.h>
 
-#include "controller/http_connection.h"
 #include "controller/logic/status.h"
+#include "http/server.h"
 
 namespace keel::controller {
 namespace {
@@ -76,7 +76,7 @@ void add_cluster_metrics(MetricSet& metrics, const Context& context) {
 }
 
 double read_validity_seconds(const TlsFiles& tls) try {
-  const security::TlsContext context = load_tls_context(tls.certificate_file, tls.key_file);
+  const security::TlsContext context = http::load_tls_context(tls.certificate_file, tls.key_file);
   int days = 0;
   int seconds = 0;
   ASN1_TIME_diff(&days, &seconds, nullptr,

@@ -180,7 +180,7 @@ EtcdClient::WatchEnd EtcdClient::watch_range(
                                {"start_revision", get_etcd_revision(first_revision)}};
   std::string line;
   bool is_rejected = false;
-  std::exception_ptr exception;  // It must not unwind through httplib.
+  std::exception_ptr exception;  // on_data must not throw.
   const auto on_data = [&](std::string_view data) {
     try {
       for (std::size_t end; !is_rejected && (end = data.find('\n')) != data.npos;) {

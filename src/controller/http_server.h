@@ -11,10 +11,13 @@
 
 namespace keel::controller {
 
+enum class TokenSource : std::uint8_t { kCache, kEtcd };
+
 struct HttpServerOptions {
   Endpoint endpoint;
-  // Throws Error to refuse the request that bears `token`.
-  std::function<control::TokenInfo(std::string_view token)> authenticate_token;
+  // Returns nothing if `source` has no such token. It may block, and throw Error.
+  std::function<std::optional<control::TokenInfo>(std::string_view token, TokenSource source)>
+      find_token;
   // They are read again when they change. Empty for plaintext, which needs a loopback endpoint.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
@@ -26,16 +29,16 @@ class HttpServer {
  public:
   // Throws Error if it cannot listen.
   HttpServer(const HttpServerOptions& options, const std::vector<Route>& routes);
-  // Waits for the requests in progress, and up to 2 s for idle connections.
+  // Closes all connections, and waits for the routes that are running.
   ~HttpServer();
 
   std::string get_url() const;
 
  private:
-  class Listener;
+  class Dispatcher;
 
   HttpServerOptions options_;
-  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Dispatcher> dispatcher_;
 };
 
 }  // namespace keel::controller

@@ -3,15 +3,14 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <thread>
 #include <vector>
 
 #include "base/endpoint.h"
 #include "config/table.h"
 #include "metrics/metric_set.h"
 
-namespace httplib {
-class Server;
+namespace keel::http {
+class PooledServer;
 }
 
 namespace keel::metrics {
@@ -32,8 +31,7 @@ class MetricsServer {
   ~MetricsServer();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  std::unique_ptr<http::PooledServer> server_;
 };
 
 }  // namespace keel::metrics

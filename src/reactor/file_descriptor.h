@@ -25,6 +25,8 @@ class FileDescriptor {
 
   int get() const { return descriptor_; }
   bool is_valid() const { return descriptor_ >= 0; }
+  // Passes the ownership to the caller.
+  int release() { return std::exchange(descriptor_, -1); }
 
  private:
   int descriptor_ = -1;

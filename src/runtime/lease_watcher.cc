@@ -10,7 +10,7 @@ namespace keel::runtime {
 LeaseWatcher::LeaseWatcher(control::ControlClient& control_client, Callback on_events)
     : control_client_(control_client),
       on_events_(std::move(on_events)),
-      loop_(std::async(std::launch::async, [this] { run_loop(); })) {}
+      thread_([this] { run_loop(); }) {}
 
 LeaseWatcher::~LeaseWatcher() {
   {
@@ -18,10 +18,7 @@ LeaseWatcher::~LeaseWatcher() {
     is_stopping_ = true;
   }
   condition_.notify_one();
-  // httplib does not cancel a request that is just about to connect.
-  do {
-    control_client_.cancel_calls();
-  } while (loop_.wait_for(10ms) != std::future_status::ready);
+  control_client_.cancel_calls();
 }
 
 void LeaseWatcher::set_holder(const std::string& holder) {

@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 #include <functional>
-#include <future>
 #include <mutex>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "control/control_client.h"
@@ -36,7 +36,7 @@ class LeaseWatcher {
   std::string holder_;
   bool is_stopping_ = false;
 
-  std::future<void> loop_;
+  std::jthread thread_;
 };
 
 }  // namespace keel::runtime

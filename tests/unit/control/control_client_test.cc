@@ -1,7 +1,5 @@
 #include "control/control_client.h"
 
-#include <httplib.h>
-
 #include <array>
 #include <atomic>
 #include <functional>
@@ -9,32 +7,26 @@
 
 #include "control/json.h"
 #include "support/error_matchers.h"
+#include "support/loopback_server.h"
 
 namespace keel::control {
 namespace {
 
-// Answers every POST as `write_response` decides, and records the request bodies.
+// Answers every request with the result of `make_response`, and records the request bodies.
 class MockController {
  public:
   MockController(int status, const std::string& body)
-      : MockController([=](httplib::Response& response) {
-          response.status = status;
-          response.body = body;
+      : MockController([=] {
+          return http::Response{status, body};
         }) {}
-  explicit MockController(const std::function<void(httplib::Response&)>& write_response) {
-    server_.set_keep_alive_max_count(1);
-    server_.Post(".*", [=, this](const httplib::Request& request, httplib::Response& response) {
-      const std::lock_guard lock(mutex_);
-      requests_.push_back(request.body);
-      write_response(response);
-    });
-    url_ = "http://127.0.0.1:" + std::to_string(server_.bind_to_any_port("127.0.0.1"));
-    thread_ = std::jthread([this] { server_.listen_after_bind(); });
-    while (!server_.is_running()) std::this_thread::yield();
-  }
-  ~MockController() { server_.stop(); }
+  explicit MockController(const std::function<http::Response()>& make_response)
+      : server_([=, this](const http::Request& request) {
+          const std::lock_guard lock(mutex_);
+          requests_.push_back(request.body);
+          return make_response();
+        }) {}
 
-  const std::string& get_url() const { return url_; }
+  std::string get_url() const { return server_.get_url(); }
   std::vector<std::string> get_requests() {
     const std::lock_guard lock(mutex_);
     return requests_;
@@ -43,9 +35,7 @@ class MockController {
  private:
   std::mutex mutex_;
   std::vector<std::string> requests_;
-  httplib::Server server_;
-  std::string url_;
-  std::jthread thread_;
+  test::LoopbackServer server_;
 };
 
 constexpr char kUnavailableBody[] = R"({"code": "unavailable", "message": "etcd is down"})";
@@ -54,10 +44,10 @@ TEST(ControlClientTest, FailoverRepeatsTheRequestIdAndStaysWithTheLiveController
   // The client starts with whichever controller answers its probe in time, and that one fails.
   std::atomic<int> failing_index = -1;
   const auto make_controller = [&](int index) {
-    return MockController([&failing_index, index](httplib::Response& response) {
+    return MockController([&failing_index, index] {
       if (failing_index < 0) failing_index = index;
-      response.status = failing_index == index ? 503 : 200;
-      response.body = failing_index == index ? kUnavailableBody : "{}";
+      return failing_index == index ? http::Response{503, kUnavailableBody}
+                                    : http::Response{200, "{}"};
     });
   };
   std::array controllers{make_controller(0), make_controller(1)};
@@ -74,10 +64,10 @@ TEST(ControlClientTest, FailoverRepeatsTheRequestIdAndStaysWithTheLiveController
 }
 
 TEST(ControlClientTest, SilentControllerIsSkippedWithoutTheAttemptTimeout) {
-  httplib::Server silent;  // It never accepts a connection.
-  const int port = silent.bind_to_any_port("127.0.0.1");
+  const auto silent = test::open_loopback_listener();  // It never accepts a connection.
+  const std::string silent_url = test::get_loopback_url(reactor::get_local_port(silent));
   MockController live(200, "{}");
-  ControlClient client({{"http://127.0.0.1:" + std::to_string(port), live.get_url()}, "token", 1h});
+  ControlClient client({{silent_url, live.get_url()}, "token", 1h});
   client.attach_volume({"a", "host"});
   EXPECT_EQ(live.get_requests().size(), 1);
 }

@@ -48,7 +48,9 @@ TEST(CallerLimiterTest, ServerRefusesOnlyTheBusyCallerWhichThenRetries) {
   };
   const HttpServer server{
       {parse_endpoint("127.0.0.1:0"),
-       [](std::string_view) { return control::TokenInfo{.roles = {control::Role::kAdmin}}; }},
+       [](std::string_view, TokenSource) {
+         return control::TokenInfo{.roles = {control::Role::kAdmin}};
+       }},
       {{Route::Method::kGet, control::kNodesPath, wait_for_release, CallerLimiter::kTotalCost},
        {Route::Method::kGet, control::kStatusPath, [](const ApiRequest&) { return "{}"; }}}};
   const auto connect = [&](const char* caller, Duration retry_timeout) {

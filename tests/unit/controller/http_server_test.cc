@@ -2,6 +2,9 @@
 
 #include <absl/strings/str_split.h>
 
+#include <future>
+#include <latch>
+
 #include "config/files.h"
 #include "control/http_client.h"
 #include "controller/audit_log.h"
@@ -14,7 +17,7 @@ namespace {
 
 using testing::HasSubstr;
 
-control::TokenInfo authenticate_token(std::string_view token) {
+control::TokenInfo authenticate_token(std::string_view token, TokenSource) {
   if (token == "tenant") return {.roles = {control::Role::kTenant}, .tenant = "acme"};
   return {.roles = {control::Role::kAdmin}};
 }
@@ -26,13 +29,15 @@ class HttpServerTest : public testing::Test {
     const Route echo{Route::Method::kPost, "/echo",
                      [](const ApiRequest& request) { return request.body; }, kDefaultCost,
                      get_all_roles()};
-    server.emplace(options, std::vector{echo});
+    const Route report{echo.method, "/report", echo.handle_request, kExemptCost};
+    server.emplace(options, std::vector{echo, report});
   }
 
-  control::HttpResponse send_body(const std::string& token, std::string body) {
+  control::HttpResponse send_body(const std::string& token, std::string body,
+                                  const char* path = "/echo") {
     return control::HttpClient{
         {{server->get_url()}, token, directory / setup::kAuthorityFileName, 60s}}
-        .send_request({"POST", "/echo", std::move(body)});
+        .send_request({"POST", path, std::move(body)});
   }
 
   const test::TemporaryDirectory temporary_directory;
@@ -45,12 +50,44 @@ class HttpServerTest : public testing::Test {
 
 TEST_F(HttpServerTest, BodiesThatExceedTheSocketBuffersArriveWhole) {
   const std::string body = security::generate_random_hex(4 << 20);
-  EXPECT_TRUE(send_body("admin", body).body == body);
+  EXPECT_TRUE(send_body("admin", body, "/report").body == body);
 }
 
 TEST_F(HttpServerTest, TenantCannotSendMoreThanTheAuditLogHolds) {
   EXPECT_EQ(send_body("tenant", std::string(AuditLog::kBodyBytesMax, '[')).status, 200);
   EXPECT_NE(send_body("tenant", std::string(AuditLog::kBodyBytesMax + 1, '[')).status, 200);
+}
+
+TEST_F(HttpServerTest, BlockedReportsAndUnknownTokensDoNotDelayAnotherRoute) {
+  constexpr unsigned kPoolThreadCount = 64;
+  std::latch blocked{2 * kPoolThreadCount};
+  std::latch released{1};
+  const auto block_thread = [&] {
+    if (!released.try_wait()) blocked.count_down();
+    released.wait();
+    return "{}";
+  };
+  const auto find_token = [&](std::string_view token, TokenSource source) {
+    if (source == TokenSource::kEtcd) block_thread();
+    return token == "unknown" ? std::nullopt : std::optional{authenticate_token(token, source)};
+  };
+  const HttpServer plaintext_server{
+      {options.endpoint, find_token},
+      {{Route::Method::kPost, "/report", [&](const auto&) { return block_thread(); }, kExemptCost},
+       {Route::Method::kPost, "/heartbeat", [](const auto&) { return "{}"; }, kExemptCost}}};
+  const auto post_request = [&](const char* token, const char* path) {
+    return control::HttpClient{{{plaintext_server.get_url()}, token, {}, 60s}}
+        .send_request({"POST", path})
+        .status;
+  };
+  std::vector<std::future<int>> calls;
+  for (unsigned index = 0; index <= kPoolThreadCount; ++index) {
+    calls.push_back(std::async(std::launch::async, post_request, "admin", "/report"));
+    calls.push_back(std::async(std::launch::async, post_request, "unknown", "/heartbeat"));
+  }
+  blocked.wait();
+  EXPECT_EQ(post_request("admin", "/heartbeat"), 200);
+  released.count_down();
 }
 
 TEST_F(HttpServerTest, PlaintextNeedsALoopbackAddress) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <httplib.h>
-
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -11,6 +9,7 @@
 #include "control/heartbeat.h"
 #include "control/json.h"
 #include "control/protocol.h"
+#include "support/loopback_server.h"
 
 namespace keel::node_daemon {
 
@@ -26,19 +25,7 @@ class FakeController {
     std::vector<control::Heartbeat> heartbeats;  // Also those that it did not answer.
   };
 
-  FakeController() {
-    server_.set_keep_alive_max_count(1);
-    server_.Post(control::kHeartbeatPath, [this](const httplib::Request& request,
-                                                 httplib::Response& response) {
-      answer_heartbeat(control::decode_json<control::Heartbeat>(request.body), response);
-    });
-    port_ = server_.bind_to_any_port("127.0.0.1");
-    thread_ = std::jthread([this] { server_.listen_after_bind(); });
-    while (!server_.is_running()) std::this_thread::yield();
-  }
-  ~FakeController() { server_.stop(); }
-
-  std::string get_url() const { return "http://127.0.0.1:" + std::to_string(port_); }
+  std::string get_url() const { return server_.get_url(); }
 
   void update_state(const std::function<void(State&)>& update) {
     const std::lock_guard lock(mutex_);
@@ -56,14 +43,14 @@ class FakeController {
   }
 
  private:
-  void answer_heartbeat(const control::Heartbeat& heartbeat, httplib::Response& response) {
+  http::Response answer_request(const http::Request& request) {
+    if (request.path != control::kHeartbeatPath) return {404};
+    const auto heartbeat = control::decode_json<control::Heartbeat>(request.body);
     const std::lock_guard lock(mutex_);
     state_.heartbeats.push_back(heartbeat);
     received_.notify_all();
     if (!state_.is_available) {
-      response.status = 503;
-      response.body = control::encode_json(control::ErrorBody{"unavailable", "etcd is down"});
-      return;
+      return {503, control::encode_json(control::ErrorBody{"unavailable", "etcd is down"})};
     }
     control::HeartbeatReply reply{.may_format_quarantined = state_.may_format_quarantined,
                                   .may_format_blank = state_.may_format_blank};
@@ -78,15 +65,13 @@ class FakeController {
            .next_generation = store.generation + 1});
       recorded_generation = std::max(recorded_generation, store.generation);
     }
-    response.set_content(control::encode_json(reply), "application/json");
+    return {200, control::encode_json(reply)};
   }
 
   std::mutex mutex_;
   std::condition_variable received_;
   State state_;
-  httplib::Server server_;
-  int port_ = 0;
-  std::jthread thread_;
+  test::LoopbackServer server_{std::bind_front(&FakeController::answer_request, this)};
 };
 
 }  // namespace keel::node_daemon

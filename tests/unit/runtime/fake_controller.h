@@ -1,7 +1,5 @@
 #pragma once
 
-#include <httplib.h>
-
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -9,6 +7,7 @@
 #include "control/json.h"
 #include "control/lease.h"
 #include "control/protocol.h"
+#include "support/loopback_server.h"
 
 namespace keel::runtime {
 
@@ -26,27 +25,7 @@ class FakeController {
     std::vector<wire::LeaseReport> releases;
   };
 
-  FakeController() {
-    server_.set_tcp_nodelay(true);
-    add_route(control::kReportPath, [this](const std::string& body) { return answer_batch(body); });
-    add_route(control::kDetachPath, [this](const std::string& body) {
-      state_.releases.push_back(control::decode_json<wire::LeaseReport>(body));
-      return "{}";
-    });
-    server_.Get(control::kDigestPath, [this](const httplib::Request&, httplib::Response& response) {
-      const std::scoped_lock lock(mutex_);
-      ++state_.digest_call_count;
-      const control::LeaseDigest digest{state_.is_fenced ? "fenced"
-                                                         : std::to_string(state_.grants.size())};
-      response.set_content(control::encode_json(digest), "application/json");
-    });
-    port_ = server_.bind_to_any_port("127.0.0.1");
-    thread_ = std::jthread([this] { server_.listen_after_bind(); });
-    while (!server_.is_running()) std::this_thread::yield();
-  }
-  ~FakeController() { server_.stop(); }
-
-  std::string get_url() const { return "http://127.0.0.1:" + std::to_string(port_); }
+  std::string get_url() const { return server_.get_url(); }
 
   State get_state() {
     const std::scoped_lock lock(mutex_);
@@ -60,17 +39,22 @@ class FakeController {
   }
 
  private:
-  template <typename Handler>
-  void add_route(const char* path, Handler handler) {
-    server_.Post(path, [=, this](const httplib::Request& request, httplib::Response& response) {
-      const std::scoped_lock lock(mutex_);
-      if (state_.is_available) {
-        response.set_content(std::string(handler(request.body)), "application/json");
-      } else {
-        ++state_.refused_call_count;
-        response.status = 503;
-      }
-    });
+  http::Response answer_request(const http::Request& request) {
+    const std::scoped_lock lock(mutex_);
+    if (request.path == control::kDigestPath) {
+      ++state_.digest_call_count;
+      const control::LeaseDigest digest{state_.is_fenced ? "fenced"
+                                                         : std::to_string(state_.grants.size())};
+      return {200, control::encode_json(digest)};
+    }
+    if (request.path != control::kReportPath && request.path != control::kDetachPath) return {404};
+    if (!state_.is_available) {
+      ++state_.refused_call_count;
+      return {503};
+    }
+    if (request.path == control::kReportPath) return {200, answer_batch(request.body)};
+    state_.releases.push_back(control::decode_json<wire::LeaseReport>(request.body));
+    return {200, "{}"};
   }
 
   std::string answer_batch(const std::string& body) {
@@ -87,9 +71,7 @@ class FakeController {
 
   std::mutex mutex_;
   State state_;
-  httplib::Server server_;
-  int port_ = 0;
-  std::jthread thread_;
+  test::LoopbackServer server_{std::bind_front(&FakeController::answer_request, this)};
 };
 
 }  // namespace keel::runtime

@@ -1,0 +1,1 @@
+keel_add_test(http keel_http keel_setup)
