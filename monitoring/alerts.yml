@@ -13,6 +13,7 @@ groups:
 
       - alert: KeelCorruptBlocks
         expr: keel_shard_corrupt_members > 0 or increase(keel_shard_repaired_blocks_total[1h]) > 0
+          or increase(keel_shard_corrupt_pages_total[1h]) > 0
         labels: {severity: warning, promise: P1}
         annotations:
           summary: "Shard {{ $labels.shard }} of {{ $labels.node }} has found corrupt blocks"

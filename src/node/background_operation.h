@@ -52,6 +52,8 @@ class BackgroundOperation final : private Task {
     if constexpr (kIsRead) {
       if (!member_->is_deleted()) member_->corrupt_blocks.record_read(operation_);
       operation_.data = {};
+    } else if (!member_->is_deleted()) {
+      member_->corrupt_blocks.record_list(operation_);
     }
     context_.dispatcher.release(*this);
     member_.reset();

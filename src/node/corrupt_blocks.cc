@@ -1,6 +1,14 @@
 #include "node/corrupt_blocks.h"
 
+#include <algorithm>
+
 namespace keel::node {
+namespace {
+
+// Lost ranges are rounded to 128 MiB, which bounds their count. A repair lists the exact blocks.
+constexpr std::uint64_t kLostRangeBlockCount = 32768;
+
+}  // namespace
 
 std::vector<std::uint64_t> CorruptBlocks::select_batch(std::uint64_t first_block) const {
   std::vector<std::uint64_t> blocks;
@@ -12,30 +20,73 @@ std::vector<std::uint64_t> CorruptBlocks::select_batch(std::uint64_t first_block
   return blocks;
 }
 
+std::optional<BlockRange> CorruptBlocks::find_lost_range(std::uint64_t first_block) const {
+  const auto range = lost_ranges_.upper_bound(first_block);
+  if (range == lost_ranges_.end()) return std::nullopt;
+  return BlockRange{std::max(range->second, first_block), range->first};
+}
+
 void CorruptBlocks::record_read(store::ReadOperation& read) {
   for (std::uint32_t index = 0; index < read.block_count; ++index) {
     const std::pair key{read.block_indexes[index], read.layer};
     store::BlockInfo& info = read.blocks[index];
     if (info.state != store::BlockState::kCorrupt) {
-      if (!is_empty()) entries_.erase(key);
+      if (!entries_.empty()) entries_.erase(key);
+      if (info.state == store::BlockState::kLost) {
+        add_lost_range({key.first, key.first + 1});
+        info = wire::make_corrupt_block_info(info.sequence, loss_id_);
+      }
       continue;
     }
     // The next scrub finds a forgotten block again.
     if (entries_.size() == kEntryCountMax && !entries_.contains(key))
       entries_.erase(entries_.begin());
     Entry& entry = entries_[key];
-    if (entry.sequence != info.sequence) {
-      last_id_ = get_successor(last_id_);
-      entry = {info.sequence, last_id_};
-    }
-    info.checksum = to_integer(entry.id);
+    if (entry.sequence != info.sequence) entry = {info.sequence, allocate_id()};
+    info = wire::make_corrupt_block_info(info.sequence, entry.id);
   }
 }
 
+std::optional<wire::CorruptionId> CorruptBlocks::record_list(const store::ListOperation& list) {
+  std::optional<wire::CorruptionId> id;
+  for (const store::Extent& extent : list.extents) {
+    if (extent.kind != store::ExtentKind::kLost) continue;
+    add_lost_range({extent.first_block, extent.get_end_block()});
+    id = loss_id_;
+  }
+  return id;
+}
+
+void CorruptBlocks::add_lost_range(BlockRange range) {
+  range.first_block -= range.first_block % kLostRangeBlockCount;
+  range.end_block =
+      divide_rounding_up(range.end_block, kLostRangeBlockCount) * kLostRangeBlockCount;
+  for (auto known = lost_ranges_.lower_bound(range.first_block);
+       known != lost_ranges_.end() && known->second <= range.end_block;
+       known = lost_ranges_.erase(known)) {
+    const auto [end_block, first_block] = *known;
+    if (first_block <= range.first_block && range.end_block <= end_block) return;
+    range = {std::min(range.first_block, first_block), std::max(range.end_block, end_block)};
+  }
+  lost_ranges_[range.end_block] = range.first_block;
+  renew_loss_id();
+}
+
+void CorruptBlocks::forget_lost_range(const BlockRange& range) {
+  const auto known = lost_ranges_.lower_bound(range.end_block);
+  if (known == lost_ranges_.end() || known->second > range.first_block) return;
+  const auto [end_block, first_block] = *known;
+  lost_ranges_.erase(known);
+  if (first_block < range.first_block) lost_ranges_[range.first_block] = first_block;
+  if (range.end_block < end_block) lost_ranges_[end_block] = range.end_block;
+}
+
 void CorruptBlocks::record_repair(const store::Extent& extent, Sequence layer) {
-  for (std::uint64_t block = extent.first_block; block < extent.get_end_block(); ++block) {
-    const auto entry = entries_.find({block, layer});
-    if (entry != entries_.end() && entry->second.sequence <= extent.sequence) entries_.erase(entry);
+  auto entry = entries_.lower_bound({extent.first_block, {}});
+  while (entry != entries_.end() && entry->first.first < extent.get_end_block()) {
+    const bool is_repaired =
+        entry->first.second == layer && entry->second.sequence <= extent.sequence;
+    entry = is_repaired ? entries_.erase(entry) : std::next(entry);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "node/corrupt_blocks.h"
 #include "node/dispatcher.h"
+#include "node/unwritten_ranges.h"
 #include "qos/priority_meter.h"
 #include "replication/member.h"
 
@@ -51,6 +52,7 @@ class HostedMember {
   std::uint64_t sync_count = 0;     // A sync ends when a newer one starts.
   std::uint64_t syncing_bytes = 0;  // Pulled since the last sync that completed.
   CorruptBlocks corrupt_blocks;
+  UnwrittenRanges unwritten_ranges;  // From the last repair, for the next.
   std::uint64_t stripe_block_count = 0;
   std::uint64_t excess_block_count = 0;  // What a witness held above its quota when last counted.
   // The holder's requests since the last MemberTable::measure_demand, and its `delta` then.

@@ -38,6 +38,7 @@ class PullRequest : public Request,
 
   // The first result is the reply, which is sent when nothing is pending any more.
   void set_result(wire::Result result);
+  bool has_result() const { return result_.has_value(); }
   void request_step() { get_context().timers.schedule(timer_, kImmediately); }
 
   Timer timer_;

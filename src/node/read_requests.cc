@@ -110,6 +110,7 @@ void ListRequest::start(const wire::Frame& frame) {
   after_sequence = body->after_sequence;
   first_block = body->first_block;
   end_block = body->end_block;
+  requested_layer_ = body->layer;
   enqueue(get_context().get_list_cost(), 1);
 }
 
@@ -122,10 +123,14 @@ void ListRequest::execute() {
   session_->copy_member_state(header_);
   store::MemberStore& store = protocol.get_store();
   if (header_.type == MessageType::kPullList) {
-    layer = get_successor(after_sequence);
-    snapshot_ = store.select_snapshot(layer);
+    layer = requested_layer_ == Sequence{} ? get_successor(after_sequence) : requested_layer_;
+    reply_.snapshot = store.select_snapshot(layer);
+    if (protocol.is_witness()) {
+      reply_.dropped_through =
+          std::max(store.get_state().delta_base, store.get_record().origin.sequence);
+    }
   } else if (store.get_snapshot_count() > 0) {
-    snapshot_ = store.describe_snapshot(store.get_snapshot_count() - 1);
+    reply_.snapshot = store.describe_snapshot(store.get_snapshot_count() - 1);
   }
   store.list(*this);
 }
@@ -133,12 +138,20 @@ void ListRequest::execute() {
 void ListRequest::on_completion() {
   get_context().charge_read(get_flow(), *this, *this);
   if (header_.type == MessageType::kPullList) ++get_context().statistics.sync_sent_listing_count;
-  const Result result = get_member().is_deleted()
-                            ? Result::kUnknownMember
-                            : get_member().get_protocol().check_pull(after_sequence);
-  if (result != Result::kOk) return finish_with_status(result);
-  finish(Result::kOk, {get_object_bytes(wire::ListReply{next_block, snapshot_}),
-                       std::as_bytes(std::span{extents})});
+  HostedMember& member = get_member();
+  if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
+  if (requested_layer_ == Sequence{} &&
+      member.get_protocol().check_pull(after_sequence) != Result::kOk) {
+    return finish_with_status(Result::kBehind);
+  }
+  const std::optional<wire::CorruptionId> corruption_id = member.corrupt_blocks.record_list(*this);
+  if (corruption_id && header_.type == MessageType::kList) {
+    return finish(Result::kCorrupt,
+                  {get_object_bytes(wire::make_corrupt_block_info({}, *corruption_id))});
+  }
+  reply_.next_block = next_block;
+  reply_.corruption_id = corruption_id.value_or(wire::CorruptionId{});
+  finish(Result::kOk, {get_object_bytes(reply_), std::as_bytes(std::span{extents})});
 }
 
 }  // namespace keel::node

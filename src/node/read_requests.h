@@ -38,7 +38,8 @@ class ListRequest : public Request, private store::ListOperation {
   void execute() override;
   void on_completion() override;
 
-  store::SnapshotSummary snapshot_;
+  Sequence requested_layer_{};
+  wire::ListReply reply_;
 };
 
 }  // namespace keel::node

@@ -102,6 +102,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   ShardStatistics get_statistics() const override {
     ShardStatistics statistics = context_.statistics;
     statistics.time_us = context_.timers.get_time().time_since_epoch() / 1us;
+    statistics.corrupt_page_count = context_.store.get_corrupt_page_count();
     statistics.corrupt_member_ids = context_.members.list_corrupt_members();
     statistics.member_sizes = context_.members.sum_member_sizes();
     return statistics;

@@ -28,8 +28,7 @@ struct ShardOptions {
   wire::Digest random_seed{};  // Must be unpredictable, and new for each start.
   qos::CostModel cost_model;
   RecoveryBudget recovery_budget;
-  // Blocks per second that the scrubber verifies, and the time between the starts of its passes.
-  std::uint64_t scrub_iops = 1000;
+  // The time within which the scrubber verifies the whole store. Zero disables it.
   Duration scrub_interval = 168h;
   // A device request older than this makes the shard report slow media to its clients.
   Duration slow_media_threshold = 50ms;
@@ -50,6 +49,7 @@ struct ShardStatistics {
   std::uint64_t forwarded_bytes = 0;  // Data that holders forwarded to stale members here.
   std::uint64_t scrubbed_bytes = 0;
   std::uint64_t repaired_block_count = 0;
+  std::uint64_t corrupt_page_count = 0;      // See store::Store::get_corrupt_page_count.
   std::vector<MemberId> corrupt_member_ids;  // Members with corrupt blocks that await repair.
   MemberSizes member_sizes;
 };

@@ -40,6 +40,7 @@ void SyncRequest::advance() {
   if (CommitWaiter::is_linked()) return;
   if (get_member().sync_count != sync_number_) return set_result(Result::kBusy);
   if (has_local_listing_ && !local_list_.is_pending()) compare_listings();
+  if (has_result()) return;
   pull_missing_blocks();
   if (is_source_listing_ || has_local_listing_ || missing_blocks_.size() > kMissingBlockCountLow)
     return;
@@ -87,17 +88,15 @@ void SyncRequest::start_next_listing() {
 void SyncRequest::handle_list_reply(const wire::Frame& frame) {
   const auto list = wire::parse_list(frame, make_list_request());
   if (!list || !std::exchange(is_source_listing_, false)) return set_result(Result::kSourceFailed);
-  const store::SnapshotSummary& snapshot = list->snapshot;
-  const Sequence listed_through =
-      snapshot.snapshot_id == SnapshotId{} ? frame.header.settled_through : snapshot.sequence;
-  if (listed_through < complete_through_) {
-    complete_through_ = listed_through;
-    snapshot_id_ = snapshot.snapshot_id;
+  if (list->complete_through < complete_through_) {
+    complete_through_ = list->complete_through;
+    snapshot_id_ = list->snapshot.snapshot_id;
   }
+  source_corruption_id_ = list->corruption_id;
   listed_end_ = list->next_block;
   reply_.listed_extent_count += list->extents.size();
   for (const store::Extent& extent : list->extents) {
-    if (extent.kind == store::ExtentKind::kData) {
+    if (extent.kind != store::ExtentKind::kTrim) {
       source_extents_.push_back(extent);
     } else if (!get_member().get_store().merge({.extent = extent})) {
       set_result(Result::kNoSpace);
@@ -112,13 +111,29 @@ void SyncRequest::compare_listings() {
   auto local = list.extents.begin();
   while (!source_extents_.empty() && source_extents_.front().first_block < list.next_block) {
     store::Extent& source = source_extents_.front();
-    const std::uint64_t block = source.first_block++;
-    while (local != list.extents.end() && local->get_end_block() <= block) ++local;
-    if (local == list.extents.end() || block < local->first_block ||
-        local->sequence < source.sequence) {
-      missing_blocks_.push_back(block);
-    }
-    if (--source.block_count == 0) source_extents_.pop_front();
+    while (local != list.extents.end() && local->get_end_block() <= source.first_block) ++local;
+    const std::uint64_t gap_end =
+        local == list.extents.end() ? list.next_block : local->first_block;
+    const bool is_in_gap = source.first_block < gap_end;
+    store::Extent part = source;
+    part.block_count =
+        std::min(source.get_end_block(), is_in_gap ? gap_end : local->get_end_block()) -
+        source.first_block;
+    if (is_in_gap || local->sequence < source.sequence) copy_extent(part);
+    source.first_block += part.block_count;
+    source.block_count -= part.block_count;
+    if (source.block_count == 0) source_extents_.pop_front();
+  }
+}
+
+void SyncRequest::copy_extent(const store::Extent& extent) {
+  for (std::uint32_t index = 0; index < extent.get_data_block_count(); ++index) {
+    missing_blocks_.push_back(extent.first_block + index);
+  }
+  if (extent.kind == store::ExtentKind::kLost &&
+      handle_corrupt_source(extent.first_block, source_corruption_id_) &&
+      !get_member().get_store().merge({.extent = extent})) {
+    set_result(Result::kNoSpace);
   }
 }
 
@@ -133,7 +148,7 @@ void SyncRequest::pull_missing_blocks() {
 }
 
 bool SyncRequest::handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) {
-  if (block == body_.lost_block && id == body_.lost_corruption_id) return true;
+  if (body_.lost_block != wire::kNoBlock && id == body_.lost_corruption_id) return true;
   // Replies come in any order. The lowest block is the one that the next sync meets first.
   if (block < reply_.corrupt_block) {
     reply_.corrupt_block = block;

@@ -31,6 +31,7 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   wire::ListRequest make_list_request() const;
   void start_next_listing();
   void compare_listings();
+  void copy_extent(const store::Extent& extent);
   void pull_missing_blocks();
 
   const std::uint64_t sync_number_;
@@ -44,6 +45,7 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   std::uint64_t listed_end_ = 0;
   std::deque<store::Extent> source_extents_;
   bool is_source_listing_ = false;
+  wire::CorruptionId source_corruption_id_{};  // Of the lost extents in source_extents_.
   BackgroundOperation<store::ListOperation> local_list_;
   bool has_local_listing_ = false;
   std::deque<std::uint64_t> missing_blocks_;

@@ -34,6 +34,8 @@ void add_store_metrics(MetricSet& metrics, const control::StoreHeartbeat& store,
                       statistics.scrubbed_bytes, labels);
   metrics.add_counter("keel_shard_repaired_blocks_total", "Corrupt blocks that were repaired.",
                       statistics.repaired_block_count, labels);
+  metrics.add_counter("keel_shard_corrupt_pages_total", "Reads that found a corrupt metadata page.",
+                      statistics.corrupt_page_count, labels);
   metrics.add_gauge("keel_shard_corrupt_members", "Members with corrupt blocks that await repair.",
                     statistics.corrupt_member_ids.size(), labels);
 }

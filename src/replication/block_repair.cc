@@ -79,7 +79,9 @@ void BlockRepair::start_attempt() {
   // The candidate may have been swapped in, and may then have the only good copy.
   is_exhaustive_ &= !group_.is_swap_requested;
   MemberLink& target = get_target();
-  const MemberLink& source = group_.get_link(attempt_index_ % wire::kMemberCount);
+  // The witness comes first, because it shows which copies of a stale replica are current.
+  const MemberLink& source =
+      group_.get_link(wire::kWitnessSlot - attempt_index_ % wire::kMemberCount);
   if (&source == &target || !target.has_corrupt_blocks || is_gone(target) || is_gone(source)) {
     ++attempt_index_;
   } else if (!target.is_available(group_.get_time()) || !source.is_available(group_.get_time())) {

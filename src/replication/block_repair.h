@@ -43,7 +43,7 @@ class BlockRepair {
   StripeGroup& group_;
   bool is_running_ = false;
   bool is_exhaustive_ = false;
-  std::uint32_t attempt_index_ = 0;  // target_slot * kMemberCount + source_slot
+  std::uint32_t attempt_index_ = 0;  // Each target has kMemberCount consecutive ones.
   std::uint64_t pending_request_id_ = 0;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t started_round_count_ = 0;

@@ -19,7 +19,8 @@ class PageStream {
   PageCache::Pin take_next() {
     for (; !pointers_.empty() && pages_.size() < kLoadCountMax; pointers_ = pointers_.subspan(1)) {
       const BlockPointer pointer = pointers_.front();
-      pages_.push_back(pointer.address == 0 ? PageCache::Pin{} : cache_.load(pointer));
+      pages_.push_back(pointer.address == 0 ? PageCache::Pin{}
+                                            : cache_.load_checkpoint_page(pointer));
     }
     PageCache::Pin page = std::move(pages_.front());
     pages_.pop_front();
@@ -38,8 +39,8 @@ class PageStream {
 Task load_chain(Components& store, Chain& chain, std::vector<std::byte>& bytes) {
   for (BlockPointer pointer = chain.head; pointer.address != 0;) {
     store.allocator.claim(pointer.address);
-    chain.addresses.push_back(pointer.address);
-    const PageCache::Pin page = store.cache.load(pointer);
+    chain.pages.push_back(pointer);
+    const PageCache::Pin page = store.cache.load_checkpoint_page(pointer);
     while (!page.is_loaded()) co_await store.runner.wait();
     Decoder decoder(page.get_bytes());
     const auto header = decoder.read<ChainHeader>();
@@ -140,6 +141,7 @@ Task load_checkpoint(Components& store) {
   while (store.garbage.size() < header.garbage_count) {
     store.garbage.push_back(decoder.read_subtree());
   }
+  if (!decoder.is_at_end()) store.scrub_position = decoder.read<ScrubPosition>();
   store.state = header.state;
   store.allocator.adjust_map_page_count(header.map_page_count);
 

@@ -68,7 +68,7 @@ TimePoint Checkpointer::get_deadline() const {
 bool Checkpointer::reclaim_space() {
   const Changes& changes = store_.member_context.changes;
   const bool has_changes = changes.update_count > 0 || changes.has_garbage;
-  if (has_changes) garbage_deadline_ = kImmediately;
+  if (has_changes) request_checkpoint();
   return has_changes || !store_.garbage.empty() || !store_.runner.is_idle();
 }
 
@@ -223,13 +223,14 @@ Task Checkpointer::write_root(StoreState state) {
     append_bytes(chain_bytes_, get_object_bytes(subtree));
     co_await store_.runner.charge(kItemCost);
   }
+  append_bytes(chain_bytes_, get_object_bytes(store_.scrub_position));
   co_await write_chain(store_.root_chain);
 }
 
 // Replaces `chain` with chain_bytes_, last page first, because each page holds the next's checksum.
 Task Checkpointer::write_chain(Chain& chain) {
-  for (const Address address : chain.addresses) retire_page(address);
-  chain.addresses.clear();
+  for (const BlockPointer& page : chain.pages) retire_page(page.address);
+  chain.pages.clear();
   chain.head = {};
 
   for (std::size_t end = chain_bytes_.size(); end > 0;) {
@@ -242,7 +243,7 @@ Task Checkpointer::write_chain(Chain& chain) {
     std::memcpy(bytes, &header, sizeof(header));
     std::memcpy(bytes + sizeof(header), chain_bytes_.data() + start, header.payload_bytes);
     chain.head = store_.cache.write(store_.allocator.allocate(), std::move(page));
-    chain.addresses.push_back(chain.head.address);
+    chain.pages.push_back(chain.head);
     end = start;
     co_await store_.runner.charge(kPageCost);
   }

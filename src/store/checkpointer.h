@@ -16,6 +16,8 @@ class Checkpointer {
   // Has a checkpoint start a second after the last call, so that an idle store frees its replaced
   // blocks, and so that recovery can tell corruption of the last commit from a torn write.
   void schedule() { is_scheduled_ = true; }
+  // Has a checkpoint start as soon as none is running.
+  void request_checkpoint() { garbage_deadline_ = kImmediately; }
   bool reclaim_space();
 
   // Returns when the next checkpoint is due, provided that none is running.

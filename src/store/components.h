@@ -37,6 +37,7 @@ struct Components {
   Directory directory{member_context};
 
   StoreState state;
+  ScrubPosition scrub_position;
   Superblock superblock;
   Address stale_superblock_address = 0;  // The copy to overwrite first.
   Chain root_chain;

@@ -26,11 +26,12 @@ Delta::Insertion Delta::add_block(Key key, const Version& version) {
   return {std::exchange(present, version).entry.pointer.address};
 }
 
-void Delta::add_trim(Key first_key, Key end_key, Sequence sequence) {
+void Delta::add_trim(Key first_key, Key end_key, const MapEntry& entry) {
   absl::InlinedVector<std::pair<Key, Trim>, 8> pieces;
-  const auto add_piece = [&pieces](Key piece_first_key, Key piece_end_key, Sequence highest) {
+  const auto add_piece = [&pieces](Key piece_first_key, Key piece_end_key,
+                                   const MapEntry& highest) {
     if (piece_first_key >= piece_end_key) return;
-    if (!pieces.empty() && pieces.back().second.sequence == highest) {
+    if (!pieces.empty() && pieces.back().second.entry == highest) {
       pieces.back().first = piece_end_key;
     } else {
       pieces.push_back({piece_end_key, {piece_first_key, highest}});
@@ -43,14 +44,15 @@ void Delta::add_trim(Key first_key, Key end_key, Sequence sequence) {
   Key key = first_key;
   for (; overlap != trims_.end() && overlap->second.first_key < end_key; ++overlap) {
     const auto [old_end_key, old] = *overlap;
-    add_piece(old.first_key, key, old.sequence);
-    add_piece(key, old.first_key, sequence);
+    add_piece(old.first_key, key, old.entry);
+    add_piece(key, old.first_key, entry);
     const Key shared_end_key = std::min(old_end_key, end_key);
-    add_piece(std::max(old.first_key, key), shared_end_key, std::max(old.sequence, sequence));
-    add_piece(shared_end_key, old_end_key, old.sequence);
+    add_piece(std::max(old.first_key, key), shared_end_key,
+              select_version({entry}, {old.entry}).entry);
+    add_piece(shared_end_key, old_end_key, old.entry);
     key = shared_end_key;
   }
-  add_piece(key, end_key, sequence);
+  add_piece(key, end_key, entry);
 
   trims_.erase(first_overlap, overlap);
   trims_.insert(pieces.begin(), pieces.end());
@@ -66,7 +68,7 @@ Version Delta::find_version(Key key) const {
   if (is_empty()) return version;
   if (const auto trim = trims_.upper_bound(key);
       trim != trims_.end() && trim->second.first_key <= key) {
-    version.entry.sequence = trim->second.sequence;
+    version.entry = trim->second.entry;
   }
   LeafUpdates* const leaf = find_leaf(key);
   if (leaf == nullptr || !leaf->contains(key)) return version;

@@ -21,9 +21,10 @@ class Delta {
   // A trim takes time in proportion to the trims that it overlaps.
   static constexpr std::size_t kTrimCountTarget = 1024;
 
+  // A range that is trimmed or lost.
   struct Trim {
     Key first_key = 0;
-    Sequence sequence{};
+    MapEntry entry;  // Without an address.
   };
   struct Insertion {
     Address superseded_address = 0;  // Of the version that lost, or zero if the key had none.
@@ -39,7 +40,7 @@ class Delta {
   ~Delta() { remove_some(SIZE_MAX); }
 
   Insertion add_block(Key key, const Version& version);
-  void add_trim(Key first_key, Key end_key, Sequence sequence);
+  void add_trim(Key first_key, Key end_key, const MapEntry& entry);
 
   // A key without an update has the default Version.
   Version find_version(Key key) const;

@@ -13,7 +13,7 @@ namespace keel::store {
 // Where a chain is stored.
 struct Chain {
   BlockPointer head;
-  std::vector<Address> addresses;
+  std::vector<BlockPointer> pages;
 };
 
 // The members that one chain stores. A checkpoint rewrites only the buckets that changed.

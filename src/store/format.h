@@ -10,7 +10,9 @@
 
 namespace keel::store {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
+// Version 2 only adds to version 1, so opening such a store just raises its version.
+inline constexpr std::uint32_t kFormatVersionMin = 1;
 inline constexpr std::uint64_t kSuperblockMagic = 0x524f'5453'4c45'454b;  // "KEELSTOR"
 inline constexpr std::uint64_t kLogMagic = 0x474f'4c57'4c45'454b;         // "KEELWLOG"
 
@@ -31,6 +33,8 @@ using LogPosition = std::uint64_t;
 struct BlockPointer {
   Address address = 0;
   std::uint32_t checksum = 0;
+
+  bool operator==(const BlockPointer&) const = default;
 };
 
 // The first three fields keep their meaning in every format version.
@@ -106,6 +110,8 @@ enum class RecordType : std::uint32_t {
   kAcceptView,
   kSetGeneration,
   kSetReconciledRevision,
+  // Followed by a ScrubPosition.
+  kSetScrubPosition,
 };
 
 constexpr bool has_write(RecordType type) {
@@ -164,19 +170,25 @@ inline bool is_valid(const Extent& extent) {
   const bool is_valid_marker =
       extent == make_snapshot_marker(extent.snapshot_id, extent.sequence) &&
       extent.sequence != kLiveLayer;
-  return (is_valid_data || is_valid_marker || extent.kind == ExtentKind::kTrim) &&
+  const bool is_range = extent.kind == ExtentKind::kTrim || extent.kind == ExtentKind::kLost;
+  return (is_valid_data || is_valid_marker || is_range) &&
          extent.first_block <= kStripeBlockCountMax &&
          extent.block_count <= kStripeBlockCountMax - extent.first_block;
 }
 
 // An entry of level 0 points to a data block, one of level 1 to a leaf page, and a higher one to an
 // interior page. `sequence` is the highest in the entry's range. Without an address, the whole
-// range was trimmed by `sequence`, or never written if that is zero.
+// range was trimmed by `sequence`, or never written if that is zero, or else it is lost.
 struct MapEntry {
+  static constexpr BlockPointer kLostPointer{.address = 0, .checksum = 1};
+
   BlockPointer pointer;
   Sequence sequence{};
 
   bool has_address() const { return pointer.address != 0; }
+  // See BlockState::kLost.
+  bool is_lost() const { return pointer == kLostPointer; }
+  bool operator==(const MapEntry&) const = default;
 };
 static_assert(Packed<MapEntry> && sizeof(MapEntry) == 16);
 
@@ -232,8 +244,8 @@ struct StoreState {
   Revision reconciled_revision{};
 };
 
-// Followed by a BlockPointer per bitmap page, per share page and per bucket chain, and a Subtree
-// per unreferenced subtree whose blocks are not yet freed.
+// Followed by a BlockPointer per bitmap page, per share page and per bucket chain, a Subtree per
+// unreferenced subtree whose blocks are not yet freed, and from version 2 on a ScrubPosition.
 struct RootHeader {
   StoreState state;
   std::uint64_t map_page_count = 0;

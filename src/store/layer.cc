@@ -101,8 +101,10 @@ std::uint64_t Layer::add_write(const StoredWrite& write, bool is_repair) {
   key_max_ = std::max(key_max_, extent.get_end_block() - 1);
   delta_path_counts_[active_index_] += count_paths(extent);
 
-  if (extent.kind == ExtentKind::kTrim) {
-    delta.add_trim(key, extent.get_end_block(), extent.sequence);
+  if (extent.kind != ExtentKind::kData) {
+    const bool is_lost = extent.kind == ExtentKind::kLost;
+    delta.add_trim(key, extent.get_end_block(),
+                   {is_lost ? MapEntry::kLostPointer : BlockPointer{}, extent.sequence});
     changes.note_garbage();
     changes.has_slow_delta |= delta.get_trims().size() >= Delta::kTrimCountTarget;
     return count_paths(extent) +

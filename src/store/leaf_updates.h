@@ -15,9 +15,10 @@ struct Version {
   bool is_repair = false;
 
   // Whether this version replaces `older`, which was applied before it. The higher sequence wins.
-  // Among equal sequences, data wins over a trim, and a repair over earlier data.
+  // Among equal sequences, the ascending order is: lost, trimmed, data, repaired data.
   bool supersedes(const MapEntry& older) const {
     if (entry.sequence != older.sequence) return entry.sequence > older.sequence;
+    if (older.is_lost()) return !entry.is_lost();
     return entry.has_address() && (is_repair || !older.has_address());
   }
 };

@@ -22,6 +22,7 @@ struct Record {
   StoredWrite write;
   MemberRecord member_record;
   SnapshotRetention retention{};
+  ScrubPosition scrub_position{};
 };
 
 Record read_record(Decoder& decoder) {
@@ -32,6 +33,8 @@ Record read_record(Decoder& decoder) {
     record.member_record = decode_member_record(decoder.read<StoredMemberRecord>());
   } else if (record.header.type == RecordType::kSetRetention) {
     record.retention = decoder.read_retention();
+  } else if (record.header.type == RecordType::kSetScrubPosition) {
+    record.scrub_position = decoder.read<ScrubPosition>();
   }
   return record;
 }
@@ -147,6 +150,9 @@ class LogReplay {
         break;
       case RecordType::kSetReconciledRevision:
         store_.state.reconciled_revision = Revision{header.value};
+        break;
+      case RecordType::kSetScrubPosition:
+        store_.scrub_position = record.scrub_position;
         break;
       case RecordType::kCreateMember:
         create_member(record.member_record);

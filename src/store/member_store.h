@@ -36,8 +36,9 @@ struct MemberState {
   Sequence delta_base{};
 };
 
-// kSnapshot is a marker without blocks: the writes before it are the snapshot.
-enum class ExtentKind : std::uint32_t { kData, kTrim, kSnapshot };
+// kSnapshot is a marker without blocks: the writes before it are the snapshot. kLost stands for
+// blocks in BlockState::kLost; only listings and merges have it.
+enum class ExtentKind : std::uint32_t { kData, kTrim, kSnapshot, kLost };
 
 // Consecutive blocks of a stripe that one write or trim set. It is part of the wire format.
 struct Extent {
@@ -74,6 +75,9 @@ enum class BlockState : std::uint32_t {
   kZero,     // Trimmed, or with sequence zero never written. Its data is unspecified.
   kData,     // Verified against its checksum.
   kCorrupt,  // Unreadable, or fails its checksum. Its sequence and checksum are still valid.
+  // Its map page was corrupt. Its sequence is an upper bound, and any version that has at least
+  // that sequence replaces it.
+  kLost,
 };
 
 // It is part of the wire format.
@@ -115,9 +119,11 @@ class ListOperation : public Operation {
   Sequence after_sequence{};
   std::uint64_t first_block = 0;
   std::uint64_t end_block = 0;
+  // Also reads the cached map pages that begin in the range, and rewrites the corrupt ones.
+  bool verifies_cached_pages = false;
 
   // Results: ascending and disjoint extents, complete for [first_block, next_block), which is not
-  // empty. Trims are included.
+  // empty. Trims and lost blocks are included.
   std::vector<Extent> extents;
   std::uint64_t next_block = 0;
 };
@@ -201,7 +207,7 @@ class MemberStore {
     const std::size_t index = find_layer_index(layer);
     return index < get_snapshot_count() ? describe_snapshot(index) : SnapshotSummary{};
   }
-  // Whether the layer may hold its own copy of a block that the previous layer has too.
+  // Whether the layer may hold its own copy of a block or map page of the previous layer.
   virtual bool has_repairs(Sequence layer) const = 0;
   virtual const SnapshotRetention& get_retention() const = 0;
   // Deletes the snapshots that `retention` excludes, and frees their blocks in the background.

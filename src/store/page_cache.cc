@@ -13,6 +13,8 @@ constexpr std::size_t kHashBucketCountMax = 1 << 22;
 constexpr unsigned kEvictionProbeCount = 8;
 // In insertions: a few seconds of the fastest scan.
 constexpr std::uint64_t kProtectedAgeMax = 1 << 18;
+// A checkpoint discards a map page that it cannot load, so a transient error must not count.
+constexpr unsigned kReadAttemptCount = 3;
 
 }  // namespace
 
@@ -25,36 +27,74 @@ PageCache::PageCache(IoQueue& io_queue, BufferPool& buffer_pool, FailureLatch& f
       hash_buckets_(std::bit_ceil(std::min(capacity_, kHashBucketCountMax))),
       page_table_(PageTable::bucket_traits(hash_buckets_.data(), hash_buckets_.size())) {}
 
-PageCache::Pin PageCache::load(BlockPointer pointer, VolumeId volume_id) {
+PageCache::Pin PageCache::load(BlockPointer pointer, VolumeId volume_id, PageState loading_state) {
   if (const auto found = page_table_.find(pointer.address); found != page_table_.end()) {
     found->use_time = insertion_count_;
     return Pin{*found};
   }
   Page& page = insert(pointer, buffer_pool_.allocate(1), volume_id);
   if (pointer.address < io_queue_.get_block_count()) {
-    io_queue_.add(page, IoKind::kMetadataRead, pointer.address, page.data.get_bytes());
-    io_queue_.flush();
+    start_transfer(page, loading_state);
   } else {
+    page.state = loading_state;
     failure_latch_.report(make_damage("page address={} is beyond the device's block_count={}",
                                       pointer.address, io_queue_.get_block_count()));
   }
   return Pin{page};
 }
 
-void PageCache::verify(Page& page) {
+void PageCache::start_verification(const Pin& pin) {
+  Page& page = *pin.page_;
+  if (page.state != PageState::kStored) return;
+  page.device_copy = buffer_pool_.allocate(1);
+  start_transfer(page, PageState::kVerifying);
+}
+
+void PageCache::start_transfer(Page& page, PageState state) {
+  page.state = state;
+  IoKind kind = IoKind::kDataRead;
+  if (state == PageState::kLoadingCheckpointPage) kind = IoKind::kMetadataRead;
+  if (state == PageState::kRewriting) kind = IoKind::kWrite;
+  const Buffer& buffer = state == PageState::kVerifying ? page.device_copy : page.data;
+  io_queue_.add(page, kind, page.pointer.address, buffer.get_bytes());
+  io_queue_.flush();
+}
+
+void PageCache::finish_transfer(Page& page) {
+  if (page.state < PageState::kCorrupt) return finish_load(page);
+  if (page.state == PageState::kVerifying &&
+      compute_checksum(std::exchange(page.device_copy, {}).get_bytes()) != page.pointer.checksum) {
+    ++corrupt_page_count_;
+    return start_transfer(page, PageState::kRewriting);
+  }
+  page.state = PageState::kStored;
+}
+
+void PageCache::finish_load(Page& page) {
   const std::uint32_t checksum = compute_checksum(page.data.get_bytes());
-  page.is_loaded = checksum == page.pointer.checksum;
-  if (!page.is_loaded) {
+  if (checksum == page.pointer.checksum) {
+    page.state = PageState::kStored;
+  } else if (page.state == PageState::kLoadingCheckpointPage) {
     failure_latch_.report(make_damage("the page at address={} has checksum={:#x}, expected {:#x}",
                                       page.pointer.address, checksum, page.pointer.checksum));
+  } else if (++page.failed_read_count < kReadAttemptCount) {
+    start_transfer(page, page.state);
+  } else {
+    ++corrupt_page_count_;
+    page.state = PageState::kCorrupt;
+    remove(page);
   }
+}
+
+bool PageCache::is_unwritten(Address address) const {
+  const auto found = page_table_.find(address);
+  return found != page_table_.end() && found->state == PageState::kUnwritten;
 }
 
 BlockPointer PageCache::write(Address address, Buffer data, VolumeId volume_id) {
   evict(address);
   const BlockPointer pointer{address, compute_checksum(data.get_bytes())};
   Page& page = insert(pointer, std::move(data), volume_id);
-  page.is_loaded = true;
   write_queue_.push_back(Pin{page});
   ++unwritten_count_;
   return pointer;
@@ -81,6 +121,7 @@ void PageCache::submit_writes(unsigned pace) {
 }
 
 void PageCache::finish_write(PageWrite& write) {
+  for (const Pin& pin : write.pins) pin.page_->state = PageState::kStored;
   unwritten_count_ -= write.pins.size();
   --write_request_count_;
   write_pool_.destroy(write);

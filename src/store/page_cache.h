@@ -19,6 +19,17 @@ namespace keel::store {
 class PageCache {
   struct Page;
 
+  enum class PageState : std::uint8_t {
+    kLoadingCheckpointPage,
+    kLoadingMapPage,
+    kCorrupt,
+    // In the remaining states, the page's data is valid.
+    kUnwritten,
+    kStored,
+    kVerifying,
+    kRewriting,
+  };
+
  public:
   // Keeps a page in memory.
   class Pin {
@@ -34,8 +45,10 @@ class PageCache {
     }
 
     bool has_page() const { return page_ != nullptr; }
-    // A page that is unreadable or fails its checksum fails the store and is never loaded.
-    bool is_loaded() const { return page_->is_loaded; }
+    // A map page that is neither loading nor loaded is corrupt or unreadable.
+    bool is_loading() const { return page_->state < PageState::kCorrupt; }
+    bool is_loaded() const { return page_->state > PageState::kCorrupt; }
+    bool is_verifying() const { return page_->state >= PageState::kVerifying; }
     // Both require is_loaded().
     Bytes get_bytes() const { return page_->data.get_bytes(); }
     template <typename T>
@@ -56,8 +69,19 @@ class PageCache {
 
   std::size_t get_capacity() const { return capacity_; }
 
-  // Returns the page, and starts to read it unless it is cached.
-  Pin load(BlockPointer pointer, VolumeId volume_id = {});
+  std::uint64_t get_corrupt_page_count() const { return corrupt_page_count_; }
+
+  // Both return the page, and start to read it unless it is cached. A checkpoint page that is
+  // corrupt or unreadable fails the store.
+  Pin load_map_page(BlockPointer pointer, VolumeId volume_id) {
+    return load(pointer, volume_id, PageState::kLoadingMapPage);
+  }
+  Pin load_checkpoint_page(BlockPointer pointer) {
+    return load(pointer, VolumeId{}, PageState::kLoadingCheckpointPage);
+  }
+  // Reads a cached page from the device, and writes it again if that copy is corrupt. The caller
+  // keeps the address from being reused while pin.is_verifying().
+  void start_verification(const Pin& pin);
   // Caches `data`, one block, and queues it for writing to `address`.
   BlockPointer write(Address address, Buffer data, VolumeId volume_id = {});
   void evict(Address address);
@@ -66,6 +90,7 @@ class PageCache {
   void submit_writes(unsigned pace);
   bool is_write_queue_full() const { return unwritten_count_ >= kUnwrittenCountMax; }
   bool has_unwritten_pages() const { return unwritten_count_ > 0; }
+  bool is_unwritten(Address address) const;
 
  private:
   static constexpr std::size_t kUnwrittenCountMax = 48;
@@ -81,15 +106,17 @@ class PageCache {
           data(std::move(page_data)),
           volume_page_count(account),
           use_time(owner.insertion_count_) {}
-    void on_done() override { cache.verify(*this); }
+    void on_done() override { cache.finish_transfer(*this); }
 
     PageCache& cache;
     BlockPointer pointer;
     Buffer data;
+    Buffer device_copy;  // In state kVerifying.
     std::uint32_t& volume_page_count;
     std::uint64_t use_time;  // The cache's insertion count.
     std::uint32_t pin_count = 0;
-    bool is_loaded = false;
+    PageState state = PageState::kUnwritten;
+    std::uint8_t failed_read_count = 0;
   };
 
   struct PageWrite : Transfer {
@@ -109,10 +136,13 @@ class PageCache {
       boost::intrusive::unordered_set<Page, boost::intrusive::key_of_value<AddressOfPage>,
                                       boost::intrusive::power_2_buckets<true>>;
 
+  Pin load(BlockPointer pointer, VolumeId volume_id, PageState loading_state);
   Page& insert(BlockPointer pointer, Buffer data, VolumeId volume_id);
   void evict_one_page();
   void remove(Page& page);
-  void verify(Page& page);
+  void start_transfer(Page& page, PageState state);
+  void finish_transfer(Page& page);
+  void finish_load(Page& page);
   void finish_write(PageWrite& write);
 
   IoQueue& io_queue_;
@@ -132,6 +162,7 @@ class PageCache {
   std::deque<Pin> write_queue_;
   std::size_t write_request_count_ = 0;
   std::size_t unwritten_count_ = 0;
+  std::uint64_t corrupt_page_count_ = 0;
 };
 
 }  // namespace keel::store

@@ -13,10 +13,11 @@ constexpr Duration kListCostMax = 15us;
 
 // Adds the blocks from `first_key` to `end_key` to the result. Returns false if it is full.
 bool add_extent(ListOperation& operation, const MapEntry& entry, Key first_key, Key end_key) {
+  const ExtentKind range_kind = entry.is_lost() ? ExtentKind::kLost : ExtentKind::kTrim;
   const Extent extent{.sequence = entry.sequence,
                       .first_block = first_key,
                       .block_count = end_key - first_key,
-                      .kind = entry.has_address() ? ExtentKind::kData : ExtentKind::kTrim};
+                      .kind = entry.has_address() ? ExtentKind::kData : range_kind};
   if (!operation.extents.empty()) {
     Extent& last = operation.extents.back();
     if (last.sequence == extent.sequence && last.kind == extent.kind &&
@@ -89,7 +90,7 @@ void Reader::submit_reads(ReadJob& job) {
     block = {entry.sequence, entry.pointer.checksum, BlockState::kData};
     const MutableBytes destination = operation.data.get_block(index);
     if (!entry.has_address()) {
-      block.state = BlockState::kZero;
+      block = {entry.sequence, 0, entry.is_lost() ? BlockState::kLost : BlockState::kZero};
     } else if (const Bytes data = log_writer_.find_unwritten_block(entry.pointer.address);
                !data.empty()) {
       std::copy(data.begin(), data.end(), destination.begin());
@@ -122,8 +123,10 @@ Duration Reader::resume_read(ReadJob& job) {
 }
 
 void Reader::list(const MapView& map, ListOperation& operation) {
-  ListJob& job =
-      list_pool_.create(*this, TreeCursor{cache_, map.layer.get_root(), map.volume_id}, operation);
+  ListJob& job = list_pool_.create(
+      *this,
+      TreeCursor{cache_, map.layer.get_root(), map.volume_id, operation.verifies_cached_pages},
+      operation);
   operation.extents.clear();
   job.after_sequence = std::max(operation.after_sequence, map.dropped_through);
   job.key = std::min(operation.first_block, kStripeBlockCountMax);

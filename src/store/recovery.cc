@@ -83,6 +83,7 @@ Task recover(Components& store) {
   // Log blocks beyond the end may be intact. The new open_count invalidates them for good.
   superblock.open_position = end_position;
   ++superblock.open_count;
+  superblock.version = kFormatVersion;
 }
 
 }  // namespace
@@ -98,9 +99,9 @@ Task recover_or_format(Components& store, StoreOptions options) {
     throw make_damage("both superblocks fail their checksum");
   } else {
     throw Failure(StoreStatus::kUnsupported,
-                  fmt::format("the store has format version {}, but this program supports version "
-                              "{}; run the release that wrote it",
-                              store.superblock.version, kFormatVersion));
+                  fmt::format("the store has format version {}, but this program supports "
+                              "versions {} to {}; run the release that wrote it",
+                              store.superblock.version, kFormatVersionMin, kFormatVersion));
   }
   co_await write_superblock(store);
   store.log_writer.open(store.superblock);

@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include "store/checkpoint_verifier.h"
 #include "store/checkpointer.h"
 #include "store/codec.h"
 #include "store/components.h"
@@ -45,6 +46,18 @@ class DeviceStore final : public Store {
     if (!probe_.is_done()) return;
     store_.io_queue.add(probe_, IoKind::kDataRead, Address{0}, probe_buffer_.get_bytes());
     store_.io_queue.flush();
+  }
+
+  std::uint64_t count_checkpoint_pages() const override { return verifier_.count_pages(); }
+  void verify_checkpoint_page() override { verifier_.verify_next_page(); }
+  std::uint64_t get_corrupt_page_count() const override {
+    return store_.cache.get_corrupt_page_count() + verifier_.get_corrupt_page_count();
+  }
+  ScrubPosition get_scrub_position() const override { return store_.scrub_position; }
+  void set_scrub_position(const ScrubPosition& position) override {
+    store_.scrub_position = position;
+    store_.log_writer.add_record({.type = RecordType::kSetScrubPosition},
+                                 get_object_bytes(position));
   }
 
   std::uint64_t get_generation() const override { return store_.state.generation; }
@@ -159,6 +172,7 @@ class DeviceStore final : public Store {
 
   Components store_;
   Checkpointer checkpointer_;
+  CheckpointVerifier verifier_{store_, checkpointer_};
   Buffer probe_buffer_;
   Transfer probe_;
   bool is_open_ = false;

@@ -31,7 +31,7 @@ enum class StoreStatus : std::uint8_t {
   kReady,
   // A device write failed. Nothing completes any more; the store may open again after a restart.
   kFailed,
-  // Metadata fails its checksum. Nothing completes any more; the members must be rebuilt.
+  // The checkpoint or the log is corrupt. Nothing completes any more; the members must be rebuilt.
   kDamaged,
   // The device holds a format version that this program does not know. It is left untouched.
   kUnsupported,
@@ -58,6 +58,15 @@ struct DeviceLoad {
   Direction writes;
 };
 
+// The next block that the scrubber verifies.
+struct ScrubPosition {
+  MemberId member_id{};
+  Sequence layer{};
+  std::uint64_t block = 0;
+
+  bool operator==(const ScrubPosition&) const = default;
+};
+
 // The redirect-on-write store of one shard. Performs I/O only through its Device, which the driver
 // polls, and reads no clock. Everything but get_status, get_error and Poller requires kReady.
 class Store : public io::Poller {
@@ -81,6 +90,16 @@ class Store : public io::Poller {
   virtual TimePoint get_oldest_request_time() const = 0;
   // Reads one block and discards it, unless the previous probe is still outstanding.
   virtual void probe_device() = 0;
+
+  // The checkpoint pages are those that only recovery reads: all metadata but the maps and the log.
+  virtual std::uint64_t count_checkpoint_pages() const = 0;
+  // Reads the next of them in a cycle, unless the previous read is still outstanding. A checkpoint
+  // replaces a corrupt one from memory.
+  virtual void verify_checkpoint_page() = 0;
+  // How often a metadata page was found corrupt or unreadable since the store was opened.
+  virtual std::uint64_t get_corrupt_page_count() const = 0;
+  virtual ScrubPosition get_scrub_position() const = 0;
+  virtual void set_scrub_position(const ScrubPosition& position) = 0;
 
   // The control plane records the generation, to detect a disk that was rolled back.
   virtual std::uint64_t get_generation() const = 0;

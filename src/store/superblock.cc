@@ -25,7 +25,7 @@ DeviceContents select_superblock(Components& store, const Buffer& blocks) {
   for (Address address = 0; address < kSuperblockCount; ++address) {
     const std::optional<Superblock> copy = decode_superblock(blocks.get_block(address));
     if (!copy) continue;
-    const bool is_supported = copy->version == kFormatVersion;
+    const bool is_supported = copy->version >= kFormatVersionMin && copy->version <= kFormatVersion;
     if (!is_found || !is_supported || copy->update_count >= store.superblock.update_count) {
       store.superblock = *copy;
       store.stale_superblock_address = address ^ 1;
@@ -44,6 +44,8 @@ DeviceContents select_superblock(Components& store, const Buffer& blocks) {
 }
 
 }  // namespace
+
+bool is_valid_superblock(Bytes block) { return decode_superblock(block).has_value(); }
 
 Task read_superblock(Components& store, DeviceContents& contents) {
   contents = DeviceContents::kBlank;

@@ -13,4 +13,6 @@ Task read_superblock(Components& store, DeviceContents& contents);
 // completed update either copy alone is current.
 Task write_superblock(Components& store);
 
+bool is_valid_superblock(Bytes block);
+
 }  // namespace keel::store

@@ -13,14 +13,18 @@ std::optional<Run> TreeCursor::find_run(Key key, Sequence sequence_min) {
   MapEntry entry = root_.entry;
   unsigned level = root_.level;
   if (is_in_page(key)) {
-    entry = get_page_entry(key);
-    level = page_level_ - 1;
+    const bool is_corrupt = !page_.is_loaded();
+    entry = is_corrupt ? MapEntry{MapEntry::kLostPointer, page_sequence_} : get_page_entry(key);
+    level = is_corrupt ? page_level_ : page_level_ - 1;
   }
   for (; level > 0 && entry.has_address() && entry.sequence >= sequence_min; --level) {
-    page_ = cache_->load(entry.pointer, volume_id_);
+    page_ = cache_->load_map_page(entry.pointer, volume_id_);
+    page_sequence_ = entry.sequence;
     page_level_ = level;
     page_first_key_ = key & ~(get_span(level) - 1);
-    if (!page_.is_loaded()) return std::nullopt;
+    // A scan passes through an interior page many times, but only once at its first key.
+    if (verifies_cached_pages_ && key == page_first_key_) cache_->start_verification(page_);
+    if (is_waiting()) return std::nullopt;
     entry = get_page_entry(key);
   }
   if (entry.sequence < sequence_min) entry = {};

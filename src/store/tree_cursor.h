@@ -11,15 +11,22 @@ namespace keel::store {
 // pins the page that it last reached, so it makes progress however small the cache is.
 class TreeCursor {
  public:
-  TreeCursor(PageCache& cache, const Subtree& root, VolumeId volume_id)
-      : cache_(&cache), root_(root), volume_id_(volume_id) {}
+  TreeCursor(PageCache& cache, const Subtree& root, VolumeId volume_id,
+             bool verifies_cached_pages = false)
+      : cache_(&cache),
+        root_(root),
+        volume_id_(volume_id),
+        verifies_cached_pages_(verifies_cached_pages) {}
 
   // Returns the run at `key`, or nothing if a page must load first: then call it again, with the
   // same arguments, once !is_waiting(). Versions below `sequence_min` read as never written, which
-  // spares their pages.
+  // spares their pages. The keys of a corrupt page read as lost.
   std::optional<Run> find_run(Key key, Sequence sequence_min);
 
-  bool is_waiting() const { return page_.has_page() && !page_.is_loaded(); }
+  bool is_waiting() const {
+    return page_.has_page() &&
+           (page_.is_loading() || (verifies_cached_pages_ && page_.is_verifying()));
+  }
 
   // Returns the lowest key from `key` on that the current page does not show to be below
   // `sequence_min`. Requires !is_waiting().
@@ -37,7 +44,9 @@ class TreeCursor {
   PageCache* cache_;
   Subtree root_;
   VolumeId volume_id_;
+  bool verifies_cached_pages_;
   PageCache::Pin page_;
+  Sequence page_sequence_{};
   unsigned page_level_ = 0;
   Key page_first_key_ = 0;
 };

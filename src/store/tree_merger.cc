@@ -23,7 +23,7 @@ std::span<MapEntry> get_entries(const Buffer& page, unsigned level) {
 // Fills `page` with the children of a subtree that has no page.
 void expand_subtree(const Subtree& subtree, const Buffer& page) {
   std::memset(page.get_bytes().data(), 0, kBlockBytes);
-  for (MapEntry& entry : get_entries(page, subtree.level)) entry.sequence = subtree.entry.sequence;
+  for (MapEntry& entry : get_entries(page, subtree.level)) entry = subtree.entry;
 }
 
 }  // namespace
@@ -79,7 +79,7 @@ Task TreeMerger::raise_root(Subtree& root, unsigned level) {
     Buffer page = store_.buffer_pool.allocate(1);
     get_page<InteriorPage>(page) = {
         .entries = {root.entry}, .block_counts = {root.block_count}, .reserved = {}};
-    root.entry.pointer = write_page(std::move(page));
+    root.entry = write_page(std::move(page), root.entry.sequence);
     co_await store_.runner.charge(kPageCost);
   }
 }
@@ -87,12 +87,12 @@ Task TreeMerger::raise_root(Subtree& root, unsigned level) {
 // Applies the drop and the trim that cover all of `subtree`, without reading it. Returns whether
 // its page must be merged too.
 bool TreeMerger::prune(Subtree& subtree, Key first_key) {
-  const auto replace_with_trim = [&](Sequence sequence) {
+  const auto replace_with_trim = [&](const MapEntry& entry) {
     release_subtree(subtree);
-    subtree = {.entry = {.pointer = {}, .sequence = sequence}, .level = subtree.level};
+    subtree = {.entry = entry, .level = subtree.level};
   };
   const Key end_key = std::min(first_key + get_span(subtree.level), kKeyEnd);
-  if (subtree.entry.sequence <= dropped_through_) replace_with_trim(Sequence{});
+  if (subtree.entry.sequence <= dropped_through_) replace_with_trim({});
 
   bool has_trim = false;
   if (const auto found = delta_->get_trims().upper_bound(first_key);
@@ -100,8 +100,9 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
     const auto [trim_end_key, trim] = *found;
     has_trim = true;
     if (trim.first_key <= first_key && trim_end_key >= end_key) {
-      const bool is_dropped = trim.sequence <= dropped_through_;
-      if (!is_dropped && trim.sequence > subtree.entry.sequence) replace_with_trim(trim.sequence);
+      const bool is_dropped = trim.entry.sequence <= dropped_through_;
+      if (!is_dropped && Version{trim.entry}.supersedes(subtree.entry))
+        replace_with_trim(trim.entry);
       has_trim = !is_dropped && subtree.entry.has_address();
     }
   }
@@ -113,10 +114,16 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   PageCache::Pin old_page;
   Buffer page;
   if (subtree.entry.has_address()) {
-    old_page = store_.cache.load(subtree.entry.pointer, volume_id_);
-    if (!old_page.is_loaded())
+    old_page = store_.cache.load_map_page(subtree.entry.pointer, volume_id_);
+    if (old_page.is_loading())
       co_await prefetcher_.load_leaves(*layer_, first_key, *bucket_, member_index_);
-    while (!old_page.is_loaded()) co_await store_.runner.wait();
+    while (old_page.is_loading()) co_await store_.runner.wait();
+    if (!old_page.is_loaded()) {
+      old_page = {};
+      discard_corrupt_page(subtree);
+    }
+  }
+  if (old_page.has_page()) {
     page = store_.buffer_pool.copy(old_page.get_bytes());
     if (unshare_page(subtree, page)) {
       old_page = {};
@@ -171,7 +178,7 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
   const auto& trims = delta_->get_trims();
   for (auto trim = trims.upper_bound(first_key);
        trim != trims.end() && trim->second.first_key < end_key; ++trim) {
-    const Version version{{.pointer = {}, .sequence = trim->second.sequence}};
+    const Version version{trim->second.entry};
     if (version.entry.sequence <= dropped_through) continue;
     const Key trim_end_key = std::min(trim->first, end_key);
     for (Key key = std::max(trim->second.first_key, first_key); key < trim_end_key; ++key) {
@@ -197,6 +204,14 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
   return item_count * kItemCost;
 }
 
+// The page's references are unknown, so the blocks below it stay allocated.
+void TreeMerger::discard_corrupt_page(Subtree& subtree) {
+  const Address address = subtree.entry.pointer.address;
+  if (!store_.share_counts.drop_shared_reference(address)) free_page(address);
+  subtree.entry.pointer = MapEntry::kLostPointer;
+  layer_->has_repairs = true;
+}
+
 // If another tree shares the page of `subtree`, leaves it to that tree, gives its copy `page`
 // references of its own, and returns true.
 bool TreeMerger::unshare_page(const Subtree& subtree, const Buffer& page) {
@@ -214,7 +229,7 @@ void TreeMerger::replace_block(MapEntry& entry, const MapEntry& replacement) {
   entry = replacement;
 }
 
-// Points `subtree` to `page`, or to no page if that is one uniform trim.
+// Points `subtree` to `page`, or to no page if that is one trimmed or lost range.
 void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
   if (!old_page.empty()) {
     if (std::memcmp(old_page.data(), page.get_bytes().data(), kBlockBytes) == 0) return;
@@ -222,11 +237,9 @@ void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
   }
 
   const std::span<const MapEntry> entries = get_entries(page, subtree.level);
-  Sequence sequence_min = entries.front().sequence;
-  Sequence sequence_max = sequence_min;
+  Sequence sequence_max{};
   std::uint64_t address_count = 0;
   for (const MapEntry& entry : entries) {
-    sequence_min = std::min(sequence_min, entry.sequence);
     sequence_max = std::max(sequence_max, entry.sequence);
     address_count += entry.has_address() ? 1 : 0;
   }
@@ -235,8 +248,9 @@ void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
     const auto& counts = get_page<InteriorPage>(page).block_counts;
     subtree.block_count = std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
   }
-  const bool is_uniform = address_count == 0 && sequence_min == sequence_max;
-  subtree.entry = {is_uniform ? BlockPointer{} : write_page(std::move(page)), sequence_max};
+  const bool is_uniform =
+      address_count == 0 && std::ranges::count(entries, entries.front()) == std::ssize(entries);
+  subtree.entry = is_uniform ? entries.front() : write_page(std::move(page), sequence_max);
 }
 
 void TreeMerger::add_reference(const MapEntry& entry) {
@@ -261,11 +275,13 @@ void TreeMerger::release_subtree(const Subtree& subtree) {
   }
 }
 
-BlockPointer TreeMerger::write_page(Buffer page) {
+MapEntry TreeMerger::write_page(Buffer page, Sequence sequence_max) {
+  // A listing of what the layer adds to the previous one would not reach this page.
+  layer_->has_repairs |= sequence_max <= layer_->previous_sequence;
   const Address address = store_.allocator.allocate();
   store_.allocator.set_mapped(address);
   store_.allocator.adjust_map_page_count(1);
-  return store_.cache.write(address, std::move(page), volume_id_);
+  return {store_.cache.write(address, std::move(page), volume_id_), sequence_max};
 }
 
 void TreeMerger::free_page(Address address) {
@@ -291,10 +307,10 @@ Task TreeMerger::collect_garbage() {
     // Depth first, which keeps the list short.
     subtrees[index] = store_.garbage.back();
     store_.garbage.pop_back();
-    pages[index] = store_.cache.load(subtrees[index].entry.pointer);
+    pages[index] = store_.cache.load_map_page(subtrees[index].entry.pointer, VolumeId{});
   }
   for (std::size_t index = 0; index < count; ++index) {
-    while (!pages[index].is_loaded()) co_await store_.runner.wait();
+    while (pages[index].is_loading()) co_await store_.runner.wait();
     const Duration cost = free_garbage_page(subtrees[index], pages[index]);
     co_await store_.runner.charge(cost);
   }
@@ -303,6 +319,7 @@ Task TreeMerger::collect_garbage() {
 // Returns the estimated CPU time.
 Duration TreeMerger::free_garbage_page(const Subtree& subtree, const PageCache::Pin& page) {
   free_page(subtree.entry.pointer.address);
+  if (!page.is_loaded()) return kItemCost;
   if (subtree.level == kLeafLevel) {
     for (const MapEntry& entry : page.get<LeafPage>().entries) release_block(entry);
     return kLeafEntryCount * kItemCost;

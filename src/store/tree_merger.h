@@ -27,6 +27,7 @@ class TreeMerger {
   Task merge_page(Subtree& subtree, Key first_key);
   Task merge_children(InteriorPage& page, unsigned child_level, Key first_key);
   Duration merge_leaf(LeafPage& page, Key first_key);
+  void discard_corrupt_page(Subtree& subtree);
   bool unshare_page(const Subtree& subtree, const Buffer& page);
   void replace_block(MapEntry& entry, const MapEntry& replacement);
   void replace_page(Subtree& subtree, Bytes old_page, Buffer page);
@@ -36,7 +37,7 @@ class TreeMerger {
   void release_block(const MapEntry& entry);
   void release_subtree(const Subtree& subtree);
 
-  BlockPointer write_page(Buffer page);
+  MapEntry write_page(Buffer page, Sequence sequence_max);
   void free_page(Address address);
   Duration free_garbage_page(const Subtree& subtree, const PageCache::Pin& page);
 

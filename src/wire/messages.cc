@@ -67,16 +67,19 @@ bool parse_blocks(const Frame& frame, std::uint32_t block_count, ReceivedBlocks&
 }
 
 std::optional<ReceivedList> parse_list(const Frame& frame, const ListRequest& request) {
-  ListReply reply;
   ReceivedList list;
+  ListReply& reply = list;
   if (!read_prefix_and_extents(frame, reply, list.extents) ||
       reply.next_block <= request.first_block || reply.next_block > request.end_block) {
     return std::nullopt;
   }
-  list.next_block = reply.next_block;
-  list.snapshot = reply.snapshot;
+  const bool is_live = reply.snapshot.snapshot_id == SnapshotId{};
+  list.complete_through = is_live ? frame.header.settled_through : reply.snapshot.sequence;
   std::uint64_t previous_end = request.first_block;
-  for (const store::Extent& extent : list.extents) {
+  for (store::Extent extent : list.extents) {
+    // A lost extent has the bounds of a trim.
+    if (extent.kind == store::ExtentKind::kLost && frame.header.type == MessageType::kPullList)
+      extent.kind = store::ExtentKind::kTrim;
     if (!is_valid_extent(extent, list.next_block) || extent.first_block < previous_end) {
       return std::nullopt;
     }

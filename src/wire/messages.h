@@ -53,8 +53,13 @@ struct AcceptRequest {
 
 // Identifies one failure of one block on one member. It stays the same until a read succeeds or a
 // repair rewrites the block, so a holder can tell a lost block from one that has failed again. In a
-// store::BlockInfo in state kCorrupt, it takes the place of the checksum.
+// store::BlockInfo in state kCorrupt, it takes the place of the checksum. All lost blocks of a
+// member have one identifier.
 enum class CorruptionId : std::uint32_t {};
+
+inline store::BlockInfo make_corrupt_block_info(Sequence sequence, CorruptionId id) {
+  return {sequence, static_cast<std::uint32_t>(id), store::BlockState::kCorrupt};
+}
 
 // kRead. The reply is a store::BlockInfo for each block, and the data of those in state kData. With
 // kCorrupt, it is only the store::BlockInfo of the first corrupt block. A read of no blocks only
@@ -72,11 +77,13 @@ struct PullBlocksRequest {
 };
 
 // kList and kPullList: see store::ListOperation. kList lists the live layer, and kPullList the
-// oldest layer above after_sequence.
+// oldest layer above after_sequence. kList fails like kRead if it meets lost blocks.
 struct ListRequest {
   Sequence after_sequence{};
   std::uint64_t first_block = 0;
   std::uint64_t end_block = 0;
+  // If it is not zero, kPullList lists this layer instead, and a witness lists what it still has.
+  Sequence layer{};
 };
 
 // It continues with the extents.
@@ -84,6 +91,9 @@ struct ListReply {
   std::uint64_t next_block = 0;
   // kList: the member's newest snapshot. kPullList: the listed one. Zeros if there is none.
   store::SnapshotSummary snapshot;
+  Sequence dropped_through{};    // A witness omits the writes up to it.
+  CorruptionId corruption_id{};  // Of the lost extents.
+  std::uint32_t reserved = 0;
 };
 
 inline constexpr std::uint64_t kNoBlock = UINT64_MAX;
@@ -124,10 +134,9 @@ using ReceivedBlocks = std::array<ReceivedBlock, kChunkBlockCount>;
 [[nodiscard]] bool parse_blocks(const Frame& frame, std::uint32_t block_count,
                                 ReceivedBlocks& blocks);
 
-struct ReceivedList {
-  std::uint64_t next_block = 0;
+struct ReceivedList : ListReply {
   std::vector<store::Extent> extents;
-  store::SnapshotSummary snapshot;
+  Sequence complete_through{};  // kPullList: the listed layer has every write up to it.
 };
 std::optional<ReceivedList> parse_list(const Frame& frame, const ListRequest& request);
 

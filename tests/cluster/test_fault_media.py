@@ -3,6 +3,7 @@
 import os
 import resource
 import signal
+import struct
 import threading
 import time
 
@@ -41,6 +42,33 @@ def corrupt_data_blocks(cluster, replicas, victims, block_count):
     assert len(blocks) == block_count
     for node in victims:
         flip_bits(cluster.get_store_path(node), [offsets[node][block] + 1000 for block in blocks])
+
+
+def corrupt_map_leaf(path):
+    """Flips a bit in a full leaf of the store's checkpoint. Returns False if it has none yet."""
+    image = path.read_bytes()
+    root_address, = struct.unpack_from("<I", image, 56)
+    bitmap_address, = struct.unpack_from("<I", image, root_address * BLOCK_BYTES + 72)
+    bitmap = int.from_bytes(image[bitmap_address * BLOCK_BYTES:][:BLOCK_BYTES], "little")
+    for address in range(bitmap.bit_length() if root_address else 0):
+        offset = address * BLOCK_BYTES
+        entries = struct.iter_unpack("<I12x", image[offset:offset + BLOCK_BYTES])
+        if bitmap >> address & 1 and all(bitmap >> child & 1 for child, in entries):
+            flip_bits(path, [offset + 100])
+            return True
+    return False
+
+
+def list_failed_offsets(disk, length=BLOCK_BYTES):
+    """Reads each range of `length` bytes. It must have its expected content, or fail with EIO."""
+    failed_offsets = []
+    for offset in range(0, len(disk.expected_data), length):
+        try:
+            assert disk.read_range(offset, length) == disk.expected_data[offset:offset + length]
+        except nbd.Error as error:
+            assert error.errno == "EIO"
+            failed_offsets.append(offset)
+    return failed_offsets
 
 
 def wait_for_repairs(cluster, node_name, block_count, run_step=lambda: None):
@@ -95,18 +123,29 @@ def test_block_that_is_corrupt_on_both_replicas_fails_until_it_is_overwritten(st
     replicas = cluster.get_stripe_nodes("data")[:2]
 
     corrupt_data_blocks(cluster, replicas, replicas, 3)
-    failed_offsets = []
-    for offset in range(0, MIB, BLOCK_BYTES):
-        try:
-            assert disk.read_range(offset, BLOCK_BYTES) == \
-                disk.expected_data[offset:offset + BLOCK_BYTES]
-        except nbd.Error as error:
-            assert error.errno == "EIO"
-            failed_offsets.append(offset)
+    failed_offsets = list_failed_offsets(disk)
     assert len(failed_offsets) == 3
 
     for offset in failed_offsets:
         disk.write_range(offset, BLOCK_BYTES)
+    disk.verify_volume()
+    cluster.wait_until_healthy()
+
+
+def test_corrupt_map_page_and_lost_disk_lose_only_the_blocks_of_that_page(start_cluster):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster, size="4MiB")
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+    # Without a holder, nothing changes the map after the next checkpoint.
+    cluster.run_keel("volume", "detach", "data")
+    wait_until(lambda: corrupt_map_leaf(cluster.get_store_path(victim)), "a leaf is on the device")
+    cluster.run_dev("kill", victim)
+    cluster.wipe_node(other_replica)
+    cluster.run_dev("start", victim)
+
+    disk.connect(cluster.attach_volume("data"))
+    failed_offset, = list_failed_offsets(disk, MIB)
+    disk.write_range(failed_offset, MIB)
     disk.verify_volume()
     cluster.wait_until_healthy()
 

@@ -23,7 +23,7 @@ constexpr std::uint64_t kStepCountMax = 20'000'000;
 
 ClusterOptions::ClusterOptions() {
   node.store.log_bytes = 32 * kBlockBytes;
-  node.shard.scrub_iops = 0;
+  node.shard.scrub_interval = {};
   node.shard.cost_model = {.media_read = 5us,
                            .media_write = 5us,
                            .media_read_per_block = 2us,

@@ -105,8 +105,12 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
         return report_damage(replica, Comparison::kCorruptBlock);
       }
     }
-    if (std::tie(copies[0].sequence, copies[0].state, copies[0].ciphertext) !=
-        std::tie(copies[1].sequence, copies[1].state, copies[1].ciphertext)) {
+    // The repair of a map page gives its blocks the page's highest sequence.
+    const bool has_valid_sequences =
+        copies[0].sequence == copies[1].sequence ||
+        std::ranges::any_of(cluster_.get_nodes(), &SimulatedNode::has_bit_rot);
+    if (!has_valid_sequences || std::tie(copies[0].state, copies[0].ciphertext) !=
+                                    std::tie(copies[1].state, copies[1].ciphertext)) {
       cluster_.get_context().report_violation(
           fmt::format("replicas differ: register {} of {} has sequences {} and {}", index,
                       volume.name, show_id(copies[0].sequence), show_id(copies[1].sequence)));
@@ -139,8 +143,6 @@ std::vector<std::vector<ContentId>> DiskChecker::read_snapshot(
       }
     }
   }
-  has_snapshot_read_met_damage_ =
-      std::ranges::any_of(stores, [](const auto& entry) { return !entry.second->is_ready(); });
   return copies;
 }
 

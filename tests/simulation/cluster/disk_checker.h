@@ -27,7 +27,6 @@ class DiskChecker {
   // Returns each register's content on those of its two replicas that can read it.
   std::vector<std::vector<ContentId>> read_snapshot(const TrackedVolume& volume,
                                                     const controller::SnapshotRecord& snapshot);
-  bool has_snapshot_read_met_damage() const { return has_snapshot_read_met_damage_; }
 
  private:
   struct BlockAddress {
@@ -61,7 +60,6 @@ class DiskChecker {
   Cluster& cluster_;
   Random random_;
   BufferPool buffer_pool_;
-  bool has_snapshot_read_met_damage_ = false;  // The last read_snapshot found damaged metadata.
   std::map<VolumeId, client::BlockCipher> ciphers_;
 };
 

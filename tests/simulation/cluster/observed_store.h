@@ -28,6 +28,13 @@ class ObservedStore final : public store::Store {
   TimePoint get_oldest_request_time() const override { return store_->get_oldest_request_time(); }
   bool reclaim_space() override { return store_->reclaim_space(); }
   void probe_device() override { store_->probe_device(); }
+  std::uint64_t count_checkpoint_pages() const override { return store_->count_checkpoint_pages(); }
+  void verify_checkpoint_page() override { store_->verify_checkpoint_page(); }
+  std::uint64_t get_corrupt_page_count() const override { return store_->get_corrupt_page_count(); }
+  store::ScrubPosition get_scrub_position() const override { return store_->get_scrub_position(); }
+  void set_scrub_position(const store::ScrubPosition& position) override {
+    store_->set_scrub_position(position);
+  }
   std::uint64_t get_generation() const override { return store_->get_generation(); }
   void set_generation(std::uint64_t generation) override { store_->set_generation(generation); }
   Revision get_reconciled_revision() const override { return store_->get_reconciled_revision(); }

@@ -13,6 +13,7 @@ struct BlockingRead final : store::ReadOperation {
 
   BlockCopy copy_block(std::size_t index, bool is_in_tail) const {
     BlockCopy copy{blocks[index].sequence, blocks[index].state, is_in_tail};
+    if (copy.state == store::BlockState::kLost) copy.state = store::BlockState::kCorrupt;
     if (copy.state == store::BlockState::kData) {
       std::ranges::copy(data.get_block(index), copy.ciphertext.begin());
     }

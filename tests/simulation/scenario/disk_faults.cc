@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/world/map_pages.h"
+
 namespace keel::simulation {
 
 bool DiskFaults::can_lose(const SimulatedNode& node) const {
@@ -44,7 +46,7 @@ void DiskFaults::corrupt_blocks(SimulatedNode& node) {
   Random& random = context_.random;
   DiskImage& image = node.get_image();
   const double probability = random.draw_from({0.05, 0.2, 0.5});
-  // Damaged metadata loses the whole store, which would hide what corrupt data blocks cause.
+  // A restart with a corrupt checkpoint loses the store, which hides what corrupt data causes.
   const bool is_data_only = random.draw_chance(0.85);
   std::array<std::byte, kBlockBytes> old_bytes;
   std::array<std::byte, kBlockBytes> bytes;
@@ -55,27 +57,30 @@ void DiskFaults::corrupt_blocks(SimulatedNode& node) {
       continue;
     }
     if (is_data_only && !image.has_dense_data(block)) continue;
-    context_.trace("{}: device block {} is corrupt", node.get_options().name, block);
-    random.draw_chance(0.3)
-        ? image.mark_unreadable(block)
-        : image.flip_bit(block, random.draw_below(random.draw_from({512, 32768})));
+    corrupt_block(node, block);
   }
+}
+
+void DiskFaults::corrupt_map_pages(SimulatedNode& node) {
+  if (!allow_read_errors(node)) return;
+  const double probability = context_.random.draw_from({0.1, 0.3, 1.0});
+  for (const std::uint64_t block : list_map_pages(node.get_image())) {
+    if (context_.random.draw_chance(probability)) corrupt_block(node, block);
+  }
+}
+
+void DiskFaults::corrupt_block(SimulatedNode& node, std::uint64_t block) {
+  Random& random = context_.random;
+  context_.trace("{}: device block {} is corrupt", node.get_options().name, block);
+  random.draw_chance(0.3)
+      ? node.get_image().mark_unreadable(block)
+      : node.get_image().flip_bit(block, random.draw_below(random.draw_from({512, 32768})));
 }
 
 bool DiskFaults::allow_read_errors(SimulatedNode& node) {
   if (!claim_fault_budget(node)) return false;
   node.record_bit_rot();
   return true;
-}
-
-void DiskFaults::restart_damaged_nodes() {
-  for (const auto& [store_id, host] : affected_stores_) {
-    SimulatedNode& node = cluster_.get_nodes()[to_integer(host)];
-    const store::Store* const store = node.find_serving_store();
-    if (store == nullptr || store->get_store_id() != store_id) continue;
-    node.crash(CrashKind::kKill);
-    node.start();
-  }
 }
 
 const DiskFaults::Snapshot* DiskFaults::find_superseded_snapshot(const SimulatedNode& node) const {

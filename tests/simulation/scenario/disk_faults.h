@@ -30,10 +30,9 @@ class DiskFaults {
   bool wipe(SimulatedNode& node);
   bool roll_back(SimulatedNode& node);
   void corrupt_blocks(SimulatedNode& node);
+  void corrupt_map_pages(SimulatedNode& node);
   // Returns whether the node's device may start to return read errors.
   bool allow_read_errors(SimulatedNode& node);
-  // Restarts the nodes with bit rot, so that they notice damaged metadata.
-  void restart_damaged_nodes();
 
  private:
   struct Snapshot {
@@ -47,6 +46,7 @@ class DiskFaults {
   const Snapshot* find_superseded_snapshot(const SimulatedNode& node) const;
   std::optional<StoreId> claim_fault_budget(const SimulatedNode& node);
   bool lose_disk(SimulatedNode& node);
+  void corrupt_block(SimulatedNode& node, std::uint64_t block);
 
   Cluster& cluster_;
   Context& context_;

@@ -119,7 +119,8 @@ void FaultInjector::corrupt_disk() {
   for (SimulatedNode& other : cluster_.get_nodes()) {
     if (!disk_faults_.can_lose(*node)) node = &other;
   }
-  disk_faults_.corrupt_blocks(*node);
+  random_.draw_chance(0.5) ? disk_faults_.corrupt_blocks(*node)
+                           : disk_faults_.corrupt_map_pages(*node);
 }
 
 void FaultInjector::fail_device_reads() {

@@ -8,7 +8,7 @@
 namespace keel::simulation {
 namespace {
 
-// Bit rot is repaired by the next scrub, and damaged metadata by a rebuild.
+// Bit rot is repaired by the next scrub, unless a restart has cost the node its store.
 constexpr int kComparisonCountMax = 15;
 
 }  // namespace
@@ -48,7 +48,6 @@ bool ProgressChecker::check_redundancy() {
       if (!cluster_.expect_progress(expectation, is_done)) return false;
       const Comparison comparison = disk_checker_.compare_replicas(volume);
       if (comparison == Comparison::kIdentical) break;
-      if (comparison == Comparison::kDamagedStore) disk_faults_.restart_damaged_nodes();
       if (count == kComparisonCountMax) {
         context_.report_violation("no progress: expected that corrupt blocks are repaired");
       }

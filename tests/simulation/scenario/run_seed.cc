@@ -91,8 +91,7 @@ class Run {
 
   bool check_redundancy() {
     check_bookings(cluster_);
-    return progress_checker_.check_redundancy() &&
-           snapshot_workload_.check_redundancy(disk_faults_);
+    return progress_checker_.check_redundancy() && snapshot_workload_.check_redundancy();
   }
 
   void add_space() {

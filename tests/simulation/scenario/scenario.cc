@@ -22,10 +22,7 @@ void draw_nodes(Random& random, Scenario& scenario) {
   node.store.map_cache_bytes = random.draw_from({1, 16, 1024}) * kBlockBytes;
   node.device.latency = draw_latency(random);
   node.heartbeat_interval = random.draw_from<Duration>({200ms, 500ms, 1s});
-  if (scenario.has_bit_rot) {
-    node.shard.scrub_iops = 5000;
-    node.shard.scrub_interval = 2s;
-  }
+  if (scenario.has_bit_rot) node.shard.scrub_interval = 2s;
 
   controller::Policy& policy = cluster.policy;
   policy.node_timeout = 3 * node.heartbeat_interval;

@@ -41,17 +41,11 @@ TrackedVolume* SnapshotWorkload::choose_reader() {
   return &reader;
 }
 
-bool SnapshotWorkload::check_redundancy(DiskFaults& disk_faults) {
-  bool has_restarted = false;
+bool SnapshotWorkload::check_redundancy() {
   return cluster_.expect_progress("the replicas have exactly the kept snapshots", [&] {
     update_snapshots();
     const auto is_redundant = [&](TrackedSnapshot& snapshot) {
-      if (!snapshot.completion_time) return false;
-      if (check_copies(snapshot) == 2) return true;
-      // A node does not notice bit rot in a map page that it has cached.
-      if (disk_checker_.has_snapshot_read_met_damage() && !std::exchange(has_restarted, true))
-        disk_faults.restart_damaged_nodes();
-      return false;
+      return snapshot.completion_time && check_copies(snapshot) == 2;
     };
     return std::ranges::none_of(cluster_.get_nodes(),
                                 [&](const auto& node) { return has_deleted_snapshot(node); }) &&

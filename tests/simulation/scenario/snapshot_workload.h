@@ -4,7 +4,6 @@
 #include <list>
 
 #include "simulation/cluster/disk_checker.h"
-#include "simulation/scenario/disk_faults.h"
 #include "simulation/scenario/workload.h"
 
 namespace keel::simulation {
@@ -28,7 +27,7 @@ class SnapshotWorkload {
   TrackedVolume* choose_reader();
   // Requires clean volumes. Both replicas must have each snapshot intact, and no deleted one.
   // Returns false after a violation.
-  bool check_redundancy(DiskFaults& disk_faults);
+  bool check_redundancy();
 
  private:
   struct TrackedSnapshot {

@@ -1,8 +1,11 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <map>
 
+#include "base/checksum.h"
+#include "simulation/world/map_pages.h"
 #include "unit/store/image_editor.h"
 #include "unit/store/state_description.h"
 
@@ -47,12 +50,30 @@ std::string exercise_store(StoreDriver& driver) {
   }
 }
 
+void expect_same_or_lost_block(const BlockInfo& block, const BlockInfo& expected) {
+  if (block.state == BlockState::kLost) {
+    EXPECT_GE(block.sequence, expected.sequence);
+  } else {
+    EXPECT_EQ(describe_block(block), describe_block(expected));
+  }
+}
+
+void expect_same_or_lost_blocks(StoreDriver& original, const DiskImage& image) {
+  StoreDriver driver(image);
+  driver.wait_until_open();
+  for (std::uint64_t index = 0; index < 1200; ++index) {
+    expect_same_or_lost_block(driver.read_block(driver.get_member(1), index),
+                              original.read_block(original.get_member(1), index));
+  }
+}
+
 TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
   const auto original = make_populated_store();
   const DiskImage image = original->get_image();
   const std::string expected_state = describe_state(*original);
   unsigned damaged_count = 0;
   unsigned corrupt_data_count = 0;
+  unsigned corrupt_map_count = 0;
   for (const std::uint64_t address : image.list_written_blocks()) {
     DiskImage flipped_image = image;
     flipped_image.flip_bit(address, 8 * 50);
@@ -63,6 +84,11 @@ TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
       ++damaged_count;
       continue;
     }
+    if (state.find("kind=3") != std::string::npos) {
+      expect_same_or_lost_blocks(*original, flipped_image);
+      ++corrupt_map_count;
+      continue;
+    }
     // In the description of a block, ":2:" is kCorrupt and ":1:" is kData.
     if (const std::size_t position = state.find(":2:"); position != std::string::npos) {
       state[position + 1] = '1';
@@ -70,7 +96,8 @@ TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
     }
     EXPECT_EQ(state, expected_state) << "address=" << address;
   }
-  EXPECT_GT(damaged_count, 8);
+  EXPECT_EQ(corrupt_map_count, simulation::list_map_pages(image).size());
+  EXPECT_GT(damaged_count + corrupt_map_count, 8);
   EXPECT_EQ(corrupt_data_count, 24);
 }
 
@@ -95,6 +122,87 @@ TEST(StoreDamageTest, InvalidMetadataWithValidChecksumsNeverCrashesOrHangs) {
     if (driver.get_store().get_status() == StoreStatus::kDamaged) ++damaged_count;
   }
   EXPECT_GT(damaged_count, 30);
+}
+
+TEST(StoreDamageTest, CorruptMapPagesUnderWritesTrimsAndSnapshotsNeverGiveWrongBlocks) {
+  unsigned lost_count = 0;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    Random random(seed);
+    StoreDriver driver({4 * kDeviceBytes, 4 * kDeviceBytes}, kTinyOptions, seed);
+    driver.wait_until_open();
+    driver.create_member(1);
+    std::map<Sequence, std::map<std::uint64_t, BlockInfo>> expected_layers;
+    auto& live = expected_layers[kLiveLayer];
+    for (std::uint64_t sequence = 1; sequence <= 100; ++sequence) {
+      MemberStore& member = driver.get_member(1);
+      const std::uint64_t index = 40'000 * random.draw_below(3) + 100 * random.draw_below(8);
+      if (random.draw_chance(0.05)) {
+        member.advance_to_snapshot(make_snapshot_marker(SnapshotId(sequence), Sequence{sequence}));
+        expected_layers[Sequence{sequence}] = live;
+      } else if (random.draw_chance(0.1)) {
+        const std::uint64_t block_count = random.draw_from({1, 300, 50'000});
+        ASSERT_TRUE(member.merge({make_trim_extent(sequence, index, block_count)}));
+        for (auto& [key, block] : live) {
+          if (key - index < block_count) block = {Sequence{sequence}};
+        }
+      } else {
+        ASSERT_TRUE(member.merge(driver.make_write(make_data_extent(sequence, index))));
+        live[index] = {Sequence{sequence}, get_content_checksum(sequence, index),
+                       BlockState::kData};
+        if (random.draw_chance(0.3)) driver.run_until_idle();
+        ASSERT_EQ(driver.read_block(member, index).state, BlockState::kData);
+      }
+      driver.commit();
+      if (sequence % 25 != 0) continue;
+      driver.run_until_idle();
+      const std::vector<std::uint64_t> pages = simulation::list_map_pages(driver.get_image());
+      driver.get_image().mark_unreadable(pages[random.draw_below(pages.size())]);
+      ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
+    }
+    for (const auto& [layer, blocks] : expected_layers) {
+      for (const auto& [index, expected] : blocks) {
+        const BlockInfo block = driver.read_block(driver.get_member(1), index, layer);
+        expect_same_or_lost_block(block, expected);
+        lost_count += block.state == BlockState::kLost ? 1 : 0;
+      }
+    }
+    EXPECT_NE(exercise_store(driver), "");
+  }
+  EXPECT_GT(lost_count, 100);
+}
+
+TEST(StoreDamageTest, VerificationReplacesEveryCorruptPageThatIsInMemory) {
+  const auto driver = make_populated_store();
+  driver->get_options().map_cache_bytes = kMebibyte;
+  ASSERT_EQ(driver->reopen(), StoreStatus::kReady);
+  driver->get_member(1).advance_to_snapshot(make_snapshot_marker(SnapshotId{1}, Sequence{20}));
+  driver->commit();
+  driver->run_until_idle();
+  const std::string expected_state = describe_state(*driver);
+  DiskImage& image = driver->get_image();
+  for (const std::uint64_t address : image.list_written_blocks()) {
+    Block block;
+    image.read_block(address, block);
+    const bool is_data =
+        expected_state.find(fmt::format(":1:{:x}", compute_checksum(block))) != std::string::npos;
+    if (!is_data) image.flip_bit(address, 8 * 50);
+  }
+
+  Tracked<ListOperation> list;
+  list.verifies_cached_pages = true;
+  for (list.end_block = kStripeBlockCountMax; list.first_block < list.end_block;
+       list.first_block = list.next_block) {
+    driver->get_member(1).list(list);
+    driver->run_until_idle();
+  }
+  for (std::uint64_t count = driver->get_store().count_checkpoint_pages(); count > 0; --count) {
+    driver->get_store().verify_checkpoint_page();
+    driver->run_until_idle();
+  }
+  EXPECT_GT(driver->get_store().get_corrupt_page_count(), 5);
+  ASSERT_EQ(driver->reopen(), StoreStatus::kReady);
+  EXPECT_EQ(describe_state(*driver), expected_state);
 }
 
 TEST(StoreDamageTest, RepairReplacesAnUnreadableBlock) {

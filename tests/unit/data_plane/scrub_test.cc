@@ -1,0 +1,153 @@
+// Corrupt map pages, and the scrubber that finds them.
+
+#include <gtest/gtest.h>
+
+#include "simulation/world/map_pages.h"
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+constexpr std::uint64_t kMiB = 1 << 20;
+constexpr Duration kScrubInterval = 100s;
+// Four leaves below two interior pages and a root.
+constexpr std::array kOffsets{0 * kMiB, 1 * kMiB, 200 * kMiB, 201 * kMiB};
+constexpr std::size_t kMapPageCount = 7;
+
+// The parameter selects the map page of node 0 that becomes corrupt.
+class CorruptMapPageTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  CorruptMapPageTest() {
+    for (const std::uint64_t offset : kOffsets)
+      client_.run(Operation::kWrite, offset, kChunkBytes, 1);
+    cluster_.loop.run_for(40s);
+  }
+
+  void corrupt_page() {
+    const std::vector<std::uint64_t> pages = simulation::list_map_pages(cluster_.images[0]);
+    ASSERT_EQ(pages.size(), kMapPageCount);
+    cluster_.images[0].flip_bit(pages[GetParam()], 70);
+  }
+
+  void restart_node() {
+    cluster_.kill_node(0);
+    cluster_.start_node(0);
+  }
+
+  // Returns how many of the reads fail. The others must return `fill`, and then zeros.
+  unsigned count_failed_reads(int fill) {
+    unsigned failed_count = 0;
+    for (const std::uint64_t offset : kOffsets) {
+      const TestRequest& read = client_.run(Operation::kRead, offset, 2 * kChunkBytes, 9);
+      if (read.code == StatusCode::kCorrupt) {
+        ++failed_count;
+        continue;
+      }
+      EXPECT_TRUE(is_filled(std::span{read.bytes}.first(kChunkBytes), fill)) << offset;
+      EXPECT_TRUE(is_filled(std::span{read.bytes}.last(kChunkBytes), 0)) << offset;
+    }
+    return failed_count;
+  }
+
+  TestCluster cluster_;
+  TestClient client_{cluster_, TestCluster::make_lease(1)};
+};
+
+TEST_P(CorruptMapPageTest, ScrubRepairsItFromTheOtherReplica) {
+  corrupt_page();
+  restart_node();
+  const node::Shard& shard = *cluster_.get_node(0).shard;
+  const auto is_reported = [&] { return !shard.get_statistics().corrupt_member_ids.empty(); };
+  ASSERT_TRUE(cluster_.loop.run_until(is_reported, kScrubInterval));
+  // Without a controller, only a reply tells an idle holder.
+  client_.run(Operation::kWrite, 900 * kMiB, kBlockBytes, 2);
+  ASSERT_TRUE(cluster_.loop.run_until(std::not_fn(is_reported), 10s));
+  client_.wait_until_clean();
+  cluster_.kill_node(1);
+  EXPECT_EQ(count_failed_reads(1), 0);
+}
+
+TEST_P(CorruptMapPageTest, ScrubRewritesItFromTheCache) {
+  corrupt_page();
+  cluster_.kill_node(1);
+  cluster_.loop.run_for(kScrubInterval);
+  EXPECT_EQ(cluster_.get_node(0).shard->get_statistics().corrupt_page_count, 1);
+  restart_node();
+  EXPECT_EQ(count_failed_reads(1), 0);
+}
+
+TEST_P(CorruptMapPageTest, WitnessAndStaleReplicaRepairItTogether) {
+  cluster_.kill_node(1);
+  for (const std::uint64_t offset : kOffsets) {
+    client_.run(Operation::kWrite, offset + kMiB / 2, kBlockBytes, 2);
+  }
+  count_failed_reads(1);
+  cluster_.loop.run_for(5s);
+  corrupt_page();
+  restart_node();
+  cluster_.start_node(1);
+  EXPECT_EQ(count_failed_reads(1), 0);
+  client_.wait_until_clean();
+  cluster_.kill_node(0);
+  for (const std::uint64_t offset : kOffsets) {
+    EXPECT_TRUE(is_filled(client_.run(Operation::kRead, offset + kMiB / 2, kBlockBytes).bytes, 2));
+  }
+}
+
+TEST_P(CorruptMapPageTest, WithoutAnotherCopyOnlyItsBlocksFailUntilTheyAreOverwritten) {
+  corrupt_page();
+  restart_node();
+  cluster_.kill_node(1);
+  for (const std::uint64_t page : simulation::list_map_pages(cluster_.images[1])) {
+    cluster_.images[1].mark_unreadable(page);
+  }
+  cluster_.start_node(1);
+  // A checkpoint allocates each page after its children.
+  constexpr std::array<unsigned, kMapPageCount> kLeafCounts{1, 1, 2, 1, 1, 2, 4};
+  EXPECT_EQ(count_failed_reads(1), kLeafCounts[GetParam()]);
+
+  EXPECT_EQ(client_.run(Operation::kTrim, 0, 1024 * kMiB).code, StatusCode::kOk);
+  for (const std::uint64_t offset : kOffsets)
+    client_.run(Operation::kWrite, offset, kChunkBytes, 3);
+  EXPECT_EQ(count_failed_reads(3), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, CorruptMapPageTest, testing::Range<std::size_t>(0, kMapPageCount));
+
+TEST(ScrubTest, RateFollowsTheAmountOfData) {
+  for (const std::uint64_t size_bytes : {2 * kMiB, 32 * kMiB}) {
+    TestCluster cluster;
+    TestClient client{cluster, TestCluster::make_lease(1)};
+    client.run(Operation::kWrite, 0, size_bytes, 1);
+    cluster.loop.run_for(kScrubInterval);
+    const node::Shard& shard = *cluster.get_node(0).shard;
+    for (int quarter = 0; quarter < 4; ++quarter) {
+      const std::uint64_t initial_bytes = shard.get_statistics().scrubbed_bytes;
+      cluster.loop.run_for(kScrubInterval / 4);
+      const std::uint64_t scrubbed_bytes = shard.get_statistics().scrubbed_bytes - initial_bytes;
+      EXPECT_GT(scrubbed_bytes, size_bytes / 4);
+      EXPECT_LT(scrubbed_bytes, size_bytes / 3);
+    }
+  }
+}
+
+TEST(ScrubTest, PassContinuesAcrossRestarts) {
+  TestCluster cluster;
+  TestClient{cluster, TestCluster::make_lease(1)}.run(Operation::kWrite, 0, 16 * kMiB, 1);
+  simulation::DiskImage& image = cluster.images[0];
+  std::vector<std::uint64_t> blocks = image.list_written_blocks();
+  std::erase_if(blocks, [&](std::uint64_t block) { return !image.has_dense_data(block); });
+  image.flip_bit(blocks[blocks.size() * 2 / 3], 0);
+
+  unsigned restart_count = 0;
+  for (; cluster.get_node(0).shard->get_statistics().corrupt_member_ids.empty(); ++restart_count) {
+    ASSERT_LT(restart_count, 8);
+    cluster.kill_node(0);
+    cluster.start_node(0);
+    cluster.loop.run_for(kScrubInterval / 7);
+  }
+  EXPECT_GT(restart_count, 2);
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test
