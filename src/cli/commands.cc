@@ -46,6 +46,7 @@ void add_commands(CLI::App& app) {
   CLI::App& agent = add_group(app, "agent", "Run a compute host's NBD agent");
   add_node_commands(node);
   add_backup_commands(controller);
+  add_controller_remove_command(controller);
   add_daemon_commands(node, controller, agent);
   add_dev_commands(app);
   bench::add_bench_command(app);

@@ -21,6 +21,7 @@ void add_setup_commands(CLI::App& cluster);
 void add_access_commands(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_backup_commands(CLI::App& controller);
+void add_controller_remove_command(CLI::App& controller);
 void add_restore_commands(CLI::App& cluster);
 void add_node_commands(CLI::App& node);
 void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent);

@@ -66,4 +66,15 @@ void add_setup_commands(CLI::App& cluster) {
               rotate_cluster_key);
 }
 
+void add_controller_remove_command(CLI::App& controller) {
+  const auto name = std::make_shared<std::string>();
+  add_command(controller, "remove", "Forget a controller that is gone for good",
+              [name](Format format) {
+                connect_to_controllers().remove_controller(*name);
+                if (format == Format::kJson) print_json({{"removed", *name}});
+              })
+      .add_option("NAME", *name, "The controller's name")
+      ->required();
+}
+
 }  // namespace keel::cli

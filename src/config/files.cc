@@ -32,6 +32,14 @@ void sync_directory(const std::filesystem::path& path) {
   check_call(fsync(descriptor), "sync", path);
 }
 
+void write_and_sync(int descriptor, const std::filesystem::path& path, std::string_view contents) {
+  while (!contents.empty()) {
+    contents.remove_prefix(
+        check_call(write(descriptor, contents.data(), contents.size()), "write", path));
+  }
+  check_call(fsync(descriptor), "sync", path);
+}
+
 }  // namespace
 
 std::string read_text_file(const std::filesystem::path& path) {
@@ -71,14 +79,17 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
   const int descriptor = check_call(mkostemp(temporary_path.data(), O_CLOEXEC), "write", path);
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
   absl::Cleanup remove_file = [&temporary_path] { unlink(temporary_path.c_str()); };
-  while (!contents.empty()) {
-    contents.remove_prefix(
-        check_call(write(descriptor, contents.data(), contents.size()), "write", path));
-  }
-  check_call(fsync(descriptor), "sync", path);
+  write_and_sync(descriptor, path, contents);
   check_call(rename(temporary_path.c_str(), path.c_str()), "replace", path);
   std::move(remove_file).Cancel();
   sync_directory(std::filesystem::absolute(path).parent_path());
+}
+
+void append_to_file(const std::filesystem::path& path, std::string_view contents) {
+  const int descriptor =
+      check_call(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), "write", path);
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  write_and_sync(descriptor, path, contents);
 }
 
 }  // namespace keel::config

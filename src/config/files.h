@@ -22,4 +22,7 @@ std::string read_secret_file(const std::filesystem::path& path);
 // Replaces the file atomically and durably. Only its owner may read it.
 void write_private_file(const std::filesystem::path& path, std::string_view contents);
 
+// Appends durably to an existing file. After an error the file may end with a part of `contents`.
+void append_to_file(const std::filesystem::path& path, std::string_view contents);
+
 }  // namespace keel::config

@@ -214,6 +214,11 @@ KeyRotation ControlClient::rotate_cluster_key() {
   return decode_json<KeyRotation>(transport_->send_with_retries({"POST", kRotateKeyPath}));
 }
 
+void ControlClient::remove_controller(const std::string& name) {
+  validate_name("controller name", name);
+  transport_->send_with_retries({"DELETE", kControllerPath, "", {{"name", name}}});
+}
+
 std::vector<Tier> ControlClient::list_tiers() {
   return transport_->get_json<std::vector<Tier>>(kTiersPath);
 }

@@ -62,6 +62,8 @@ class ControlClient {
 
   // Wraps some volume keys with the newest cluster key. Repeat it until none remains.
   KeyRotation rotate_cluster_key();
+  // Excludes a controller from the cluster's health and from rotations, until it runs again.
+  void remove_controller(const std::string& name);
 
   std::vector<Tier> list_tiers();
 

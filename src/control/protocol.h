@@ -18,6 +18,7 @@ inline constexpr char kTenantsPath[] = "/v1/tenants";
 inline constexpr char kTenantPath[] = "/v1/tenant";
 inline constexpr char kTenantUpdatePath[] = "/v1/tenant/update";
 inline constexpr char kRotateKeyPath[] = "/v1/keys/rotate";
+inline constexpr char kControllerPath[] = "/v1/controller";
 inline constexpr char kTiersPath[] = "/v1/tiers";
 inline constexpr char kVolumesPath[] = "/v1/volumes";
 inline constexpr char kVolumePath[] = "/v1/volume";

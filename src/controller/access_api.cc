@@ -35,6 +35,7 @@ std::vector<Route> AccessApi::get_routes() {
        std::bind_front(&AccessApi::change_tenant, this, plan_tenant_update)},
       {kDelete, kTenantPath, std::bind_front(&AccessApi::delete_tenant, this)},
       {kPost, kRotateKeyPath, std::bind_front(&AccessApi::rotate_cluster_key, this), kListingCost},
+      {kDelete, kControllerPath, std::bind_front(&AccessApi::remove_controller, this)},
   };
 }
 
@@ -91,13 +92,29 @@ std::string AccessApi::delete_tenant(const ApiRequest& request) {
                       [&](const Context& context) { return plan_tenant_deletion(context, name); });
 }
 
+std::string AccessApi::remove_controller(const ApiRequest& request) {
+  const std::string name = get_parameter(request, "name");
+  control::validate_name("controller name", name);
+  std::string reply = execute_plan(request, {}, [&](const Context&) {
+    if (database_.get_controllers().get_entries().contains(name)) return;
+    throw Error(StatusCode::kNotFound,
+                fmt::format("controller \"{}\" does not exist; see `keel cluster status`", name));
+  });
+  database_.write_heartbeat(name, std::nullopt);
+  return reply;
+}
+
 std::string AccessApi::rotate_cluster_key(const ApiRequest& request) {
   std::vector<VolumeId> volume_ids;
   execute_plan(request, {},
                [&](const Context& context) { volume_ids = find_volumes_to_rewrap(context); });
   volume_ids.resize(std::min(volume_ids.size(), kRewrapVolumeCountMax));
   return execute_request(
-      request, [&](const Context& context) { return plan_key_rotation(context, volume_ids); },
+      request,
+      [&](const Context& context) {
+        database_.get_controllers().check_newest_key(context);
+        return plan_key_rotation(context, volume_ids);
+      },
       describe_key_rotation);
 }
 

@@ -103,9 +103,7 @@ BackupSummary write_backup(const ControllerConfig& config, const std::filesystem
   RecordStore store(config);
   const Backup backup = store.read_records();
   // A periodic backup must not replace the last good one after the database was lost.
-  const auto is_node = [](const auto& record) { return record.first.starts_with(kNodeKeyPrefix); };
-  if (store.get_restore_phase() != control::RestorePhase::kFinished ||
-      std::ranges::none_of(backup.records, is_node)) {
+  if (!backup.has_complete_cluster()) {
     throw Error(StatusCode::kNotFound,
                 fmt::format("etcd has no complete cluster below {}; finish any restore, and check "
                             "etcd_urls and etcd_prefix",

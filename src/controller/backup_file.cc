@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/files.h"
+#include "controller/record_codec.h"
 #include "keel/status.h"
 #include "reactor/file_descriptor.h"
 #include "security/secrets.h"
@@ -26,9 +27,7 @@ std::string compute_hash(std::string_view text) {
   throw Error(StatusCode::kInvalidArgument, fmt::format("{} {}", path.native(), reason));
 }
 
-}  // namespace
-
-void save_backup_file(const Backup& backup, const std::filesystem::path& path) {
+std::string encode_backup(const Backup& backup) {
   Json encoded_records = Json::object();
   for (const auto& [key, value] : backup.records) encoded_records[key] = absl::Base64Escape(value);
   const std::string records = encoded_records.dump();
@@ -36,10 +35,56 @@ void save_backup_file(const Backup& backup, const std::filesystem::path& path) {
                     {"revision", backup.revision},
                     {"time_us", backup.time_us},
                     {"sha256", compute_hash(records)}};
-  config::write_private_file(path, fmt::format("{}\n{}\n", header.dump(), records));
+  return fmt::format("{}\n{}\n", header.dump(), records);
+}
+
+// Reads the line after `header`. Returns nothing if either is damaged.
+std::optional<Backup> read_backup(const Json& header, std::istream& file) {
+  std::string line;
+  std::getline(file, line);
+  if (!header.contains("sha256") || header["sha256"] != compute_hash(line)) return std::nullopt;
+  Backup backup{header.at("revision"), header.at("time_us"), Json::parse(line)};
+  for (auto& [key, value] : backup.records) absl::Base64Unescape(std::string{value}, &value);
+  return backup;
+}
+
+}  // namespace
+
+void Backup::apply_increment(const Backup& increment) {
+  revision = increment.revision;
+  time_us = increment.time_us;
+  for (const auto& [key, value] : increment.records) {
+    if (value.empty()) {
+      records.erase(key);
+    } else {
+      records[key] = value;
+    }
+  }
+}
+
+bool Backup::has_complete_cluster() const {
+  const auto restore = records.find(std::string{kRestoreKey});
+  const auto node = records.lower_bound(std::string{kNodeKeyPrefix});
+  return node != records.end() && node->first.starts_with(kNodeKeyPrefix) &&
+         (restore == records.end() ||
+          std::get<RestoreRecord>(decode_record(kRestoreKey, restore->second)).phase ==
+              control::RestorePhase::kFinished);
+}
+
+std::uint64_t save_backup_file(const Backup& backup, const std::filesystem::path& path) {
+  const std::string text = encode_backup(backup);
+  config::write_private_file(path, text);
+  return text.size();
+}
+
+std::uint64_t append_backup_increment(const Backup& increment, const std::filesystem::path& path) {
+  const std::string text = encode_backup(increment);
+  config::append_to_file(path, text);
+  return text.size();
 }
 
 Backup load_backup_file(const std::filesystem::path& path) try {
+  constexpr std::string_view kDamageReason = "is truncated or damaged; use another backup";
   std::ifstream file(path);
   if (!file) reactor::throw_system_error("read", path.native());
   std::string line;
@@ -50,12 +95,15 @@ Backup load_backup_file(const std::filesystem::path& path) try {
                                   "use the release of Keel that wrote it",
                                   version.dump(), kBackupVersion));
   }
-  std::getline(file, line);
-  if (header.at("sha256") != compute_hash(line))
-    reject_file(path, "is truncated or damaged; use another backup");
-  Backup backup{header.at("revision"), header.at("time_us"), Json::parse(line)};
-  for (auto& [key, value] : backup.records) absl::Base64Unescape(std::string{value}, &value);
-  return backup;
+  std::optional<Backup> backup = read_backup(header, file);
+  if (!backup) reject_file(path, kDamageReason);
+  while (std::getline(file, line)) {
+    const auto increment =
+        read_backup(Json::parse(line, nullptr, /*allow_exceptions=*/false), file);
+    if (!increment && file.peek() != EOF) reject_file(path, kDamageReason);
+    if (increment) backup->apply_increment(*increment);
+  }
+  return std::move(*backup);
 } catch (const Json::exception&) {
   reject_file(path, "is not a file of `keel controller backup`");
 }

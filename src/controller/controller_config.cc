@@ -112,6 +112,9 @@ ControllerConfig load_controller_config(const std::filesystem::path& path) {
   config.tokens_file = root.get_path("tokens_file");
   config.cluster_keys_file = root.get_path("cluster_keys_file");
   config.audit_log = root.get_path("audit_log", "");
+  config.backup_directory =
+      root.get_path("backup_directory",
+                    (config.audit_log.empty() ? path : config.audit_log).parent_path() / "backup");
   config.cluster_secret = wire::derive_cluster_secret(root.get_secret("cluster_secret"));
   config.name = root.get_string("name", "");
   config.etcd_prefix = root.get_string("etcd_prefix", config.etcd_prefix);

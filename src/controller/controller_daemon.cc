@@ -9,6 +9,7 @@
 #include "controller/controller_metrics.h"
 #include "controller/database.h"
 #include "controller/description_routes.h"
+#include "controller/heartbeat_loop.h"
 #include "controller/http_server.h"
 #include "controller/leader_loop.h"
 #include "controller/repair_runner.h"
@@ -64,6 +65,7 @@ struct ControllerDaemon::Components {
   const std::string name = config.name.empty() ? get_default_name(server.get_url()) : config.name;
   metrics::MetricsServer metrics_server{
       config.metrics_listen, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
+  HeartbeatLoop heartbeat_loop{database, name};
   LeaderLoop leader_loop{database, snapshot_events.get_leader_signal(), name,
                          config.compaction_interval,
                          std::bind_front(&RepairRunner::set_leases, &repair_runner)};

@@ -25,6 +25,7 @@ namespace keel::controller {
 //   tokens_file = "tokens.toml"              # required; see Authenticator
 //   cluster_keys_file = "cluster.keys"       # required; see security::ClusterKeys
 //   audit_log = "audit.log"                  # the default is the daemon's log
+//   backup_directory = "backup"              # the default is beside audit_log, or else this file
 //   cluster_secret_file = "cluster_secret"   # required; the same as the nodes'
 //   name = "<host name>:<port>"              # unique among the controllers
 //   etcd_prefix = "/keel/"
@@ -58,6 +59,7 @@ struct ControllerConfig {
   std::filesystem::path tokens_file;
   std::filesystem::path cluster_keys_file;
   std::filesystem::path audit_log;
+  std::filesystem::path backup_directory;
   wire::ClusterSecret cluster_secret{};
   std::string name;
   std::string etcd_prefix = "/keel/";

@@ -68,8 +68,8 @@ Database::Database(const ControllerConfig& config, Observer on_writes)
       on_writes_(std::move(on_writes)),
       head_key_(config.etcd_prefix + kHeadKey),
       end_key_(get_end_key(config.etcd_prefix)),
-      cluster_keys_({config.cluster_keys_file},
-                    std::bind_front(security::ClusterKeys::load_file, config.cluster_keys_file)),
+      cluster_keys_(config.cluster_keys_file),
+      backup_(config.backup_directory),
       etcd_(config.etcd_urls, config.etcd_tls),
       head_reads_([this](std::monostate) { catch_up_with_head(); },
                   [](std::monostate, std::monostate) { return true; }),
@@ -166,6 +166,13 @@ bool Database::execute_step(const Planner& plan) {
   return !transaction.empty() && commit_transaction(transaction);
 }
 
+void Database::write_heartbeat(const std::string& controller_name,
+                               std::optional<std::string> value) {
+  node_commits_.submit_input(
+      {{fmt::format("{}{}{}", config_.etcd_prefix, kControllerKeyPrefix, controller_name),
+        std::move(value)}});
+}
+
 void Database::catch_up_with_head() {
   const Revision cached_revision = [&] {
     const std::shared_lock lock(mutex_);
@@ -219,9 +226,12 @@ bool Database::commit_with_head(std::vector<EtcdWrite> writes) {
 }
 
 Context Database::get_context() {
-  return {
-      state_,           config_.policy,        config_.cluster_secret, cluster_keys_.get_value(),
-      BootClock::now(), generate_secure_random};
+  return {state_,
+          config_.policy,
+          config_.cluster_secret,
+          cluster_keys_.get_accepted_keys(state_),
+          BootClock::now(),
+          generate_secure_random};
 }
 
 void Database::follow_etcd(const std::stop_token& stop) {
@@ -251,17 +261,24 @@ void Database::follow_etcd(const std::stop_token& stop) {
 void Database::load_snapshot() {
   static_assert(kNodeKeyPrefix < kVolumeKeyPrefix);
   ClusterState state;
+  ControllerTable controllers;
   head_version_ = 0;
   const RestoreRecord restore = read_restore_record(etcd_, config_.etcd_prefix);
   if (restore.phase == control::RestorePhase::kWriting)
     throw Error(StatusCode::kUnavailable,
                 "`keel controller restore` has not completed; run it again");
   etcd_.set_base_revision(restore.base_revision);
+  Backup backup;
   const Revision revision = etcd_.read_prefix(config_.etcd_prefix, [&](const EtcdEntry& entry) {
     if (entry.key == head_key_) head_version_ = entry.version;
     const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
+    if (record_key.starts_with(kControllerKeyPrefix))
+      return controllers.apply_heartbeat(record_key, entry.value, entry.revision, BootClock::now());
     state.load_record(record_key, entry.revision, decode_record(record_key, entry.value));
+    if (entry.key != head_key_) backup.records[record_key] = entry.value.value();
   });
+  backup.revision = revision;
+  backup_.replace_records(std::move(backup));
   state.finish_snapshot(revision, BootClock::now());
   logging::log_info("loaded the cluster's records", {{"node_count", state.get_nodes().size()},
                                                      {"volume_count", state.get_volumes().size()},
@@ -269,6 +286,7 @@ void Database::load_snapshot() {
   {
     const std::unique_lock lock(mutex_);
     std::swap(state_, state);
+    controllers_ = std::move(controllers);
     load_error_.clear();
     needs_snapshot_ = false;
   }
@@ -284,14 +302,24 @@ bool Database::apply_revision(std::span<const EtcdEntry> entries) {
     return false;
   }
   Transaction writes;
+  Backup increment{head.revision};
+  std::map<std::string, std::optional<std::string>> heartbeats;
   for (const EtcdEntry& entry : entries.first(entries.size() - 1)) {
     const std::string key = entry.key.substr(config_.etcd_prefix.size());
+    if (key.starts_with(kControllerKeyPrefix)) {
+      heartbeats[key] = entry.value;
+      continue;
+    }
     writes.push_back({.key = key, .record = decode_record(key, entry.value)});
+    increment.records[key] = entry.value.value_or("");
   }
+  backup_.add_increment(increment);
   head_version_ = head.version;
   {
     const std::unique_lock lock(mutex_);
     state_.apply_writes(head.revision, writes, BootClock::now());
+    for (const auto& [key, value] : heartbeats)
+      controllers_.apply_heartbeat(key, value, head.revision, BootClock::now());
   }
   state_changed_.notify_all();
   if (on_writes_) on_writes_(writes);

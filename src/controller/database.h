@@ -6,10 +6,12 @@
 #include <thread>
 
 #include "controller/batcher.h"
+#include "controller/cluster_keys_file.h"
+#include "controller/continuous_backup.h"
 #include "controller/controller_daemon.h"
+#include "controller/controller_table.h"
 #include "controller/etcd_client.h"
 #include "controller/logic/context.h"
-#include "controller/reloading_file.h"
 #include "controller/state_mutex.h"
 
 namespace keel::controller {
@@ -58,6 +60,14 @@ class Database {
   // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
   bool execute_step(const Planner& plan);
 
+  // An absent `value` removes the controller.
+  void write_heartbeat(const std::string& controller_name, std::optional<std::string> value);
+  // Only a Planner or a Reader may use the result, which has the revision of its Context.
+  const ControllerTable& get_controllers() const { return controllers_; }
+
+  ClusterKeysFile& get_cluster_keys_file() { return cluster_keys_; }
+  const ContinuousBackup& get_backup() const { return backup_; }
+
   void compact_history(Revision revision) { etcd_.compact_history(revision); }
 
   // Makes calls in progress and all later ones fail.
@@ -85,7 +95,8 @@ class Database {
   const Observer on_writes_;
   const std::string head_key_;
   const std::string end_key_;  // The first key above the prefix.
-  ReloadingFile<security::ClusterKeys> cluster_keys_;
+  ClusterKeysFile cluster_keys_;
+  ContinuousBackup backup_;
   EtcdClient etcd_;
   // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. A batch
   // also waits for the cache, so that few threads wait on state_changed_, and commits cannot outrun
@@ -98,6 +109,7 @@ class Database {
   StateMutex mutex_;
   std::condition_variable_any state_changed_;
   ClusterState state_;
+  ControllerTable controllers_;
   std::string load_error_;  // Why the last snapshot could not be loaded.
   std::atomic<bool> needs_snapshot_{true};
   std::atomic<TimePoint> last_synchronization_time_{};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <filesystem>
@@ -31,6 +32,7 @@ class ClusterKeys {
 
   ClusterKeyId get_oldest_id() const { return keys_.front().id; }
   ClusterKeyId get_newest_id() const { return keys_.back().id; }
+  bool has_key(ClusterKeyId id) const { return std::ranges::count(keys_, id, &Key::id) > 0; }
 
   // Both throw Error with kUnavailable if the cluster key is missing, because another controller
   // may have it.

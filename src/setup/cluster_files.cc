@@ -28,6 +28,7 @@ data-dir = "/var/lib/keel/etcd"
 enable-grpc-gateway = true
 [controller]
 audit_log = "/var/log/keel/audit.log"
+backup_directory = "/var/lib/keel/backup"
 [[node.shard]]
 path = "/var/lib/keel/shard0.store"
 [agent]
@@ -195,6 +196,8 @@ class FileWriter {
 }  // namespace
 
 std::set<fs::path> write_cluster_files(const ClusterFilesOptions& options) {
+  if (options.adds_cluster_key || options.renews_certificates)
+    Credentials::check_existing(options.output_directory);
   return FileWriter{options}.write_files();
 }
 

@@ -1,11 +1,13 @@
 #include "setup/credentials.h"
 
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "config/files.h"
+#include "keel/status.h"
 #include "security/certificates.h"
 
 namespace keel::setup {
@@ -28,6 +30,17 @@ Credentials::Credentials(fs::path directory) : directory_(std::move(directory)) 
   const security::KeyPair authority = security::create_authority();
   write_private_file(directory_ / kAuthorityKeyFileName, authority.private_key);
   write_private_file(directory_ / kAuthorityFileName, authority.certificate);
+}
+
+void Credentials::check_existing(const fs::path& directory) {
+  for (const char* file_name : {kClusterKeysFileName, kAuthorityFileName, kAuthorityKeyFileName}) {
+    if (fs::exists(directory / file_name)) continue;
+    throw Error(
+        StatusCode::kNotFound,
+        fmt::format(
+            "{} has no {}; name the output directory of this cluster's first `keel cluster init`",
+            fs::absolute(directory).string(), file_name));
+  }
 }
 
 void Credentials::issue_certificate(const std::string& address,

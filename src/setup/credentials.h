@@ -26,6 +26,8 @@ class Credentials {
   // Generates them, unless an earlier call has. It never replaces one that is missing later,
   // because new cluster keys would make every volume unreadable.
   explicit Credentials(std::filesystem::path directory);
+  // Throws Error unless an earlier construction has generated them in `directory`.
+  static void check_existing(const std::filesystem::path& directory);
 
   // Writes a new certificate and its key to `output_directory`.
   void issue_certificate(const std::string& address,

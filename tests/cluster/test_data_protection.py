@@ -182,6 +182,7 @@ def test_data_survives_a_rotation_of_the_cluster_key(cluster, tmp_path):
     cluster.run_keel("volume", "detach", "data")
 
     keys_path.write_text(old_key)
+    cluster.reconfigure_process("controller-0")
     status, error = ApiClient(cluster).call_api(
         "post", "/v1/leases/attach", {"volume_name": "data", "holder": "test"})
     assert status == 503 and "lacks the cluster key" in error["message"]

@@ -3,7 +3,6 @@
 #include <bit>
 
 namespace keel::controller {
-namespace {
 
 // A key that was added to the file stays unused until a rotation, when every controller has it.
 security::ClusterKeyId get_current_key_id(const Context& context) {
@@ -14,7 +13,15 @@ security::ClusterKeyId get_current_key_id(const Context& context) {
                          : volumes.begin()->second->volume_key.cluster_key_id;
 }
 
-}  // namespace
+std::set<security::ClusterKeyId> list_missing_key_ids(const ClusterState& state,
+                                                      const security::ClusterKeys& keys) {
+  std::set<security::ClusterKeyId> ids;
+  if (const auto& record = state.get_cluster_key()) ids.insert(record->current_id);
+  for (const auto& [name, volume] : state.get_volumes())
+    ids.insert(volume->volume_key.cluster_key_id);
+  std::erase_if(ids, std::bind_front(&security::ClusterKeys::has_key, &keys));
+  return ids;
+}
 
 security::WrappedKey generate_volume_key(const Context& context) {
   std::array<std::uint64_t, sizeof(wire::VolumeKey) / sizeof(std::uint64_t)> words;

@@ -7,6 +7,12 @@
 
 namespace keel::controller {
 
+// Returns the cluster key that wraps the keys of new volumes.
+security::ClusterKeyId get_current_key_id(const Context& context);
+// Returns the cluster keys that `state` needs and `keys` lacks.
+std::set<security::ClusterKeyId> list_missing_key_ids(const ClusterState& state,
+                                                      const security::ClusterKeys& keys);
+
 // Returns a random volume key, wrapped by the current cluster key. The transaction that stores it
 // must rewrite the admission record, so that it conflicts with a rotation.
 security::WrappedKey generate_volume_key(const Context& context);

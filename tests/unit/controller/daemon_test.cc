@@ -83,6 +83,7 @@ class DaemonTest : public testing::Test {
                           .tokens_file = directory.get_path() / "tokens.toml",
                           .cluster_keys_file = directory.get_path() / "cluster.keys",
                           .audit_log = directory.get_path() / "audit.log",
+                          .backup_directory = directory.get_path() / "backup",
                           .cluster_secret = {1}};
   std::deque<Controller> controllers;
   std::vector<control::Heartbeat> nodes;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <thread>
+
+#include "controller/database.h"
+
+namespace keel::controller {
+
+// The thread that writes this controller's ControllerHeartbeat to etcd.
+class HeartbeatLoop {
+ public:
+  // `database` must outlive this object.
+  HeartbeatLoop(Database& database, std::string name);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace keel::controller
