@@ -30,6 +30,11 @@ double get_bookable_bytes(const Policy& policy, const StoreEntry& store) {
   return get_usable_bytes(store) * policy.space_overcommit;
 }
 
+double get_booked_share(const Context& context, const StoreEntry& store, const Booking& booking) {
+  return std::max(booking.get_iops() / std::max<double>(get_bookable_iops(context, store), 1),
+                  booking.get_bytes() / std::max(get_bookable_bytes(context.policy, store), 1.0));
+}
+
 std::uint64_t get_witness_space_bytes(const Policy& policy, const StoreEntry& store) {
   return std::max(
       0.0, get_usable_bytes(store) - store.booking.get_base_bytes() / policy.space_overcommit);

@@ -424,6 +424,7 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
       adjust_counter(get_or_create_store(*member.destination).arriving_member_count, 1, is_added);
   });
   book_stripe(volume, stripe_index, is_added);
+  family_index_.index_stripe(volume, stripe_index, is_added);
   if (stripe.candidate && stripe.candidate->replaced_slot != wire::kWitnessSlot) {
     const Member& source = stripe.members[1 - stripe.candidate->replaced_slot];
     adjust_counter(stores_[source.store_id].outgoing_rebuild_count, 1, is_added);

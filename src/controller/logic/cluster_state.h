@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "controller/logic/booking.h"
+#include "controller/logic/family_index.h"
 #include "controller/logic/member_log.h"
 #include "controller/logic/orphan_table.h"
 #include "controller/logic/records.h"
@@ -136,6 +137,9 @@ class ClusterState {
   const std::set<VolumeId>& get_clone_ids(VolumeId volume_id) const;
   // Counts volumes and snapshots.
   std::uint64_t get_family_size(VolumeId family_id) const;
+  FamilyStores list_family_stores(const FamilyKey& key) const {
+    return family_index_.list_stores(key, find_volume(key.family_id));
+  }
 
   const std::map<std::string, TenantRecord>& get_tenants() const { return tenants_; }
   // Throws Error with kNotFound.
@@ -206,6 +210,7 @@ class ClusterState {
   std::set<VolumeId> snapshotting_volume_ids_;
   absl::flat_hash_map<VolumeId, std::set<VolumeId>> clone_ids_;  // By parent.
   absl::flat_hash_map<VolumeId, std::uint64_t> family_sizes_;
+  FamilyIndex family_index_;
   std::map<std::string, TenantRecord> tenants_{{control::kDefaultTenant, {}}};
   absl::flat_hash_map<std::string, control::TenantUsage> tenant_usages_;
   std::map<security::Sha256, TokenRecord> tokens_;

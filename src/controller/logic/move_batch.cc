@@ -30,7 +30,7 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
   const VolumeRecord& volume = changed == changed_volumes_.end()
                                    ? *context_.state.find_volume(key.volume_id)
                                    : changed->second;
-  StripeRecord stripe = volume.stripes[key.stripe_index];
+  const StripeRecord& stripe = volume.stripes[key.stripe_index];
   key.slot =
       std::ranges::find(stripe.members, member_id, &Member::member_id) - stripe.members.begin();
   const auto last_move = move_times_.find(key);
@@ -38,13 +38,13 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
   if (has_moved || !is_movable(volume, stripe)) return nullptr;
 
   ++search_count_;
+  VolumeRecord moved_volume = volume;
   const StoreEntry* destination = placer_.plan_move(
-      volume, stripe, key.slot,
+      moved_volume, key.stripe_index, key.slot,
       [&](const StoreEntry& store) { return is_eligible(store) && !is_full(store); },
       may_exceed_iops);
   if (destination == nullptr) return nullptr;
-  changed_volumes_.try_emplace(key.volume_id, volume).first->second.stripes[key.stripe_index] =
-      stripe;
+  changed_volumes_.insert_or_assign(key.volume_id, std::move(moved_volume));
   move_times_[key] = {context_.now, member_id};
   ++move_counts_[&source];
   ++move_counts_[destination];

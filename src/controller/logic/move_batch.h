@@ -36,6 +36,9 @@ class MoveBatch {
   bool is_full(const StoreEntry& store) const;
   bool has_moved(const StoreEntry& store) const { return move_counts_.contains(&store); }
   const Booking& get_booking(const StoreEntry& store) { return placer_.get_booking(store); }
+  const FamilyStores& get_family_stores(const FamilyKey& key) {
+    return placer_.get_family_stores(key);
+  }
 
   // Returns the member's destination, or null if it stays. See Placer::plan_move.
   const StoreEntry* move_member(const StoreEntry& source, MemberId member_id,

@@ -209,6 +209,10 @@ std::vector<StoreRecord> build_store_records(const ClusterState& state,
     records.push_back(build_store_record(state, store, heartbeat.inventories));
     records.back().shard_index = shard_index++;
     records.back().first_generation = get_first_generation(state, heartbeat, store);
+    const StoreEntry* entry = find_reported_store(state, store.store_id);
+    records.back().is_returning = entry != nullptr &&
+                                  (!entry->is_current || entry->record.is_returning) &&
+                                  store.generation < records.back().first_generation;
   }
   return records;
 }

@@ -63,6 +63,10 @@ struct Placer::Search {
   MemberList<const StoreEntry*> member_stores;
   MemberList<DomainId> member_domains;
 
+  bool excludes(const StoreEntry& store) const {
+    return std::count(excluded_domains.begin(), excluded_domains.end(), store.domain_id) > 0;
+  }
+
   // Lower is better: spread the volume, then balance the load, then the member counts.
   auto get_rank(const Target& target, const Policy& policy) const {
     const Booking& booking = target.get_booking();
@@ -107,20 +111,25 @@ void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint3
   stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
 }
 
-// The controller hears of a lost disk only seconds later. With a witness on a store of its own
-// choice, a clone could start with two lost members while its parent has only one.
 void Placer::place_clone(VolumeRecord& clone) {
-  for (StripeRecord& stripe : clone.stripes) {
-    if (Member& witness = stripe.members[wire::kWitnessSlot]; !context_.is_reachable(witness)) {
-      const Search search = start_search(clone, stripe, wire::kWitnessSlot);
-      const Target* target = find_target(search, [&](const Target& option) {
-        return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
-      });
-      if (target != nullptr) witness.store_id = target->store->get_id();
-    }
+  for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
+    StripeRecord& stripe = clone.stripes[index];
+    StoreId& witness_store_id = stripe.members[wire::kWitnessSlot].store_id;
+    const Search search = start_search(clone, stripe, wire::kWitnessSlot);
+    const auto is_admitted = [&](const Target& option) {
+      return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
+    };
+    const FamilyKey family_key = make_family_key(clone, index, wire::kWitnessSlot);
+    load_family_stores(family_key).try_emplace(witness_store_id);
+    const Target* witness = find_family_target(search, family_key, [&](const Target& option) {
+      return is_admitted(option) && get_booked_share(context_, *option.store,
+                                                     option.get_booking()) <= kFamilyBookedShareMax;
+    });
+    if (witness == nullptr) witness = find_target(search, is_admitted);
+    if (witness != nullptr) witness_store_id = witness->store->get_id();
     book_stripes(clone, {&stripe, 1}, &Booking::add_demand);
   }
-  require_space(clone, "a clone starts on its parent's shards, and", /*includes_witnesses=*/false);
+  require_space(clone, "a clone starts on its parent's shards, and");
   move_excess_members(clone);
   require_reclaimed_space(clone);
   if (clone.has_destination()) clone.interim_allocation = {.size_bytes = clone.size_bytes};
@@ -129,8 +138,7 @@ void Placer::place_clone(VolumeRecord& clone) {
 void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume) {
   book_stripes(previous, previous.stripes, &Booking::remove_demand);
   book_stripes(volume, volume.stripes, &Booking::add_demand);
-  require_space(volume, "a snapshot books the volume's size until it is taken, and",
-                /*includes_witnesses=*/true);
+  require_space(volume, "a snapshot books the volume's size until it is taken, and");
   require_reclaimed_space(volume);
 }
 
@@ -151,11 +159,9 @@ void Placer::require_reclaimed_space(const VolumeRecord& volume) {
   }
 }
 
-void Placer::require_space(const VolumeRecord& volume, std::string_view purpose,
-                           bool includes_witnesses) {
+void Placer::require_space(const VolumeRecord& volume, std::string_view purpose) {
   for (const StripeRecord& stripe : volume.stripes) {
-    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
-      if (demand.is_witness && !includes_witnesses) return;
+    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand&) {
       const Target& target = get_target(store_id);
       if (!target.store->is_current || !exceeds_bytes(target)) return;
       using config::format_size;
@@ -184,9 +190,10 @@ void Placer::move_excess_members(VolumeRecord& volume) {
   };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-    for (StripeRecord& stripe : volume.stripes) {
+    for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+      const StripeRecord& stripe = volume.stripes[index];
       if (!stripe.candidate && is_exceeded(get_target(stripe.members[slot].store_id)))
-        plan_move(volume, stripe, slot, [](const StoreEntry&) { return true; });
+        plan_move(volume, index, slot, [](const StoreEntry&) { return true; });
     }
   }
   for (const StripeRecord& stripe : volume.stripes) {
@@ -199,21 +206,26 @@ void Placer::move_excess_members(VolumeRecord& volume) {
   }
 }
 
-const StoreEntry* Placer::plan_move(const VolumeRecord& volume, StripeRecord& stripe,
+const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_index,
                                     std::uint32_t slot,
                                     absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
                                     bool may_exceed_iops) {
+  StripeRecord& stripe = volume.stripes[stripe_index];
   // The moves of a stripe are made in an order that keeps its failure domains distinct.
   StripeRecord final_stripe = stripe;
   for (Member& member : final_stripe.members) member.store_id = member.get_final_store_id();
   const Search search = start_search(volume, final_stripe, slot);
   Target& source = get_target(stripe.members[slot].store_id);
-  Target* target = find_target(search, [&](const Target& option) {
+  const auto is_admitted = [&](const Target& option) {
     return &option != &source && is_eligible(*option.store) &&
            has_free_bytes(option, search.demand, 0) &&
            (may_exceed_iops || has_free_iops(option, search.demand));
-  });
+  };
+  const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
+  Target* target = find_family_target(search, family_key, is_admitted);
+  if (target == nullptr) target = find_target(search, is_admitted);
   if (target == nullptr) return nullptr;
+  add_family_store(family_key, *target);
 
   // The other members' demands name this member's domain.
   const auto book_final_members = [&](void (Booking::*change)(const Demand&)) {
@@ -237,8 +249,9 @@ std::optional<StoreId> Placer::start_move(const StripeRecord& stripe, std::uint3
 }
 
 std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
-                                                 const StripeRecord& stripe, std::uint32_t slot,
+                                                 std::size_t stripe_index, std::uint32_t slot,
                                                  bool is_urgent) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
   if (!can_send_copy(stripe, slot)) return std::nullopt;
   const Search search = start_search(volume, stripe, slot);
   const StoreEntry* replaced_store = &context_.state.get_store(stripe.members[slot].store_id);
@@ -258,11 +271,19 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
            get_bookable_bytes(context_.policy, *option.store);
   };
   const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
-  Target* target = find_target(search, [&](const Target& option) {
-    return can_receive_copy(option, slot) &&
-           (may_overbook ? has_space(option) : is_admitted(option));
-  });
+  const auto has_capacity = [&](const Target& option) {
+    return may_overbook ? has_space(option) : is_admitted(option);
+  };
+  const auto is_ready = [&](const Target& option) {
+    return can_receive_copy(option, slot) && has_capacity(option);
+  };
+  // The member waits for a store of its family that is only busy with other copies.
+  const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
+  Target* target = find_family_target(search, family_key, has_capacity) != nullptr
+                       ? find_family_target(search, family_key, is_ready)
+                       : find_target(search, is_ready);
   if (target == nullptr) return std::nullopt;
+  add_family_store(family_key, *target);
   if (!is_booked(*target)) target->change_booking().add_demand(search.demand);
   return count_copy(stripe, slot, *target);
 }
@@ -303,8 +324,7 @@ Placer::Target* Placer::find_target(const Search& search,
        ++count) {
     Target* target = draw_target();
     if (target == nullptr) break;
-    const auto& domains = search.excluded_domains;
-    if (std::count(domains.begin(), domains.end(), target->store->domain_id) > 0) continue;
+    if (search.excludes(*target->store)) continue;
     const auto rank = search.get_rank(*target, context_.policy);
     // Admission costs several cache misses, so a store that loses anyway is spared the check.
     if ((best == nullptr || rank <= best_rank) && !is_eligible(*target)) continue;
@@ -319,13 +339,43 @@ Placer::Target* Placer::find_target(const Search& search,
   return best;
 }
 
+Placer::Target* Placer::find_family_target(const Search& search, const FamilyKey& key,
+                                           absl::FunctionRef<bool(const Target&)> is_eligible) {
+  Target* best = nullptr;
+  for (const auto& [store_id, member_count] : load_family_stores(key)) {
+    Target& target = get_target(store_id);
+    if (!is_active(*target.store) || search.excludes(*target.store) || !is_eligible(target))
+      continue;
+    if (best == nullptr ||
+        search.get_rank(target, context_.policy) < search.get_rank(*best, context_.policy))
+      best = &target;
+  }
+  return best;
+}
+
+FamilyStores& Placer::load_family_stores(const FamilyKey& key) {
+  const auto [entry, is_new] = family_stores_.try_emplace(key);
+  if (is_new) entry->second = context_.state.list_family_stores(key);
+  return entry->second;
+}
+
+// A volume without clones has no stores to prefer.
+void Placer::add_family_store(const FamilyKey& key, const Target& target) {
+  FamilyStores& stores = load_family_stores(key);
+  if (!stores.empty()) stores.try_emplace(target.store->get_id());
+}
+
+bool Placer::is_active(const StoreEntry& store) const {
+  return context_.is_up(store) && store.node_state == control::NodeState::kActive &&
+         !store.record.is_returning;
+}
+
 Placer::Target* Placer::draw_target() {
   while (next_index_ >= drawn_targets_.size() && !undrawn_store_ids_.empty()) {
     std::swap(undrawn_store_ids_[random_() % undrawn_store_ids_.size()], undrawn_store_ids_.back());
     const StoreEntry& store = context_.state.get_store(undrawn_store_ids_.back());
     undrawn_store_ids_.pop_back();
-    if (context_.is_up(store) && store.node_state == control::NodeState::kActive)
-      drawn_targets_.push_back(&get_target(store.get_id()));
+    if (is_active(store)) drawn_targets_.push_back(&get_target(store.get_id()));
   }
   return drawn_targets_.empty() ? nullptr : drawn_targets_[next_index_++ % drawn_targets_.size()];
 }

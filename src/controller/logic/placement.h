@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 #include <random>
 #include <string>
@@ -13,7 +14,14 @@
 
 namespace keel::controller {
 
+// No family is divided in order to relieve a store whose get_booked_share is at most this.
+inline constexpr double kFamilyBookedShareMax = 0.5;
+
 // Chooses stores for the members of one transaction, and books each choice for the later ones.
+//
+// A member that leaves its store goes to one where its family already has a member of that stripe
+// and role, if any admits it. A replica shares its blocks there. Witnesses stay together too,
+// because each excludes its failure domain for its stripe's replicas.
 class Placer {
  public:
   explicit Placer(const Context& context);
@@ -23,8 +31,8 @@ class Placer {
   // if it must wait for a deletion.
   void place_volume(VolumeRecord& volume);
 
-  // Admits a clone whose members are on its parent's stores, and replaces the witnesses that are
-  // down. If the stores lack the IOPS, or the space for a witness, the clone starts without its
+  // Admits a clone whose members are on its parent's stores, and gives it other witnesses if those
+  // stores are filling up. If the stores lack the IOPS, the clone starts without its
   // reservation and moves. Throws like place_volume.
   void place_clone(VolumeRecord& clone);
 
@@ -37,12 +45,12 @@ class Placer {
 
   // Returns a store for a member that replaces the one in `slot`, or nothing if none has the
   // capacity now. An urgent replacement restores redundancy, and exceeds a store's IOPS if it must.
-  std::optional<StoreId> place_replacement(const VolumeRecord& volume, const StripeRecord& stripe,
+  std::optional<StoreId> place_replacement(const VolumeRecord& volume, std::size_t stripe_index,
                                            std::uint32_t slot, bool is_urgent);
 
   // Gives the member in `slot` the best destination that admits it and that `is_eligible` accepts,
   // and returns it, or null. Later choices see the member only there.
-  const StoreEntry* plan_move(const VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot,
+  const StoreEntry* plan_move(VolumeRecord& volume, std::size_t stripe_index, std::uint32_t slot,
                               absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
                               bool may_exceed_iops = false);
   // Returns the destination of the member in `slot`, or nothing if its copy must wait.
@@ -52,6 +60,8 @@ class Placer {
   const Booking& get_booking(const StoreEntry& store) {
     return get_target(store.get_id()).get_booking();
   }
+  // Returns the family's stores, including those chosen so far.
+  const FamilyStores& get_family_stores(const FamilyKey& key) { return load_family_stores(key); }
 
  private:
   // A store, with the effect of this transaction's choices.
@@ -76,6 +86,12 @@ class Placer {
                       std::uint32_t slot) const;
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
   Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);
+  // The same among the family's stores.
+  Target* find_family_target(const Search& search, const FamilyKey& key,
+                             absl::FunctionRef<bool(const Target&)> is_eligible);
+  FamilyStores& load_family_stores(const FamilyKey& key);
+  void add_family_store(const FamilyKey& key, const Target& target);
+  bool is_active(const StoreEntry& store) const;
   // Returns the next active store in a random, cyclic order, or null if there is none.
   Target* draw_target();
   Target& get_target(StoreId store_id);
@@ -94,7 +110,7 @@ class Placer {
   // Throws Error with kBusy if the volume needs space that one of its stores is still freeing.
   void require_reclaimed_space(const VolumeRecord& volume);
   // Throws unless the volume's stores have the space that this transaction books for `purpose`.
-  void require_space(const VolumeRecord& volume, std::string_view purpose, bool includes_witnesses);
+  void require_space(const VolumeRecord& volume, std::string_view purpose);
 
   [[noreturn]] void refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
                                   const Search& search);
@@ -106,6 +122,7 @@ class Placer {
   const Context& context_;
   std::mt19937_64 random_;
   absl::node_hash_map<StoreId, Target> targets_;
+  std::map<FamilyKey, FamilyStores> family_stores_;
   std::vector<StoreId> undrawn_store_ids_;
   std::vector<Target*> drawn_targets_;
   std::size_t next_index_ = 0;

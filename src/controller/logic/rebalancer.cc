@@ -1,8 +1,10 @@
 #include "controller/logic/rebalancer.h"
 
-#include "controller/logic/clones.h"
-
 #include <absl/algorithm/container.h>
+
+#include <cmath>
+
+#include "controller/logic/clones.h"
 
 namespace keel::controller {
 namespace {
@@ -29,6 +31,7 @@ constexpr std::size_t kSampleMemberCount = 32;
 struct SampledMember {
   MemberId member_id;
   Demand demand;
+  FamilyKey family_key;
 };
 
 bool is_overbooked(const Context& context, const StoreEntry& store, const Booking& booking) {
@@ -51,21 +54,26 @@ std::vector<SampledMember> sample_quiet_members(const Context& context, const St
     if (absl::c_any_of(heartbeat.demand.busiest_members, is_busy)) continue;
     const std::uint32_t slot = member.role == store::MemberRole::kWitness ? wire::kWitnessSlot : 0;
     const VolumeRecord& volume = *context.state.find_volume(member.volume_id);
-    members.push_back(
-        {member.member_id, get_demand(volume, volume.stripes[member.stripe_index], slot)});
+    members.push_back({member.member_id,
+                       get_demand(volume, volume.stripes[member.stripe_index], slot),
+                       make_family_key(volume, member.stripe_index, slot)});
   }
   return members;
 }
 
-// Moving a replica that shares blocks duplicates them. That pays only where new clones, which start
-// on their parent's stores, could soon be refused.
-bool is_worth_moving(const Context& context, const StoreEntry& store, const SampledMember& member,
-                     const Booking& booking) {
-  const VolumeRecord& volume =
-      *context.state.find_volume(store.members.at(member.member_id).volume_id);
-  return member.demand.is_witness || !shares_blocks(context.state, volume) ||
-         2 * booking.get_iops() > get_bookable_iops(context, store) ||
-         2 * booking.get_bytes() > get_bookable_bytes(context.policy, store);
+// Returns whether one more store leaves the family within 1.5 times the stores that it needs.
+bool may_add_store(const Context& context, const FamilyKey& key, const FamilyStores& stores) {
+  double filled_store_count = 0;
+  for (const auto& [store_id, member_count] : stores) {
+    const StoreEntry& store = context.state.get_store(store_id);
+    const std::uint64_t booked_count =
+        store.booking.get_replica_count() + store.booking.get_witness_count();
+    if (member_count > 0 && store.is_current)
+      filled_store_count +=
+          get_booked_share(context, store, store.booking) * member_count / booked_count;
+  }
+  const double needed_count = std::max(std::ceil(filled_store_count), key.is_witness ? 1.0 : 2.0);
+  return stores.size() + 1 <= 1.5 * needed_count;
 }
 
 }  // namespace
@@ -187,7 +195,7 @@ void Rebalancer::relieve_overbookings(const Context& context, Stores stores, Mov
   for (const StoreEntry* source : stores) {
     Duration& overbooked_time = histories_[source->get_id()].overbooked_time;
     if (overbooked_time < policy.rebalance_delay || batch.is_full()) continue;
-    for (const auto& [member_id, demand] : sample_quiet_members(context, *source)) {
+    for (const auto& [member_id, demand, family_key] : sample_quiet_members(context, *source)) {
       const Booking& booking = batch.get_booking(*source);
       const bool is_needed =
           (booking.get_iops() > get_bookable_iops(context, *source) && demand.base_iops > 0) ||
@@ -211,13 +219,23 @@ void Rebalancer::fill_stores(const Context& context, Stores stores, const LoadSc
   sources.resize(std::min(sources.size(), kSourceCountMax));
 
   const auto try_move = [&](const StoreEntry& source, const SampledMember& member) {
-    if (!is_worth_moving(context, source, member, batch.get_booking(source))) return false;
+    // Dividing a family duplicates its shared blocks: at once for replicas, and at their next
+    // rebuild for witnesses. That pays only where new clones, which start on their parent's stores,
+    // could soon be refused.
+    const bool is_sharing = shares_blocks(
+        context.state, *context.state.find_volume(source.members.at(member.member_id).volume_id));
+    if (is_sharing &&
+        get_booked_share(context, source, batch.get_booking(source)) <= kFamilyBookedShareMax)
+      return false;
+    const FamilyStores& family_stores = batch.get_family_stores(member.family_key);
+    const bool may_spread = !is_sharing || may_add_store(context, member.family_key, family_stores);
     const auto get_load = [&](const StoreEntry& store, double fraction) {
       return scale.get_weighted_load(store, batch.get_booking(store), member.demand, fraction);
     };
     const double source_load = get_load(source, -kMovedFraction);
     const auto is_eligible = [&](const StoreEntry& store) {
-      return histories_[store.get_id()].is_filling && is_settled(context, store) &&
+      return (may_spread || family_stores.contains(store.get_id())) &&
+             histories_[store.get_id()].is_filling && is_settled(context, store) &&
              !batch.is_full(store) && !is_overloaded(store) && get_load(store, 0.5) < 1 &&
              get_load(store, kMovedFraction) < source_load;
     };

@@ -215,6 +215,9 @@ struct StoreRecord {
   std::uint32_t shard_index = 0;
   // The generations from this one on were issued to the node's current process, and to no other.
   std::uint64_t first_generation = 0;
+  // It was a former store, and has not yet reported first_generation. The heartbeat that listed it
+  // again may be a delayed one from before its disk was emptied, so it gets no new members.
+  bool is_returning = false;
 
   // Returns the highest generation that has been issued to any process.
   std::uint64_t get_next_generation() const {

@@ -109,7 +109,7 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
     member.destination.reset();
     return stripe;
   } else {
-    store_id = placer.place_replacement(volume, stripe, *slot, urgency == Urgency::kLoss);
+    store_id = placer.place_replacement(volume, stripe_index, *slot, urgency == Urgency::kLoss);
   }
   if (!store_id) return std::nullopt;
   if (member.destination) member.destination = store_id;

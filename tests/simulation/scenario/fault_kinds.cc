@@ -172,7 +172,8 @@ void FaultInjector::move_member() {
   controller::StripeRecord& stripe = volume.stripes[random_.draw_below(volume.stripes.size())];
   const std::uint32_t slot = random_.draw_below(wire::kMemberCount);
   if (stripe.candidate || stripe.members[slot].destination) return;
-  controller::Placer(logic).plan_move(volume, stripe, slot, [](const auto&) { return true; });
+  controller::Placer(logic).plan_move(volume, &stripe - volume.stripes.data(), slot,
+                                      [](const auto&) { return true; });
   cluster_.get_control_plane().submit_transaction(
       {logic.state.make_write(std::move(volume)), logic.state.make_admission_write()}, [] {});
 }

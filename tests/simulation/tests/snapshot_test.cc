@@ -1,5 +1,6 @@
 // Schedules with snapshots and clones.
 
+#include "controller/logic/nodes.h"
 #include "controller/logic/snapshots.h"
 #include "simulation/tests/script_fixture.h"
 
@@ -117,18 +118,28 @@ TEST_F(SnapshotScheduleTest, SnapshotOfAnIdleVolumeIsReadAfterItsOnlyReplicaFall
   EXPECT_EQ(read(reader, kX), x1_);
 }
 
-// The parent loses one member, and no stripe refers to C. The controller knows of neither loss.
-TEST_F(SnapshotScheduleTest, CloneSurvivesTheUnnoticedLossesThatItsParentSurvives) {
+// With its witness on C's former store, the clone would start with two lost members.
+TEST_F(SnapshotScheduleTest, CloneAvoidsAnEmptiedStoreThatADelayedHeartbeatLists) {
   request_snapshot();
   wait_for_snapshot();
-  for (SimulatedNode* node : {&b_, &c_}) {
-    node->crash(CrashKind::kPowerLoss);
-    node->wipe_disk();
-  }
-  LeaseSession& clone = attach_clone();
-  b_.start();
+  cluster_.set_node_state(w_, control::NodeState::kMaintenance);
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  const controller::NodeRecord& node =
+      control_plane.get_state().get_node(c_.get_options().name).record;
+  control::Heartbeat delayed_heartbeat;
+  delayed_heartbeat.node_name = node.name;
+  delayed_heartbeat.instance_id = node.instance_id;
+  delayed_heartbeat.heartbeat_number = node.heartbeat_number;
+  delayed_heartbeat.stores = {node.stores.at(0).heartbeat};
+  c_.crash(CrashKind::kKill);
+  c_.wipe_disk();
   c_.start();
-  EXPECT_EQ(read(clone, kX), x1_);
+  wait_for_probe(Probe::kShardStarted, c_.get_host());
+
+  b_.crash(CrashKind::kPowerLoss);
+  control_plane.execute(
+      [&](const auto& logic) { return controller::plan_heartbeat(logic, delayed_heartbeat); });
+  EXPECT_EQ(read(attach_clone(), kX), x1_);
 }
 
 TEST(SnapshotCheckerTest, AcceptsOnlyWhatAPowerLossCouldLeave) {

@@ -66,6 +66,23 @@ class SnapshotTest : public PlannerTest {
     return store_ids;
   }
 
+  void create_clones(unsigned clone_count) {
+    policy.repair_lease_count_max = 1000;  // finish_repair releases no lease.
+    take_snapshot("first");
+    detach_volume(make_clean_report(lease, ++report_number));
+    for (unsigned index = 0; index < clone_count; ++index)
+      create_clone({.name = std::to_string(index), .reservation_iops = 0});
+  }
+
+  // Returns how many stores have a replica of the stripe, in any volume.
+  std::size_t count_replica_stores(std::size_t stripe_index) const {
+    std::set<StoreId> store_ids;
+    for (const auto& [name, volume] : state.get_volumes())
+      for (const std::uint32_t slot : {0, 1})
+        store_ids.insert(volume->stripes[stripe_index].members[slot].store_id);
+    return store_ids.size();
+  }
+
   wire::Lease lease;
   std::uint64_t sequence = 0;
 };
@@ -287,6 +304,28 @@ TEST_F(SnapshotTest, CloneMovesIfItsParentsStoresLackTheIops) {
   EXPECT_EQ(state.get_volume(request.name).get_granted_qos().reservation_iops, 0);
   repair_until([&] { return !state.get_volume(request.name).interim_allocation; });
   expect_bookings_within_capacity();
+}
+
+TEST_F(SnapshotTest, FamilyStaysTogetherThroughDrainsAndRebuilds) {
+  create_clones(100);
+  add_nodes(10);
+  for (const std::uint32_t slot : {2, 0, 1}) {
+    const StoreId store_id = get_stripe().members[slot].store_id;
+    const std::size_t node_index = get_node_index(store_id);
+    slot == 0 ? wipe_node(node_index) : set_node_state(node_index, control::NodeState::kDraining);
+    repair_until([&] { return state.get_store(store_id).members.empty(); });
+    for (const std::size_t stripe_index : {0, 1}) EXPECT_EQ(count_replica_stores(stripe_index), 2);
+  }
+}
+
+TEST_F(SnapshotTest, RebalancerRelievesTheStoresOfAFamilyWithOneMoreCopy) {
+  create_clones(30);
+  fill_cluster({.name = "x", .size_bytes = 32 * kGiB, .origin = "a@first"});
+  add_nodes(10);
+  for (int round = 0; round < 200; ++round)
+    for (const wire::Lease& repair : run_planner(1s)) finish_repair(repair);
+  EXPECT_EQ(std::max(count_replica_stores(0), count_replica_stores(1)), 3);
+  create_clone({.name = "last", .size_bytes = 32 * kGiB});
 }
 
 TEST_F(SnapshotTest, ReaderIsHiddenAndEndsWithItsLease) {
