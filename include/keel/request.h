@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "keel/status.h"
@@ -46,6 +47,12 @@ class Request {
   // Called from the polling thread, never from inside a submission. It may submit requests and
   // destroy this one.
   virtual void on_completion(Status status) = 0;
+
+  // Returns the contiguous, non-empty part of the data that starts `data_offset_bytes` into the
+  // request. Override it for data in several buffers, and set `data` to the first.
+  virtual std::span<std::byte> get_data(std::uint64_t data_offset_bytes) const {
+    return {data + data_offset_bytes, length_bytes - data_offset_bytes};
+  }
 
   Operation operation = Operation::kRead;
   std::uint64_t offset_bytes = 0;

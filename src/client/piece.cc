@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "client/request_data.h"
 
 namespace keel::client {
 
@@ -51,10 +52,7 @@ std::uint8_t Piece::take_cap_flags() {
 
 void Piece::start() {
   is_started_ = true;
-  if (kind == Kind::kWrite && operation_ == Operation::kWrite) {
-    write.data = owner_.buffer_pool.allocate(write.extent.block_count);
-    encrypt_blocks(get_request_data(offset_bytes_));
-  }
+  if (kind == Kind::kWrite && operation_ == Operation::kWrite) encrypt_request_data();
   holder_.submit(*this);
 }
 
@@ -86,8 +84,7 @@ void Piece::start_followers(bool is_acknowledged) {
   while (!followers_.empty()) {
     auto& read = static_cast<Piece&>(take_front(followers_));
     if (is_acknowledged) {
-      std::memcpy(read.get_request_data(read.offset_bytes_), get_request_data(read.offset_bytes_),
-                  read.end_bytes_ - read.offset_bytes_);
+      read.copy_from_write(*this);
       read.kind = Kind::kLeaseCheck;
     } else {
       read.is_barrier = true;
@@ -114,13 +111,20 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
     return holder_.submit(*this);
   }
   if (code != StatusCode::kOk) pending_.code = code;
-  write.data = {};
   start_followers(code == StatusCode::kOk);
+  write.data = {};
   owner_.on_piece_completion(*this);
 }
 
-std::byte* Piece::get_request_data(std::uint64_t offset_bytes) const {
-  return pending_.request.data + (offset_bytes - pending_.request.offset_bytes);
+// It decrypts what the write stored, because a guest may change a buffer that is being written.
+void Piece::copy_from_write(const Piece& write_piece) {
+  const store::Write& source = write_piece.write;
+  wire::ReceivedBlocks blocks;
+  for (std::uint32_t index = 0; index < write.extent.block_count; ++index) {
+    blocks[index].data =
+        source.data.get_block(write.extent.first_block - source.extent.first_block + index);
+  }
+  copy_to_request(std::span{blocks}.first(write.extent.block_count));
 }
 
 void Piece::decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
@@ -132,12 +136,22 @@ void Piece::decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock&
   }
 }
 
-void Piece::encrypt_blocks(const std::byte* source) {
+void Piece::encrypt_block(std::uint32_t index, const std::byte* source) {
+  const MutableBytes block = write.data.get_block(index);
+  owner_.cipher.encrypt(offset_bytes_ / kBlockBytes + index, source, block.data());
+  write.checksums[index] = compute_checksum(block);
+}
+
+void Piece::encrypt_request_data() {
+  write.data = owner_.buffer_pool.allocate(write.extent.block_count);
   for (std::uint32_t index = 0; index < write.extent.block_count; ++index) {
-    const MutableBytes block = write.data.get_block(index);
-    owner_.cipher.encrypt(offset_bytes_ / kBlockBytes + index, source + index * kBlockBytes,
-                          block.data());
-    write.checksums[index] = compute_checksum(block);
+    const std::uint64_t offset = offset_bytes_ + std::uint64_t{index} * kBlockBytes;
+    MutableBytes source = get_request_data(pending_.request, offset);
+    if (source.size() < kBlockBytes) {
+      source = write.data.get_block(index);
+      gather_request_data(pending_.request, offset, source);
+    }
+    encrypt_block(index, source.data());
   }
 }
 
@@ -146,12 +160,13 @@ void Piece::copy_to_request(std::span<const wire::ReceivedBlock> blocks) {
   for (const wire::ReceivedBlock& block : blocks) {
     const std::uint64_t volume_block = offset / kBlockBytes;
     const std::uint64_t length = std::min(end_bytes_, (volume_block + 1) * kBlockBytes) - offset;
-    if (length == kBlockBytes) {
-      decrypt_block(volume_block, block, get_request_data(offset));
+    const MutableBytes destination = get_request_data(pending_.request, offset);
+    if (length == kBlockBytes && destination.size() >= kBlockBytes) {
+      decrypt_block(volume_block, block, destination.data());
     } else {
       std::array<std::byte, kBlockBytes> plaintext;
       decrypt_block(volume_block, block, plaintext.data());
-      std::memcpy(get_request_data(offset), &plaintext[offset % kBlockBytes], length);
+      scatter_request_data(pending_.request, offset, {&plaintext[offset % kBlockBytes], length});
     }
     offset += length;
   }
@@ -168,9 +183,9 @@ void Piece::modify_block(const wire::ReceivedBlock& block) {
   if (operation_ == Operation::kTrim) {
     std::memset(range, 0, end_bytes_ - offset_bytes_);
   } else {
-    std::memcpy(range, get_request_data(offset_bytes_), end_bytes_ - offset_bytes_);
+    gather_request_data(pending_.request, offset_bytes_, {range, end_bytes_ - offset_bytes_});
   }
-  encrypt_blocks(plaintext);
+  encrypt_block(0, plaintext);
 }
 
 }  // namespace keel::client

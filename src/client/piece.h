@@ -95,11 +95,11 @@ class Piece : public replication::StripeOperation,
   void on_completion(StatusCode code, qos::Phase phase) override;
 
   void start_followers(bool is_acknowledged);
-  // Returns the address in the request's data of the volume's byte `offset_bytes`.
-  std::byte* get_request_data(std::uint64_t offset_bytes) const;
+  void copy_from_write(const Piece& write_piece);
   void decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
                      std::byte* destination);
-  void encrypt_blocks(const std::byte* source);
+  void encrypt_block(std::uint32_t index, const std::byte* source);
+  void encrypt_request_data();
   void copy_to_request(std::span<const wire::ReceivedBlock> blocks);
   void modify_block(const wire::ReceivedBlock& block);
 

@@ -7,6 +7,7 @@
 
 #include "base/assert.h"
 #include "base/geometry.h"
+#include "client/request_data.h"
 #include "io/poller.h"
 #include "nbd/volume.h"
 
@@ -65,10 +66,10 @@ class MemoryVolume : public Volume, public io::Poller {
     const std::uint64_t end = request.offset_bytes + request.length_bytes;
     switch (request.operation) {
       case Operation::kRead:
-        std::copy_n(range, request.length_bytes, request.data);
+        client::scatter_request_data(request, request.offset_bytes, {range, request.length_bytes});
         break;
       case Operation::kWrite:
-        std::copy_n(request.data, request.length_bytes, range);
+        client::gather_request_data(request, request.offset_bytes, {range, request.length_bytes});
         mark_blocks(request.offset_bytes / kBlockBytes, divide_rounding_up(end, kBlockBytes), true);
         break;
       case Operation::kTrim:
