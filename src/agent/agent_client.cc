@@ -93,9 +93,11 @@ nlohmann::json AgentClient::make_selector(const std::string& volume_name) const 
   return {{"volume_name", volume_name}, {"tenant", tenant_}};
 }
 
-AttachmentInfo AgentClient::attach_volume(const std::string& volume_name, bool force) const {
+AttachmentInfo AgentClient::attach_volume(const std::string& volume_name,
+                                          const AttachOptions& options) const {
   nlohmann::json body = make_selector(volume_name);
-  body["force"] = force;
+  body["force"] = options.is_forced;
+  body["vhost"] = options.protocol == Protocol::kVhost;
   return call_agent(kAttachRoute, body);
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "agent/protocol.h"
 #include "config/client_config.h"
 
 namespace keel::agent {
@@ -23,13 +24,19 @@ std::string_view to_string(AttachmentState state);
 struct AttachmentInfo {
   std::string volume_name;
   std::string tenant;
-  // "nbd+unix:///?socket=PATH". It is the same for each attach of the volume through this agent.
+  // "nbd+unix:///?socket=PATH", or the path of the vhost-user socket. It is the same for each
+  // attach of the volume through this agent.
   std::string uri;
   std::uint64_t size_bytes = 0;
   AttachmentState state = AttachmentState::kAttaching;
   std::uint32_t core_index = 0;
   std::uint32_t connection_count = 0;
   std::uint64_t failover_count = 0;
+};
+
+struct AttachOptions {
+  bool is_forced = false;
+  Protocol protocol = Protocol::kNbd;
 };
 
 void to_json(nlohmann::json& json, const AttachmentInfo& info);
@@ -43,14 +50,16 @@ class AgentClient {
   AgentClient(std::filesystem::path control_socket, const config::ClientConfig& caller);
 
   // Returns when the previous holder is fenced. Attaching an attached volume returns the same URI.
-  // Throws kConflict if the volume is attached elsewhere and `force` is false.
-  AttachmentInfo attach_volume(const std::string& volume_name, bool force) const;
+  // Throws kConflict if the volume is attached elsewhere and the attach is not forced, or if it is
+  // attached here with the other protocol.
+  AttachmentInfo attach_volume(const std::string& volume_name,
+                               const AttachOptions& options = {}) const;
 
   // Makes an attached volume reachable over TCP until its detach. The URI is "nbds://...", and
   // names a file on this host with the pre-shared key.
   AttachmentInfo export_over_tcp(const std::string& volume_name) const;
 
-  // Closes the volume's NBD connections and releases its lease. Throws kNotFound if this agent has
+  // Closes the volume's connections and releases its lease. Throws kNotFound if this agent has
   // not attached the volume, and kConflict if it has connections and `force` is false.
   void detach_volume(const std::string& volume_name, bool force) const;
 

@@ -2,11 +2,10 @@
 
 namespace keel::agent {
 
-Attachment::Attachment(Core& core, const AttachmentRecord& record,
-                       const std::filesystem::path& socket_path)
+Attachment::Attachment(Core& core, const AttachmentRecord& record, ExportEnvironment& environment)
     : core_(core), record_(record) {
   core_.run([&] {
-    volume_ = std::make_unique<ExportedVolume>(core, record, socket_path, size_bytes_);
+    volume_ = std::make_unique<ExportedVolume>(core, record, environment, size_bytes_);
     attach_completion_ = volume_->get_attach_completion();
   });
 }

@@ -14,10 +14,11 @@ namespace keel::agent {
 // run it. The const methods may be called at any time, and the others by one thread at a time.
 class Attachment {
  public:
-  Attachment(Core& core, const AttachmentRecord& record, const std::filesystem::path& socket_path);
+  Attachment(Core& core, const AttachmentRecord& record, ExportEnvironment& environment);
   ~Attachment() { close(); }
 
-  // Only its tenant and volume_id may be read while another thread changes the attachment.
+  // Only its tenant, volume_id and protocol may be read while another thread changes the
+  // attachment.
   const AttachmentRecord& get_record() const { return record_; }
   VolumeId get_volume_id() const { return record_.volume_id; }
   void save_name(const StateStore& state_store, const std::string& volume_name);

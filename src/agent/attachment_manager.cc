@@ -41,7 +41,8 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
   return cores;
 }
 
-AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease) {
+AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease,
+                             Protocol protocol) {
   AttachmentRecord record{volume_name.name,
                           lease.volume_id,
                           lease.lease_epoch,
@@ -51,12 +52,22 @@ AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& l
                           lease.stripes.front().capability.qos.reservation_iops};
   for (const auto& [name, id] : runtime::list_base_snapshots(lease))
     record.base_snapshot_names[id] = name;
+  record.protocol = protocol;
   return record;
 }
 
 [[noreturn]] void throw_not_attached(const VolumeName& volume_name) {
   throw Error(StatusCode::kNotFound,
               fmt::format("volume {} is not attached through this agent", to_string(volume_name)));
+}
+
+void check_protocol(const Attachment& attachment, const VolumeName& volume_name,
+                    Protocol expected) {
+  if (attachment.get_record().protocol == expected) return;
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("volume {} is attached {} --vhost; detach it first to change its protocol",
+                  to_string(volume_name), expected == Protocol::kNbd ? "with" : "without"));
 }
 
 void check_no_connections(const Attachment& attachment, const VolumeName& volume_name) {
@@ -66,7 +77,7 @@ void check_no_connections(const Attachment& attachment, const VolumeName& volume
   while (const auto count = attachment.get_info().value_or(AttachmentInfo{}).connection_count) {
     if (BootClock::now() >= deadline) {
       throw Error(StatusCode::kConflict,
-                  fmt::format("volume {} is in use, with connection_count={}; stop its NBD "
+                  fmt::format("volume {} is in use, with connection_count={}; stop its "
                               "clients, or use --force to disconnect them",
                               to_string(volume_name), count));
     }
@@ -97,10 +108,10 @@ class AttachmentManager::VolumeLock {
 };
 
 AttachmentManager::AttachmentManager(const AgentConfig& config)
-    : socket_directory_(create_socket_directory(config.socket_directory)),
-      nbd_listen_(config.nbd_listen),
+    : nbd_listen_(config.nbd_listen),
       state_store_(config.state_directory),
       cores_(start_cores(config)),
+      export_environment_{create_socket_directory(config.socket_directory)},
       control_client_({.controller_urls = config.controller_access.controller_urls,
                        .token = config.controller_access.token,
                        .ca_file = config.controller_access.ca_file}),
@@ -115,8 +126,9 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
   });
 }
 
-AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name, bool force) {
-  const std::shared_ptr<Attachment> attachment = ensure_attachment(volume_name, force);
+AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
+                                                const AttachOptions& options) {
+  const std::shared_ptr<Attachment> attachment = ensure_attachment(volume_name, options);
   // Without the VolumeLock, so that a detach can end the wait.
   attachment->wait_until_attached(kAttachTimeout);
   const std::optional<AttachmentInfo> info = attachment->get_info();
@@ -151,6 +163,7 @@ AttachmentInfo AttachmentManager::export_over_tcp(const VolumeName& volume_name)
   const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
   std::optional<AttachmentInfo> info = attachment ? attachment->get_info() : std::nullopt;
   if (!info) throw_not_attached(volume_name);
+  check_protocol(*attachment, volume_name, Protocol::kNbd);
   info->uri =
       format_tcp_uri(*nbd_listen_, volume_id, state_store_.create_pre_shared_key(volume_id));
   return *info;
@@ -161,7 +174,8 @@ std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
   const std::optional<VolumeId> volume_id = parse_identity(identity);
   const auto key = volume_id ? state_store_.find_pre_shared_key(*volume_id) : std::nullopt;
   if (!key) return std::nullopt;
-  return tls::ExportAccess{*key, get_socket_path(socket_directory_, *volume_id)};
+  return tls::ExportAccess{
+      *key, get_socket_path(export_environment_.socket_directory, *volume_id, Protocol::kNbd)};
 }
 
 void AttachmentManager::detach_volume(const VolumeName& volume_name, bool force) {
@@ -259,7 +273,7 @@ std::vector<VolumeId> AttachmentManager::list_volume_ids(const VolumeName& volum
 }
 
 std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeName& volume_name,
-                                                                 bool force) {
+                                                                 const AttachOptions& options) {
   const VolumeLock name_lock(*this, volume_name);
   const std::optional<VolumeId> volume_id = resolve_name(volume_name);
   const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
@@ -268,17 +282,20 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   std::shared_ptr<Attachment> previous = volume_id ? find_attachment(*volume_id) : nullptr;
   if (previous != nullptr) {
     if (previous->needs_lease()) resume_attachment(*previous);
-    if (has_current_lease(*previous)) return previous;
+    if (has_current_lease(*previous)) {
+      check_protocol(*previous, volume_name, options.protocol);
+      return previous;
+    }
   } else if (get_attachments().size() >= kAttachmentCountMax) {
     throw Error(
         StatusCode::kInsufficientCapacity,
         fmt::format("this agent has its maximum of {} volumes; detach one", kAttachmentCountMax));
   }
 
-  const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, force);
+  const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options.is_forced);
   if (!lock) lock.emplace(*this, lease.volume_id);
   discard_attachment(lease.volume_id);
-  std::shared_ptr<Attachment> attachment = export_lease(lease);
+  std::shared_ptr<Attachment> attachment = export_lease(lease, options.protocol);
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
     lock.emplace(*this, deleted_id);
@@ -300,9 +317,10 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
   }
 }
 
-std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease) {
+std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease,
+                                                            Protocol protocol) {
   const VolumeName volume_name{lease.volume_name, lease.tenant};
-  const AttachmentRecord record = make_record(volume_name, lease);
+  const AttachmentRecord record = make_record(volume_name, lease, protocol);
   std::shared_ptr<Attachment> attachment;
   try {
     state_store_.save_record(record);
@@ -322,8 +340,7 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& l
 std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRecord& record) {
   const std::lock_guard lock(mutex_);
   const std::size_t core_index = core_balancer_.select_core(record.reservation_iops);
-  auto attachment = std::make_shared<Attachment>(
-      *cores_[core_index], record, get_socket_path(socket_directory_, record.volume_id));
+  auto attachment = std::make_shared<Attachment>(*cores_[core_index], record, export_environment_);
   entries_[record.volume_id] = {attachment, core_index, record.get_name()};
   core_balancer_.add_volume(core_index, record.reservation_iops);
   if (const std::uint64_t iops = core_balancer_.get_reserved_iops(core_index); iops > kCoreIops) {
@@ -409,7 +426,7 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
                          {{"tenant", record.tenant}, {"volume", record.volume_name}});
     return attachment.fence();
   }
-  state_store_.save_record(make_record(record.get_name(), *lease));
+  state_store_.save_record(make_record(record.get_name(), *lease, record.protocol));
   attachment.hold_lease(lease_manager_, *lease);
   logging::log_info("resumed a volume", {{"tenant", record.tenant},
                                          {"volume", record.volume_name},

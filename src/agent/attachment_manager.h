@@ -32,7 +32,7 @@ class AttachmentManager {
   // No other call may be in progress.
   ~AttachmentManager() { stop(); }
 
-  AttachmentInfo attach_volume(const VolumeName& volume_name, bool force);
+  AttachmentInfo attach_volume(const VolumeName& volume_name, const AttachOptions& options);
   AttachmentInfo export_over_tcp(const VolumeName& volume_name);
   void detach_volume(const VolumeName& volume_name, bool force);
   std::vector<AttachmentInfo> list_attachments() const;
@@ -53,9 +53,10 @@ class AttachmentManager {
   void rename_attachment(VolumeId volume_id, const std::string& name);
   std::vector<VolumeId> list_volume_ids(const VolumeName& volume_name) const;
 
-  std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name, bool force);
+  std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name,
+                                                const AttachOptions& options);
   bool has_current_lease(const Attachment& attachment) const;
-  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease);
+  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, Protocol protocol);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record);
   void remove_attachment(const Attachment& attachment);
   // Closes and removes any attachment of the volume, whose lease must have ended.
@@ -72,10 +73,10 @@ class AttachmentManager {
   // A restarted agent exports the recorded sizes, and a client that reconnects needs the current.
   void save_sizes(const std::stop_token& stop_token);
 
-  std::filesystem::path socket_directory_;
   std::optional<Endpoint> nbd_listen_;
   StateStore state_store_;
   std::vector<std::unique_ptr<Core>> cores_;
+  ExportEnvironment export_environment_;
   control::ControlClient control_client_;
   LeaseClient lease_client_;
   runtime::LeaseManager lease_manager_;

@@ -42,6 +42,11 @@ VolumeName get_volume_name(const json& body) {
   return volume;
 }
 
+AttachOptions get_attach_options(const json& body) {
+  return {.is_forced = body.value("force", false),
+          .protocol = body.value("vhost", false) ? Protocol::kVhost : Protocol::kNbd};
+}
+
 }  // namespace
 
 ControlServer::ControlServer(std::filesystem::path socket_path,
@@ -59,7 +64,7 @@ ControlServer::Routes ControlServer::make_routes(AttachmentManager& manager) {
   Routes routes;
   routes[{"POST", kAttachRoute}] = [&manager](const json& body) {
     const VolumeName volume_name = get_volume_name(body);
-    return json(manager.attach_volume(volume_name, body.value("force", false)));
+    return json(manager.attach_volume(volume_name, get_attach_options(body)));
   };
   routes[{"POST", kTcpExportRoute}] = [&manager](const json& body) {
     return json(manager.export_over_tcp(get_volume_name(body)));

@@ -17,6 +17,7 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeo
                                      .ping_timeout = ping_timeout,
                                      .on_version_mismatch = control::log_version_mismatch})) {
   reactor_.add_poller(*this);
+  reactor_.add_poller(queue_poller_);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
     if (cpu) reactor::prefault_heap();
     reactor_.run();

@@ -9,6 +9,7 @@
 #include "client/engine.h"
 #include "nbd/server.h"
 #include "reactor/reactor.h"
+#include "vhost/queue.h"
 
 namespace keel::agent {
 
@@ -31,6 +32,7 @@ class Core final : private io::Poller {
   // Only the core's thread may use these.
   reactor::Reactor& get_reactor() { return reactor_; }
   nbd::Server& get_server() { return server_; }
+  vhost::QueuePoller& get_queue_poller() { return queue_poller_; }
   client::Engine& get_engine() { return *engine_; }
 
  private:
@@ -41,6 +43,7 @@ class Core final : private io::Poller {
   reactor::Reactor reactor_;
   nbd::Server server_{nbd::ServerOptions{}};
   std::unique_ptr<client::Engine> engine_;
+  vhost::QueuePoller queue_poller_{reactor_};
   std::jthread thread_;
 };
 

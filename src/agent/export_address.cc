@@ -43,8 +43,9 @@ std::optional<VolumeId> parse_identity(const std::string& identity) {
 }
 
 std::filesystem::path get_socket_path(const std::filesystem::path& socket_directory,
-                                      VolumeId volume_id) {
-  return socket_directory / (format_identity(volume_id) + ".sock");
+                                      VolumeId volume_id, Protocol protocol) {
+  return socket_directory /
+         (format_identity(volume_id) + (protocol == Protocol::kNbd ? ".sock" : ".vblk"));
 }
 
 std::string format_uri(const std::filesystem::path& socket_path) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "agent/protocol.h"
 #include "base/endpoint.h"
 #include "base/ids.h"
 
@@ -16,7 +17,7 @@ std::optional<VolumeId> parse_identity(const std::string& identity);
 // The file name derives from the identifier, not from the volume's name: it has a fixed length, and
 // a client that reconnects never reaches a new volume that reuses the name.
 std::filesystem::path get_socket_path(const std::filesystem::path& socket_directory,
-                                      VolumeId volume_id);
+                                      VolumeId volume_id, Protocol protocol);
 
 // Returns the NBD URI of the default export on `socket_path`.
 std::string format_uri(const std::filesystem::path& socket_path);

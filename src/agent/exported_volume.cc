@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "agent/export_address.h"
+#include "nbd/export.h"
+#include "vhost/export.h"
 
 namespace keel::agent {
 namespace {
@@ -15,18 +17,29 @@ constexpr Duration kDetachTimeout = 5s;
 }  // namespace
 
 ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
-                               const std::filesystem::path& socket_path,
+                               ExportEnvironment& environment,
                                std::atomic<std::uint64_t>& size_bytes)
     : core_(core),
       shared_size_bytes_(size_bytes),
       is_read_only_(record.is_read_only),
       info_{.volume_name = record.volume_name,
             .tenant = record.tenant,
-            .uri = format_uri(socket_path),
             .size_bytes = record.size_bytes,
-            .core_index = core.get_index()},
-      export_(core.get_server(), record.volume_name, *this,
-              core.get_reactor().listen_unix(socket_path)) {
+            .core_index = core.get_index()} {
+  const std::filesystem::path socket_path =
+      get_socket_path(environment.socket_directory, record.volume_id, record.protocol);
+  std::unique_ptr<io::Listener> listener = core.get_reactor().listen_unix(socket_path);
+  nbd::Volume& volume = *this;
+  if (record.protocol == Protocol::kNbd) {
+    info_.uri = format_uri(socket_path);
+    export_ = std::make_unique<nbd::Export>(core.get_server(), record.volume_name, volume,
+                                            std::move(listener));
+  } else {
+    info_.uri = socket_path;
+    export_ = std::make_unique<vhost::Export>(
+        core.get_server(), core.get_queue_poller(), environment.unmapper,
+        format_identity(record.volume_id), volume, std::move(listener));
+  }
   for (const auto& [id, name] : record.base_snapshot_names)
     recorded_base_snapshots_.push_back({name, id});
 }
@@ -40,14 +53,14 @@ void ExportedVolume::hold_lease(runtime::LeaseManager& lease_manager, const wire
 void ExportedVolume::fence() { set_state(AttachmentState::kFenced); }
 
 void ExportedVolume::start_detach(runtime::HeldVolume::DetachCallback on_detached) {
-  export_.close();
+  export_->close();
   if (!held_volume_) return on_detached(std::nullopt);
   held_volume_->start_detach(kDetachTimeout, std::move(on_detached));
 }
 
 AttachmentInfo ExportedVolume::get_info() const {
   AttachmentInfo info = info_;
-  info.connection_count = export_.get_connection_count();
+  info.connection_count = export_->get_connection_count();
   if (held_volume_) info.failover_count = held_volume_->get_statistics().failover_count;
   return info;
 }
@@ -69,7 +82,8 @@ Status ExportedVolume::submit(Request& request) {
 
 void ExportedVolume::handle_lease_change() {
   shared_size_bytes_ = info_.size_bytes = held_volume_->get_size_bytes();
-  export_.set_qos(held_volume_->get_qos());
+  export_->set_qos(held_volume_->get_qos());
+  export_->on_volume_change();
   const client::VolumeState state = held_volume_->get_state();
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
   if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);

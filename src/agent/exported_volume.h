@@ -9,18 +9,26 @@
 #include "agent/core.h"
 #include "agent/state_store.h"
 #include "agent/volume_sample.h"
-#include "nbd/export.h"
+#include "nbd/volume.h"
+#include "nbd/volume_export.h"
 #include "runtime/lease_manager.h"
+#include "vhost/shared_memory.h"
 
 namespace keel::agent {
 
-// Joins a volume's NBD export to its lease. It accepts connections before it has a lease, and their
+// What all exports of an agent share.
+struct ExportEnvironment {
+  std::filesystem::path socket_directory;
+  vhost::Unmapper unmapper{};
+};
+
+// Joins a volume's export to its lease. It accepts connections before it has a lease, and their
 // requests wait. Only the thread of `core` may construct, use and destroy it.
 class ExportedVolume final : private nbd::Volume {
  public:
-  // Throws Error if it cannot listen on `socket_path`. It stores each new size in `size_bytes`.
-  ExportedVolume(Core& core, const AttachmentRecord& record,
-                 const std::filesystem::path& socket_path, std::atomic<std::uint64_t>& size_bytes);
+  // Throws Error if it cannot listen on its socket. It stores each new size in `size_bytes`.
+  ExportedVolume(Core& core, const AttachmentRecord& record, ExportEnvironment& environment,
+                 std::atomic<std::uint64_t>& size_bytes);
 
   // Call at most one of these, once.
   void hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease);
@@ -54,7 +62,7 @@ class ExportedVolume final : private nbd::Volume {
   AttachmentInfo info_;
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};
-  nbd::Export export_;
+  std::unique_ptr<nbd::VolumeExport> export_;
   // Destroyed before export_, which owns the requests.
   std::optional<runtime::HeldVolume> held_volume_;
 };

@@ -19,7 +19,7 @@ namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
                                    size_bytes, tenant, is_read_only, reservation_iops,
-                                   base_snapshot_names)
+                                   base_snapshot_names, protocol)
 
 namespace {
 
@@ -59,7 +59,9 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     if (entry.path().extension() != kRecordExtension) continue;
     try {
-      AttachmentRecord record = nlohmann::json::parse(config::read_text_file(entry.path()));
+      auto json = nlohmann::json::parse(config::read_text_file(entry.path()));
+      json.emplace("protocol", Protocol::kNbd);  // The records of release 0.1.0 have none.
+      AttachmentRecord record = json;
       control::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));
     } catch (const std::exception& error) {

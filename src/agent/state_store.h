@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/protocol.h"
 #include "agent/volume_name.h"
 #include "base/ids.h"
 #include "reactor/file_descriptor.h"
@@ -23,6 +24,7 @@ struct AttachmentRecord {
   bool is_read_only = false;
   std::uint64_t reservation_iops = 0;  // At the attach. It selects the core.
   std::map<std::uint32_t, std::string> base_snapshot_names{};  // By id.
+  Protocol protocol = Protocol::kNbd;
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;

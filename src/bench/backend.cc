@@ -7,26 +7,27 @@
 #include "bench/multi_client_transport.h"
 #include "bench/native_transport.h"
 #include "bench/nbd_transport.h"
+#include "bench/vhost_transport.h"
 
 namespace keel::bench {
 
 Backend::Backend(const Scenario& scenario, const RunOptions& options) : options_(options) {
   if (std::ranges::any_of(scenario.groups, &Group::has_own_client) &&
-      (options.mixes_groups || !options.nbd_uris.empty())) {
+      (options.mixes_groups || !options.uris.empty())) {
     throw Error(StatusCode::kInvalidArgument,
                 "a scenario with own_client cannot run with --mix or --uri");
   }
   if (!options.cluster_directory.empty()) dev_cluster_.emplace(options.cluster_directory);
   if (!scenario.list_faults().empty()) fault_injector_.emplace(scenario, options);
-  if (options.nbd_uris.empty()) {
+  if (options.uris.empty()) {
     connect_to_cluster();
     return;
   }
   const std::size_t volume_count = plan_volumes(scenario).size();
-  if (options.nbd_uris.size() != volume_count) {
+  if (options.uris.size() != volume_count) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("the scenario has {} volumes, but --uri was given {} times",
-                            volume_count, options.nbd_uris.size()));
+                            volume_count, options.uris.size()));
   }
 }
 
@@ -38,7 +39,7 @@ void Backend::connect_to_cluster() {
     client_ = std::make_unique<Client>(config_path);
   } else if (config_.agent_socket.empty()) {
     throw Error(StatusCode::kInvalidArgument,
-                "--interface nbd needs agent_socket in the client configuration");
+                "--interface nbd or vhost needs agent_socket in the client configuration");
   }
   control_ = std::make_unique<control::ControlClient>(get_control_options());
   volumes_.emplace(*control_, config_, options_.volume_set);
@@ -50,15 +51,16 @@ control::ControlClientOptions Backend::get_control_options() const {
 
 void Backend::create_volume(VolumePlan& volume) {
   if (!volumes_) {
-    volume.nbd_uri = options_.nbd_uris[used_uri_count_++];
+    volume.uri = options_.uris[used_uri_count_++];
     return;
   }
   volumes_->create_volume(volume);
-  if (options_.interface == Interface::kNbd && !volume.group->has_own_client) {
+  if (options_.interface != Interface::kNative && !volume.group->has_own_client) {
     const bool has_own_agent =
         volume.group->role == Role::kAggressor && !options_.aggressor_agent_socket.empty();
-    volumes_->attach_volume(volume,
-                            has_own_agent ? options_.aggressor_agent_socket : config_.agent_socket);
+    volumes_->attach_volume(
+        volume, has_own_agent ? options_.aggressor_agent_socket : config_.agent_socket,
+        options_.interface == Interface::kVhost ? agent::Protocol::kVhost : agent::Protocol::kNbd);
   }
 }
 
@@ -71,6 +73,8 @@ std::unique_ptr<Transport> Backend::create_transport(const std::vector<const Vol
                                                   background_cpus_, is_spinning, volumes,
                                                   client_count);
   }
+  if (options_.interface == Interface::kVhost)
+    return std::make_unique<VhostTransport>(volumes, is_spinning);
   if (!client_) return std::make_unique<NbdTransport>(volumes, is_spinning);
   return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},
                                            volumes);

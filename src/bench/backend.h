@@ -18,7 +18,7 @@
 
 namespace keel::bench {
 
-// The storage that a run measures: a Keel cluster, or another server's NBD exports. It must outlive
+// The storage that a run measures: a Keel cluster, or another server's exports. It must outlive
 // its transports. Every method throws Error.
 class Backend {
  public:

@@ -18,7 +18,7 @@ namespace {
 
 struct Arguments {
   std::string scenario_path;
-  std::string interface_name = "native";
+  std::string interface_name;
   std::string cpu_list;
   std::string output_path;
   std::pair<std::uint32_t, std::uint32_t> part_index_and_count;
@@ -55,15 +55,23 @@ Part get_part(const Arguments& arguments, const Scenario& scenario) {
   return {index, count, std::chrono::sys_seconds{arguments.start_time_seconds.value() * 1s}};
 }
 
+Interface get_interface(const Arguments& arguments) {
+  if (arguments.interface_name.empty())
+    return arguments.run.uris.empty() ? Interface::kNative : Interface::kNbd;
+  return static_cast<Interface>(std::ranges::find(kInterfaceNames, arguments.interface_name) -
+                                kInterfaceNames.begin());
+}
+
 RunOptions get_run_options(const Arguments& arguments, const Scenario& scenario) {
   RunOptions options = arguments.run;
-  const bool is_nbd = arguments.interface_name == "nbd" || !options.nbd_uris.empty();
-  options.interface = is_nbd ? Interface::kNbd : Interface::kNative;
+  options.interface = get_interface(arguments);
+  const bool is_native = options.interface == Interface::kNative;
   if (!arguments.cpu_list.empty()) options.cpus = config::parse_cpu_list(arguments.cpu_list);
-  if (!is_nbd && !options.aggressor_agent_socket.empty()) {
-    throw Error(StatusCode::kInvalidArgument, "--aggressor-agent needs --interface nbd");
+  if (is_native && !(options.aggressor_agent_socket.empty() && options.uris.empty())) {
+    throw Error(StatusCode::kInvalidArgument,
+                "--uri or --aggressor-agent needs --interface nbd or vhost");
   }
-  if (is_nbd && options.worker_client_count > 0) {
+  if (!is_native && options.worker_client_count > 0) {
     throw Error(StatusCode::kInvalidArgument, "--clients needs --interface native");
   }
   if (!options.volume_set.empty() && !std::ranges::all_of(scenario.groups, &Group::is_prefilled)) {
@@ -135,10 +143,11 @@ void add_bench_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("bench", "Run a load scenario on new volumes and check every read");
   command.add_option("SCENARIO", arguments->scenario_path, "The scenario's TOML file")->required();
-  CLI::Option* interface =
-      command.add_option("--interface", arguments->interface_name, "The API to send requests to")
-          ->check(CLI::IsMember({"native", "nbd"}))
-          ->capture_default_str();
+  command
+      .add_option("--interface", arguments->interface_name,
+                  "The API to send requests to; by default native, or nbd with --uri")
+      ->check(
+          CLI::IsMember(std::vector<std::string>(kInterfaceNames.begin(), kInterfaceNames.end())));
   command.add_option("--directory", run.cluster_directory,
                      "Use this development cluster instead of KEEL_CONFIG; faults need it");
   command
@@ -151,10 +160,9 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--aggressor-agent", run.aggressor_agent_socket,
                      "Attach aggressors through the agent with this control socket");
   command
-      .add_option("--uri", run.nbd_uris,
-                  "OVERWRITE this NBD export instead of creating a volume; once for each volume")
-      ->allow_extra_args(false)
-      ->excludes(interface);
+      .add_option("--uri", run.uris,
+                  "OVERWRITE this export instead of creating a volume; once for each volume")
+      ->allow_extra_args(false);
   command
       .add_option("--clients", run.worker_client_count,
                   "Deal each worker's volumes to this many clients, as on separate hosts")

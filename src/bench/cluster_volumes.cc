@@ -100,9 +100,10 @@ void ClusterVolumes::create_volume(VolumePlan& volume) {
   }
 }
 
-void ClusterVolumes::attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket) {
+void ClusterVolumes::attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket,
+                                   agent::Protocol protocol) {
   const agent::AgentClient agent{agent_socket, config_};
-  volume.nbd_uri = agent.attach_volume(volume.cluster_name, /*force=*/false).uri;
+  volume.uri = agent.attach_volume(volume.cluster_name, {.protocol = protocol}).uri;
   attachments_[agent_socket][volume.cluster_name] = 0;
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "agent/protocol.h"
 #include "bench/scenario/volume_plan.h"
 #include "control/control_client.h"
 
@@ -25,8 +26,9 @@ class ClusterVolumes {
 
   // Sets the cluster_name, promises and placement of `volume`.
   void create_volume(VolumePlan& volume);
-  // Sets the nbd_uri of `volume`.
-  void attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket);
+  // Sets the uri of `volume`.
+  void attach_volume(VolumePlan& volume, const std::filesystem::path& agent_socket,
+                     agent::Protocol protocol);
   // Returns the failovers of each attached volume since the previous call, by cluster_name.
   std::map<std::string, std::uint64_t> take_failover_counts();
 

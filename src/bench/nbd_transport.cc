@@ -42,16 +42,11 @@ class NbdTransport::Connection {
       : sends_flushes_(volume.group->sends_flushes) {
     // BlockLedger detects a buffer that a read did not fill, so libnbd need not clear it.
     if (!handle_ || nbd_set_pread_initialize(handle_.get(), false) < 0 ||
-        nbd_connect_uri(handle_.get(), volume.nbd_uri.c_str()) < 0) {
+        nbd_connect_uri(handle_.get(), volume.uri.c_str()) < 0) {
       throw Error(StatusCode::kUnavailable,
-                  fmt::format("cannot connect to {}: {}", volume.nbd_uri, nbd_get_error()));
+                  fmt::format("cannot connect to {}: {}", volume.uri, nbd_get_error()));
     }
-    const std::int64_t size_bytes = nbd_get_size(handle_.get());
-    if (std::cmp_less(size_bytes, volume.group->working_set_bytes)) {
-      throw Error(StatusCode::kInvalidArgument,
-                  fmt::format("{} has {} bytes, but the working_set is {} bytes", volume.nbd_uri,
-                              size_bytes, volume.group->working_set_bytes));
-    }
+    check_export_size(volume, std::max<std::int64_t>(nbd_get_size(handle_.get()), 0));
     if (volume.group->action == PeriodicAction::kTrim && volume.group->size_bytes > UINT32_MAX) {
       throw Error(StatusCode::kInvalidArgument,
                   fmt::format("group {}: one NBD command trims less than 4 GiB; lower the size",
@@ -61,7 +56,7 @@ class NbdTransport::Connection {
     // libnbd closes its descriptor when the connection fails, but a watched one must stay open.
     descriptor_ = reactor::FileDescriptor{fcntl(nbd_aio_get_fd(handle_.get()), F_DUPFD_CLOEXEC, 0)};
     watch_.emplace(epoll, descriptor_.get(), [this](std::uint32_t events) { notify(events); });
-    if (!update_events()) reactor::throw_system_error("watch", volume.nbd_uri);
+    if (!update_events()) reactor::throw_system_error("watch", volume.uri);
   }
 
   Status submit(Request& request) {

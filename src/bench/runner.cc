@@ -91,7 +91,7 @@ class Runner {
 
 Report Runner::run() {
   if (options_.part) part_writer_.emplace(options_.part_path, scenario_, *options_.part);
-  report_.interface_name = options_.interface == Interface::kNative ? "native" : "nbd";
+  report_.interface_name = kInterfaceNames.at(static_cast<std::size_t>(options_.interface));
   report_.random_seed = options_.random_seed;
   report_.storage_core_count = backend_.count_storage_cores();
   print_progress("creating volumes");

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "bench/report/report.h"
@@ -12,13 +14,14 @@
 
 namespace keel::bench {
 
-enum class Interface : std::uint8_t { kNative, kNbd };
+enum class Interface : std::uint8_t { kNative, kNbd, kVhost };
+inline constexpr std::array<std::string_view, 3> kInterfaceNames{"native", "nbd", "vhost"};
 
 struct RunOptions {
   Interface interface = Interface::kNative;
-  // Existing exports to overwrite, one for each volume, instead of creating volumes. Needs kNbd.
-  std::vector<std::string> nbd_uris;
-  // With kNbd, the control socket of the aggressors' agent. Empty selects the victims' agent.
+  // Existing exports to overwrite, one for each volume, instead of creating volumes.
+  std::vector<std::string> uris;
+  // The control socket of the aggressors' agent. Empty selects the victims' agent.
   std::filesystem::path aggressor_agent_socket;
 
   // The development cluster to inject faults into. Empty selects the cluster of KEEL_CONFIG.

@@ -33,6 +33,7 @@ enum class Format;
 struct AttachFlags {
   bool is_forced = false;
   bool is_over_tcp = false;
+  bool is_vhost = false;
 };
 
 // `flags` must outlive `command`.

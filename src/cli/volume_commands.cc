@@ -252,11 +252,17 @@ void add_attach_flags(CLI::App& command, AttachFlags& flags) {
   command.add_flag("--force", flags.is_forced, "Take it from its holder, whose I/O then fails");
   command.add_flag("--tcp", flags.is_over_tcp,
                    "Also export it over TCP with TLS, and print that URI");
+  command
+      .add_flag("--vhost", flags.is_vhost,
+                "Export it as a vhost-user-blk device instead, and print its socket")
+      ->excludes("--tcp");
 }
 
 void attach_volume(const std::string& name, const AttachFlags& flags, Format format) {
   const agent::AgentClient client = connect_to_agent();
-  agent::AttachmentInfo attachment = client.attach_volume(name, flags.is_forced);
+  agent::AttachmentInfo attachment = client.attach_volume(
+      name, {.is_forced = flags.is_forced,
+             .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd});
   if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
   if (format == Format::kJson) return print_json(attachment);
   fmt::print("{}\n", attachment.uri);

@@ -8,28 +8,19 @@
 #include "nbd/connection.h"
 #include "nbd/server.h"
 #include "nbd/volume.h"
+#include "nbd/volume_export.h"
 
 namespace keel::nbd {
 
 // Serves one volume to the clients of one listener. It gets the same share of the core as any other
 // export, however many connections it has.
-class Export : private Task, private io::SocketObserver {
+class Export : public VolumeExport, private io::SocketObserver {
  public:
   // `name` has at most kStringBytesMax. `server` and `volume` must outlive the export.
   Export(Server& server, std::string name, Volume& volume, std::unique_ptr<io::Listener> listener);
 
-  // Frees the requests that are incomplete, so the volume must have completed or dropped them. Must
-  // not run inside Server::poll.
-  ~Export() override = default;
-
-  // Closes the listener and all connections. Incomplete requests get no reply, not even an error,
-  // so a client that reconnects sends them again.
-  void close();
-
-  using Task::set_qos;
-
-  // Includes closed connections whose requests are incomplete.
-  std::size_t get_connection_count() const { return connections_.size(); }
+  void close() override;
+  std::size_t get_connection_count() const override { return connections_.size(); }
 
  private:
   std::size_t run_slice(std::size_t slice_bytes) override;

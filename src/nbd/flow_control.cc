@@ -5,9 +5,6 @@
 namespace keel::nbd {
 namespace {
 
-// Keeps a volume that suggests no delay from making the core spin on retries.
-constexpr Duration kRetryDelayMin = 50us;
-
 // With it, the memory limits also bound the number of commands: 512 for a connection. More would
 // only wait here, and libnbd searches all unanswered ones for each reply
 // (journal/sustained-overload.md).
@@ -82,9 +79,7 @@ bool FlowControl::try_submit(Account& account, Command& command) {
   const Status status =
       account.may_submit() ? volume_.submit(command) : Status{StatusCode::kDetached};
   if (status.code == StatusCode::kBusy) {
-    TimerQueue& timers = server_.get_timers();
-    const Duration delay = std::max<Duration>(status.retry_delay, kRetryDelayMin);
-    timers.schedule(retry_timer_, timers.get_time() + delay);
+    schedule_retry(server_.get_timers(), retry_timer_, status);
     return false;
   }
   if (!status.is_ok()) command.on_completion(status);

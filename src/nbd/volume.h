@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
+#include "base/timer_queue.h"
 #include "keel/request.h"
 
 namespace keel::nbd {
@@ -27,5 +29,13 @@ class Volume {
   // volume, and has any alignment. After kBusy the server submits the request again.
   virtual Status submit(Request& request) = 0;
 };
+
+// Runs `timer` when a request that got `busy_status` should be submitted again.
+inline void schedule_retry(TimerQueue& timers, Timer& timer, Status busy_status) {
+  // Keeps a volume that suggests no delay from making the core spin on retries.
+  constexpr Duration kRetryDelayMin = 50us;
+  timers.schedule(timer,
+                  timers.get_time() + std::max<Duration>(busy_status.retry_delay, kRetryDelayMin));
+}
 
 }  // namespace keel::nbd

@@ -63,6 +63,8 @@ class Reactor final : public io::Network {
   // Runs one iteration and returns whether it found work. If the reactor is idle, it first blocks
   // until an event, a Poller's deadline or `max_wait`. A `max_wait` of zero never blocks.
   bool run_once(Duration max_wait);
+  // Returns whether the next iteration blocks unless a Poller has a deadline.
+  bool may_block() const { return spin_policy_.may_block(); }
   // Runs iterations until stop() is called, then the tasks that were posted before that call.
   void run();
   void stop();

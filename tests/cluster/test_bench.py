@@ -122,7 +122,7 @@ def start_long_phase(start_process, *arguments):
     return bench
 
 
-@pytest.mark.parametrize("interface", ["native", "nbd"])
+@pytest.mark.parametrize("interface", ["native", "nbd", "vhost"])
 def test_scenario_with_faults_reads_correct_data(start_cluster, write_scenario, interface):
     cluster = start_cluster(media="ram")
     result = run_keel("bench", write_scenario(TENANTS, FAULT_PHASES), "--json",
@@ -199,7 +199,7 @@ def test_overload_is_refused_or_held_back_without_an_error(
     assert neighbor["busy_count"] == 0 and neighbor["iops"] > 0
 
 
-@pytest.mark.parametrize("interface", ["native", "nbd"])
+@pytest.mark.parametrize("interface", ["native", "nbd", "vhost"])
 def test_each_kind_of_aggressor_reads_correct_data(start_cluster, write_scenario, interface):
     behaviors = {
         "first-writes": "prefill = false",

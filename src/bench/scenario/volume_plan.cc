@@ -107,6 +107,13 @@ void validate_load(const VolumePlan& volume) {
   }
 }
 
+void check_export_size(const VolumePlan& volume, std::uint64_t size_bytes) {
+  if (size_bytes >= volume.group->working_set_bytes) return;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("{} has {} bytes, but the working_set is {} bytes", volume.uri,
+                          size_bytes, volume.group->working_set_bytes));
+}
+
 Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
                                const ZipfDistribution* offsets, RandomEngine& random) {
   const Group& group = *volume.group;

@@ -17,7 +17,7 @@ struct VolumePlan {
   std::uint32_t index = 0;  // In its group. It is also the volume's rank for Group::volume_skew.
 
   std::string cluster_name;                       // Empty if the volume is another server's export.
-  std::string nbd_uri;                            // Empty with the native API.
+  std::string uri;                                // An NBD URI or a vhost-user socket, if any.
   qos::Settings qos;                              // A zero rate is not promised.
   Duration p99_budget{};                          // Zero if there is none.
   std::vector<std::string> replica_node_names;    // Sorted and distinct.
@@ -41,6 +41,8 @@ std::vector<VolumePlan> plan_volumes(const Scenario& scenario, const Part& part 
 
 // Throws Error with kInvalidArgument if the load contradicts the volume's role or reservation.
 void validate_load(const VolumePlan& volume);
+// The same if the volume's export is smaller than its working set.
+void check_export_size(const VolumePlan& volume, std::uint64_t size_bytes);
 
 // `offsets` is the group's distribution, or null if the group is sequential.
 Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,

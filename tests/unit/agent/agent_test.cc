@@ -44,7 +44,7 @@ TEST_F(AgentTest, SocketsDefaultToTheStateDirectory) {
 TEST_F(AgentTest, SocketDirectoryMustLeaveRoomForAnExportsFileName) {
   const std::string longest = "/" + std::string(kSocketDirectoryBytesMax - 1, 'x');
   const AgentConfig config = load_config("socket_directory = '" + longest + "'");
-  EXPECT_EQ(get_socket_path(config.socket_directory, VolumeId{1}).native().size(),
+  EXPECT_EQ(get_socket_path(config.socket_directory, VolumeId{1}, Protocol::kNbd).native().size(),
             kSocketPathBytesMax);
   EXPECT_THAT([&] { load_config("socket_directory = '" + longest + "x'"); },
               ThrowsMessage<Error>(HasSubstr("socket_directory")));

@@ -1,0 +1,38 @@
+# vhost-user-blk in the agent
+
+Tenants' databases run in virtual machines and reach Keel through the agent. Through NBD, the main job's top number was
+338 to 651 µs against 259 to 326 natively, at 67,000 to 94,000 IOPS an agent core: each request crosses a socket twice, with
+its data. NBD also cannot tell a running guest that its disk has grown.
+
+## The library
+
+None of the libraries was built into the agent. The table rests on their sources and Debian's package lists.
+
+| Option | Finding |
+|---|---|
+| DPDK's `librte_vhost` 22.11 | It has the control messages, but a data path only for network and crypto devices. Rings, descriptor chains and recovery, which are what a guest can attack, would still be ours. One thread reads every front end's messages with blocking calls, so a stop that waits for one stalled volume would hold up the starts and migrations of all guests. It has 1,024 sockets, and an agent 4,096 volumes. It needs 14 other DPDK libraries, and `libdpdk-dev` installs 223 packages |
+| QEMU's `libvhost-user` | Not packaged as a library, so it would be a copy |
+| SPDK | Not in Debian, and it owns the threads and the memory |
+| rust-vmm's `vhost-user-backend` | A second language and toolchain |
+| `qemu-storage-daemon` in front of NBD | No code, but one more process on the path that was too slow |
+| **Our own, on the kernel's headers** | The control messages, which are all that DPDK would replace, take about 500 lines. They run on the volume's core, so the device has no lock |
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Scattered buffers | `Request::get_data` returns the segment at an offset. Only a block that spans two segments is copied | A bounce buffer is the copy that NBD pays. A request for each segment would count several times against `limit_iops` |
+| A busy volume | The request stays in the ring and is parsed again later | A list of deferred requests, as in NBD, takes memory and outlives a dead guest |
+| Polling | A queue is polled for 100 ms after its last request, and only while the reactor spins. Then it asks for kicks | Polling every queue makes each iteration pay for idle guests. A flag for pinned cores would defeat the reactor's backoff on a shared CPU |
+| Recovery | One byte for each head in the front end's inflight file, which is cleared from the used ring. Publication and recovery are the same function | The layout that the protocol suggests has a list and counters to keep an order that virtio does not promise |
+| A dead front end | One at a time, and the next waits for its requests | Several would need the liveness check of [dead-clients.md](dead-clients.md) before each submission, also against NBD clients. For that reason too, an attachment has one protocol |
+| A memory file that shrinks | Only sealed files are mapped | A handler for `SIGBUS` would have to abandon a cipher call |
+| Unmapping | On a thread of its own | The last `munmap` of an exited guest frees all its memory, on a core that other volumes share |
+| Flushes | The feature is not offered | A flush would be a round trip for nothing after each commit |
+
+## A read that followed a write
+
+A read that overlaps a write in flight takes that write's data when it is acknowledged. The engine copied it from the
+write's buffer, which the native API forbids to change. A guest may change it, and the read then returned bytes that no
+replica had. It now decrypts the ciphertext that was sent. The replicas were never at risk, because both get one ciphertext
+with one checksum.

@@ -1,0 +1,1 @@
+keel_add_fuzzer(vhost keel_vhost)
