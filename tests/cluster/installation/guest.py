@@ -26,14 +26,18 @@ def get_package_path(name):
 
 
 def build_image():
-    """Writes root.raw, vmlinuz and initrd.img, with Keel's dependencies but without Keel."""
+    """Builds IMAGE_DIRECTORY, with Keel's dependencies but without Keel."""
     dependencies = run_command("dpkg-deb", "--field", get_package_path("keel"), "Depends").stdout
     relations = f"{TOOL_PACKAGES}, {dependencies}".split(",")
-    package_list = ",".join(relation.split()[0] for relation in relations)
-    stamp_path = IMAGE_DIRECTORY / "packages"
+    bootstrap_image(IMAGE_DIRECTORY, ",".join(relation.split()[0] for relation in relations))
+
+
+def bootstrap_image(directory, package_list):
+    """Writes root.raw, vmlinuz and initrd.img, unless `directory` has them for these packages."""
+    stamp_path = directory / "packages"
     if stamp_path.exists() and stamp_path.read_text() == package_list:
         return
-    IMAGE_DIRECTORY.mkdir(exist_ok=True)
+    directory.mkdir(exist_ok=True)
     stamp_path.unlink(missing_ok=True)
     with tempfile.TemporaryDirectory() as root:
         os.chmod(root, 0o755)
@@ -41,9 +45,9 @@ def build_image():
             ["mmdebstrap", "--variant=apt", f"--include={package_list}",
              "--dpkgopt=force-unsafe-io", "bookworm", root], stdin=subprocess.DEVNULL, check=True)
         # Emulated, an update of the index takes longer than the rest of an installation.
-        Path(root, "var/lib/man-db/auto-update").unlink()
-        run_command("cp", f"{root}/vmlinuz", f"{root}/initrd.img", IMAGE_DIRECTORY)
-        run_command("mkfs.ext4", "-qF", "-d", root, IMAGE_DIRECTORY / "root.raw", IMAGE_SIZE)
+        Path(root, "var/lib/man-db/auto-update").unlink(missing_ok=True)
+        run_command("cp", f"{root}/vmlinuz", f"{root}/initrd.img", directory)
+        run_command("mkfs.ext4", "-qF", "-d", root, directory / "root.raw", IMAGE_SIZE)
     stamp_path.write_text(package_list)
 
 
