@@ -1,4 +1,4 @@
-# An example for one cluster. Each target is a daemon's metrics_listen.
+# An example for one cluster. `keel cluster init` writes keel-targets.json.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -7,5 +7,5 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: keel
-    static_configs:
-      - targets: ["192.0.2.1:7401", "192.0.2.11:7402", "192.0.2.21:7403"]
+    file_sd_configs:
+      - files: [keel-targets.json]

@@ -12,17 +12,29 @@ namespace keel::cli {
 namespace {
 
 void initialize_cluster(const setup::ClusterFilesOptions& options, Format format) {
-  const std::set<std::filesystem::path> directories = setup::write_cluster_files(options);
+  const setup::ClusterFilesResult result = setup::write_cluster_files(options);
   const std::filesystem::path client_config =
       options.output_directory / setup::kClientConfigFileName;
-  if (format == Format::kJson)
-    return print_json({{"machine_directories", directories}, {"client_config", client_config}});
+  if (format == Format::kJson) {
+    return print_json({{"machine_directories", result.machine_directories},
+                       {"client_config", client_config},
+                       {"is_new_cluster", result.is_new_cluster},
+                       {"changed_keys", result.changed_keys},
+                       {"edited_keys", result.edited_keys}});
+  }
+  if (result.is_new_cluster)
+    fmt::print(
+        "Generated the credentials of a new cluster. Do not install them in an existing one.\n");
+  for (const auto& [path, keys] : result.changed_keys)
+    fmt::print("Changed {} in {}.\n", fmt::join(keys, ", "), path);
+  for (const auto& [path, keys] : result.edited_keys)
+    fmt::print("Kept the edit of {} in {}.\n", fmt::join(keys, ", "), path);
   fmt::print(
       "Wrote the files of {} machines. Install those in {} in /etc/keel on that machine.\n"
       "Administer the cluster with KEEL_CONFIG={}.\n"
       "Keep {} secret, and back it up: without its cluster.keys no volume can be read.\n",
-      directories.size(), (options.output_directory / "ADDRESS").string(), client_config.string(),
-      options.output_directory.string());
+      result.machine_directories.size(), (options.output_directory / "ADDRESS").string(),
+      client_config.string(), options.output_directory.string());
 }
 
 void rotate_cluster_key(Format format) {
@@ -53,11 +65,11 @@ void add_setup_commands(CLI::App& cluster) {
       ->required();
   command
       .add_option("OUTPUT_DIRECTORY", options->output_directory,
-                  "A later run keeps its credentials, so machines can be added")
+                  "A later run keeps its credentials, settings and edits")
       ->required();
   command.add_option("--settings", options->settings_file,
                      "A TOML file with further keys in [etcd], [controller], [node], [agent] and "
-                     "[client]");
+                     "[client], also below [machine.\"ADDRESS\"]");
   command.add_flag("--renew-certificates", options->renews_certificates,
                    "Replace the certificates of the control machines");
   command.add_flag("--add-cluster-key", options->adds_cluster_key,

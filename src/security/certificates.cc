@@ -88,14 +88,16 @@ KeyPair create_authority() {
   return format_key_pair(certificate.get(), key.get());
 }
 
-KeyPair issue_certificate(const KeyPair& authority, const std::string& address) {
+KeyPair issue_certificate(const KeyPair& authority, const std::string& address,
+                          const std::string& host_name) {
   const Certificate issuer{parse_pem(authority.certificate, PEM_read_bio_X509)};
   const PrivateKey issuer_key{parse_pem(authority.private_key, PEM_read_bio_PrivateKey)};
   check_success(issuer && issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()));
   const PrivateKey key{EVP_EC_gen("P-256")};
   const Certificate certificate = create_certificate(address, key.get(), kCertificateValidityDays);
   // etcd checks a peer's source address, which is 127.0.0.1 for all of 127.0.0.0/8.
-  const std::string names = "IP:" + address + (address.starts_with("127.") ? ",IP:127.0.0.1" : "");
+  std::string names = "IP:" + address + (address.starts_with("127.") ? ",IP:127.0.0.1" : "");
+  if (!host_name.empty()) names += ",DNS:" + host_name;
   sign_certificate(certificate.get(), issuer.get(), issuer_key.get(),
                    {{"basicConstraints", "critical,CA:FALSE"},
                     {"keyUsage", "critical,digitalSignature"},

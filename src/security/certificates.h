@@ -18,6 +18,7 @@ KeyPair create_authority();
 
 // Returns a certificate for servers at the numeric `address`, which also identifies clients of
 // etcd. Throws Error if `authority` is malformed, or its key does not match its certificate.
-KeyPair issue_certificate(const KeyPair& authority, const std::string& address);
+KeyPair issue_certificate(const KeyPair& authority, const std::string& address,
+                          const std::string& host_name = "");
 
 }  // namespace keel::security

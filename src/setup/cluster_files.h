@@ -1,7 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
+#include <string>
+#include <vector>
 
 namespace keel::setup {
 
@@ -10,15 +13,22 @@ inline constexpr char kClientConfigFileName[] = "client.toml";
 struct ClusterFilesOptions {
   std::filesystem::path address_list;  // See load_address_list.
   std::filesystem::path output_directory;
-  // Optional: a TOML file with further keys in [etcd], [controller], [node], [agent] and [client].
-  std::filesystem::path settings_file;
+  std::filesystem::path settings_file;  // Optional. See Settings.
   bool renews_certificates = false;
   bool adds_cluster_key = false;
 };
 
-// Writes the configuration and the credentials of each machine to output_directory/ADDRESS, and
-// returns those directories. A later call keeps all credentials, so machines can be added. Throws
-// Error.
-std::set<std::filesystem::path> write_cluster_files(const ClusterFilesOptions& options);
+struct ClusterFilesResult {
+  bool is_new_cluster = false;
+  std::set<std::filesystem::path> machine_directories;
+  // By the path of a file that existed: the keys that have changed, and the edits that were kept.
+  std::map<std::string, std::vector<std::string>> changed_keys;
+  std::map<std::string, std::vector<std::string>> edited_keys;
+};
+
+// Writes the configuration and the credentials of each machine to output_directory/NAME. A later
+// call keeps all credentials, settings and edits, so machines can be added. Throws Error, before it
+// writes anything if the input is invalid.
+ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options);
 
 }  // namespace keel::setup

@@ -43,12 +43,12 @@ void Credentials::check_existing(const fs::path& directory) {
   }
 }
 
-void Credentials::issue_certificate(const std::string& address,
-                                    const fs::path& output_directory) const {
+void Credentials::issue_certificate(const std::string& address, const fs::path& output_directory,
+                                    const std::string& host_name) const {
   const security::KeyPair issued =
       security::issue_certificate({read_text_file(directory_ / kAuthorityFileName),
                                    read_text_file(directory_ / kAuthorityKeyFileName)},
-                                  address);
+                                  address, host_name);
   write_private_file(output_directory / kPrivateKeyFileName, issued.private_key);
   write_private_file(output_directory / kCertificateFileName, issued.certificate);
 }

@@ -30,8 +30,8 @@ class Credentials {
   static void check_existing(const std::filesystem::path& directory);
 
   // Writes a new certificate and its key to `output_directory`.
-  void issue_certificate(const std::string& address,
-                         const std::filesystem::path& output_directory) const;
+  void issue_certificate(const std::string& address, const std::filesystem::path& output_directory,
+                         const std::string& host_name = "") const;
   void add_cluster_key() const;
 
   // Each generates a token unless its file exists, and remembers it for write_tokens_file.

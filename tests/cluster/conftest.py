@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from deployment import Deployment
 from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_keel, wait_until
 
 
@@ -66,6 +67,11 @@ def start_process(exit_stack):
         exit_stack.callback(process.kill)
         return process
     return start
+
+
+@pytest.fixture
+def deployment(tmp_path, start_process):
+    return Deployment(tmp_path, start_process)
 
 
 @pytest.fixture

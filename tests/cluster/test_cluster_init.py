@@ -3,22 +3,18 @@
 import json
 import random
 import signal
+import ssl
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
+from deployment import SETTINGS
 from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
-
-SETTINGS = """
-etcd = {{ data-dir = "etcd" }}
-controller = {{ space_overcommit = inf, audit_log = "audit.log" }}
-node = {{ capacity_iops = 10000, shard = [{{ path = "0.store" }}, {{ path = "1.store" }}] }}
-agent = {{ state_directory = "state", socket_directory = "{}" }}
-client = {{ ping_timeout = "1500ms" }}
-"""
+from test_monitoring import read_url
 
 
 def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack):
@@ -29,7 +25,8 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     lines += [f"storage\t{prefix}.{host} rack-{host}" for host in (2, 3, 4)]
     (tmp_path / "machines").write_text("\ufeff" + "\r\n".join(lines))
     socket_directory = exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
-    (tmp_path / "settings").write_text(SETTINGS.format(socket_directory))
+    (tmp_path / "settings").write_text(
+        f"{SETTINGS}agent.socket_directory = '{socket_directory}'\nclient.ping_timeout = '1500ms'")
 
     def write_files():
         run_keel("cluster", "init", "machines", ".", "--settings=settings", cwd=tmp_path)
@@ -51,6 +48,9 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     volume = json.loads(run_client("volume", "create", "data", "--size=1MiB", "--json"))
     disk = CheckedDisk(run_client("volume", "attach", "data", machine=f"{prefix}.1").strip())
     disk.fill_volume()
+    targets = json.loads((tmp_path / "keel-targets.json").read_text())[0]["targets"]
+    assert ["keel_build_info" in read_url(f"http://{target}/metrics") for target in targets] == [
+        True] * 7
 
     processes[volume["stripes"][0]["members"][0]["node_name"]].send_signal(signal.SIGSTOP)
     start_time = time.monotonic()
@@ -66,7 +66,9 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
 
 
 @pytest.mark.parametrize("text, message", [
-    ("control host.example", "machines:1: expected a numeric address"),
+    ("control ../host", "machines:1: expected a numeric address or a host name"),
+    ("control 192.0.2", "machines:1: expected a numeric address or a host name"),
+    ("control localhost\nstorage 192.0.2.1", "one is a loopback address"),
     ("\nworker 192.0.2.1", "machines:2: expected `control ADDRESS`"),
     ("storage 192.0.2.1\nstorage 192.0.2.1", "machines:2: 192.0.2.1 is listed twice"),
     ("control 192.0.2.1\nstorage 192.0.2.2 a\nstorage 192.0.2.3 a\nstorage 192.0.2.4 b",
@@ -77,3 +79,69 @@ def test_invalid_address_list_is_rejected(tmp_path, text, message):
     result = run_keel("cluster", "init", "machines", "output", cwd=tmp_path, expected_exit_code=1)
     assert message in result.stderr
     assert not (tmp_path / "output").exists()
+
+
+def test_host_name_is_in_the_urls_and_the_certificate(tmp_path):
+    (tmp_path / "machines").write_text(
+        "control LocalHost\nstorage localhost\nstorage 127.0.0.2\nstorage 127.0.0.3")
+    run_keel("cluster", "init", "machines", ".", cwd=tmp_path)
+    directory = tmp_path / "localhost"
+    node = tomllib.loads((directory / "node.toml").read_text())
+    assert (node["name"], node["controllers"]) == ("localhost", ["https://localhost:7400"])
+    assert node["shard"][0]["listen"] == "127.0.0.1:7500"
+    dns_name = b"\x82\x09localhost"  # The tag, length and value of a subjectAltName.
+    assert dns_name in ssl.PEM_cert_to_DER_cert((directory / "tls.pem").read_text())
+    for role in "controller", "node":
+        run_keel(role, "run", "--check", "--config", directory / f"{role}.toml")
+
+
+def test_settings_apply_to_one_machine_and_to_later_runs(deployment):
+    deployment.write_files(f"""{SETTINGS}
+        [machine."{deployment.get_address(12)}".node]
+        shard = [{{ path = "other.store" }}]
+        metrics_listen = {{}}""")
+    deployment.hosts["storage"].append(14)
+    deployment.write_files()
+    result = deployment.write_files("node.capacity_iops = 20000")
+    assert result.stdout.count("Changed capacity_iops in") == 4 and "edit" not in result.stdout
+
+    for host in deployment.hosts["storage"]:
+        node = deployment.read_config(host, "node")
+        assert [shard["path"] for shard in node["shard"]] == (
+            ["other.store"] if host == 12 else ["0.store", "1.store"])
+        assert (node["capacity_iops"], "metrics_listen" in node) == (20000, host != 12)
+
+
+@pytest.mark.parametrize("has_applied_settings", [True, False])
+def test_edits_are_kept_when_a_machine_is_added(deployment, has_applied_settings):
+    deployment.write_files(SETTINGS)
+    if not has_applied_settings:  # As in version 0.1.0.
+        (deployment.directory / "applied-settings.toml").unlink()
+    node_path, etcd_path = deployment.get_path(11, "node.toml"), deployment.get_path(1, "etcd.yaml")
+    node_path.write_text(node_path.read_text().replace("1.store", "edited.store"))
+    etcd_path.write_text(json.dumps(json.loads(etcd_path.read_text()) | {"log-outputs": ["log"]}))
+    deployment.hosts["control"].append(4)
+    assert "Kept the edit" in deployment.write_files().stdout
+
+    node, etcd = deployment.read_config(11, "node"), json.loads(etcd_path.read_text())
+    assert (node["shard"][1]["path"], len(node["controllers"])) == ("edited.store", 4)
+    assert (etcd["log-outputs"], etcd["data-dir"]) == (["log"], "etcd")
+    assert deployment.get_address(4) in etcd["initial-cluster"]
+
+
+@pytest.mark.parametrize("settings, message", [
+    ("node.capacity_iops = 1", "capacity_iops, which was edited"),
+    ("machine.absent.node.capacity_iops = 1", "expected a machine of the address list"),
+    ("machine.'{}'.nodes.capacity_iops = 1", "expected one of the tables"),
+    ("machine.'{}' = 1", "table"),
+    ("machine = 1", "table"),
+    ("node.shard = {{}}", "shard"),
+])
+def test_invalid_settings_change_nothing(deployment, settings, message):
+    deployment.write_files(SETTINGS)
+    path = deployment.get_path(13, "node.toml")
+    path.write_text(path.read_text().replace("10000", "30000"))
+    files = deployment.read_files()
+    assert message in deployment.write_files(
+        settings.format(deployment.get_address(11)), expected_exit_code=1).stderr
+    assert deployment.read_files() == files
