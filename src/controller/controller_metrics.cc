@@ -4,7 +4,7 @@
 #include <prometheus/counter.h>
 #include <prometheus/histogram.h>
 
-#include "controller/logic/status.h"
+#include "controller/control_plane_status.h"
 #include "http/server.h"
 
 namespace keel::controller {
@@ -63,8 +63,26 @@ void add_capacity_metrics(MetricSet& metrics, const control::ClusterStatus& stat
                     status.booked_bytes);
 }
 
-void add_cluster_metrics(MetricSet& metrics, const Context& context) {
-  const control::ClusterStatus status = get_cluster_status(context);
+void add_etcd_metrics(MetricSet& metrics, const std::vector<EtcdMemberHealth>& members) {
+  for (const EtcdMemberHealth& member : members) {
+    const Labels labels{{"member", member.name}};
+    metrics.add_gauge("keel_etcd_member_up", "1 if the member answers and has a leader.",
+                      !member.error, labels);
+    metrics.add_gauge("keel_etcd_database_bytes", "What counts toward the member's quota.",
+                      member.database_bytes, labels);
+  }
+  metrics.add_gauge("keel_etcd_no_space", "1 while etcd has the alarm NOSPACE.",
+                    std::ranges::any_of(members, &EtcdMemberHealth::reports_no_space));
+}
+
+void add_cluster_metrics(MetricSet& metrics, Database& database, const Context& context) {
+  for (const auto& [name, entry] : database.get_controllers().get_entries()) {
+    metrics.add_gauge(
+        "keel_cluster_controller_healthy",
+        "0 if the controller is down, lacks a cluster key or cannot write its backup.",
+        !entry.is_down(context) && entry.heartbeat.problems.empty(), {{"controller", name}});
+  }
+  const control::ClusterStatus status = get_status_with_control_plane(database, context);
   add_health_metrics(metrics, status);
   add_capacity_metrics(metrics, status);
   for (const auto& [name, node] : context.state.get_nodes()) {
@@ -125,6 +143,7 @@ void ControllerMetrics::collect_metrics(const std::string& controller_name,
     metrics.add_gauge("keel_controller_certificate_validity_seconds",
                       "Time until certificate_file expires.", read_validity_seconds(tls_));
   }
+  add_etcd_metrics(metrics, database_.get_etcd_monitor().get_members());
   bool has_database = true;
   bool is_leader = false;
   try {
@@ -132,7 +151,7 @@ void ControllerMetrics::collect_metrics(const std::string& controller_name,
       for (const auto& [name, tier] : api_.get_activity().describe_tiers(context))
         add_tier_metrics(metrics, tier, {{"tier", name}});
       is_leader = context.state.get_leader() && context.state.get_leader()->name == controller_name;
-      if (is_leader) add_cluster_metrics(metrics, context);
+      if (is_leader) add_cluster_metrics(metrics, database_, context);
     });
   } catch (const Error&) {
     has_database = false;

@@ -11,6 +11,7 @@
 #include "controller/controller_daemon.h"
 #include "controller/controller_table.h"
 #include "controller/etcd_client.h"
+#include "controller/etcd_monitor.h"
 #include "controller/logic/context.h"
 #include "controller/state_mutex.h"
 
@@ -66,6 +67,7 @@ class Database {
   const ControllerTable& get_controllers() const { return controllers_; }
 
   ClusterKeysFile& get_cluster_keys_file() { return cluster_keys_; }
+  EtcdMonitor& get_etcd_monitor() { return etcd_monitor_; }
   const ContinuousBackup& get_backup() const { return backup_; }
 
   void compact_history(Revision revision) { etcd_.compact_history(revision); }
@@ -97,6 +99,7 @@ class Database {
   const std::string end_key_;  // The first key above the prefix.
   ClusterKeysFile cluster_keys_;
   ContinuousBackup backup_;
+  EtcdMonitor etcd_monitor_{config_.etcd_urls, config_.etcd_tls};
   EtcdClient etcd_;
   // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. A batch
   // also waits for the cache, so that few threads wait on state_changed_, and commits cannot outrun

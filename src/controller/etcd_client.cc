@@ -91,16 +91,16 @@ bool deliver_message(std::string_view line, Revision base_revision,
   return true;
 }
 
-control::HttpClientOptions make_http_options(const std::vector<std::string>& urls,
-                                             const TlsFiles& tls) {
+}  // namespace
+
+control::HttpClientOptions make_etcd_http_options(const std::vector<std::string>& urls,
+                                                  const TlsFiles& tls) {
   return {.urls = urls,
           .ca_file = tls.ca_file,
           .timeout = kTimeout,
           .certificate_file = tls.certificate_file,
           .key_file = tls.key_file};
 }
-
-}  // namespace
 
 std::string get_end_key(std::string prefix) {
   control::validate_name("etcd_prefix", prefix);
@@ -109,7 +109,7 @@ std::string get_end_key(std::string prefix) {
 }
 
 EtcdClient::EtcdClient(const std::vector<std::string>& urls, const TlsFiles& tls)
-    : requests_(make_http_options(urls, tls)), watches_(make_http_options(urls, tls)) {}
+    : requests_(make_etcd_http_options(urls, tls)), watches_(make_etcd_http_options(urls, tls)) {}
 
 EtcdRange EtcdClient::read_range(const std::string& key, const std::string& end_key,
                                  std::uint32_t limit, Revision revision) {

@@ -20,6 +20,9 @@ struct TlsFiles {
   std::filesystem::path key_file;
 };
 
+control::HttpClientOptions make_etcd_http_options(const std::vector<std::string>& urls,
+                                                  const TlsFiles& tls);
+
 struct EtcdEntry {
   std::string key;
   std::optional<std::string> value;  // Absent for a deletion.

@@ -27,6 +27,8 @@ ControllerHeartbeat build_heartbeat(Database& database) {
 void send_heartbeats(const std::stop_token& stop, Database& database, const std::string& name) {
   ControllerHeartbeat previous;
   while (!stop.stop_requested()) {
+    // This order makes a recent heartbeat prove a recent probe.
+    database.get_etcd_monitor().probe_members();
     try {
       const ControllerHeartbeat heartbeat = build_heartbeat(database);
       if (std::exchange(previous, heartbeat) != heartbeat) {

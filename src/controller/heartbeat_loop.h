@@ -6,7 +6,7 @@
 
 namespace keel::controller {
 
-// The thread that writes this controller's ControllerHeartbeat to etcd.
+// The thread that probes etcd's members, and writes this controller's ControllerHeartbeat.
 class HeartbeatLoop {
  public:
   // `database` must outlive this object.
