@@ -23,10 +23,12 @@ class WorkerPool {
 
  private:
   void run_tasks();
+  void wake_idle_thread();  // Requires mutex_.
 
   const std::size_t thread_count_max_;
   std::mutex mutex_;
-  std::condition_variable task_submitted_;
+  // A stack, so that a light load uses few threads: each one's malloc arena retains its peak size.
+  std::vector<std::condition_variable*> idle_threads_;
   std::deque<std::function<void()>> tasks_;
   std::size_t running_task_count_ = 0;
   bool is_stopped_ = false;
