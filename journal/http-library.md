@@ -29,22 +29,23 @@ that no large change occurred.
 
 | | cpp-httplib | Beast, oldest idle thread first | Beast, newest idle thread first |
 |---|---|---|---|
-| Creates a second | 280, 284, 299 | 312, 327, 245 | 287 |
-| Attaches a second | 868, 933, 732 | 1,127, 1,135, 878 | 1,012 |
-| Show, median ms | 18, 10, 16 | 23, 17, 24 | 30 |
-| Attach beside a flood, p99 ms | 73, 118 | 60, 153, 94 | 73 |
-| Report storm, s | 10.0, 10.2 | 7.3, 6.1, 7.6 | 10.1 |
-| Nodes counted as down | 0, 0 | 0, 0, 0 | 0 |
-| Controller's peak MiB | 484, 469 | **735, 709, 673** | 321 |
+| Creates a second | 280, 284, 299 | 312, 327, 245 | 287, 475 |
+| Attaches a second | 868, 933, 732 | 1,127, 1,135, 878 | 1,012, 1,452 |
+| Show, median ms | 18, 10, 16 | 23, 17, 24 | 30, 8 |
+| Attach beside a flood, p99 ms | 73, 118, 69 | 60, 153, 94 | 73, 184 |
+| Report storm, s | 10.0, 10.2, 6.9 | 7.3, 6.1, 7.6 | 10.1, 7.6 |
+| Nodes counted as down | 0, 0, 0 | 0, 0, 0 | 0, 0 |
+| Controller's peak MiB | 484, 469, 512 | **735, 709, 673** | 321, 505 |
 
-A show was slower in each pair. A request now changes threads four times, and each change waits for a CPU
-on a saturated machine. That explanation has not been checked on an idle one.
+A show was slower in most runs, and so was the worst p99 beside a flood. A request now changes threads four
+times, and each change waits for a CPU on a saturated machine. That explanation has not been checked on an
+idle one.
 
 An idle controller has 22 threads instead of 527. During the benchmark, the three had 119 to 213.
 
 **The first pool raised the memory by half.** The first suspect was Asio's TLS buffers. But a condition
 variable wakes its oldest waiter, so large listings rotated through all 128 threads, and each thread's malloc
-arena keeps its peak. Waking the newest idle thread more than removed the increase.
+arena keeps its peak. Waking the newest idle thread removed the increase.
 
 ## A size limit does not bound memory
 
