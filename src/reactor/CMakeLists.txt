@@ -1,1 +1,1 @@
-keel_add_library(reactor keel_io absl::any_invocable Threads::Threads)
+keel_add_library(reactor keel_io keel_logging absl::any_invocable Threads::Threads)

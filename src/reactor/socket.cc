@@ -1,15 +1,20 @@
 #include "reactor/socket.h"
 
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <system_error>
+
 #include "base/assert.h"
+#include "logging/log.h"
 
 namespace keel::reactor {
 namespace {
 
 // How long a listener ignores its pending connections after running out of descriptors or memory.
 constexpr Duration kAcceptRetryDelay = 20ms;
+constexpr Duration kAcceptErrorLogInterval = 1min;
 
 bool is_retryable(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
@@ -112,8 +117,24 @@ std::unique_ptr<io::Socket> StreamListener::accept() {
       accept4(descriptor_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
   if (descriptor.is_valid()) return std::make_unique<StreamSocket>(epoll_, std::move(descriptor));
   // These errors leave the connection pending, so the listener would be readable forever.
-  if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) pause_watching();
+  if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+    log_accept_error(errno);
+    pause_watching();
+  }
   return nullptr;
+}
+
+void StreamListener::log_accept_error(int error_number) {
+  const TimePoint now = BootClock::now();
+  if (now < next_log_time_) return;
+  next_log_time_ = now + kAcceptErrorLogInterval;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  logging::log_error(
+      "cannot accept a connection, so new clients wait; raise the process's limit "
+      "of descriptors (LimitNOFILE) or free memory",
+      {{"error", std::generic_category().message(error_number)},
+       {"descriptor_limit", limit.rlim_cur}});
 }
 
 void StreamListener::start_watching() {

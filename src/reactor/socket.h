@@ -51,6 +51,7 @@ class StreamListener final : public io::Listener {
  private:
   void start_watching();
   void pause_watching();
+  void log_accept_error(int error_number);
 
   Epoll& epoll_;
   FileDescriptor descriptor_;
@@ -58,6 +59,7 @@ class StreamListener final : public io::Listener {
   Watch watch_;
   io::SocketObserver* observer_ = nullptr;
   Timer resume_timer_;
+  TimePoint next_log_time_;
 };
 
 }  // namespace keel::reactor

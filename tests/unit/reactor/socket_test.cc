@@ -136,18 +136,24 @@ TEST_F(SocketTest, ConnectWithoutDescriptorsGivesAClosedSocket) {
   expect_client_closed();
 }
 
-TEST_F(SocketTest, ListenerWithoutDescriptorsPausesAndResumes) {
+TEST_F(SocketTest, ListenerWithoutDescriptorsLogsOncePausesAndResumes) {
   connect_client(tcp.endpoint);
   run_until(reactor, [&] { return listener_observer.readable_count > 0; });
   tcp.listener->accept();  // Sanitizers need descriptors the first time that they see a call.
   connect_client(tcp.endpoint);
   listener_observer.readable_count = 0;
   run_until(reactor, [&] { return listener_observer.readable_count > 0; });
+  logging::log_error("the first line",
+                     {{"error", std::generic_category().message(0)}, {"number", 0}});
+  testing::internal::CaptureStderr();
   {
     const test::ScopedResourceLimit limit(RLIMIT_NOFILE, 0);
     EXPECT_EQ(tcp.listener->accept(), nullptr);
+    EXPECT_EQ(tcp.listener->accept(), nullptr);
   }
   EXPECT_FALSE(reactor.run_once(0s));
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::MatchesRegex("[^\n]*Too many open files. descriptor_limit=0\n"));
   listener_observer.readable_count = 0;
   accept_server();
 }
