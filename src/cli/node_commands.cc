@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cli/arguments.h"
 #include "cli/clients.h"
@@ -14,6 +15,16 @@ namespace keel::cli {
 namespace {
 
 using control::NodeInfo;
+
+// Without the option --shard, `shard_indexes` is empty and selects all shards.
+bool is_selected(const std::vector<std::uint32_t>& shard_indexes, std::uint32_t index) {
+  return shard_indexes.empty() || std::ranges::count(shard_indexes, index) > 0;
+}
+
+std::string format_space(const control::StoreHeartbeat& store) {
+  return fmt::format("{} of {}", config::format_size(store.used_bytes),
+                     config::format_size(store.capacity_bytes));
+}
 
 Row format_node(const NodeInfo& node) {
   control::StoreInfo total;
@@ -36,8 +47,7 @@ Row format_node(const NodeInfo& node) {
           format_count(total.witness_count),
           fmt::format("{} of {}", format_count(total.booked_iops),
                       format_count(total.heartbeat.capacity_iops)),
-          fmt::format("{} of {}", config::format_size(total.heartbeat.used_bytes),
-                      config::format_size(total.heartbeat.capacity_bytes))};
+          format_space(total.heartbeat)};
 }
 
 void print_node_table(const std::vector<NodeInfo>& nodes) {
@@ -53,6 +63,24 @@ void list_nodes(Format format) {
   print_node_table(nodes);
 }
 
+void print_shard_table(const NodeInfo& node) {
+  std::map<std::uint32_t, Row> rows_by_index;
+  for (const control::StoreInfo& store : node.stores) {
+    rows_by_index[store.shard_index] = {
+        to_string(store.heartbeat.endpoint), format_count(store.member_count),
+        format_space(store.heartbeat), store.is_draining ? "draining" : "online"};
+  }
+  for (const control::OfflineShard& shard : node.offline_shards)
+    rows_by_index[shard.shard_index] = {to_string(shard.endpoint), "-", "-",
+                                        "offline: " + shard.reason};
+  std::vector<Row> rows{{"SHARD", "ENDPOINT", "MEMBERS", "USED SPACE", "STATE"}};
+  for (auto& [index, row] : rows_by_index) {
+    row.insert(row.begin(), std::to_string(index));
+    rows.push_back(row);
+  }
+  print_table(rows);
+}
+
 // Returns false if the node has been removed and has no members.
 bool refresh_node(control::ControlClient& client, NodeInfo& node) {
   const std::vector<NodeInfo> nodes = client.list_nodes();
@@ -61,18 +89,36 @@ bool refresh_node(control::ControlClient& client, NodeInfo& node) {
   return match != nodes.end();
 }
 
-NodeInfo wait_until_drained(NodeInfo node, Duration timeout) {
-  const bool is_drained =
-      poll_controllers(timeout, [&node](control::ControlClient& client) -> Pending {
-        if (!refresh_node(client, node) || node.member_count == 0) return std::nullopt;
-        return fmt::format("{} members left; {}", format_count(node.member_count),
-                           format_recovery(client.get_cluster_status().recovery));
-      });
+NodeInfo fetch_node(const std::string& name) {
+  control::ControlClient client = connect_to_controllers();
+  NodeInfo node{.name = name};
+  if (refresh_node(client, node)) return node;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("node \"{}\" does not exist; see `keel node list`", name));
+}
+
+// The members of offline shards count too, because a
+// shard may fail during its drain.
+std::uint64_t count_members(const NodeInfo& node, const std::vector<std::uint32_t>& shard_indexes) {
+  std::uint64_t member_count = node.member_count;
+  for (const control::StoreInfo& store : node.stores)
+    if (!is_selected(shard_indexes, store.shard_index)) member_count -= store.member_count;
+  return member_count;
+}
+
+NodeInfo wait_until_drained(NodeInfo node, const std::vector<std::uint32_t>& shard_indexes,
+                            Duration timeout) {
+  const bool is_drained = poll_controllers(timeout, [&](control::ControlClient& client) -> Pending {
+    if (!refresh_node(client, node) || count_members(node, shard_indexes) == 0) return std::nullopt;
+    return fmt::format("{} members left; {}", format_count(count_members(node, shard_indexes)),
+                       format_recovery(client.get_cluster_status().recovery));
+  });
   if (is_drained) return node;
-  throw Error(StatusCode::kUnavailable,
-              fmt::format("node \"{}\" still has {} members after {}; the drain continues, and "
-                          "`keel cluster status` shows what delays it",
-                          node.name, node.member_count, config::format_duration(timeout)));
+  throw Error(
+      StatusCode::kUnavailable,
+      fmt::format("node \"{}\" still has {} members after {}; the drain continues, and "
+                  "`keel cluster status` shows what delays it",
+                  node.name, count_members(node, shard_indexes), config::format_duration(timeout)));
 }
 
 NodeInfo wait_until_unused(NodeInfo node, Duration timeout) {
@@ -95,7 +141,7 @@ NodeInfo wait_until_unused(NodeInfo node, Duration timeout) {
                           config::format_duration(timeout)));
 }
 
-// Adds a command that changes the named node, and prints the result.
+// Adds a command that reads or changes the named node, and prints the result.
 CLI::App& add_node_command(CLI::App& group, const std::string& command_name,
                            const std::string& description,
                            std::function<NodeInfo(const std::string&)> change_node) {
@@ -106,12 +152,13 @@ CLI::App& add_node_command(CLI::App& group, const std::string& command_name,
                                     const NodeInfo node = change_node(*name);
                                     if (format == Format::kJson) return print_control_json(node);
                                     print_node_table({node});
+                                    fmt::print("\n");
+                                    print_shard_table(node);
                                   });
   command.add_option("NAME", *name, "The node's name, from `keel node list`")->required();
   return command;
 }
 
-// An empty `shard_indexes` selects the shards that have no store.
 void format_shards(const node_daemon::NodeConfig& node,
                    const std::vector<std::uint32_t>& shard_indexes) {
   for (const std::uint32_t index : shard_indexes) {
@@ -123,7 +170,7 @@ void format_shards(const node_daemon::NodeConfig& node,
   }
   std::size_t formatted_count = 0;
   for (std::uint32_t index = 0; index < node.shards.size(); ++index) {
-    if (!shard_indexes.empty() && std::ranges::count(shard_indexes, index) == 0) continue;
+    if (!is_selected(shard_indexes, index)) continue;
     if (!node_daemon::format_blank_shard(node, node.shards[index])) continue;
     fmt::print("Formatted shard {} at {}\n", index, node.shards[index].path.native());
     ++formatted_count;
@@ -170,13 +217,20 @@ void add_format_command(CLI::App& group) {
 void add_node_commands(CLI::App& node) {
   add_command(node, "list", "Print every node", list_nodes);
 
+  add_node_command(node, "show", "Print a node and its shards", fetch_node);
+
   const auto timeout = std::make_shared<std::optional<Duration>>();
+  const auto shard_indexes = std::make_shared<std::vector<std::uint32_t>>();
   CLI::App& drain = add_node_command(
-      node, "drain", "Move a node's data to other nodes", [timeout](const std::string& name) {
-        const NodeInfo info = connect_to_controllers().drain_node(name);
-        return *timeout ? wait_until_drained(info, **timeout) : info;
+      node, "drain", "Move the data of a node, or of some of its shards, elsewhere",
+      [timeout, shard_indexes](const std::string& name) {
+        control::ControlClient client = connect_to_controllers();
+        const NodeInfo info = shard_indexes->empty() ? client.drain_node(name)
+                                                     : client.drain_shards(name, *shard_indexes);
+        return *timeout ? wait_until_drained(info, *shard_indexes, **timeout) : info;
       });
-  add_seconds_option(drain, "--wait", *timeout, "Wait until the node is empty, or fail");
+  add_shard_option(drain, *shard_indexes, "Drain only these shards, such as those of one disk");
+  add_seconds_option(drain, "--wait", *timeout, "Wait until the drain is complete, or fail");
 
   CLI::App& maintain = add_node_command(
       node, "maintain", "Move I/O away from a node, and return when it can be stopped",
@@ -186,9 +240,13 @@ void add_node_commands(CLI::App& node) {
       });
   add_seconds_option(maintain, "--wait", *timeout, "Fail after this long; 60 s by default");
 
-  add_node_command(node, "activate", "End a drain or a maintenance", [](const std::string& name) {
-    return connect_to_controllers().activate_node(name);
-  });
+  CLI::App& activate = add_node_command(
+      node, "activate", "End a drain or a maintenance", [shard_indexes](const std::string& name) {
+        control::ControlClient client = connect_to_controllers();
+        return shard_indexes->empty() ? client.activate_node(name)
+                                      : client.activate_shards(name, *shard_indexes);
+      });
+  add_shard_option(activate, *shard_indexes, "End the drain of these shards instead");
   add_node_command(
       node, "remove", "Remove a node that is drained or down",
       [](const std::string& name) { return connect_to_controllers().remove_node(name); });

@@ -29,7 +29,9 @@ struct StoreInfo {
   std::uint64_t witness_count = 0;
   std::uint64_t booked_iops = 0;  // What admission compares with heartbeat.capacity_iops.
   std::uint64_t booked_bytes = 0;
-  std::uint32_t shard_index = 0;  // The position of its [[shard]] table, from 0.
+  std::uint32_t shard_index = 0;   // The position of its [[shard]] table, from 0.
+  std::uint64_t member_count = 0;  // Zero ends a drain.
+  bool is_draining = false;        // Whatever the state of its node.
 };
 
 struct NodeInfo {

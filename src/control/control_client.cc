@@ -115,9 +115,10 @@ class ControlClient::Transport {
     return decode_json<Result>(send_with_retries({"POST", path, encode_json(body)}));
   }
 
-  NodeInfo change_node(const char* path, const std::string& name) {
+  NodeInfo change_node(const char* path, const std::string& name,
+                       std::optional<std::vector<std::uint32_t>> shard_indexes = {}) {
     validate_name("node name", name);
-    return post_json<NodeInfo>(path, NodeSelector{name});
+    return post_json<NodeInfo>(path, NodeSelector{name, std::move(shard_indexes)});
   }
 
   TenantInfo change_tenant(const char* path, TenantRequest request) {
@@ -352,6 +353,16 @@ NodeInfo ControlClient::start_maintenance(const std::string& name) {
 
 NodeInfo ControlClient::activate_node(const std::string& name) {
   return transport_->change_node(kActivatePath, name);
+}
+
+NodeInfo ControlClient::drain_shards(const std::string& name,
+                                     std::vector<std::uint32_t> shard_indexes) {
+  return transport_->change_node(kDrainPath, name, std::move(shard_indexes));
+}
+
+NodeInfo ControlClient::activate_shards(const std::string& name,
+                                        std::vector<std::uint32_t> shard_indexes) {
+  return transport_->change_node(kActivatePath, name, std::move(shard_indexes));
 }
 
 NodeInfo ControlClient::remove_node(const std::string& name) {

@@ -111,6 +111,9 @@ class ControlClient {
   NodeInfo start_maintenance(const std::string& name);
   // Ends a drain or a maintenance.
   NodeInfo activate_node(const std::string& name);
+  // These start and end the drain of single shards, which is independent of the node's state.
+  NodeInfo drain_shards(const std::string& name, std::vector<std::uint32_t> shard_indexes);
+  NodeInfo activate_shards(const std::string& name, std::vector<std::uint32_t> shard_indexes);
   // Throws kConflict if the node is up and has members. Those of a node that is down are replaced
   // at once.
   NodeInfo remove_node(const std::string& name);

@@ -77,7 +77,7 @@ KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, 
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
-                 shard_index);
+                 shard_index, member_count, is_draining);
 KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores,
                  dependent_stripe_count, offline_shards);
 KEEL_JSON_FIELDS(RecoveryProgress, remaining_bytes, bytes_per_second, remaining_seconds);
@@ -92,7 +92,7 @@ KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_cou
 
 KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
                  limit_min_bytes_per_second);
-KEEL_JSON_FIELDS(NodeSelector, name);
+KEEL_JSON_FIELDS(NodeSelector, name, shard_indexes);
 KEEL_JSON_FIELDS(ErrorBody, code, message, retry_delay_ms);
 
 template <>
@@ -101,6 +101,8 @@ template <>
 inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<CreateSnapshotRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<NodeSelector> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
 template <>

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "keel/status.h"
@@ -55,6 +56,8 @@ inline constexpr char kCallerHeader[] = "Keel-Caller";
 // The body of a request that changes a node's state.
 struct NodeSelector {
   std::string name;
+  // Limits a drain, or its end, to these shards.
+  std::optional<std::vector<std::uint32_t>> shard_indexes;
 };
 
 // The body of every response whose HTTP status is not 200.

@@ -234,9 +234,15 @@ void Api::record_confinement(VolumeId volume_id, LeaseEpoch lease_epoch) {
 }
 
 std::string Api::change_node_state(control::NodeState state, const ApiRequest& request) {
-  const std::string name = decode_json<control::NodeSelector>(request.body).name;
+  const auto selector = decode_json<control::NodeSelector>(request.body);
+  const std::string& name = selector.name;
   return execute_request(
-      request, [&](const Context& context) { return plan_node_state(context, name, state); },
+      request,
+      [&](const Context& context) {
+        return selector.shard_indexes
+                   ? plan_shard_state(context, name, *selector.shard_indexes, state)
+                   : plan_node_state(context, name, state);
+      },
       [&](const Context& context) { return describe_node(context, context.state.get_node(name)); });
 }
 

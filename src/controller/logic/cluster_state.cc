@@ -197,10 +197,8 @@ const NodeEntry& ClusterState::get_node(std::string_view name) const {
 std::uint64_t ClusterState::count_members(const NodeRecord& node) const {
   std::uint64_t member_count = 0;
   for (const auto* stores : {&node.stores, &node.former_stores}) {
-    for (const StoreRecord& record : *stores) {
-      const StoreEntry& store = get_store(record.heartbeat.store_id);
-      member_count += store.members.size() + store.arriving_member_count;
-    }
+    for (const StoreRecord& record : *stores)
+      member_count += get_store(record.heartbeat.store_id).count_members();
   }
   return member_count;
 }
@@ -280,7 +278,9 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       store.node_name = record.name;
       store.failure_domain = record.failure_domain;
       set_domain(store, DomainId{std::hash<std::string>{}(record.failure_domain)});
-      store.node_state = record.state;
+      store.node_state = store_record.is_draining && record.state == control::NodeState::kActive
+                             ? control::NodeState::kDraining
+                             : record.state;
       store.is_current = stores == &record.stores;
       store.shard_index = store_record.shard_index;
       if (std::exchange(store.start_revision, record.start_revision) != record.start_revision)

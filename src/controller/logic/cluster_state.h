@@ -24,6 +24,7 @@ struct StoreEntry {
   std::string node_name;
   std::string failure_domain;
   DomainId domain_id{};
+  // It is also kDraining for a draining store of an active node.
   control::NodeState node_state = control::NodeState::kActive;
   std::uint32_t shard_index = 0;
   bool is_current = false;  // Its node lists it.
@@ -44,6 +45,7 @@ struct StoreEntry {
   std::uint64_t sync_bytes_per_second = 0;  // What it has pulled over its last few heartbeats.
 
   StoreId get_id() const { return record.heartbeat.store_id; }
+  std::uint64_t count_members() const { return members.size() + arriving_member_count; }
 };
 
 // Returns whether the store's node has started since the holder's state was last confirmed.

@@ -188,6 +188,7 @@ StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& 
   corrupt_ids.resize(std::min(corrupt_ids.size(), control::kCorruptMemberCountMax));
   const StoreEntry* entry = state.find_store(heartbeat.store_id);
   if (entry == nullptr) return record;
+  record.is_draining = entry->record.is_draining;
   record.is_inventoried =
       entry->record.is_inventoried ||
       std::ranges::count(inventories, heartbeat.store_id, &control::StoreInventory::store_id) > 0;
@@ -349,15 +350,19 @@ bool may_format_quarantined(const ClusterState& state, const Heartbeat& heartbea
   });
 }
 
+// `node` is the record with the drain.
 void check_drain(const ClusterState& state, const NodeRecord& node) {
   std::set<std::string_view> domains;
-  for (const auto& [name, other] : state.get_nodes())
-    if (name != node.name && other.record.state == NodeState::kActive)
-      domains.insert(other.record.failure_domain);
-  if (domains.size() < wire::kMemberCount) {
+  for (const auto& [name, entry] : state.get_nodes()) {
+    const NodeRecord& other = name == node.name ? node : entry.record;
+    if (other.state == NodeState::kActive &&
+        !std::ranges::all_of(other.stores, &StoreRecord::is_draining))
+      domains.insert(other.failure_domain);
+  }
+  if (domains.size() < wire::kMemberCount && state.count_members(node) > 0) {
     refuse_node(node.name,
-                fmt::format("cannot be drained: its members need 3 other failure domains "
-                            "with an active node, and there are {}; add a node first",
+                fmt::format("cannot be drained: its members need 3 failure domains with an active "
+                            "shard, and {} would remain; add a node first",
                             domains.size()));
   }
 }
@@ -414,7 +419,6 @@ Transaction plan_node_state(const Context& context, const std::string& node_name
     refuse_node(node_name, "is removed; start it with empty devices to add it again");
 
   const std::uint64_t member_count = state.count_members(node.record);
-  if (member_count > 0 && node_state == NodeState::kDraining) check_drain(state, node.record);
   if (member_count > 0 && node_state == NodeState::kRemoved && !context.is_down(node)) {
     refuse_node(node_name, fmt::format("is not down and has {} members; run `keel node drain` and "
                                        "wait until it has none",
@@ -425,7 +429,26 @@ Transaction plan_node_state(const Context& context, const std::string& node_name
   if (node_state == NodeState::kMaintenance || record.state == NodeState::kMaintenance)
     for (StoreRecord& store : record.stores) store.grant_revision = kCommitRevision;
   record.state = node_state;
+  if (node_state == NodeState::kDraining) check_drain(state, record);
   return {state.make_write(std::move(record)), state.make_admission_write()};
+}
+
+Transaction plan_shard_state(const Context& context, const std::string& node_name,
+                             std::span<const std::uint32_t> shard_indexes, NodeState shard_state) {
+  const bool is_draining = shard_state == NodeState::kDraining;
+  if (!is_draining && shard_state != NodeState::kActive)
+    throw Error(StatusCode::kInvalidArgument, "shard_indexes applies only to drain and activate");
+  NodeRecord record = context.state.get_node(node_name).record;
+  bool has_changed = false;
+  for (const std::uint32_t index : shard_indexes) {
+    const auto store = std::ranges::find(record.stores, index, &StoreRecord::shard_index);
+    if (store == record.stores.end())
+      refuse_node(node_name, fmt::format("has no online shard {}; see `keel node show`", index));
+    has_changed |= std::exchange(store->is_draining, is_draining) != is_draining;
+  }
+  if (!has_changed) return {};
+  if (is_draining) check_drain(context.state, record);
+  return {context.state.make_write(std::move(record)), context.state.make_admission_write()};
 }
 
 }  // namespace keel::controller

@@ -15,5 +15,10 @@ control::HeartbeatReply build_heartbeat_reply(const Context& context,
 // Drains, activates or removes a node, or starts its maintenance. The reply is describe_node.
 Transaction plan_node_state(const Context& context, const std::string& node_name,
                             control::NodeState node_state);
+// Drains or activates single shards. A drain belongs to the shard's store, so it outlasts restarts
+// and changes of the node's state, and ends when the store is replaced.
+Transaction plan_shard_state(const Context& context, const std::string& node_name,
+                             std::span<const std::uint32_t> shard_indexes,
+                             control::NodeState shard_state);
 
 }  // namespace keel::controller

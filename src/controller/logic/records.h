@@ -218,6 +218,7 @@ struct StoreRecord {
   // It was a former store, and has not yet reported first_generation. The heartbeat that listed it
   // again may be a delayed one from before its disk was emptied, so it gets no new members.
   bool is_returning = false;
+  bool is_draining = false;
 
   // Returns the highest generation that has been issued to any process.
   std::uint64_t get_next_generation() const {

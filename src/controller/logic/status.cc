@@ -75,6 +75,19 @@ void add_problem(ClusterStatus& status, std::string problem) {
   if (status.problems.size() < kProblemCountMax) status.problems.push_back(std::move(problem));
 }
 
+void add_shard_problems(const ClusterState& state, const NodeRecord& node, ClusterStatus& status) {
+  for (const control::OfflineShard& shard : node.offline_shards) {
+    add_problem(status, fmt::format("shard {} of node \"{}\" is offline: {}", shard.shard_index,
+                                    node.name, shard.reason));
+  }
+  for (const StoreRecord& store : node.stores) {
+    if (!store.is_draining || state.get_store(store.heartbeat.store_id).count_members() == 0)
+      continue;
+    add_problem(status, fmt::format("shard {} of node \"{}\" is draining and still has members",
+                                    store.shard_index, node.name));
+  }
+}
+
 void count_nodes(const Context& context, ClusterStatus& status) {
   for (const auto& [name, node] : context.state.get_nodes()) {
     if (node.record.state == NodeState::kRemoved) continue;
@@ -84,10 +97,7 @@ void count_nodes(const Context& context, ClusterStatus& status) {
       add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
     if (node.record.state == NodeState::kMaintenance)
       add_problem(status, fmt::format("node \"{}\" is in maintenance", name));
-    for (const control::OfflineShard& shard : node.record.offline_shards) {
-      add_problem(status, fmt::format("shard {} of node \"{}\" is offline: {}", shard.shard_index,
-                                      name, shard.reason));
-    }
+    add_shard_problems(context.state, node.record, status);
     if (context.is_up(node)) {
       ++status.up_node_count;
     } else {
@@ -199,7 +209,8 @@ control::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
     const StoreEntry& store = context.state.get_store(store_record.heartbeat.store_id);
     info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
                            store.booking.get_witness_count(), get_booked_iops(context, store),
-                           store.booking.get_bytes(), store.shard_index});
+                           store.booking.get_bytes(), store.shard_index, store.count_members(),
+                           store_record.is_draining});
   }
   return info;
 }
