@@ -36,6 +36,13 @@ copies. The first row stays as a second rule, for availability: a copy at anothe
 recorded while the original is up, and a refused copy is not recorded at all. Before, its empty
 heartbeat retired the original's store, and the copy was then formatted as the node.
 
+Generations cannot expose an image that was taken since the last heartbeat, such as that of a cloned
+virtual machine. The holder can, because it remembers what each member confirmed, but it forgot that at
+a detach. Its last report now carries each member's accepted view and last sequence, about 90 bytes for
+each stripe in etcd, and the next holder starts from them. Sending them with every report would also
+cover a holder's crash, but would turn each periodic report into a write to etcd. So one case remains:
+a stale image of the last heartbeat interval, a crashed holder, and the other member of the pair down.
+
 ## A vanished store
 
 A node that started without its data disk found no file, created a store under the mount point, was

@@ -49,12 +49,12 @@ KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stri
                  is_read_only);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
-                 is_snapshot_pending);
+                 is_snapshot_pending, member_progress);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
                  holder, volume_name, tenant, base_snapshots);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
-                 swap_membership_version, excluded_slot, snapshot);
+                 swap_membership_version, excluded_slot, snapshot, member_progress);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
                  expected_volume_id, request_id, protocol_version);

@@ -5,6 +5,7 @@
 #include "control/json_codec.h"
 #include "control/recovery.h"
 #include "control/volume.h"
+#include "wire/lease.h"
 
 // The JSON form of the types that appear both in the API and in the controller's records.
 
@@ -33,6 +34,7 @@ KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, bus
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  replica_cost_percent, capacity_bytes, used_bytes, reconciled_revision, statistics,
                  demand, overcommitted_iops);
+KEEL_JSON_FIELDS(wire::MemberProgress, member_id, accepted_view_id, last_sequence);
 KEEL_JSON_FIELDS(OfflineShard, shard_index, cause, endpoint, reason);
 KEEL_JSON_FIELDS(TokenInfo, name, sha256, roles, tenant, node_name);
 KEEL_JSON_FIELDS(Quota, volume_count, size_bytes, reservation_iops, snapshot_count);

@@ -112,6 +112,9 @@ void Holder::start_flush() {
 }
 
 void Holder::stop() {
+  report_.member_progress.emplace();
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    report_.member_progress->push_back(group_.get_link(slot).get_progress(group_.settled_through));
   is_stopped_ = true;
   timer_.cancel();
   view_change_.reset();

@@ -25,6 +25,14 @@ bool MemberLink::is_often_slow(TimePoint now) const {
   return is_slow() || now < slow_time_ + kSlowRecurrenceTime;
 }
 
+wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {
+  // A witness discards its tail when it leaves the pair.
+  const Sequence last_sequence =
+      slot == wire::kWitnessSlot ? committed_through : confirmed_.last_sequence;
+  return std::max(earlier_progress, {member_id, confirmed_.accepted_view_id,
+                                     std::min(last_sequence, settled_through)});
+}
+
 void MemberLink::on_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   record_flags(header.flags);
@@ -87,7 +95,8 @@ bool MemberLink::has_rolled_back(const wire::FrameHeader& header,
                                  const wire::MemberStatus& status) const {
   const Sequence last_sequence =
       confirmed_.accepted_view_id < clean_view_id ? Sequence{} : confirmed_.last_sequence;
-  return status.promised_view_id < confirmed_.promised_view_id ||
+  const wire::MemberProgress progress{member_id, status.accepted_view_id, status.last_sequence};
+  return progress < earlier_progress || status.promised_view_id < confirmed_.promised_view_id ||
          header.settled_through < confirmed_settled_through_ ||
          std::pair{status.accepted_view_id, status.last_sequence} <
              std::pair{confirmed_.accepted_view_id, last_sequence};

@@ -4,6 +4,7 @@
 
 #include "replication/read_lease.h"
 #include "transport/channel.h"
+#include "wire/lease.h"
 
 namespace keel::replication {
 
@@ -42,11 +43,15 @@ class MemberLink final : private transport::ChannelObserver {
   // The member is slow, or was so recently that it will probably be slow again.
   bool is_often_slow(TimePoint now) const;
   bool is_available(TimePoint now) const { return channel.is_open() && is_healthy(now); }
+  // Returns what the member must have for any later holder. The writes above `settled_through` were
+  // not acknowledged, so it need not keep them.
+  wire::MemberProgress get_progress(Sequence settled_through) const;
 
   const MemberId member_id;
   std::uint32_t slot = 0;
   transport::Channel channel;
 
+  wire::MemberProgress earlier_progress{member_id};  // What it confirmed to previous holders.
   // The member no longer has a write or a promise that it confirmed, so it is never used again.
   bool is_lost = false;
   // The member has every settled write, so it can accept a view without a sync.

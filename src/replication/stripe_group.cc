@@ -39,6 +39,8 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
                        : std::make_unique<MemberLink>(pool_, observer_,
                                                       grant.capability.lease_epoch, member_id);
     links_[slot]->slot = slot;
+    for (const wire::MemberProgress& progress : grant.member_progress)
+      if (progress.member_id == member_id) links_[slot]->earlier_progress = progress;
   }
   if (is_connected_) connect();
 }

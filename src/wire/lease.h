@@ -14,6 +14,16 @@
 
 namespace keel::wire {
 
+// What a member had stored durably when a holder stopped. A member that later has a lower view, or
+// a lower sequence in the same view, has lost acknowledged writes.
+struct MemberProgress {
+  MemberId member_id{};
+  ViewId accepted_view_id{};
+  Sequence last_sequence{};
+
+  auto operator<=>(const MemberProgress&) const = default;
+};
+
 struct StripeGrant {
   Capability capability;
   Digest signature{};
@@ -32,6 +42,7 @@ struct StripeGrant {
   // stays pending, also in later leases, until one report has it on every stripe or it is deleted.
   SnapshotId last_snapshot_id{};
   bool is_snapshot_pending = false;
+  std::vector<MemberProgress> member_progress{};  // From the last holder that reported it.
 
   bool operator==(const StripeGrant&) const = default;
 };
@@ -78,6 +89,7 @@ struct StripeReport {
   std::uint32_t excluded_slot = kWitnessSlot;  // The member that the pair leaves out.
   // The last snapshot that this holder has taken. It is durable on two nodes.
   store::SnapshotSummary snapshot{};
+  std::optional<std::vector<MemberProgress>> member_progress{};  // Once the holder has stopped.
 
   bool operator==(const StripeReport&) const = default;
 };

@@ -48,6 +48,7 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
     grant.endpoints[index++] = context.state.get_store(member.store_id).record.heartbeat.endpoint;
   });
   grant.signature = wire::sign_capability(context.cluster_secret, grant.capability);
+  grant.member_progress = stripe.member_progress;
   grant.membership_version = stripe.membership_version;
   grant.needs_inspection = needs_inspection(context.state, stripe);
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
@@ -126,6 +127,8 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
   stripe.is_available = report.is_available;
   stripe.excluded_slot = report.excluded_slot;
+  if (report.member_progress && report.member_progress->size() <= wire::kMemberCount)
+    stripe.member_progress = *report.member_progress;
 }
 
 // Unlike is_clean, this does not depend on the witness.

@@ -355,9 +355,9 @@ void check_drain(const ClusterState& state, const NodeRecord& node) {
   std::set<std::string_view> domains;
   for (const auto& [name, entry] : state.get_nodes()) {
     const NodeRecord& other = name == node.name ? node : entry.record;
-    if (other.state == NodeState::kActive &&
-        !std::ranges::all_of(other.stores, &StoreRecord::is_draining))
-      domains.insert(other.failure_domain);
+    const bool is_drained =
+        !other.stores.empty() && std::ranges::all_of(other.stores, &StoreRecord::is_draining);
+    if (other.state == NodeState::kActive && !is_drained) domains.insert(other.failure_domain);
   }
   if (domains.size() < wire::kMemberCount && state.count_members(node) > 0) {
     refuse_node(node.name,

@@ -55,6 +55,7 @@ struct StripeRecord {
   // Both replicas have the snapshots up to it, unless they are lost. A candidate has them too by
   // the time it is swapped in.
   SnapshotId replicated_snapshot_id{};
+  std::vector<wire::MemberProgress> member_progress;  // From the last holder that reported it.
 
   bool has_destination() const {
     return std::ranges::any_of(members,

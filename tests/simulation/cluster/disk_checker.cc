@@ -29,6 +29,8 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
   for (const SimulatedNode& node : cluster_.get_nodes()) {
     for (const DiskImage& image : node.get_lost_images())
       disks.emplace_back(node.get_host(), &image);
+    if (const DiskImage* image = node.find_copied_image())
+      disks.emplace_back(node.get_host(), image);
   }
   std::vector<std::unique_ptr<RecoveredStore>> stores(disks.size());
 

@@ -123,13 +123,22 @@ void NodeProcess::send_heartbeat() {
   heartbeat_.inventories.clear();
   if (needs_inventory_)
     heartbeat_.inventories = {{store_->get_store_id(), node::list_inventory(*store_)}};
+  heartbeat_.offline_shards.clear();
+  if (is_unmounted_) {
+    heartbeat_.offline_shards = {{.endpoint = heartbeat_.stores[0].endpoint}};
+    heartbeat_.stores.clear();
+  }
   // The daemon gives up on a call before it makes the next one.
-  control_plane_.send_heartbeat({host_, process_.get_poster()}, heartbeat_,
-                                [this, generation, number = heartbeat_.heartbeat_number](
-                                    const control::HeartbeatReply& reply) {
-                                  if (number == heartbeat_.heartbeat_number)
-                                    apply_directive(reply.stores.at(0), generation);
-                                });
+  control_plane_.send_heartbeat(
+      {host_, process_.get_poster()}, heartbeat_,
+      [this, generation,
+       number = heartbeat_.heartbeat_number](const control::HeartbeatReply& reply) {
+        if (reply.may_format_blank)
+          context_.report_violation(
+              fmt::format("store lost: {} may format its mount point", options_.name));
+        if (number == heartbeat_.heartbeat_number && !reply.stores.empty())
+          apply_directive(reply.stores.at(0), generation);
+      });
 }
 
 void NodeProcess::apply_directive(const control::StoreDirective& directive,
@@ -154,6 +163,7 @@ void NodeProcess::apply_directive(const control::StoreDirective& directive,
                                 shard_options);
     context_.trace("{}: serving with generation {}", options_.name, reported_generation);
     context_.record_probe(Probe::kShardStarted, host_);
+    observer_.on_serving(directive.store_id);
   }
   shard_->set_recovery_budget(directive.recovery_budget);
   shard_->set_witness_space(directive.witness_space_bytes);

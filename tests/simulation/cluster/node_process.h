@@ -29,7 +29,8 @@ class NodeProcess final : private io::Poller {
     virtual ~Observer() = default;
 
     virtual void on_format() = 0;
-    // The daemon would exit now.
+    virtual void on_serving(StoreId store_id) = 0;
+    // The daemon would open the store again after a delay.
     virtual void on_store_failure() = 0;
   };
 
@@ -38,6 +39,8 @@ class NodeProcess final : private io::Poller {
   ~NodeProcess() override;
 
   Process& get_process() { return process_; }
+  // While it is set, the process reports a blank shard. Set it before the first heartbeat.
+  void set_unmounted(bool is_unmounted) { is_unmounted_ = is_unmounted; }
   SimulatedDevice& get_device() const { return *device_; }
   // Returns null unless the shard serves.
   store::Store* find_serving_store() const;
@@ -72,6 +75,7 @@ class NodeProcess final : private io::Poller {
   std::optional<store::CommitIndex> generation_commit_index_;
   std::uint64_t next_generation_ = 0;
   bool needs_inventory_ = false;
+  bool is_unmounted_ = false;
   bool has_failed_ = false;
 };
 

@@ -6,6 +6,8 @@
 
 namespace keel::simulation {
 
+constexpr std::uint16_t kCopyPort = 7000;
+
 SimulatedNode::SimulatedNode(Context& context, ControlPlane& control_plane, HostId host,
                              NodeOptions options, DiskImage image)
     : context_(context),
@@ -40,6 +42,37 @@ void SimulatedNode::crash(CrashKind kind) {
   }
   if (kind == CrashKind::kPowerLoss) context_.network.power_off(host_);
   process_.reset();
+  discard_copy();
+}
+
+SimulatedNode::Copy::Copy(SimulatedNode& original)
+    : node(original),
+      image(node.image_),
+      process(node.context_, node.control_plane_, node.host_, kCopyPort, image, node.options_,
+              *this) {}
+
+// A copy that is refused ends before it writes anything.
+void SimulatedNode::Copy::on_format() { process.get_process().set_paused(true); }
+
+void SimulatedNode::start_with_copy() {
+  KEEL_ASSERT(!is_running());
+  start();
+  context_.trace("{}: a copy starts too", options_.name);
+  forget_served_stores();
+  copy_ = std::make_unique<Copy>(*this);
+}
+
+void SimulatedNode::discard_copy() {
+  if (!copy_) return;
+  context_.trace("{}: the copy is discarded", options_.name);
+  lost_images_.push_back(copy_->image);
+  copy_.reset();
+}
+
+void SimulatedNode::record_service(StoreId store_id, bool is_copy) {
+  if (is_served_by_copy_.try_emplace(store_id, is_copy).first->second != is_copy)
+    context_.report_violation(
+        fmt::format("forked store: {} and its copy have both served", options_.name));
 }
 
 void SimulatedNode::replace_disk(DiskImage image) {
@@ -55,7 +88,7 @@ void SimulatedNode::wipe_disk() {
 }
 
 void SimulatedNode::on_format() {
-  if (!has_bit_rot_ && lost_images_.empty()) {
+  if (!has_bit_rot_ && lost_images_.empty() && !copy_) {
     context_.report_violation(fmt::format("store lost: {} had no disk fault", options_.name));
   }
   lost_images_.push_back(image_);
@@ -72,6 +105,10 @@ void SimulatedNode::on_store_failure() {
     }
     start();
   });
+}
+
+void SimulatedNode::set_unmounted(bool is_unmounted) {
+  if (process_) process_->set_unmounted(is_unmounted);
 }
 
 void SimulatedNode::set_paused(bool is_paused) {

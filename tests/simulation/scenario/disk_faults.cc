@@ -40,6 +40,12 @@ bool DiskFaults::roll_back(SimulatedNode& node) {
   return true;
 }
 
+bool DiskFaults::crash_for_store_fault(SimulatedNode& node) {
+  if (!claim_fault_budget(node)) return false;
+  node.crash(CrashKind::kKill);
+  return true;
+}
+
 void DiskFaults::corrupt_blocks(SimulatedNode& node) {
   const Snapshot* const snapshot = find_superseded_snapshot(node);
   if (snapshot == nullptr || !allow_read_errors(node)) return;

@@ -21,7 +21,10 @@ class DiskFaults {
   // Whether a store with this identifier was wiped or rolled back.
   bool is_lost(StoreId store_id) const { return lost_store_ids_.contains(store_id); }
   // A restored database lacks the generations that expose a rollback, so such a store may stay.
-  void accept_lost_stores() { lost_store_ids_.clear(); }
+  void accept_lost_stores() {
+    lost_store_ids_.clear();
+    for (SimulatedNode& node : cluster_.get_nodes()) node.forget_served_stores();
+  }
 
   // Remembers the disks' contents, for rollbacks and to tell which blocks are old.
   void take_snapshots();
@@ -29,6 +32,8 @@ class DiskFaults {
   // Both crash the node, and return whether they did.
   bool wipe(SimulatedNode& node);
   bool roll_back(SimulatedNode& node);
+  // Crashes the node for a fault that may cost its store, and returns whether it did.
+  bool crash_for_store_fault(SimulatedNode& node);
   void corrupt_blocks(SimulatedNode& node);
   void corrupt_map_pages(SimulatedNode& node);
   // Returns whether the node's device may start to return read errors.

@@ -50,7 +50,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::crash_client,       &Self::detach_volume,
                               &Self::force_takeover,     &Self::force_partitioned_takeover,
                               &Self::move_member,        &Self::change_rates,
-                              &Self::maintain_node}) {
+                              &Self::maintain_node,      &Self::copy_node,
+                              &Self::unmount_disk}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }

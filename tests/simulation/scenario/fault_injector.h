@@ -60,6 +60,8 @@ class FaultInjector {
   void fail_device_writes();
   void wipe_disk();
   void roll_back_disk();
+  void copy_node();
+  void unmount_disk();
   void corrupt_disk();
   void fail_device_reads();
   void drain_node();

@@ -113,6 +113,26 @@ void FaultInjector::roll_back_disk() {
   if (disk_faults_.roll_back(node)) schedule_restart(node);
 }
 
+// The controller hears nothing for a while, so that it may accept either process.
+void FaultInjector::copy_node() {
+  SimulatedNode& node = choose_node();
+  if (!disk_faults_.crash_for_store_fault(node)) return;
+  block_hosts(node.get_host(), {kControllerHost},
+              random_.draw_duration({}, 3 * scenario_.cluster.policy.node_timeout));
+  node.start_with_copy();
+  schedule_undo([&node] { node.discard_copy(); },
+                draw_fault_duration() + 3 * scenario_.cluster.policy.node_timeout);
+}
+
+void FaultInjector::unmount_disk() {
+  SimulatedNode& node = choose_node();
+  if (!disk_faults_.crash_for_store_fault(node)) return;
+  node.start();
+  context_.trace("{}: its disk is not mounted", node.get_options().name);
+  node.set_unmounted(true);
+  schedule_undo([&node] { node.set_unmounted(false); });
+}
+
 void FaultInjector::corrupt_disk() {
   // Once a node is damaged, the fault model allows only that one.
   SimulatedNode* node = &choose_node();

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "keel/status.h"
+#include "logging/log.h"
 #include "reactor/reactor.h"
 #include "reactor/socket_setup.h"
 #include "support/resource_limit.h"
