@@ -138,6 +138,9 @@ def serve_from_copied_store(nemesis):
         time.sleep(3)
         restart_node()
         list(scans)
+        # If the copy was accepted, its deletion is the loss of a disk, which needs an operator.
+        if node.has_logged("the store is quarantined"):
+            nemesis.wipe_node(node)
     run_commands(nemesis, "load")
 
 
