@@ -92,6 +92,7 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
   chosen.push_back(std::ranges::max(partners, {}, [&](const OrphanRecord* member) {
     const node::InventoryEntry& entry = member->entry;
     return std::tuple{is_current(member),
+                      state.get_store(member->store_id).is_current,  // It may be lost by now.
                       !entry.is_witness(),
                       entry.last_sequence >= newest.delta_base,
                       entry.state.accepted_view_id,

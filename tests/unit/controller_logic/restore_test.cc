@@ -115,6 +115,19 @@ TEST_F(RestoreTest, EveryQuorumHasTheOnlyCurrentMember) {
   }
 }
 
+TEST_F(RestoreTest, ReplicaThatIsLostAfterItsInventoryIsNotChosenOverTheWitness) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kWitness, 2, 10);
+  add_member(4, kReplica, 3, 20);
+  advance_time(1s);
+  wipe_node(0);
+  nodes[0].stores[0].reconciled_revision = {};
+  nodes[0].inventories = {{nodes[0].stores[0].store_id}};
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(1, 4));
+}
+
 TEST_F(RestoreTest, NeitherOfTwoPossibleThirdMembersIsChosen) {
   restore_backup();
   add_member(0, kReplica, 3, 20);
