@@ -16,6 +16,13 @@ bool DiskFaults::can_lose(const SimulatedNode& node) const {
   });
 }
 
+void DiskFaults::accept_rollbacks_after_backup() {
+  std::erase_if(lost_generations_, [&](const auto& lost) {
+    const auto* const store = cluster_.get_control_plane().get_state().find_store(lost.first);
+    return store == nullptr || lost.second >= store->record.heartbeat.generation;
+  });
+}
+
 void DiskFaults::take_snapshots() {
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (const store::Store* store = node.find_serving_store()) {
@@ -36,6 +43,7 @@ bool DiskFaults::roll_back(SimulatedNode& node) {
   if (snapshot == nullptr || !lose_disk(node)) return false;
   context_.trace("{}: disk rolled back to generation {}", node.get_options().name,
                  snapshot->generation);
+  lost_generations_[snapshot->store_id] = snapshot->generation;
   node.replace_disk(snapshot->image);
   return true;
 }
@@ -114,7 +122,7 @@ bool DiskFaults::lose_disk(SimulatedNode& node) {
       affected_stores_, [&](const auto& affected) { return affected.second != node.get_host(); });
   const std::optional<StoreId> store_id = claim_fault_budget(node);
   if (!store_id) return false;
-  lost_store_ids_.insert(*store_id);
+  lost_generations_[*store_id] = 0;
   context_.record_probe(has_other_loss ? Probe::kSecondDiskLost : Probe::kDiskLost,
                         node.get_host());
   node.crash(context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "simulation/cluster/cluster.h"
@@ -19,12 +18,10 @@ class DiskFaults {
   bool can_lose(const SimulatedNode& node) const;
   bool has_damaged_any() const { return !affected_stores_.empty(); }
   // Whether a store with this identifier was wiped or rolled back.
-  bool is_lost(StoreId store_id) const { return lost_store_ids_.contains(store_id); }
-  // A restored database lacks the generations that expose a rollback, so such a store may stay.
-  void accept_lost_stores() {
-    lost_store_ids_.clear();
-    for (SimulatedNode& node : cluster_.get_nodes()) node.forget_served_stores();
-  }
+  bool is_lost(StoreId store_id) const { return lost_generations_.contains(store_id); }
+  // A restored database cannot expose a rollback to a state after its backup, so such a store may
+  // stay. Call it directly after the restore.
+  void accept_rollbacks_after_backup();
 
   // Remembers the disks' contents, for rollbacks and to tell which blocks are old.
   void take_snapshots();
@@ -57,7 +54,7 @@ class DiskFaults {
   Context& context_;
   std::map<HostId, std::vector<Snapshot>> snapshots_;
   std::map<StoreId, HostId> affected_stores_;
-  std::set<StoreId> lost_store_ids_;
+  std::map<StoreId, std::uint64_t> lost_generations_;  // What each lost store fell back to.
 };
 
 }  // namespace keel::simulation

@@ -105,12 +105,15 @@ class Run {
     Random& random = context_.random;
     ControlPlane& control_plane = cluster_.get_control_plane();
     SimulatedNode& node = cluster_.get_nodes()[random.draw_below(cluster_.get_nodes().size())];
-    if (random.draw_chance(0.3) && disk_faults_.wipe(node)) node.start();
+    const bool is_disk_lost = random.draw_chance(0.3)
+                                  ? disk_faults_.wipe(node)
+                                  : random.draw_chance(0.5) && disk_faults_.roll_back(node);
+    if (is_disk_lost) node.start();
     for (SimulatedClient& client : cluster_.get_clients())
       if (random.draw_chance(0.5)) client.crash(CrashKind::kPowerLoss);
     cluster_.set_controller_available(false);
     control_plane.restore_backup(backup_);
-    disk_faults_.accept_lost_stores();
+    disk_faults_.accept_rollbacks_after_backup();
     cluster_.set_controller_available(true);
     workload_.submit_burst();
 

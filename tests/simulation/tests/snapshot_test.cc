@@ -142,6 +142,52 @@ TEST_F(SnapshotScheduleTest, CloneAvoidsAnEmptiedStoreThatADelayedHeartbeatLists
   EXPECT_EQ(read(attach_clone(), kX), x1_);
 }
 
+TEST_F(SnapshotScheduleTest, ReaderThatReachesNoReplicaWithItsSnapshotReadsNoZeros) {
+  take_snapshot_during_maintenance();
+  partition(h3_.get_host(), b_.get_host());
+  const PendingOutcome outcome = start_request(attach_snapshot(), Operation::kRead, kX);
+  cluster_.run_for(3s);
+  heal(h3_.get_host(), b_.get_host());
+  EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+using StripedSnapshotTest = ScriptFixture;
+
+// The second write depends on the first, which follows the marker of its stripe.
+TEST_F(StripedSnapshotTest, WriteDoesNotOvertakeTheMarkerOfAStalledStripe) {
+  TrackedVolume& volume =
+      cluster_.create_volume({.stripe_count = 2}, {2UL * kChunkBlockCount, 2, 1, context_.random});
+  const auto attach_volume = [&](TrackedVolume& tracked) -> LeaseSession& {
+    LeaseSession& session = h1_.create_session(tracked);
+    session.request_lease();
+    wait_until_clean(session);
+    return session;
+  };
+  LeaseSession& holder = attach_volume(volume);
+
+  // Stripe 0, with block X, loses two members. Stripe 1, with block Y, loses one.
+  const std::vector<controller::StripeRecord> stripes = cluster_.get_record(volume).stripes;
+  auto members = stripes[0].members;
+  std::partition(members.begin(), members.end(), [&](const controller::Member& member) {
+    return std::ranges::count(stripes[1].members, member.store_id, &controller::Member::store_id) ==
+           0;
+  });
+  for (const int index : {0, 1}) isolate(cluster_.get_store_node(members[index].store_id));
+  write(holder, kY);
+  cluster_.get_control_plane().execute([&](const auto& logic) {
+    return controller::plan_snapshot_creation(logic, {volume.name, "snapshot", "request"}, 0);
+  });
+  cluster_.run_for(2s);
+  write(holder, kY);
+  const PendingOutcome second_write = start_request(holder, Operation::kWrite, kX);
+  cluster_.run_for(10ms);
+  ASSERT_FALSE(second_write->has_value());
+  for (const int index : {0, 1}) reconnect(cluster_.get_store_node(members[index].store_id));
+  wait_until([&] { return !cluster_.get_record(volume).is_snapshot_pending; });
+
+  EXPECT_EQ(read(attach_volume(cluster_.add_reader(volume, "snapshot")), kX), ContentId::kZeros);
+}
+
 TEST(SnapshotCheckerTest, AcceptsOnlyWhatAPowerLossCouldLeave) {
   std::string violation;
   HistoryChecker history(2, [&](const std::string& description) { violation = description; });
