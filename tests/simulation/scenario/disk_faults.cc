@@ -16,11 +16,17 @@ bool DiskFaults::can_lose(const SimulatedNode& node) const {
   });
 }
 
-void DiskFaults::accept_rollbacks_after_backup() {
-  std::erase_if(lost_generations_, [&](const auto& lost) {
-    const auto* const store = cluster_.get_control_plane().get_state().find_store(lost.first);
-    return store == nullptr || lost.second >= store->record.heartbeat.generation;
-  });
+void DiskFaults::accept_rollbacks_after(const ControlPlane::Backup& backup) {
+  for (SimulatedNode& node : cluster_.get_nodes()) node.forget_served_stores();
+  std::map<StoreId, std::uint64_t> generations;
+  for (const auto& [key, record] : backup.records) {
+    if (const auto* const node = std::get_if<controller::NodeRecord>(&record)) {
+      for (const controller::StoreRecord& store : node->stores)
+        generations[store.heartbeat.store_id] = store.heartbeat.generation;
+    }
+  }
+  std::erase_if(lost_generations_,
+                [&](const auto& lost) { return lost.second >= generations[lost.first]; });
 }
 
 void DiskFaults::take_snapshots() {

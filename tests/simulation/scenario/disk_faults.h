@@ -20,8 +20,8 @@ class DiskFaults {
   // Whether a store with this identifier was wiped or rolled back.
   bool is_lost(StoreId store_id) const { return lost_generations_.contains(store_id); }
   // A restored database cannot expose a rollback to a state after its backup, so such a store may
-  // stay. Call it directly after the restore.
-  void accept_rollbacks_after_backup();
+  // stay.
+  void accept_rollbacks_after(const ControlPlane::Backup& backup);
 
   // Remembers the disks' contents, for rollbacks and to tell which blocks are old.
   void take_snapshots();

@@ -113,7 +113,7 @@ class Run {
       if (random.draw_chance(0.5)) client.crash(CrashKind::kPowerLoss);
     cluster_.set_controller_available(false);
     control_plane.restore_backup(backup_);
-    disk_faults_.accept_rollbacks_after_backup();
+    disk_faults_.accept_rollbacks_after(backup_);
     cluster_.set_controller_available(true);
     workload_.submit_burst();
 
