@@ -1,0 +1,53 @@
+# One command that checks the promises
+
+**Problem.** Hours of [random faults](fault-testing.md) found no wrong answer in 14b41bd, yet that commit has several
+ways to lose a write. Each needs something that no random episode had: a dead client, a second process with the
+same store, a missing mount, a full store, or a partition longer than `holder_timeout`. Several checks had also been
+relaxed when they failed, and a run's result did not say which promise it had exercised.
+
+## Design
+
+| Option | Why not, or why |
+|---|---|
+| Add the new faults to the random mix | The first violation ends a run and hides the others. Most also need an exact order: see the copied store below |
+| A cluster test for each | They exist, but have one client without concurrent load, and judge only what their author expected |
+| **Directed episodes under the same recorder and checker, each with its own cluster** | Every reply is judged against every promise, and one run shows all violations |
+
+A promise is `UNCHECKED`, which fails the command, if one of its counts is zero.
+
+## Can it fail?
+
+| Episode | At 14b41bd |
+|---|---|
+| `kill_clients_with_queued_writes` | A read returns the dead client's write, 284 lines into the history |
+| `serve_from_copied_store` | Two of four volumes read overwritten data, in the third episode |
+| `restart_nodes_without_disks` | No I/O completes after the disks return |
+| `damage_map_pages` | Two flipped bits cost the whole store |
+| `trim_full_stores` | Trim number 4,714 never completes |
+| `drain_node_without_holder` | Three of four volumes return `EIO` |
+| The other two, and the random runs | No violation |
+
+Two episodes passed at 14b41bd at first, so they proved nothing:
+
+- **The copied store took four versions.** Starting both processes and waiting lets one outrun the other's generation,
+  and that one is refused. Fixed sleeps missed the start on a loaded machine. With both serving, the writes during the
+  failover had gone to the witness, which then exposed the original as stale. The load must pause until the copy is in
+  the pair.
+- **About 1,000 trims did not exhaust a full store's reserve.** It takes thousands that each need a map page of their own.
+
+## Checks that had been relaxed
+
+| Check | What it had hidden | Now |
+|---|---|---|
+| A snapshot could lack a failed write that appeared later | A detach closed the connections and then went on writing: 20 of 60 queued blocks changed after the client's snapshot | The former rule. The socket closes after its last request |
+| Volumes under faults had no reservation | Nothing: 130 cluster tests pass with their tiers' reservations at 14b41bd | Fault runs use all three tiers |
+| After a restore, no rolled-back store had to be replaced | No rollback was aimed at a restore, and [one that is](backup-and-restore.md) left a stripe unavailable | Only a rollback to a state after the backup is excused |
+| Cap windows over NBD | [Two bursts can leave together](cap-gates.md) | Checked on simulated time |
+| The mutation `markers_at_different_times` was dropped | Random seeds rarely stall one stripe's marker while a write on another completes | A schedule detects it |
+| The mutation `clone_starts_without_origin` was dropped | Nothing. The header of each request also carries the origin, so removing one of the two changed no result | It discards both, and a schedule detects it |
+
+## Left out
+
+- No snapshot is taken between a client's death and its successor's first reads. Writes that the volume has accepted
+  still complete then, and nothing orders them with a snapshot.
+- The recorder uses no TLS, vhost-user or native client.
