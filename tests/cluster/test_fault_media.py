@@ -266,6 +266,27 @@ def test_full_store_fails_writes_until_space_is_freed(start_cluster, media, rele
     cluster.wait_until_healthy()
 
 
+def test_snapshots_between_scattered_trims_stay_within_their_booking(start_cluster):
+    cluster = start_cluster(media="ram", nodes=3)
+    cluster.create_volume("data", "512MiB", stripes=1)
+    replica = cluster.get_stripe_nodes("data")[0]
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.attach_volume("data"))
+
+    def get_store():
+        node, = [node for node in cluster.query_json("node", "list") if node["name"] == replica]
+        return node["stores"][0]
+
+    initial_booked_bytes = get_store()["booked_bytes"]
+    for index in range(8):
+        for offset in range(index * BLOCK_BYTES, 512 * MIB, MIB):
+            handle.trim(BLOCK_BYTES, offset)
+        cluster.run_keel("snapshot", "create", "data", index)
+    # Each snapshot has 2 MiB of leaves, and the store withholds as much for copying them.
+    wait_until(lambda: get_store()["heartbeat"]["used_bytes"] >= 32 * MIB, "the leaves are stored")
+    assert get_store()["booked_bytes"] - initial_booked_bytes >= 32 * MIB
+
+
 def test_failed_growth_fails_writes_but_not_the_node(start_cluster, media):
     cluster = start_cluster(media=media, nodes=3)
 

@@ -18,14 +18,14 @@ constexpr std::uint64_t kHeadroomPercentMin = 45;
 // A map takes 16 bytes a block and a few interior pages, twice that while a checkpoint copies it.
 std::uint64_t get_map_bytes(std::uint64_t data_bytes) { return data_bytes / 125; }
 
-// Each block that a snapshot adds may need its own path of map pages, up to a whole map.
+// Each snapshot may have a whole map of its own even if it adds no block: a trim of one block in
+// each MiB copies every page.
 std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord& stripe,
                                  std::uint64_t stripe_data_bytes) {
-  constexpr std::uint64_t kMapHeightMax = 5;
-  const std::uint64_t data_bytes = stripe.snapshot_block_count * kBlockBytes;
-  const std::uint64_t map_bytes =
-      get_map_bytes(stripe_data_bytes) / 2 + kMapHeightMax * kBlockBytes;
-  return data_bytes + std::min(kMapHeightMax * data_bytes, volume.snapshot_ids.size() * map_bytes);
+  // The last page of each of five levels is only partly used.
+  constexpr std::uint64_t kPartialPageBytes = std::uint64_t{2} * 5 * kBlockBytes;
+  return stripe.snapshot_block_count * kBlockBytes +
+         volume.snapshot_ids.size() * (get_map_bytes(stripe_data_bytes) + kPartialPageBytes);
 }
 
 }  // namespace

@@ -132,6 +132,15 @@ TEST_F(SnapshotTest, SilentHolderKeepsItsLeaseAndLosesTheSnapshot) {
   EXPECT_THAT(state.get_volume("a").snapshot_ids, IsEmpty());
 }
 
+TEST_F(SnapshotTest, BooksAWholeMapEvenWithoutAddedBlocks) {
+  take_snapshot("first");
+  const std::uint64_t booked_bytes = get_status().booked_bytes;
+  take_snapshot("second", 0);
+  // Two replicas have a leaf for each MiB, and their stores withhold as much again.
+  const std::uint64_t leaf_count = state.get_volume("a").size_bytes >> 20;
+  EXPECT_GT(get_status().booked_bytes, booked_bytes + 4 * leaf_count * kBlockBytes);
+}
+
 TEST_F(SnapshotTest, BooksTheBlocksThatNoOlderSnapshotBooks) {
   constexpr std::uint64_t kBytesPerBlock = 2 * kBlockBytes;  // Of both stripes.
   const std::uint64_t booked_bytes = get_status().booked_bytes;
