@@ -30,8 +30,8 @@ struct Snapshot {
 struct VolumeExtent {
   std::uint64_t length_bytes = 0;
   bool is_allocated = false;  // An unallocated extent reads as zeros.
-  // Written or trimmed since Request::base_snapshot_id. With that field set, is_allocated describes
-  // only the changed extents, and is false for the others.
+  // Written since Request::base_snapshot_id, or trimmed where that snapshot may have data. With
+  // that field set, is_allocated describes only the changed extents, and is false for the others.
   bool is_changed = false;
 
   bool operator==(const VolumeExtent&) const = default;

@@ -1,6 +1,14 @@
 #include "node/origin.h"
 
 namespace keel::node {
+namespace {
+
+bool is_parent_replica(const store::MemberRecord& parent, const store::MemberRecord& clone) {
+  return parent.volume_id == clone.origin.volume_id && parent.role == store::MemberRole::kReplica &&
+         parent.stripe_index == clone.stripe_index;
+}
+
+}  // namespace
 
 bool lacks_origin(const store::MemberStore& member) {
   const store::MemberRecord& record = member.get_record();
@@ -12,16 +20,25 @@ void fork_from_origin(store::Store& store, store::MemberStore& member) {
   if (!lacks_origin(member)) return;
   const store::Origin& origin = member.get_record().origin;
   for (store::MemberStore* const parent : store.list_members()) {
-    const store::MemberRecord& record = parent->get_record();
-    if (record.volume_id != origin.volume_id || record.role != store::MemberRole::kReplica ||
-        record.stripe_index != member.get_record().stripe_index) {
-      continue;
-    }
+    if (!is_parent_replica(parent->get_record(), member.get_record())) continue;
     // The snapshot is complete, even if its holder never told this replica.
     parent->settle(origin.sequence);
     member.fork_from(*parent);
     if (!lacks_origin(member)) return;
   }
+}
+
+store::MemberStore* find_snapshot_replica(store::Store& store, store::MemberStore& member,
+                                          Sequence sequence) {
+  if (member.select_snapshot(sequence).sequence == sequence) return &member;
+  if (sequence > member.get_record().origin.sequence) return nullptr;
+  for (store::MemberStore* const parent : store.list_members()) {
+    if (is_parent_replica(parent->get_record(), member.get_record()) &&
+        parent->select_snapshot(sequence).sequence == sequence) {
+      return parent;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace keel::node

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "node/origin.h"
+
 namespace keel::node {
 
 using wire::MessageType;
@@ -149,8 +151,56 @@ void ListRequest::on_completion() {
     return finish(Result::kCorrupt,
                   {get_object_bytes(wire::make_corrupt_block_info({}, *corruption_id))});
   }
-  reply_.next_block = next_block;
   reply_.corruption_id = corruption_id.value_or(wire::CorruptionId{});
+  if (!start_base_listing()) send_extents();
+}
+
+bool ListRequest::start_base_listing() {
+  if (header_.type != MessageType::kList || after_sequence == Sequence{}) return false;
+  const auto trim = std::ranges::find(extents, store::ExtentKind::kTrim, &store::Extent::kind);
+  if (trim == extents.end()) return false;
+  store::MemberStore* const replica =
+      find_snapshot_replica(get_context().store, get_member().get_store(), after_sequence);
+  if (replica == nullptr) return false;
+  base_.layer = after_sequence;
+  base_.first_block = trim->first_block;
+  base_.end_block = next_block;
+  replica->list(base_);
+  return true;
+}
+
+void ListRequest::clip_trims_to_base() {
+  get_context().charge_read(get_flow(), base_, *this);
+  next_block = base_.next_block;
+  std::erase_if(base_.extents, [](const store::Extent& extent) {
+    return extent.kind == store::ExtentKind::kTrim;
+  });
+  const auto add_part = [&](store::Extent extent, std::uint64_t first, std::uint64_t end) {
+    end = std::min(end, extent.get_end_block());
+    extent.first_block = std::max(first, extent.first_block);
+    extent.block_count = end - extent.first_block;
+    if (extent.first_block < end) extents.push_back(extent);
+  };
+  for (const store::Extent& extent : std::exchange(extents, {})) {
+    if (extent.kind != store::ExtentKind::kTrim) {
+      add_part(extent, 0, next_block);
+      continue;
+    }
+    for (auto data = std::ranges::upper_bound(base_.extents, extent.first_block, {},
+                                              &store::Extent::get_end_block);
+         data != base_.extents.end() && data->first_block < extent.get_end_block(); ++data) {
+      add_part(extent, data->first_block, data->get_end_block());
+    }
+  }
+  if (extents.size() > kExtentCountMax) {
+    next_block = extents[kExtentCountMax].first_block;
+    extents.resize(kExtentCountMax);
+  }
+  send_extents();
+}
+
+void ListRequest::send_extents() {
+  reply_.next_block = next_block;
   finish(Result::kOk, {get_object_bytes(reply_), std::as_bytes(std::span{extents})});
 }
 

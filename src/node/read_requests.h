@@ -35,9 +35,22 @@ class ListRequest : public Request, private store::ListOperation {
   void start(const wire::Frame& frame) override;
 
  private:
+  // Lists the snapshot that kList compares with.
+  struct BaseListing final : store::ListOperation {
+    explicit BaseListing(ListRequest& owner) : request(owner) {}
+    void on_completion() override { request.clip_trims_to_base(); }
+    ListRequest& request;
+  };
+
   void execute() override;
   void on_completion() override;
+  // Returns false if the result needs no comparison, or the snapshot is not in this store.
+  bool start_base_listing();
+  // A trim changes only the blocks that have data in the snapshot.
+  void clip_trims_to_base();
+  void send_extents();
 
+  BaseListing base_{*this};
   Sequence requested_layer_{};
   wire::ListReply reply_;
 };

@@ -10,10 +10,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import nbd
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
-from harness import KEEL_BINARY, KIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
+from harness import GIB, KEEL_BINARY, KIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
 
 MANUAL_PATH = Path(__file__).parents[2] / "docs/snapshots.md"
 
@@ -269,6 +270,27 @@ def test_documented_backup_and_restore_copy_only_the_changes(shared_cluster, tmp
     for script, data in ("full restore", monday_data), ("incremental restore", tuesday_data):
         run_documented_script(cluster, tmp_path, script)
         verify_contents(cluster, {"restored": data})
+
+
+def test_trim_changes_only_the_blocks_that_had_data(cluster):
+    cluster.create_volume("orders", "8GiB", stripes=3)
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.attach_volume("orders"))
+    # More extents than one listing returns.
+    offsets = range(0, 3000 * MIB, 3 * MIB + BLOCK_BYTES)
+    for offset in offsets:
+        handle.pwrite(b"1" * BLOCK_BYTES, offset)
+    cluster.run_keel("snapshot", "create", "orders", "monday")
+    for offset in range(0, 8 * GIB, GIB):
+        handle.trim(GIB, offset)
+    handle.pwrite(b"2" * BLOCK_BYTES, 7 * GIB)
+    cluster.run_keel("snapshot", "create", "orders", "tuesday")
+
+    uri = cluster.run_keel("snapshot", "attach", "orders@tuesday").stdout.strip()
+    extents = json.loads(
+        run_command("nbdinfo", "--json", "--map=qemu:dirty-bitmap:monday", uri).stdout)
+    assert [(extent["offset"], extent["length"]) for extent in extents if extent["type"] == 1
+            ] == [(offset, BLOCK_BYTES) for offset in [*offsets, 7 * GIB]]
 
 
 def test_documented_restore_across_a_resize_leaves_no_old_bytes(cluster, tmp_path):
