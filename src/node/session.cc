@@ -1,6 +1,18 @@
 #include "node/session.h"
 
 namespace keel::node {
+namespace {
+
+// Scattered trims may add map pages and free nothing. They leave a part of the reserve to the large
+// trims and the other members that can still free space.
+std::uint8_t get_trim_flags(const store::StoreUsage& usage, const HostedMember& member) {
+  if (usage.trim_block_count == 0) return wire::kFlagNoSmallTrims | wire::kFlagNoTrims;
+  const std::uint64_t kept_block_count =
+      std::min(member.full_trim_count, usage.trim_reserve_block_count / 2);
+  return usage.trim_block_count <= kept_block_count ? wire::kFlagNoSmallTrims : 0;
+}
+
+}  // namespace
 
 void Session::copy_member_state(wire::FrameHeader& header) const {
   const store::MemberState state =
@@ -22,11 +34,13 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   header.flags = (header.flags & wire::kFlagCommit) | context.media_flags;
   if (has_member()) {
     if (context.members.is_full(*member)) {
-      header.flags |= wire::kFlagFull;
+      header.flags |= wire::kFlagFull | get_trim_flags(context.store.get_usage(), *member);
       // A witness can be full by its quota while other members keep writing.
       if (!member->get_protocol().is_witness() && context.store.reclaim_space()) {
         header.flags |= wire::kFlagReclaiming;
       }
+    } else {
+      member->full_trim_count = 0;
     }
     if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
   }

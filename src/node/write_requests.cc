@@ -41,6 +41,7 @@ void WriteRequest::execute() {
 Result WriteRequest::apply_write() {
   replication::Member& protocol = get_member().get_protocol();
   if (header_.type == MessageType::kAppend) {
+    if (write_.extent.kind == store::ExtentKind::kTrim) ++get_member().full_trim_count;
     return protocol.append(header_.view_id, previous_sequence_, std::move(write_));
   }
   if (header_.type == MessageType::kStage)

@@ -33,6 +33,13 @@ wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {
                                      std::min(last_sequence, settled_through)});
 }
 
+bool MemberLink::has_space_for(const store::Extent& extent) const {
+  if (!is_full || extent.kind == store::ExtentKind::kSnapshot) return true;
+  const bool is_large = extent.block_count >= wire::kLargeTrimBlockCount;
+  return extent.kind == store::ExtentKind::kTrim &&
+         (reply_flags & (is_large ? wire::kFlagNoTrims : wire::kFlagNoSmallTrims)) == 0;
+}
+
 void MemberLink::on_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   record_flags(header.flags);
@@ -58,7 +65,7 @@ void MemberLink::on_reset() {
 
 void MemberLink::record_flags(std::uint8_t flags) {
   reply_time = timers_.get_time();
-  is_reclaiming = (flags & wire::kFlagReclaiming) != 0;
+  reply_flags = flags;
   const bool reports_full = (flags & wire::kFlagFull) != 0;
   // Writes wait for a full witness.
   if (is_slow() || (reports_full && slot == wire::kWitnessSlot)) slow_time_ = reply_time;

@@ -46,6 +46,8 @@ class MemberLink final : private transport::ChannelObserver {
   // Returns what the member must have for any later holder. The writes above `settled_through` were
   // not acknowledged, so it need not keep them.
   wire::MemberProgress get_progress(Sequence settled_through) const;
+  bool is_reclaiming() const { return (reply_flags & wire::kFlagReclaiming) != 0; }
+  bool has_space_for(const store::Extent& extent) const;
 
   const MemberId member_id;
   std::uint32_t slot = 0;
@@ -61,7 +63,7 @@ class MemberLink final : private transport::ChannelObserver {
 
   // From the member's last reply.
   bool is_full = false;
-  bool is_reclaiming = false;
+  std::uint8_t reply_flags = 0;
   bool has_corrupt_blocks = false;
   TimePoint reply_time;
 

@@ -47,7 +47,10 @@ bool WritePath::start_next() {
   const auto slots = group_.pair.get_slots();
   for (const std::uint32_t slot : slots) {
     MemberLink& link = group_.get_link(slot);
-    if (link.is_full && extent.kind == store::ExtentKind::kData) return handle_full(link);
+    if (!link.is_full) continue;
+    if (!link.has_space_for(extent)) return handle_full(link);
+    // A full member has no room for a window of trims.
+    if (extent.kind == store::ExtentKind::kTrim && !unsettled_.empty()) return false;
   }
 
   const Sequence previous_sequence =
@@ -97,7 +100,7 @@ bool WritePath::handle_full(MemberLink& link) {
   if (is_witness && excluded.is_full && excluded.is_available(group_.get_time())) {
     return handle_full(excluded);
   }
-  if (is_witness || link.is_reclaiming ||
+  if (is_witness || link.is_reclaiming() ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
     group_.step_at(expiry_time);
     return promote_trim();
@@ -109,8 +112,10 @@ bool WritePath::handle_full(MemberLink& link) {
 }
 
 bool WritePath::promote_trim() {
-  const auto trim = std::find_if(queued_.begin(), queued_.end(), [](const auto& operation) {
-    return operation.write.extent.kind != store::ExtentKind::kData;
+  const auto trim = std::find_if(queued_.begin(), queued_.end(), [&](const auto& operation) {
+    return std::ranges::all_of(group_.pair.get_slots(), [&](std::uint32_t slot) {
+      return group_.get_link(slot).has_space_for(operation.write.extent);
+    });
   });
   const auto overlaps_trim = [&](const StripeOperation& earlier) {
     return earlier.write.extent.first_block < trim->write.extent.get_end_block() &&

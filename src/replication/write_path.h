@@ -49,7 +49,8 @@ class WritePath {
   bool has_window(const store::Extent& extent) const;
   // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
   bool handle_full(MemberLink& link);
-  // Moves the first queued trim or marker ahead of the waiting writes, unless it overlaps one.
+  // Moves the first queued trim or marker that has space ahead of the waiting writes, unless it
+  // overlaps one.
   bool promote_trim();
 
   StripeGroup& group_;

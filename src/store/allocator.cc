@@ -212,16 +212,16 @@ std::uint64_t Allocator::count_free_blocks(std::uint64_t device_block_count) con
 
 StoreUsage Allocator::get_usage() const {
   const std::uint64_t limit = io_queue_.get_block_count_limit();
+  const std::uint64_t block_count = io_queue_.get_block_count();
+  // Checkpoints need the other half of the fixed reserve.
+  const std::uint64_t trim_reserve = get_fixed_reserve(block_count) / 2;
   return {.capacity_block_count =
               subtract_saturating(count_usable_blocks(limit), get_overhead_count() + 1),
           .free_block_count = count_free_blocks(limit),
-          .writable_block_count = count_free_blocks(io_queue_.get_block_count())};
-}
-
-bool Allocator::has_space_for_trim() const {
-  const std::uint64_t block_count = io_queue_.get_block_count();
-  return get_committed_count() <=
-         count_usable_blocks(block_count) + get_fixed_reserve(block_count) / 2;
+          .writable_block_count = count_free_blocks(block_count),
+          .trim_block_count = subtract_saturating(count_usable_blocks(block_count) + trim_reserve,
+                                                  get_committed_count()),
+          .trim_reserve_block_count = trim_reserve};
 }
 
 // The space to keep writable: 8 MiB in an empty store, 256 MiB to 1 GiB in a large one.

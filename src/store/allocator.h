@@ -70,8 +70,6 @@ class Allocator {
   void adjust_map_page_count(std::int64_t page_count) { map_page_count_ += page_count; }
   std::uint64_t get_map_page_count() const { return map_page_count_; }
   StoreUsage get_usage() const;
-  // Trims may use half of the fixed reserve that data may not. Checkpoints need the other half.
-  bool has_space_for_trim() const;
 
   // Keeps the device larger than the used space. Throws a Failure if an allocated address lies
   // beyond the device's size limit.

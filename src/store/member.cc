@@ -57,8 +57,10 @@ bool Member::is_in_tail(Sequence sequence) const {
 bool Member::has_space_for(const Write& write) const {
   KEEL_ASSERT(is_valid(write.extent));
   KEEL_ASSERT(write.data.get_block_count() == write.extent.get_data_block_count());
-  if (write.extent.kind != ExtentKind::kData) return context_.allocator.has_space_for_trim();
-  return write.data.get_block_count() <= context_.allocator.get_usage().writable_block_count;
+  if (write.extent.kind == ExtentKind::kSnapshot) return true;
+  const StoreUsage usage = context_.allocator.get_usage();
+  if (write.extent.kind != ExtentKind::kData) return usage.trim_block_count > 0;
+  return write.data.get_block_count() <= usage.writable_block_count;
 }
 
 void Member::read(ReadOperation& operation) {

@@ -45,6 +45,10 @@ struct StoreUsage {
   // The free blocks at the device's present size: a write is refused exactly if it has more. Growth
   // can fail, so no accepted write depends on it.
   std::uint64_t writable_block_count = 0;
+  // Trims need map pages, for which they have a reserve beyond the space for data. A trim is
+  // refused exactly if trim_block_count is zero.
+  std::uint64_t trim_block_count = 0;
+  std::uint64_t trim_reserve_block_count = 0;
 };
 
 // The device requests that are outstanding, for any purpose.

@@ -70,6 +70,10 @@ inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for 
 inline constexpr std::uint8_t kFlagCorruptBlocks = 1U << 5;
 inline constexpr std::uint8_t kFlagHungMedia = 1U << 6;
 inline constexpr std::uint8_t kFlagReclaiming = 1U << 7;  // With kFlagFull: space may return soon.
+// With kFlagFull: sequence no trims below kLargeTrimBlockCount, or none at all.
+inline constexpr std::uint8_t kFlagNoSmallTrims = 1U << 0;
+inline constexpr std::uint8_t kFlagNoTrims = 1U << 1;
+inline constexpr std::uint64_t kLargeTrimBlockCount = 1024;
 
 // Credit is counted in blocks, and a request without data costs one. A channel sends requests while
 // its unanswered credit is below the window that the shard last granted.

@@ -15,13 +15,18 @@ void install_small_disk(TestCluster& cluster, std::uint32_t node_index) {
   cluster.start_node(node_index);
 }
 
-TEST(FullStoreTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
-  TestCluster cluster{16 << 20};
-  TestClient client{cluster, TestCluster::make_lease(1)};
+std::uint64_t fill_store(TestClient& client) {
   std::uint64_t offset = 0;
   while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
     offset += kChunkBytes;
   }
+  return offset;
+}
+
+TEST(FullStoreTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  std::uint64_t offset = fill_store(client);
   EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
   EXPECT_GT(offset, 8 << 20);
   EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kChunkBytes).bytes, 1));
@@ -29,13 +34,54 @@ TEST(FullStoreTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
 
+// Each trim needs map pages and frees nothing. Returns how many fail.
+unsigned trim_unwritten_space(TestCluster& cluster, TestClient& client,
+                              std::uint64_t length_bytes) {
+  client.requests.clear();
+  for (std::uint64_t index = 0; index < 120; ++index) {
+    EXPECT_TRUE(client.submit(Operation::kTrim, (32 + 8 * index) * kMiB + kBlockBytes, length_bytes)
+                    .is_ok());
+  }
+  const auto count_results = [&](StatusCode code) {
+    return std::ranges::count(client.requests, std::optional{code}, &TestRequest::code);
+  };
+  EXPECT_TRUE(cluster.loop.run_until(
+      [&] { return count_results(StatusCode::kOk) + count_results(StatusCode::kNoSpace) == 120; },
+      60s));
+  return count_results(StatusCode::kNoSpace);
+}
+
+TEST(FullStoreTest, ScatteredTrimsFailWithoutAFailoverAndLeaveRoomForALargeOne) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  const std::uint64_t end_offset = fill_store(client);
+  std::uint64_t offset = 32 * kMiB;
+  while (client.run(Operation::kTrim, offset, kBlockBytes).code == StatusCode::kOk) offset += kMiB;
+  EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+  EXPECT_EQ(trim_unwritten_space(cluster, client, kBlockBytes), 120);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kChunkBytes).bytes, 1));
+
+  EXPECT_EQ(client.run(Operation::kTrim, 0, end_offset).code, StatusCode::kOk);
+  EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+}
+
+TEST(FullStoreTest, LargeTrimsFailWithoutAFailoverOnceTheReserveIsUsed) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  fill_store(client);
+  unsigned failed_count = 0;
+  for (std::uint64_t length = 4; length < 8; ++length) {
+    failed_count += trim_unwritten_space(cluster, client, length * kMiB);
+  }
+  EXPECT_GT(failed_count, 0);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+}
+
 TEST(FullStoreTest, OverwritesOfANearlyFullStoreWaitForReplacedBlocks) {
   TestCluster cluster{16 << 20};
   TestClient client{cluster, TestCluster::make_lease(3)};
-  std::uint64_t offset = 0;
-  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
-    offset += kChunkBytes;
-  }
+  std::uint64_t offset = fill_store(client);
   offset -= 12 * kChunkBytes;
   ASSERT_EQ(client.run(Operation::kTrim, offset, 12 * kChunkBytes).code, StatusCode::kOk);
   cluster.loop.run_for(5s);
@@ -48,10 +94,7 @@ TEST(FullStoreTest, OverwritesOfANearlyFullStoreWaitForReplacedBlocks) {
 TEST(FullStoreTest, AReadBehindAFailedWriteReturnsTheOldDataDespiteALaterTrim) {
   TestCluster cluster{16 << 20};
   TestClient client{cluster, TestCluster::make_lease(1)};
-  std::uint64_t offset = 0;
-  while (client.run(Operation::kWrite, offset, kChunkBytes, 1).code == StatusCode::kOk) {
-    offset += kChunkBytes;
-  }
+  fill_store(client);
   client.requests.clear();
   ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 2).is_ok());
   ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());

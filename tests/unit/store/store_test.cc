@@ -144,6 +144,7 @@ TEST_F(StoreTest, ScatteredTrimsCannotFailAFullStore) {
     driver_->commit();
   }
   EXPECT_GT(refused_count, 0);
+  EXPECT_TRUE(get_member().append({make_snapshot_marker(SnapshotId{1}, Sequence{++sequence_})}));
   checkpoint_and_reopen();
   get_store().delete_member(MemberId{1});
   driver_->run_until_idle();
