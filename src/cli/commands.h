@@ -43,6 +43,8 @@ void attach_volume(const std::string& name, const AttachFlags& flags, Format for
 void detach_volume(const std::string& name, Format format);
 // Prints where the volume's requests spend their time.
 void explain_volume(const std::string& name, Format format);
+// Prints what the stripes with one surviving replica may lack, and salvages them if allowed.
+void salvage_volume(const std::string& name, bool accepts_data_loss, Format format);
 void print_cluster_status(const control::ClusterStatus& status, Format format);
 
 }  // namespace keel::cli

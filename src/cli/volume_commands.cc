@@ -236,6 +236,16 @@ void add_attach_command(CLI::App& group) {
   add_attach_flags(command, *flags);
 }
 
+void add_salvage_command(CLI::App& group) {
+  const auto accepts_data_loss = std::make_shared<bool>(false);
+  add_volume_command(group, "salvage", "Recover the stripes of which only one replica is left",
+                     [accepts_data_loss](const std::string& name, Format format) {
+                       salvage_volume(name, *accepts_data_loss, format);
+                     })
+      .add_flag("--accept-data-loss", *accepts_data_loss,
+                "Without it, only print what may be missing");
+}
+
 void add_delete_command(CLI::App& group) {
   const auto deletes_snapshots = std::make_shared<bool>(false);
   add_volume_command(group, "delete", "Delete a detached volume and its data",
@@ -289,6 +299,7 @@ void add_volume_commands(CLI::App& app) {
   add_volume_command(group, "explain", "Print where a volume's requests spend their time",
                      explain_volume);
   add_command(group, "list", "Print every volume", list_volumes);
+  add_salvage_command(group);
   add_delete_command(group);
   for (CLI::App* command : group.get_subcommands({})) add_tenant_option(*command);
 }

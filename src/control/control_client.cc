@@ -237,6 +237,15 @@ VolumeInfo ControlClient::update_volume(UpdateVolumeRequest request) {
   return transport_->post_json<VolumeInfo>(kUpdatePath, request);
 }
 
+std::vector<LostStripe> ControlClient::list_lost_stripes(VolumeId volume_id) {
+  return transport_->get_json<std::vector<LostStripe>>(
+      kSalvagePath, {{"volume_id", format_volume_id(volume_id)}});
+}
+
+VolumeInfo ControlClient::salvage_volume(VolumeId volume_id) {
+  return transport_->post_json<VolumeInfo>(kSalvagePath, SalvageRequest{volume_id});
+}
+
 VolumeInfo ControlClient::get_volume(const std::string& name) {
   validate_attachment_name(name);
   return transport_->get_json<VolumeInfo>(kVolumePath, {{"name", name}});

@@ -13,6 +13,7 @@
 #include "control/heartbeat.h"
 #include "control/lease.h"
 #include "control/recovery.h"
+#include "control/salvage.h"
 #include "control/snapshot.h"
 #include "control/volume.h"
 #include "keel/status.h"
@@ -72,6 +73,9 @@ class ControlClient {
   // Throws kInsufficientCapacity if admission refuses, and kConflict for an increase while another
   // is pending.
   VolumeInfo update_volume(UpdateVolumeRequest request);
+  std::vector<LostStripe> list_lost_stripes(VolumeId volume_id);
+  // Makes the surviving replica of each lost stripe authoritative, and fences the volume's holder.
+  VolumeInfo salvage_volume(VolumeId volume_id);
   VolumeInfo get_volume(const std::string& name);
   VolumeInfo get_volume(VolumeId volume_id);
   VolumePage list_volume_page(const std::string& start_after,

@@ -4,6 +4,7 @@
 #include "control/json_fields.h"
 #include "control/lease.h"
 #include "control/protocol.h"
+#include "control/salvage.h"
 #include "control/snapshot.h"
 
 namespace keel::control {
@@ -25,6 +26,9 @@ KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99
                  stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
                  pending_allocation, is_update_pending, origin, snapshot_count, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
+
+KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots);
+KEEL_JSON_FIELDS(SalvageRequest, volume_id);
 
 KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id, volume_id);
 KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
@@ -143,6 +147,8 @@ KEEL_JSON_INSTANTIATE(VolumePage);
 KEEL_JSON_INSTANTIATE(CreateSnapshotRequest);
 KEEL_JSON_INSTANTIATE(SnapshotInfo);
 KEEL_JSON_INSTANTIATE(std::vector<SnapshotInfo>);
+KEEL_JSON_INSTANTIATE(std::vector<LostStripe>);
+KEEL_JSON_INSTANTIATE(SalvageRequest);
 KEEL_JSON_INSTANTIATE(LeaseEvents);
 KEEL_JSON_INSTANTIATE(ActivityInfo);
 KEEL_JSON_INSTANTIATE(ClusterActivity);

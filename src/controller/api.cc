@@ -8,6 +8,7 @@
 #include "controller/logic/leases.h"
 #include "controller/logic/nodes.h"
 #include "controller/logic/recovery.h"
+#include "controller/logic/salvage.h"
 #include "controller/logic/status.h"
 #include "controller/logic/volume_update.h"
 #include "controller/logic/volumes.h"
@@ -40,6 +41,8 @@ std::vector<Route> Api::get_routes() {
       {kGet, kVolumePath, std::bind_front(&Api::show_volume, this), kDefaultCost, owners_and_hosts},
       {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this), kDefaultCost, owners},
       {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this), kDefaultCost, owners},
+      {kGet, kSalvagePath, std::bind_front(&Api::show_lost_stripes, this)},
+      {kPost, kSalvagePath, std::bind_front(&Api::salvage_volume, this)},
       {kGet, kVolumeActivityPath, std::bind_front(&Api::show_volume_activity, this), kDefaultCost,
        owners_and_hosts},
       {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this), kListingCost,
@@ -112,6 +115,27 @@ std::string Api::list_volume_page(const ApiRequest& request) {
   return execute_request(request, {}, [&](const Context& context) {
     return list_volumes(context, get_parameter(request, "start_after"), limit);
   });
+}
+
+std::string Api::show_lost_stripes(const ApiRequest& request) {
+  const VolumeId volume_id = get_volume_id_parameter(request);
+  return execute_request(request, {}, [&](const Context& context) {
+    return list_lost_stripes(context, select_volume(context, "", volume_id));
+  });
+}
+
+std::string Api::salvage_volume(const ApiRequest& request) {
+  const VolumeId volume_id = decode_json<control::SalvageRequest>(request.body).volume_id;
+  return execute_request(
+      request,
+      [&](const Context& context) {
+        const VolumeRecord& volume = select_volume(context, "", volume_id);
+        request.audit_object = volume.name;
+        return plan_salvage(context, volume);
+      },
+      [&](const Context& context) {
+        return describe_volume(context, select_volume(context, "", volume_id));
+      });
 }
 
 std::string Api::delete_volume(const ApiRequest& request) {

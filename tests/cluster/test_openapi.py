@@ -67,6 +67,8 @@ def call_volume_operations(call):
     volume = call("create_volume", {"name": "orders/ü", "size_bytes": MIB, "limit_iops": 500})
     call("update_volume", {"name": volume["name"], "weight": 2, "reset_rates": ["limit_iops"]})
     call("get_volume", name=volume["name"])
+    assert call("list_lost_stripes", volume_id=volume["volume_id"]) == []
+    call("salvage_volume", {"volume_id": volume["volume_id"]})
     call("get_volume_activity", name=volume["name"])
     call("get_cluster_activity", sort="p99", limit=1)
     assert len(call("list_volumes", start_after="a", limit=1)["volumes"]) == 1

@@ -49,7 +49,7 @@ struct StripeRecord {
   Revision grant_revision = kCommitRevision;  // The last change of the lease or the membership.
   bool is_clean = true;
   bool is_available = true;
-  std::uint32_t excluded_slot = wire::kWitnessSlot;  // From the last report.
+  std::uint32_t excluded_slot = wire::kWitnessSlot;  // From the last report with is_available.
   std::uint64_t snapshot_block_count = 0;  // The sum of its snapshots' booked_block_count.
   Sequence origin_sequence{};              // Of a clone: see store::Origin.
   // Both replicas have the snapshots up to it, unless they are lost. A candidate has them too by

@@ -5,6 +5,7 @@
 #include "controller/logic/leases.h"
 #include "controller/logic/nodes.h"
 #include "controller/logic/restore.h"
+#include "controller/logic/volume_verification.h"
 #include "keel/status.h"
 
 namespace keel::simulation {
@@ -176,6 +177,7 @@ void ControlPlane::observe_change(const controller::VolumeRecord& before,
     if (stripe.membership_version == before.stripes[index].membership_version) continue;
     std::string hosts;
     controller::visit_members(stripe, [&](const controller::Member& member, std::uint32_t slot) {
+      if (member.store_id == controller::kMissingStoreId) return;
       hosts += fmt::format(" {}:node{}", slot, to_integer(get_store_host(member.store_id)));
     });
     context_.trace("controller: {} has slots{}", describe_stripe(after.volume_id, index), hosts);
