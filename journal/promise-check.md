@@ -13,7 +13,8 @@ relaxed when they failed, and a run's result did not say which promise it had ex
 | A cluster test for each | They exist, but have one client without concurrent load, and judge only what their author expected |
 | **Directed episodes under the same recorder and checker, each with its own cluster** | Every reply is judged against every promise, and one run shows all violations |
 
-A promise is `UNCHECKED`, which fails the command, if one of its counts is zero.
+A promise is `UNCHECKED`, which fails the command, if one of its counts is zero. That happened to fencing on a
+loaded machine, where the random runs reached no forced attach. So takeovers have an episode too.
 
 ## Can it fail?
 
@@ -25,7 +26,7 @@ A promise is `UNCHECKED`, which fails the command, if one of its counts is zero.
 | `damage_map_pages` | Two flipped bits cost the whole store |
 | `trim_full_stores` | Trim number 4,714 never completes |
 | `drain_node_without_holder` | Three of four volumes return `EIO` |
-| The other two, and the random runs | No violation |
+| `kill_all_nodes_but_one`, `wipe_node_while_degraded` and the random runs | No violation |
 
 Two episodes passed at 14b41bd at first, so they proved nothing:
 

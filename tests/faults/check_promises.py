@@ -88,8 +88,8 @@ def main():
     print(f"The histories and logs are in {directory}, and stay after a failure.", file=sys.stderr)
     with ThreadPoolExecutor(CONCURRENT_RUN_COUNT) as executor:
         runs = {name: executor.submit(execute_run, directory / name,
-                                      [f"--seed={options.seed}", *flags])
-                for name, flags in list_runs(options.seconds).items()}
+                                      [f"--seed={100 * options.seed + index}", *flags])
+                for index, (name, flags) in enumerate(list_runs(options.seconds).items())}
     results = {name: run.result() for name, run in runs.items() if run.result()}
     are_kept = print_verdicts(results)
     if missing_names := runs.keys() - results.keys():

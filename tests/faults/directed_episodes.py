@@ -43,6 +43,12 @@ def kill_all_nodes_but_one(nemesis):
     restart_nodes()
 
 
+def take_over_during_faults(nemesis):
+    for _ in nemesis.volumes:
+        nemesis.force_takeover()
+    nemesis.run_overlapping_faults(2)
+
+
 def wipe_node_while_degraded(nemesis):
     """The last writes of some stripes then exist only on their witness."""
     with suspend_snapshots(nemesis):
@@ -260,4 +266,4 @@ def drain_node_without_holder(nemesis):
 DIRECTED_EPISODES = {episode.__name__: episode for episode in [
     drain_node_without_holder, trim_full_stores, restart_nodes_without_disks,
     serve_from_copied_store, damage_map_pages, kill_clients_with_queued_writes,
-    wipe_node_while_degraded, kill_all_nodes_but_one]}
+    wipe_node_while_degraded, kill_all_nodes_but_one, take_over_during_faults]}
