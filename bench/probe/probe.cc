@@ -17,7 +17,7 @@
 #include "client/block_cipher.h"
 #include "reactor/socket_setup.h"
 #include "reactor/thread.h"
-#include "transport/output_batch.h"
+#include "transport/connection.h"
 
 namespace keel {
 namespace {
@@ -26,7 +26,7 @@ using reactor::FileDescriptor;
 
 constexpr std::size_t kHeaderBytes = 96;  // A typical frame without its data.
 constexpr std::size_t kDataFrameBytes = kHeaderBytes + kBlockBytes;
-constexpr std::size_t kPacketFrameCount = transport::OutputBatch::kPacketBytes / kDataFrameBytes;
+constexpr std::size_t kPacketFrameCount = transport::Connection::kPacketBytes / kDataFrameBytes;
 constexpr unsigned kSampleCount = 10'000;
 
 // Collects durations. Their median ignores the stalls of a virtual machine.

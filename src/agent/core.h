@@ -14,12 +14,12 @@
 namespace keel::agent {
 
 // One polling thread with its NBD server and its client engine.
-class Core final : private io::Poller {
+class Core {
  public:
   // With a `cpu`, the thread is pinned and spins. Throws Error if the CPU is not available.
   Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeout);
   // All volumes of the core must already be closed.
-  ~Core() override;
+  ~Core();
 
   std::uint32_t get_index() const { return index_; }
 
@@ -36,14 +36,11 @@ class Core final : private io::Poller {
   client::Engine& get_engine() { return *engine_; }
 
  private:
-  bool poll(TimePoint now) override;
-  TimePoint get_next_deadline() const override;
-
   std::uint32_t index_;
   reactor::Reactor reactor_;
-  nbd::Server server_{nbd::ServerOptions{}};
   std::unique_ptr<client::Engine> engine_;
   vhost::QueuePoller queue_poller_{reactor_};
+  nbd::Server server_{engine_->get_core_scheduler(), nbd::ServerOptions{}};
   std::jthread thread_;
 };
 

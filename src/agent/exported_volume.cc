@@ -82,7 +82,7 @@ Status ExportedVolume::submit(Request& request) {
 
 void ExportedVolume::handle_lease_change() {
   shared_size_bytes_ = info_.size_bytes = held_volume_->get_size_bytes();
-  export_->set_qos(held_volume_->get_qos());
+  export_->set_qos(held_volume_->get_qos(), held_volume_->get_p99_budget());
   export_->on_volume_change();
   const client::VolumeState state = held_volume_->get_state();
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);

@@ -7,7 +7,6 @@
 #include <deque>
 #include <random>
 
-#include "bench/frame_filter.h"
 #include "bench/notifying_network.h"
 #include "keel/client.h"
 #include "reactor/thread.h"
@@ -38,11 +37,12 @@ class MultiClientTransport::Host {
         timer_([this] { poll_engine(); }),
         network_(owner.reactor_, [this] { request_poll(); }),
         falsifies_counters_(group.falsifies_counters),
-        filter_(network_, [this](wire::FrameHeader& header) { edit_header(header); }),
-        engine_(client::create_engine(filter_, {.random_seed = std::random_device{}(),
-                                                .preallocated_bytes = 0,
-                                                .ping_timeout = ping_timeout,
-                                                .skips_backoff = group.skips_backoff})),
+        engine_(client::create_engine(network_,
+                                      {.random_seed = std::random_device{}(),
+                                       .preallocated_bytes = 0,
+                                       .ping_timeout = ping_timeout,
+                                       .skips_backoff = group.skips_backoff,
+                                       .edit_request = std::bind_front(&Host::edit_header, this)})),
         control_client_(control_options) {}
   ~Host() { control_client_.cancel_calls(); }
 
@@ -50,8 +50,9 @@ class MultiClientTransport::Host {
     if (volumes_.empty()) holder_ = plan.cluster_name;
     const wire::Lease lease =
         control_client_.attach_volume({.volume_name = plan.cluster_name, .holder = holder_});
-    volumes_.emplace_back(lease_manager_, reactor, *engine_, lease,
-                          client::VolumeOptions{.skips_pacing = plan.group->skips_pacing});
+    volumes_.emplace_back(
+        lease_manager_, reactor, *engine_, lease,
+        client::VolumeOptions{.bounds_latency = true, .skips_pacing = plan.group->skips_pacing});
     request_poll();
   }
   std::deque<runtime::HeldVolume>& get_volumes() { return volumes_; }
@@ -78,7 +79,6 @@ class MultiClientTransport::Host {
   NotifyingNetwork network_;
   bool falsifies_counters_;
   SlidingWindow* sent_half_blocks_ = nullptr;
-  FrameFilter filter_;
   std::unique_ptr<client::Engine> engine_;
   control::ControlClient control_client_;
   runtime::LeaseManager lease_manager_{control_client_};

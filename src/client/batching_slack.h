@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/time.h"
-#include "transport/output_batch.h"
+#include "transport/connection.h"
 
 namespace keel::client {
 
@@ -19,7 +19,7 @@ class BatchingSlack {
   // `saturation_time` is how long the client core's own scheduler has been backlogged.
   Duration get_duration(Duration saturation_time) const {
     return std::min(std::max(mean_queue_time_, saturation_time) / kQueueTimeDivisor,
-                    transport::OutputBatch::kSlackMax);
+                    transport::Connection::kSlackMax);
   }
 
  private:

@@ -9,6 +9,8 @@
 #include "io/poller.h"
 #include "keel/request.h"
 #include "keel/statistics.h"
+#include "qos/core_scheduler.h"
+#include "wire/frame.h"
 #include "wire/lease.h"
 
 namespace keel::client {
@@ -26,6 +28,8 @@ struct EngineOptions {
   bool skips_backoff = false;
   // Called from Engine::poll for a shard with another version, but not for the reconnections to it.
   void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
+  // Sees each request to a shard before it is sent. `keel bench` counts and falsifies them with it.
+  std::function<void(wire::FrameHeader&)> edit_request;
 };
 
 struct VolumeOptions {
@@ -34,6 +38,9 @@ struct VolumeOptions {
   // or when the caps would hold a new request for longer than this. A request is always accepted
   // if no other is waiting.
   Duration queue_deadline = 1s;
+  // It also does so for a volume above its reservation whose backlog exceeds its BacklogLimit. This
+  // is off for protocols that have no busy error, whose requests would only wait elsewhere.
+  bool bounds_latency = false;
   // Off by default, because it gets the volume confined, and gains nothing. `keel bench` sets it to
   // measure that. See journal/confinement.md.
   bool skips_pacing = false;
@@ -75,6 +82,7 @@ class AttachedVolume {
   virtual VolumeState get_state() const = 0;
   // It rises once the grants of all stripes have a larger size.
   virtual std::uint64_t get_size_bytes() const = 0;
+  virtual Duration get_p99_budget() const = 0;
   virtual VolumeStatistics get_statistics() const = 0;
 
   // What to tell the controller, and its two possible answers. Grants may be any subset of the
@@ -93,11 +101,8 @@ class Engine : public io::Poller {
                                                  const VolumeOptions& options,
                                                  VolumeObserver& observer) = 0;
 
-  // For a caller with bulk work of its own. Returns whether a priority request's reply may be
-  // ready.
-  virtual bool has_priority_input() const = 0;
-  // Beside priority requests, has the next poll do no bulk work, unless the previous one did none.
-  virtual void skip_bulk_step() = 0;
+  // For the other work of the core, which poll() then runs too.
+  virtual qos::CoreScheduler& get_core_scheduler() = 0;
 };
 
 std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options);

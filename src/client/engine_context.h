@@ -14,11 +14,12 @@ class RequestPipeline;
 struct EngineContext {
   EngineContext(io::Network& network, const EngineOptions& options)
       : buffer_pool(options.preallocated_bytes),
-        connection_pool(network, connections, timers,
+        connection_pool(network, connections,
                         {.random_seed = options.random_seed,
                          .ping_timeout = options.ping_timeout,
                          .skips_backoff = options.skips_backoff,
-                         .on_version_mismatch = options.on_version_mismatch}),
+                         .on_version_mismatch = options.on_version_mismatch,
+                         .edit_request = options.edit_request}),
         holders{.connection_pool = connection_pool, .buffer_pool = buffer_pool},
         read_lease_duration(options.read_lease) {}
 
@@ -27,8 +28,9 @@ struct EngineContext {
   }
 
   BufferPool buffer_pool;
-  TimerQueue timers;
-  transport::ConnectionSet connections;
+  qos::CoreScheduler core;
+  TimerQueue& timers = core.get_timers();
+  transport::ConnectionContext connections{core};
   transport::ConnectionPool connection_pool;
   replication::HolderContext holders;
   const Duration read_lease_duration;
@@ -38,7 +40,6 @@ struct EngineContext {
   TimePoint saturation_start = kNever;
   // Pipelines that may have a piece to schedule. A submission does not know the time.
   IntrusiveList<RequestPipeline, RequestPipeline> woken_pipelines;
-  bool has_refused_request = false;  // With kBusy, since the last poll.
   ObjectPool<PendingRequest> requests;
   ObjectPool<Piece> pieces;
 };

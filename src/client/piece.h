@@ -19,6 +19,8 @@ struct PendingRequest : ListNode<PendingRequest> {
   std::uint64_t issued_bytes = 0;  // The prefix that has been split into pieces.
   std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
   StatusCode code = StatusCode::kOk;
+  std::uint64_t backlog_block_count = 0;  // Of its volume, once it was accepted.
+  bool is_conforming = false;
   std::unique_ptr<AllocationMap> allocation_map;      // kBlockStatus only
   const wire::BaseSnapshot* base_snapshot = nullptr;  // See Request::base_snapshot_id.
   RequestTimeline timeline;

@@ -17,6 +17,7 @@ constexpr Duration kWriteBlockCost = 2us;
 constexpr Duration kUnsentTimeMax = 20ms;
 
 constexpr Duration kRetryDelayMin = 100us;
+constexpr std::chrono::microseconds kOverloadRetryDelay = 1ms;
 
 bool has_data(const Request& request) {
   return request.operation == Operation::kRead || request.operation == Operation::kWrite;
@@ -24,6 +25,29 @@ bool has_data(const Request& request) {
 
 std::uint32_t get_transfer_bytes(const Request& request) {
   return has_data(request) ? request.length_bytes : 0;
+}
+
+std::uint32_t count_blocks(std::uint32_t transfer_bytes) {
+  return std::max<std::uint32_t>(1, divide_rounding_up(transfer_bytes, kBlockBytes));
+}
+
+bool is_small(const Request& request) {
+  return request.length_bytes <=
+         (qos::ArrivalCurve::kSmallBlockCountMax - 1) * std::uint64_t{kBlockBytes};
+}
+
+// Interleaving keeps a range contiguous within each stripe, so each needs at most one piece.
+std::uint32_t count_pieces(const StripeLayout& layout, std::uint64_t offset_bytes,
+                           std::uint64_t length_bytes) {
+  const std::uint64_t chunk_count =
+      divide_rounding_up(offset_bytes + length_bytes, kChunkBytes) - offset_bytes / kChunkBytes;
+  return std::min<std::uint64_t>(chunk_count, layout.stripe_count);
+}
+
+// Returns the 4 KiB equivalents of `request`. One without data costs one for each of its stripes.
+std::uint32_t count_blocks(const StripeLayout& layout, const Request& request) {
+  return has_data(request) ? count_blocks(request.length_bytes)
+                           : count_pieces(layout, request.offset_bytes, request.length_bytes);
 }
 
 // The next part of a request that passes the gate and the scheduler as one.
@@ -81,7 +105,7 @@ RequestPipeline::~RequestPipeline() {
 }
 
 void RequestPipeline::set_settings(const qos::Settings& settings) {
-  priority_meter_.set_settings(settings);
+  arrival_curve_.set_settings(settings);
   for (qos::CapGate* gate : {&submission_gate_, &completion_gate_}) {
     gate->set_settings(options_.skips_pacing ? qos::Settings{} : settings);
   }
@@ -98,6 +122,11 @@ void RequestPipeline::set_settings(const qos::Settings& settings) {
   link_once(context_.woken_pipelines, *this);
 }
 
+void RequestPipeline::set_p99_budget(Duration budget) {
+  tier_priority_ = qos::get_tier_priority(budget);
+  accounting_.set_p99_budget(budget);
+}
+
 void RequestPipeline::discard_bursts() {
   submission_gate_.discard_burst(context_.timers.get_time());
   completion_gate_.discard_burst(context_.timers.get_time());
@@ -110,9 +139,13 @@ void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
 
 Status RequestPipeline::submit(Request& request) {
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
-  if (const Status status = check_backlog(); !status.is_ok()) {
+  if (const Status status = check_backlog(request); !status.is_ok()) {
     accounting_.record_busy();
-    context_.has_refused_request = true;
+    // The curve measures the offered load.
+    arrival_curve_.record_request(count_blocks(layout, request), is_small(request),
+                                  context_.core.get_time());
+    // The application cannot submit, and so learn of a refusal, while its thread polls.
+    context_.core.request_short_steps();
     return status;
   }
   PendingRequest& pending = context_.requests.create(request);
@@ -121,6 +154,7 @@ Status RequestPipeline::submit(Request& request) {
     pending.allocation_map = std::make_unique<AllocationMap>(pending.base_snapshot != nullptr);
   }
   queued_.push_back(pending);
+  pending.backlog_block_count = backlog_block_count_ += count_blocks(layout, request);
   ++request_count_;
   ++queued_request_count_;
   queued_bytes_ += get_transfer_bytes(request);
@@ -147,7 +181,14 @@ bool RequestPipeline::is_valid(const Request& request) const {
           (request.data != nullptr && request.length_bytes <= kTransferBytesMax));
 }
 
-Status RequestPipeline::check_backlog() const {
+// Returns whether `request` does not conform, and would wait too long for others than its own caps.
+bool RequestPipeline::is_overloaded(const Request& request) const {
+  return options_.bounds_latency && backlog_block_count_ > backlog_limit_.get_block_count() &&
+         arrival_curve_.get_conforming_time(is_small(request)) > context_.core.get_time();
+}
+
+Status RequestPipeline::check_backlog(const Request& request) const {
+  if (is_overloaded(request)) return {StatusCode::kBusy, kOverloadRetryDelay};
   const Duration wait = queued_.empty()
                             ? Duration{}
                             : submission_gate_.get_drain_time(queued_request_count_, queued_bytes_);
@@ -184,21 +225,21 @@ bool RequestPipeline::overtake_blocked_writes() {
   return true;
 }
 
-// Returns whether the next slice must wait. One that could have priority never does.
-bool RequestPipeline::wait_for_network() {
-  if (!congestion_window_.is_full(active_block_count_) || are_writes_blocked_ ||
-      priority_meter_.has_credit(context_.timers.get_time())) {
-    return false;
-  }
-  context_.timers.schedule(submission_timer_, priority_meter_.get_credit_time());
-  return true;
+// Returns whether the next slice must wait. A conforming one never does.
+bool RequestPipeline::must_wait_for_network() const {
+  return congestion_window_.is_full(active_block_count_) && !are_writes_blocked_ &&
+         !queued_.front().is_conforming;
 }
 
 // A submission does not know the time, so a request arrives with the poll that follows it.
 void RequestPipeline::record_arrivals() {
-  for (auto next = queued_.rbegin(); next != queued_.rend() && !next->timeline.has_arrived();
-       ++next) {
+  auto next = queued_.end();
+  while (next != queued_.begin() && !std::prev(next)->timeline.has_arrived()) --next;
+  for (; next != queued_.end(); ++next) {
     accounting_.record_arrival(next->timeline);
+    next->is_conforming = arrival_curve_.record_request(
+        count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
+    if (next->is_conforming) context_.core.request_short_steps();
   }
 }
 
@@ -206,7 +247,7 @@ void RequestPipeline::schedule_next_slice() {
   record_arrivals();
   if (is_scheduled_ || queued_.empty()) return;
   if (has_filled_windows(1) && !overtake_blocked_writes()) return;
-  if (wait_for_network()) return;
+  if (must_wait_for_network()) return;
   const TimePoint now = context_.timers.get_time();
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
@@ -215,18 +256,14 @@ void RequestPipeline::schedule_next_slice() {
   if (release_time > now) return context_.timers.schedule(submission_timer_, release_time);
   submission_gate_.charge(slice.request_count, slice.transfer_bytes, now);
 
-  const bool is_write = queued_.front().request.operation == Operation::kWrite;
-  block_count = std::max<std::uint32_t>(1, divide_rounding_up(slice.transfer_bytes, kBlockBytes));
-  cost = kSliceCost + block_count * (is_write ? kWriteBlockCost : kReadBlockCost);
-  has_priority = priority_meter_.record_request(block_count, now) &&
-                 !priority_meter_.is_backlogged(request_count_);
+  const Request& request = queued_.front().request;
+  block_count = has_data(request) ? count_blocks(slice.transfer_bytes)
+                                  : count_pieces(layout, slice.offset_bytes, slice.length_bytes);
+  cost = kSliceCost +
+         block_count * (request.operation == Operation::kRead ? kReadBlockCost : kWriteBlockCost);
+  priority = queued_.front().is_conforming ? tier_priority_ : qos::Priority::kBulk;
   is_scheduled_ = true;
   context_.scheduler.enqueue(flow_, *this, now);
-}
-
-bool RequestPipeline::dispatch_priority_slice() {
-  return is_scheduled_ && has_priority &&
-         context_.scheduler.dispatch_reserved(flow_, context_.timers.get_time());
 }
 
 void RequestPipeline::issue_slice() {
@@ -234,17 +271,15 @@ void RequestPipeline::issue_slice() {
   PendingRequest& pending = queued_.front();
   const Slice slice = get_next_slice(pending);
   const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
-  const std::uint64_t chunk_count =
-      divide_rounding_up(slice.offset_bytes + slice.length_bytes, kChunkBytes) - first_chunk;
-  // Interleaving keeps a range contiguous within each stripe, so each needs at most one piece.
-  for (std::uint64_t index = 0; index < std::min<std::uint64_t>(chunk_count, layout.stripe_count);
-       ++index) {
+  const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
+  for (std::uint32_t index = 0; index < piece_count; ++index) {
     const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
     Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
-    piece.has_priority = has_priority;
-    if (!has_priority) piece.slack_us = slack_.get_duration(context_.get_saturation_time()) / 1us;
+    piece.priority = priority;
+    if (!pending.is_conforming)
+      piece.slack_us = slack_.get_duration(context_.get_saturation_time()) / 1us;
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
@@ -276,13 +311,17 @@ void RequestPipeline::record_reply(const Piece& piece) {
 void RequestPipeline::on_piece_completion(Piece& piece) {
   PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
-  if (!piece.has_priority && piece.send_time != kNever) record_reply(piece);
+  if (!pending.is_conforming && piece.send_time != kNever) record_reply(piece);
   active_block_count_ -= piece.get_transfer_block_count();
   if (active_block_count_ == 0) slack_ = {};
   const bool is_last_piece =
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
   if (is_last_piece) {
     accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
+    const RequestTimeline& timeline = pending.timeline;
+    backlog_limit_.record_completion(pending.backlog_block_count,
+                                     timeline.service_end_time - timeline.arrival_time -
+                                         timeline.times.own_cap - timeline.times.failover);
   }
   context_.pieces.destroy(piece);
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
@@ -298,6 +337,9 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
 // requests, because the application sees no byte of one before its last piece.
 void RequestPipeline::release_completions() {
   const TimePoint now = context_.timers.get_time();
+  // The replies that passed the gate before a stall of the core are sent only after it.
+  const Duration stall_time = context_.core.get_stall_time();
+  completion_gate_.exclude_time(stall_time - std::exchange(excluded_stall_time_, stall_time), now);
   while (!gated_.empty()) {
     const std::uint32_t byte_count = get_transfer_bytes(gated_.front().request);
     const TimePoint release_time = completion_gate_.get_release_time(1, byte_count);
@@ -316,6 +358,7 @@ void RequestPipeline::complete_request(PendingRequest& pending) {
         pending.allocation_map->get_extents(request.offset_bytes, request.length_bytes);
   }
   context_.requests.destroy(pending);
+  backlog_block_count_ -= count_blocks(layout, request);
   if (--request_count_ == 0 && idle_timer_ != nullptr) {
     context_.timers.schedule(*idle_timer_, kImmediately);
   }

@@ -3,12 +3,13 @@
 #include <cstdint>
 #include <deque>
 
+#include "client/backlog_limit.h"
 #include "client/batching_slack.h"
 #include "client/congestion_window.h"
 #include "client/engine_context.h"
 #include "client/overlap_tracker.h"
+#include "qos/arrival_curve.h"
 #include "qos/cap_gate.h"
-#include "qos/priority_meter.h"
 
 namespace keel::client {
 
@@ -29,6 +30,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
   void set_settings(const qos::Settings& settings);
+  void set_p99_budget(Duration budget);
   // The previous holder may have used the gates' bursts until now.
   void discard_bursts();
   // While writes wait for space indefinitely, other requests may overtake them.
@@ -44,8 +46,6 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   // Enters the scheduler if the first request can proceed.
   void schedule_next_slice();
-  // Has the scheduler dispatch the pipeline now, if its slice has priority. Returns whether it did.
-  [[nodiscard]] bool dispatch_priority_slice();
   // Called when the scheduler dispatches the pipeline.
   void issue_slice();
 
@@ -55,11 +55,12 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
-  Status check_backlog() const;
+  Status check_backlog(const Request& request) const;
+  bool is_overloaded(const Request& request) const;
   void record_arrivals();
   bool has_filled_windows(unsigned window_count) const;
   bool overtake_blocked_writes();
-  bool wait_for_network();
+  bool must_wait_for_network() const;
   void record_reply(const Piece& piece);
   void release_completions();
   void complete_request(PendingRequest& pending);
@@ -82,12 +83,15 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::uint32_t queued_request_count_ = 0;
   std::uint32_t issued_request_count_ = 0;
   std::uint64_t queued_bytes_ = 0;
+  std::uint64_t backlog_block_count_ = 0;  // Of all incomplete requests.
 
   qos::Settings settings_;
   qos::CapGate submission_gate_;
   Timer submission_timer_;
   qos::Flow flow_;
-  qos::PriorityMeter priority_meter_;
+  qos::ArrivalCurve arrival_curve_;
+  qos::Priority tier_priority_{};
+  BacklogLimit backlog_limit_;
   BatchingSlack slack_;
   CongestionWindow congestion_window_;
   bool is_scheduled_ = false;
@@ -98,6 +102,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   OverlapTracker overlaps_;
 
   qos::CapGate completion_gate_;
+  Duration excluded_stall_time_{};
   Timer completion_timer_;
   Timer* idle_timer_ = nullptr;
 };

@@ -23,7 +23,7 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
       granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
       report_{.volume_id = lease.volume_id, .lease_epoch = lease.lease_epoch} {
   HolderObserver& holder_observer = *this;
-  accounting_.set_p99_budget(lease.stripes.front().p99_budget_us * 1us);
+  pipeline_.set_p99_budget(lease.stripes.front().p99_budget_us * 1us);
   for (const wire::StripeGrant& grant : lease.stripes) {
     holders_.emplace_back(context.holders, holder_observer, pipeline_.service_counters, read_lease_,
                           grant);
@@ -72,7 +72,7 @@ void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
     if (capability.issued_revision > settings_revision_) {
       settings_revision_ = capability.issued_revision;
       pipeline_.set_settings(capability.qos);
-      accounting_.set_p99_budget(grant.p99_budget_us * 1us);
+      pipeline_.set_p99_budget(grant.p99_budget_us * 1us);
     }
   }
 }

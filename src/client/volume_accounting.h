@@ -27,6 +27,7 @@ class VolumeAccounting {
   // `observer` receives the activity of each interval.
   VolumeAccounting(TimerQueue& timers, VolumeObserver& observer, VolumeId volume_id);
 
+  Duration get_p99_budget() const { return p99_budget_; }
   void set_p99_budget(Duration budget) { p99_budget_ = budget; }
 
   // Whether the submission gate holds back the first queued request, and with it all the others.

@@ -44,6 +44,27 @@ class Socket {
   virtual bool has_hung_up() const { return false; }
 };
 
+struct ReceivedDatagram {
+  Bytes bytes;
+  Endpoint source;
+};
+
+// A non-blocking socket whose datagrams may be lost, repeated or reordered.
+class DatagramSocket {
+ public:
+  virtual ~DatagramSocket() = default;
+
+  // `observer` must outlive the socket. It is notified in every iteration while datagrams wait.
+  virtual void set_observer(SocketObserver& observer) = 0;
+
+  // Receives up to one datagram into each `datagram_bytes_max` of `storage`. Every call must have
+  // the same arguments. The result is valid until the next call.
+  virtual std::span<const ReceivedDatagram> receive(MutableBytes storage,
+                                                    std::size_t datagram_bytes_max) = 0;
+  // Sends `header` and `payload` as one datagram.
+  virtual void send(const Endpoint& destination, Bytes header, Bytes payload) = 0;
+};
+
 class Listener {
  public:
   virtual ~Listener() = default;
@@ -52,6 +73,8 @@ class Listener {
   virtual void set_observer(SocketObserver& observer) = 0;
   // Returns null if no connection is pending.
   virtual std::unique_ptr<Socket> accept() = 0;
+  // Returns a socket with the listener's address and port, or null if there can be none.
+  virtual std::unique_ptr<DatagramSocket> open_datagram_socket() { return nullptr; }
 };
 
 class Network {
@@ -60,6 +83,8 @@ class Network {
 
   // Starts to connect and never returns null. A failure makes the socket readable and closed.
   virtual std::unique_ptr<Socket> connect(const Endpoint& endpoint) = 0;
+  // Returns null if no socket can be bound to `endpoint`.
+  virtual std::unique_ptr<DatagramSocket> open_datagram_socket(const Endpoint& endpoint) = 0;
 };
 
 }  // namespace keel::io

@@ -86,7 +86,9 @@ void Connection::on_reply(Command& command) {
     destroy_command(command);
     return wake();
   }
-  if (!has_output()) context_.server.offer_batch(context_.task, reply_batch_);
+  qos::CoreScheduler& scheduler = context_.server.get_scheduler();
+  if (!has_output() && context_.task.get_priority(scheduler.get_time()) == qos::Priority::kBulk)
+    reply_batch_.hold(scheduler);
   replies_.push_back(command);
   reply_batch_.record_reply(command.operation == Operation::kWrite ? 0
                                                                    : command.get_payload().size());
@@ -231,7 +233,7 @@ void Connection::fill_output(std::size_t size_bytes_max) {
   while (!replies_.empty() && size_bytes < size_bytes_max) {
     const Bytes part = replies_.front().peek_reply();
     // Of a large payload, only as much is copied as makes the header's system call worthwhile.
-    const bool is_large = part.size() > kSliceBytes;
+    const bool is_large = part.size() > kChunkBytes;
     if (is_large) size_bytes_max = std::min(size_bytes_max, size_bytes + kDirectTransferBytesMin);
     const std::size_t byte_count = std::min(part.size(), size_bytes_max - size_bytes);
     std::memcpy(&output_storage_[size_bytes], part.data(), byte_count);

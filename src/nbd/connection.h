@@ -11,6 +11,7 @@
 #include "nbd/command.h"
 #include "nbd/flow_control.h"
 #include "nbd/negotiation.h"
+#include "nbd/reply_batch.h"
 #include "nbd/server.h"
 
 namespace keel::nbd {
@@ -111,8 +112,8 @@ class Connection : public ListNode<Connection>,
   IntrusiveList<Command> replies_;
   ReplyBatch reply_batch_{[this] { wake(); }};
 
-  std::array<std::byte, kExclusiveSliceBytes + kHeaderAllowanceBytes> input_storage_;
-  std::array<std::byte, kExclusiveSliceBytes + kHeaderAllowanceBytes> output_storage_;
+  std::array<std::byte, kLongSliceBytes + kHeaderAllowanceBytes> input_storage_;
+  std::array<std::byte, kLongSliceBytes + kHeaderAllowanceBytes> output_storage_;
 };
 
 }  // namespace keel::nbd

@@ -30,7 +30,7 @@ bool FlowControl::try_reserve(Account& account, std::size_t payload_bytes) {
   }
   // One small command is always allowed, so connections that do not read their replies cannot stop
   // the export's other connections.
-  const bool is_guaranteed = !account.has_commands() && payload_bytes <= kSliceBytes;
+  const bool is_guaranteed = !account.has_commands() && payload_bytes <= kChunkBytes;
   const bool is_next = memory_waiters_.empty() || &memory_waiters_.front() == &account;
   if (!is_guaranteed && !(is_next && memory_bytes_ < options.export_memory_bytes_max)) {
     if (!waiter.is_linked()) memory_waiters_.push_back(account);

@@ -4,14 +4,13 @@
 #include <functional>
 #include <utility>
 
-#include "base/intrusive_list.h"
-#include "base/time.h"
+#include "qos/core_scheduler.h"
 
 namespace keel::nbd {
 
 // Holds back the replies of a connection with a deep queue while the core is busy. Each send wakes
 // the client, which takes as long as serving several requests: see journal/nbd-slices.md.
-class ReplyBatch : public ListNode<> {
+class ReplyBatch {
  public:
   // With fewer incomplete commands, the client must be able to send more.
   static constexpr std::size_t kCommandCountMin = 16;
@@ -23,10 +22,9 @@ class ReplyBatch : public ListNode<> {
 
   void record_command() { ++command_count_; }
 
-  // Starts to hold replies, by joining `held_batches`, whose owner calls release().
-  void hold(IntrusiveList<ReplyBatch>& held_batches, TimePoint now) {
-    held_batches.push_back(*this);
-    deadline_ = now + kDelayMax;
+  // Holds replies until the core has no other work, or for about kDelayMax.
+  void hold(qos::CoreScheduler& scheduler) {
+    scheduler.schedule(release_job_, qos::Priority::kBulk, kDelayMax);
     payload_bytes_ = 0;
   }
 
@@ -38,18 +36,20 @@ class ReplyBatch : public ListNode<> {
   }
 
   void release() {
-    unlink();
+    release_job_.unlink();
     on_release_();
   }
 
-  bool is_held() const { return is_linked(); }
-  TimePoint get_deadline() const { return deadline_; }
+  bool is_held() const { return release_job_.is_linked(); }
 
  private:
   std::function<void()> on_release_;
   std::size_t command_count_ = 0;  // Started, and without a reply.
   std::size_t payload_bytes_ = 0;
-  TimePoint deadline_;
+  qos::Job release_job_{[this] {
+    release();
+    return Duration{};
+  }};
 };
 
 }  // namespace keel::nbd

@@ -17,8 +17,9 @@ constexpr Duration kAuthenticationTimeout = 10s;
 
 ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
                                    std::unique_ptr<io::Socket> socket,
-                                   const wire::Challenge& challenge, std::function<void()> on_close)
-    : SessionConnection(context.connections, kUnsentBytesMax),
+                                   transport::DatagramPort& port, const wire::Challenge& challenge,
+                                   std::function<void()> on_close)
+    : Connection(context.connections, kUnsentBytesMax),
       context_(context),
       router_(router),
       challenge_(challenge),
@@ -27,6 +28,7 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
       authentication_timer_([this] { disconnect(); }) {
   ++context.statistics.connection_count;
   attach_socket(std::move(socket));
+  attach_port(port, challenge);
   send({.type = MessageType::kHello, .protocol_version = wire::kProtocolVersion},
        {get_object_bytes(wire::Hello{.challenge = challenge})});
   context.timers.schedule(authentication_timer_,

@@ -11,11 +11,12 @@ namespace keel::node {
 
 // The shard's end of a connection from a client core or a peer: the handshake, pings, and the
 // sessions that requests are routed to.
-class ClientConnection final : public SessionConnection {
+class ClientConnection final : public transport::Connection {
  public:
   // `on_close` must destroy the connection.
   ClientConnection(ShardContext& context, RequestRouter& router, std::unique_ptr<io::Socket> socket,
-                   const wire::Challenge& challenge, std::function<void()> on_close);
+                   transport::DatagramPort& port, const wire::Challenge& challenge,
+                   std::function<void()> on_close);
   ~ClientConnection() override;
 
  private:

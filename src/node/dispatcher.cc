@@ -5,38 +5,30 @@
 namespace keel::node {
 namespace {
 
-// Bounds an iteration whose tasks finish at once, and so never fill the device queue.
-constexpr unsigned kTasksPerPollMax = 64;
-constexpr unsigned kTasksPerStepMax = 16;
+// The CPU time of starting a task. It bounds a step whose tasks never fill the device queue.
+constexpr Duration kTaskCost = 1250ns;
 
 }  // namespace
 
 void Dispatcher::enqueue(qos::Flow& flow, Task& task) {
   task.flow_ = &flow;
-  const bool is_first = flow.is_empty();
-  const TimePoint now = timers_.get_time();
-  scheduler_.enqueue(flow, task, now);
-  if (!task.has_priority) return;
-  priority_time_ = now;
-  if (is_first && device_queue_.has_priority_room() && !store_.is_waiting_for_growth() &&
-      scheduler_.dispatch_reserved(flow, now)) {
-    start_task(task, /*uses_priority_room=*/true);
-  }
+  scheduler_.enqueue(flow, task, core_.get_time());
+  if (task.priority != qos::Priority::kBulk) core_.request_short_steps();
 }
 
-void Dispatcher::start_task(Task& task, bool uses_priority_room) {
+void Dispatcher::start_task(qos::ScheduledRequest& request) {
+  auto& task = static_cast<Task&>(request);
   task.flow_ = nullptr;
   task.is_outstanding_ = true;
-  task.uses_priority_room_ = uses_priority_room;
-  device_queue_.add(task.cost, uses_priority_room);
+  device_queue_.add(task.cost, task.priority != qos::Priority::kBulk);
   task.run();
 }
 
 void Dispatcher::release(Task& task) {
   if (task.flow_ != nullptr) {
-    scheduler_.cancel(*std::exchange(task.flow_, nullptr), task, timers_.get_time());
+    scheduler_.cancel(*std::exchange(task.flow_, nullptr), task, core_.get_time());
   } else if (std::exchange(task.is_outstanding_, false)) {
-    device_queue_.remove(task.cost, task.uses_priority_room_);
+    device_queue_.remove(task.cost, task.priority != qos::Priority::kBulk);
   }
 }
 
@@ -54,8 +46,9 @@ bool Dispatcher::has_durable_waiter() const {
 std::optional<qos::Phase> Dispatcher::get_last_phase() const {
   if (store_.is_waiting_for_growth()) return std::nullopt;
   using enum qos::DeviceQueue::Depth;
-  const auto bulk_depth = batching_policy_.may_batch(timers_.get_time()) ? kBatching : kNormal;
-  return device_queue_.get_last_phase(is_protecting() ? kShort : bulk_depth, get_media_cost());
+  const auto bulk_depth = batching_policy_.may_batch(core_.get_time()) ? kBatching : kNormal;
+  return device_queue_.get_last_phase(core_.has_short_steps() ? kShort : bulk_depth,
+                                      get_media_cost());
 }
 
 Duration Dispatcher::get_media_cost() const {
@@ -72,24 +65,42 @@ bool Dispatcher::complete_commits() {
   return has_work;
 }
 
-bool Dispatcher::run_tasks() {
-  const unsigned task_count_max = is_protecting() ? kTasksPerStepMax : kTasksPerPollMax;
-  unsigned task_count = 0;
-  for (; task_count < task_count_max; ++task_count) {
+bool Dispatcher::can_start_conforming_task() const {
+  return scheduler_.get_first_priority(core_.get_time()) != qos::Priority::kBulk &&
+         device_queue_.has_conforming_room() && !store_.is_waiting_for_growth();
+}
+
+TimePoint Dispatcher::get_bulk_start_time() const {
+  if (scheduler_.get_next_dispatch_time() == kNever) return kNever;
+  const auto last_phase = get_last_phase();
+  return last_phase ? scheduler_.get_next_dispatch_time(*last_phase) : kNever;
+}
+
+bool Dispatcher::start_tasks() {
+  Duration cost{};
+  for (; cost < qos::CoreScheduler::kStepCost && can_start_conforming_task(); cost += kTaskCost)
+    start_task(*scheduler_.dispatch_conforming(core_.get_time()));
+  if (!bulk_job_.is_linked() && get_bulk_start_time() <= core_.get_time())
+    core_.schedule(bulk_job_, qos::Priority::kBulk);
+  return cost > Duration{};
+}
+
+Duration Dispatcher::start_bulk_tasks() {
+  core_.end_poll();
+  Duration cost{};
+  for (; cost < core_.get_step_scale() * qos::CoreScheduler::kStepCost; cost += kTaskCost) {
     const auto last_phase = get_last_phase();
     if (!last_phase) break;
-    qos::ScheduledRequest* request = scheduler_.dispatch_starved(timers_.get_time());
-    if (request == nullptr) request = scheduler_.dispatch(timers_.get_time(), *last_phase);
+    qos::ScheduledRequest* request = scheduler_.dispatch_starved(core_.get_time());
+    if (request == nullptr) request = scheduler_.dispatch(core_.get_time(), *last_phase);
     if (request == nullptr) break;
-    start_task(static_cast<Task&>(*request), /*uses_priority_room=*/false);
+    start_task(*request);
   }
-  return task_count > 0;
+  return cost;
 }
 
 TimePoint Dispatcher::get_next_deadline() const {
-  if (has_durable_waiter()) return kImmediately;
-  const auto last_phase = get_last_phase();
-  return last_phase ? scheduler_.get_next_dispatch_time(*last_phase) : kNever;
+  return has_durable_waiter() || can_start_conforming_task() ? kImmediately : get_bulk_start_time();
 }
 
 }  // namespace keel::node

@@ -6,7 +6,7 @@
 #include "node/corrupt_blocks.h"
 #include "node/dispatcher.h"
 #include "node/unwritten_ranges.h"
-#include "qos/priority_meter.h"
+#include "qos/arrival_curve.h"
 #include "replication/member.h"
 
 namespace keel::node {
@@ -16,7 +16,7 @@ struct QueuedRequest : ListNode<QueuedRequest> {};
 // One volume's scheduler flow, which all its members on this shard share.
 struct HostedVolume : ListNode<HostedVolume> {
   qos::Flow flow;
-  qos::PriorityMeter priority_meter;
+  qos::ArrivalCurve arrival_curve;
   // From the newest capability.
   VolumeId volume_id{};
   Revision issued_revision{};
@@ -49,8 +49,9 @@ class HostedMember {
   std::uint32_t unanswered_credit = 0;
   store::CommitIndex promise_commit_index{};
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;
-  std::uint64_t sync_count = 0;     // A sync ends when a newer one starts.
-  std::uint64_t syncing_bytes = 0;  // Pulled since the last sync that completed.
+  std::uint32_t queued_bulk_change_count = 0;  // Of those, the bulk ones that change the member.
+  std::uint64_t sync_count = 0;                // A sync ends when a newer one starts.
+  std::uint64_t syncing_bytes = 0;             // Pulled since the last sync that completed.
   CorruptBlocks corrupt_blocks;
   UnwrittenRanges unwritten_ranges;  // From the last repair, for the next.
   std::uint64_t stripe_block_count = 0;

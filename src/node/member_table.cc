@@ -15,6 +15,10 @@ constexpr std::uint32_t kShardCredit = 16384;
 // Far above what a holder and the peers that it directs use together.
 constexpr std::uint32_t kMemberCreditMax = 8 * wire::kCreditWindowMax;
 
+// The holder's curve decides what conforms. The shard's is wider, because a stall makes requests
+// arrive together, and only bounds what a false claim gains.
+constexpr std::uint32_t kArrivalCurveScale = 2;
+
 // In a nearly full store, a witness stops at this size, so that it leaves the rest to replicas.
 constexpr std::uint64_t kSmallWitnessBlockCount = 1024;
 
@@ -52,7 +56,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   if (capability.issued_revision >= volume.issued_revision) {
     volume.issued_revision = capability.issued_revision;
     volume.settings = capability.qos;
-    volume.priority_meter.set_settings(capability.qos);
+    volume.arrival_curve.set_settings(capability.qos, kArrivalCurveScale);
     volume.stripe_count = capability.stripe_count;
     scheduler_.set_algorithm(capability.qos.algorithm);
     update_policy(volume);

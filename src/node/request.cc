@@ -11,6 +11,12 @@ bool is_from_peer(MessageType type) {
   return type == MessageType::kPullList || type == MessageType::kPullBlocks;
 }
 
+// A member must apply these in the order of their arrival.
+bool is_ordered_change(MessageType type) {
+  using enum MessageType;
+  return type == kAppend || type == kStage || type == kAccept || type == kForward;
+}
+
 }  // namespace
 
 qos::Flow& Request::get_flow() const {
@@ -50,15 +56,26 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   enqueue_time_ = get_context().timers.get_time();
   get_member().queued_requests.push_back(*this);
   if (header_.type == MessageType::kRead || header_.type == MessageType::kAppend) grant_priority();
+  if (priority == qos::Priority::kBulk && is_ordered_change(header_.type))
+    ++get_member().queued_bulk_change_count;
   get_context().dispatcher.enqueue(flow, *this);
 }
 
-// The holder's meter sees all of the volume's requests. This one bounds what a false claim gains.
 void Request::grant_priority() {
-  const TimePoint now = get_context().timers.get_time();
-  has_priority = header_.has_priority != 0 &&
-                 get_member().volume->priority_meter.record_request(block_count, now);
-  session_->connection->record_request(has_priority, now);
+  const bool is_conforming = header_.priority != qos::Priority::kBulk &&
+                             get_member().volume->arrival_curve.record_request(
+                                 block_count, /*is_small=*/false, get_context().timers.get_time());
+  const bool must_wait =
+      is_ordered_change(header_.type) && get_member().queued_bulk_change_count > 0;
+  if (is_conforming && !must_wait) priority = header_.priority;
+  session_->connection->record_request_priority(priority);
+}
+
+void Request::leave_queue() {
+  if (!QueuedRequest::is_linked()) return;
+  QueuedRequest::unlink();
+  if (priority == qos::Priority::kBulk && is_ordered_change(header_.type))
+    --get_member().queued_bulk_change_count;
 }
 
 void Request::record_phase() {
@@ -73,7 +90,7 @@ void Request::record_phase() {
 void Request::run() {
   dispatch_time_ = get_context().timers.get_time();
   record_phase();
-  QueuedRequest::unlink();
+  leave_queue();
   if (header_.type == MessageType::kRead || header_.type == MessageType::kAppend) {
     get_member().dispatched_block_count += block_count;
     get_member().queue_time += dispatch_time_ - enqueue_time_;
@@ -84,13 +101,13 @@ void Request::run() {
 }
 
 void Request::finish_with_status(wire::Result result) {
-  session_->send_status(header_, result);
+  session_->send_status(header_, result, priority);
   release();
 }
 
 void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
                      transport::Segments data) {
-  session_->send_reply(header_, result, body, data, get_shard_times());
+  session_->send_reply(header_, result, body, data, get_shard_times(), priority);
   release();
 }
 
@@ -101,8 +118,7 @@ wire::ShardTimes Request::get_shard_times() const {
 }
 
 void Request::release() {
-  if (has_priority && session_->connection != nullptr) session_->connection->prioritize_output();
-  QueuedRequest::unlink();
+  leave_queue();
   get_context().dispatcher.release(*this);
   if (credit_ > 0) get_context().members.return_credit(get_member(), credit_);
   destroy();

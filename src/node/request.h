@@ -28,7 +28,7 @@ class Request : public Task, public QueuedRequest {
 
   // Returns false after finishing the request, if it is malformed or its member has no credit.
   [[nodiscard]] bool admit(bool is_valid, std::uint32_t credit);
-  // Sets has_priority if the request claims it and its volume has the credit.
+  // Sets the priority that the request claims, if it conforms.
   void grant_priority();
   // Waits for the scheduler, and then calls execute() if check_member() still passes.
   void enqueue(Duration request_cost, std::uint32_t request_block_count);
@@ -44,6 +44,7 @@ class Request : public Task, public QueuedRequest {
  private:
   void run() final;
   void record_phase();
+  void leave_queue();
   wire::ShardTimes get_shard_times() const;
   void release();
   virtual void destroy() = 0;

@@ -23,7 +23,7 @@ void Session::copy_member_state(wire::FrameHeader& header) const {
 
 void Session::send_reply(wire::FrameHeader header, wire::Result result,
                          std::initializer_list<Bytes> body, transport::Segments data,
-                         const wire::ShardTimes& times) const {
+                         const wire::ShardTimes& times, qos::Priority priority) const {
   if (connection == nullptr) return;
   header.result = result;
   header.shard_time_ns = wire::to_nanoseconds(context.timers.get_time());
@@ -45,13 +45,14 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
     if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
-  connection->send(header, body, data);
+  connection->send(header, body, data, priority);
 }
 
-void Session::send_status(wire::FrameHeader header, wire::Result result) const {
+void Session::send_status(wire::FrameHeader header, wire::Result result,
+                          qos::Priority priority) const {
   copy_member_state(header);
   const auto status = has_member() ? member->get_protocol().get_status() : wire::MemberStatus{};
-  send_reply(header, result, {get_object_bytes(status)});
+  send_reply(header, result, {get_object_bytes(status)}, {}, {}, priority);
 }
 
 }  // namespace keel::node

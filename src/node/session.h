@@ -4,14 +4,13 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <memory>
 
-#include "node/session_connection.h"
 #include "node/shard_context.h"
 
 namespace keel::node {
 
 // The shard's end of a channel. Requests keep it alive after the channel closes.
 struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
-  Session(ShardContext& shard_context, SessionConnection& client_connection)
+  Session(ShardContext& shard_context, transport::Connection& client_connection)
       : context(shard_context), connection(&client_connection) {}
 
   bool has_member() const { return member && !member->is_deleted(); }
@@ -23,12 +22,14 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   // Answers the request of `header`, with the member state that `header` holds.
   void send_reply(wire::FrameHeader header, wire::Result result,
                   std::initializer_list<Bytes> body = {}, transport::Segments data = {},
-                  const wire::ShardTimes& times = {}) const;
+                  const wire::ShardTimes& times = {},
+                  qos::Priority priority = qos::Priority::kBulk) const;
   // Answers the request of `header` with the member's present state and status.
-  void send_status(wire::FrameHeader header, wire::Result result) const;
+  void send_status(wire::FrameHeader header, wire::Result result,
+                   qos::Priority priority = qos::Priority::kBulk) const;
 
   ShardContext& context;
-  SessionConnection* connection;  // Null once the channel has closed.
+  transport::Connection* connection;  // Null once the channel has closed.
   // These are set once the capability is verified.
   std::shared_ptr<HostedMember> member;
   wire::Capability capability;

@@ -73,7 +73,7 @@ class Shard : public io::Poller {
   // Bounds what all witnesses together hold above their quotas, so that they cannot take the space
   // that is booked for replicas. Beyond it, the witnesses that are above their quota are full.
   virtual void set_witness_space(std::uint64_t size_bytes) = 0;
-  // Whether a priority request has arrived recently.
+  // Whether a conforming request has arrived recently.
   virtual bool is_protecting() const = 0;
   virtual ShardStatistics get_statistics() const = 0;
   // Returns the demand since the previous call.

@@ -20,10 +20,10 @@ struct ShardContext {
       : options(shard_options),
         store(shard_store),
         buffer_pool(shard_buffer_pool),
-        dispatcher(store, timers, options.cost_model),
+        dispatcher(store, core, options.cost_model),
         members(store, dispatcher.get_scheduler(), timers, options.cost_model),
         peer_pool(
-            network, connections, timers,
+            network, connections,
             {.random_seed = to_integer(store.get_store_id()), .ping_timeout = kPeerPingTimeout}) {}
 
   // Returns the cost of reading the blocks of `read`: one device request for each contiguous run.
@@ -71,8 +71,9 @@ struct ShardContext {
   const ShardOptions options;
   store::Store& store;
   BufferPool& buffer_pool;
-  TimerQueue timers;
-  transport::ConnectionSet connections;
+  qos::CoreScheduler core;
+  TimerQueue& timers = core.get_timers();
+  transport::ConnectionContext connections{core};
   Dispatcher dispatcher;
   MemberTable members;
   transport::ConnectionPool peer_pool;

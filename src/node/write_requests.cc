@@ -74,7 +74,7 @@ void AcceptRequest::execute() {
 
 void RenewRequest::start(const wire::Frame& /*frame*/) {
   if (!admit(true, 1)) return;
-  if (header_.has_priority != 0) grant_priority();  // A read waits for it.
+  if (header_.priority != qos::Priority::kBulk) grant_priority();  // A read waits for it.
   HostedMember& member = get_member();
   replication::Member& protocol = member.get_protocol();
   if (protocol.is_witness() && (header_.flags & wire::kFlagCleanView) != 0) {

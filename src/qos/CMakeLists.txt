@@ -1,1 +1,1 @@
-keel_add_library(qos keel_base)
+keel_add_library(qos keel_base keel_io)

@@ -27,6 +27,11 @@ void CapGate::discard_burst(TimePoint now) {
   byte_tag_.charge(0, now + burst_);
 }
 
+void CapGate::exclude_time(Duration duration, TimePoint now) {
+  request_tag_.postpone(duration, now + burst_);
+  byte_tag_.postpone(duration, now + burst_);
+}
+
 TimePoint CapGate::get_release_time(std::uint32_t request_count, std::uint32_t byte_count) const {
   return std::max({kImmediately, get_release_time(request_tag_, request_count),
                    get_release_time(byte_tag_, byte_count)});

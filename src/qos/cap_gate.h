@@ -23,6 +23,8 @@ class CapGate {
   void set_settings(const Settings& settings);
   // Treats the burst as used at `now`.
   void discard_burst(TimePoint now);
+  // Takes back what `duration` before `now` has added to the burst.
+  void exclude_time(Duration duration, TimePoint now);
 
   // Returns the earliest time at which `request_count` (0 or 1) requests and `byte_count` bytes
   // may pass. It may be in the past.

@@ -21,13 +21,13 @@ class DeviceQueue {
   static constexpr Duration kStepRefillInterval = 10us;
 
   enum class Depth : std::uint8_t {
-    kShort,  // Beside priority requests.
+    kShort,  // Beside conforming requests.
     kNormal,
     kBatching,  // While every volume is backlogged.
   };
 
   explicit DeviceQueue(const CostModel& model)
-      : priority_cost_max_(model.saturation_cost / 2),
+      : conforming_cost_max_(model.saturation_cost / 2),
         short_cost_max_(model.saturation_cost + kStepRefillInterval),
         weight_cost_max_(model.saturation_cost + kRefillInterval),
         // The last request of the weight phase can overshoot its bound by a whole chunk.
@@ -43,8 +43,7 @@ class DeviceQueue {
     const Duration cost = std::max(outstanding_cost_, media_cost);
     if (depth == Depth::kShort) {
       if (cost < short_cost_max_) return Phase::kWeight;
-      // Priority requests skip the scheduler's order, so they must not close the reserved phases.
-      if (outstanding_cost_ - priority_cost_ < short_cost_max_) return Phase::kShifted;
+      if (outstanding_cost_ < short_cost_max_) return Phase::kShifted;
       return std::nullopt;
     }
     if (cost < weight_cost_max_) return Phase::kWeight;
@@ -53,23 +52,25 @@ class DeviceQueue {
     return std::nullopt;
   }
 
-  // Whether a priority request may start at once, whatever else is outstanding.
-  bool has_priority_room() const { return priority_cost_ < priority_cost_max_; }
-
-  void add(Duration cost, bool uses_priority_room = false) {
-    outstanding_cost_ += cost;
-    if (uses_priority_room) priority_cost_ += cost;
+  // Conforming requests have room of their own, so bulk requests cannot keep them out.
+  bool has_conforming_room() const {
+    return conforming_cost_ < conforming_cost_max_ || outstanding_cost_ < weight_cost_max_;
   }
-  void remove(Duration cost, bool uses_priority_room = false) { add(-cost, uses_priority_room); }
+
+  void add(Duration cost, bool is_conforming = false) {
+    outstanding_cost_ += cost;
+    if (is_conforming) conforming_cost_ += cost;
+  }
+  void remove(Duration cost, bool is_conforming = false) { add(-cost, is_conforming); }
 
  private:
-  Duration priority_cost_max_;
+  Duration conforming_cost_max_;
   Duration short_cost_max_;
   Duration weight_cost_max_;
   Duration reserved_cost_max_;
   Duration batching_cost_;
   Duration outstanding_cost_{};
-  Duration priority_cost_{};  // Part of outstanding_cost_.
+  Duration conforming_cost_{};  // Part of outstanding_cost_.
 };
 
 }  // namespace keel::qos

@@ -37,6 +37,9 @@ class RateTag {
     time_ = std::max(time_, std::min(time_ + get_duration(unit_count), latest_end));
   }
 
+  void postpone(Duration duration, TimePoint latest_end) {
+    time_ = std::min(time_ + duration, latest_end);
+  }
   void cancel_debt_after(TimePoint time) { time_ = std::min(time_, time); }
 
  private:

@@ -31,6 +31,12 @@ constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 // theirs, so that a volume without a reservation is slow then, and not stalled.
 constexpr std::uint32_t kShiftedRunLengthMax = 32;
 
+// Conforming requests go ahead of base shares for this long. That covers their bursts. If it is not
+// enough, skew has put more on the shard than it can serve, and the tags alone decide.
+constexpr Duration kBaseDelayMax = 20ms;
+// A tag of conforming_heap_ has the priority above a counter of this many bits.
+constexpr unsigned kTurnBitCount = 46;
+
 // A view change repeats a stripe's writes in flight. At a low reservation that alone would take
 // most of a second, so this much of it is not charged to the reservation.
 constexpr double kViewChangeBlocksPerSecond = 128;
@@ -121,7 +127,8 @@ void Scheduler::set_restriction(Flow& flow, const Restriction& restriction, Time
 void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   KEEL_ASSERT(flow.weight_scale_ != 0);
   const bool was_empty = flow.is_empty();
-  flow.requests_.push_back(request);
+  check_base_shares(now);
+  flow.get_queue(request).push_back(request);
   add_queued_blocks(flow, request.block_count);
   request.arrival_index = arrival_count_++;
   flow.meter_.record_arrival(get_charge(request));
@@ -133,12 +140,12 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
       tag->charge(0, now);  // Forfeits the credit.
     }
   }
-  if (was_empty) schedule_flow(flow, now - kCredit, now);
+  if (&flow.get_first_request() == &request) schedule_flow(flow, now - kCredit, now);
 }
 
 void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
-  const bool was_first = &flow.requests_.front() == &request;
-  flow.requests_.erase(flow.requests_.iterator_to(request));
+  const bool was_first = &flow.get_first_request() == &request;
+  request.unlink();
   add_queued_blocks(flow, -std::int64_t{request.block_count});
   if (was_first) schedule_flow(flow, now, now);
 }
@@ -187,13 +194,24 @@ ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
   return dispatch_first_request(weight_heap_.get_first(), Phase::kWeight, now);
 }
 
-bool Scheduler::dispatch_reserved(Flow& flow, TimePoint now) {
+Priority Scheduler::get_first_priority(TimePoint now) const {
+  if (conforming_heap_.is_empty()) return Priority::kBulk;
+  if (now - base_served_time_ > kBaseDelayMax && get_first_time(base_heap_) <= now)
+    return Priority::kBulk;
+  return conforming_heap_.get_first().get_first_request().priority;
+}
+
+// The request is charged to the most urgent phase in which its flow is due.
+ScheduledRequest* Scheduler::dispatch_conforming(TimePoint now) {
+  if (get_first_priority(now) == Priority::kBulk) return nullptr;
+  Flow& flow = conforming_heap_.get_first();
   const auto is_due = [now](const RateTag& tag) { return tag.has_rate() && tag.get_time() <= now; };
-  const bool is_base = is_due(flow.base_tag_);
-  const bool is_shifted = is_due(flow.shifted_tag_) && !flow.restriction_.is_demoted;
-  if ((!is_base && !is_shifted) || get_limit_time(flow) > now) return false;
-  dispatch_first_request(flow, is_base ? Phase::kBase : Phase::kShifted, now);
-  return true;
+  const Phase shared_phase = is_due(flow.shifted_tag_) ? Phase::kShifted : Phase::kWeight;
+  return dispatch_first_request(flow, is_due(flow.base_tag_) ? Phase::kBase : shared_phase, now);
+}
+
+void Scheduler::check_base_shares(TimePoint now) {
+  if (get_first_time(base_heap_) > now) base_served_time_ = now;
 }
 
 TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
@@ -250,7 +268,8 @@ void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& reques
 }
 
 ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, TimePoint now) {
-  ScheduledRequest& request = take_front(flow.requests_);
+  ScheduledRequest& request = flow.get_first_request();
+  request.unlink();
   add_queued_blocks(flow, -std::int64_t{request.block_count});
   request.phase = phase;
   const std::uint32_t block_count = request.block_count;
@@ -284,16 +303,17 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
 
   turn_time_ = std::clamp(turn_time_ + 1ns, now - kTurnTimeRange, now);
   schedule_flow(flow, turn_time_, now);
+  check_base_shares(now);
   // Service that nobody competed for leaves no debt.
   if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_ + get_weight_credit(flow);
   return &request;
 }
 
 // Returns when the limits of `flow` allow its first request.
-TimePoint Scheduler::get_limit_time(const Flow& flow) {
+TimePoint Scheduler::get_limit_time(Flow& flow) {
   TimePoint time = flow.byte_limit_tag_.get_time();
   if (flow.restriction_.is_confined) time = std::max(time, flow.meter_.get_share_release_time());
-  if (flow.requests_.front().is_first_part)
+  if (flow.get_first_request().is_first_part)
     time = std::max(time, flow.request_limit_tag_.get_time());
   return time;
 }
@@ -305,13 +325,14 @@ TimePoint Scheduler::get_limit_time(const Flow& flow) {
 // tag order, a burst with more credit would run to its end first. See journal/scheduler.md.
 void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now) {
   set_competing(flow, false);
+  conforming_heap_.remove(flow);
   if (flow.is_empty() || algorithm_ == Algorithm::kFifo) {
     base_heap_.remove(flow);
     shifted_heap_.remove(flow);
     surplus_heap_.remove(flow);
     weight_heap_.remove(flow);
     limited_heap_.remove(flow);
-    if (!flow.is_empty()) weight_heap_.set_tag(flow, flow.requests_.front().arrival_index);
+    if (!flow.is_empty()) weight_heap_.set_tag(flow, flow.get_first_request().arrival_index);
     return;
   }
 
@@ -333,6 +354,11 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
     }
   };
   const bool is_demoted = flow.restriction_.is_demoted;
+  if (!flow.conforming_requests_.empty() && limit_time <= now && !is_demoted) {
+    const std::uint64_t priority = to_integer(flow.get_first_request().priority);
+    const std::uint64_t turn = conforming_turn_count_++ % (std::uint64_t{1} << kTurnBitCount);
+    conforming_heap_.set_tag(flow, priority << kTurnBitCount | turn);
+  }
   schedule_reserved(base_heap_, &flow.base_tag_,
                     std::max(earliest_time, flow.shifted_tag_.get_time()));
   schedule_reserved(shifted_heap_, is_demoted ? nullptr : &flow.shifted_tag_, earliest_time);
@@ -343,7 +369,7 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
 void Scheduler::schedule_by_weight(Flow& flow) {
   set_competing(flow, true);
   limited_heap_.remove(flow);
-  add_weight_debt(flow, Duration::zero(), flow.requests_.front().cost);
+  add_weight_debt(flow, Duration::zero(), flow.get_first_request().cost);
   weight_heap_.set_tag(flow, flow.weight_tag_);
 }
 

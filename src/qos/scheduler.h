@@ -4,6 +4,7 @@
 
 #include "base/intrusive_list.h"
 #include "base/time.h"
+#include "qos/priority.h"
 #include "qos/rate_tag.h"
 #include "qos/remote_counter.h"
 #include "qos/service.h"
@@ -45,26 +46,37 @@ struct ScheduledRequest : ListNode<Flow> {
   bool has_whole_blocks = false;  // Whether limit_bytes_per_second counts all of block_count.
   bool is_replicated = false;     // Whether a second shard serves the same request.
   bool is_view_change = false;    // Whether all I/O of a stripe waits for it.
-  bool has_priority = false;      // See PriorityMeter.
+  // A conforming request passes the bulk requests of its own flow too.
+  Priority priority = Priority::kBulk;
   // The volume's counters at submission. A flow that this scheduler alone serves leaves them zero.
   ServiceCounters counters;
   Phase phase = Phase::kWeight;     // Set by dispatch.
   std::uint64_t arrival_index = 0;  // Set by enqueue.
 };
 
-// The FIFO queue and the tags of one volume or background class. It must be empty when destroyed,
+// The queue and the tags of one volume or background class. It must be empty when destroyed,
 // unless its scheduler is never used again.
 class Flow {
  public:
-  bool is_empty() const { return requests_.empty(); }
+  bool is_empty() const { return conforming_requests_.empty() && bulk_requests_.empty(); }
   std::optional<Usage> take_usage() { return meter_.take_usage(); }
 
  private:
   friend class Scheduler;
 
-  IntrusiveList<ScheduledRequest, Flow> requests_;
+  // Each class of requests is served in FIFO order.
+  auto& get_queue(const ScheduledRequest& request) {
+    return request.priority == Priority::kBulk ? bulk_requests_ : conforming_requests_;
+  }
+  ScheduledRequest& get_first_request() {
+    return (conforming_requests_.empty() ? bulk_requests_ : conforming_requests_).front();
+  }
+
+  IntrusiveList<ScheduledRequest, Flow> conforming_requests_;
+  IntrusiveList<ScheduledRequest, Flow> bulk_requests_;
   std::uint64_t queued_block_count_ = 0;
   bool is_competing_ = false;  // Whether it is in the weight heap.
+  HeapPosition conforming_position_;
   HeapPosition base_position_;
   HeapPosition shifted_position_;
   HeapPosition surplus_position_;
@@ -122,8 +134,11 @@ class Scheduler {
   // Dispatches in Phase::kWeight if Phase::kShifted has long kept that from a turn. Else returns
   // null.
   ScheduledRequest* dispatch_starved(TimePoint now);
-  // Dispatches the first request of `flow` ahead of its turn, if it is due in a reserved phase.
-  [[nodiscard]] bool dispatch_reserved(Flow& flow, TimePoint now);
+  // Removes and returns the next conforming request, whatever its tags are, or null. The tightest
+  // tier goes first, and its flows take turns.
+  ScheduledRequest* dispatch_conforming(TimePoint now);
+  // Returns the priority of that request, or Priority::kBulk if there is none.
+  Priority get_first_priority(TimePoint now) const;
 
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
   TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;
@@ -137,11 +152,14 @@ class Scheduler {
   void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
   ScheduledRequest* dispatch_by_weight(TimePoint now);
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
-  static TimePoint get_limit_time(const Flow& flow);
+  static TimePoint get_limit_time(Flow& flow);
+  void check_base_shares(TimePoint now);
   void schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now);
   void schedule_by_weight(Flow& flow);
   void add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const;
 
+  // The flows whose first request conforms and is within their limits, by priority and turn.
+  TagHeap<Flow, &Flow::conforming_position_> conforming_heap_;
   // The non-empty flows, by the time at which they may be dispatched in a reserved phase.
   TagHeap<Flow, &Flow::base_position_> base_heap_;
   TagHeap<Flow, &Flow::shifted_position_> shifted_heap_;
@@ -157,6 +175,8 @@ class Scheduler {
   TimePoint turn_time_;                   // Of the last dispatch.
   std::uint32_t shifted_run_length_ = 0;  // Since the last turn of Phase::kWeight.
   std::uint64_t arrival_count_ = 0;
+  std::uint64_t conforming_turn_count_ = 0;
+  TimePoint base_served_time_;             // When no flow was last due in Phase::kBase.
   std::uint64_t paused_weight_scale_ = 0;  // Of the heaviest flow that scale_pause has seen,
   TimePoint paused_weight_end_;            // until this time.
   Algorithm algorithm_ = Algorithm::kKeel;

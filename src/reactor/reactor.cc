@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "reactor/datagram_socket.h"
 #include "reactor/socket.h"
 #include "reactor/socket_setup.h"
 
@@ -32,6 +33,10 @@ void Reactor::remove_poller(io::Poller& poller) {
 
 std::unique_ptr<io::Socket> Reactor::connect(const Endpoint& endpoint) {
   return adopt_socket(start_tcp_connection(endpoint));
+}
+
+std::unique_ptr<io::DatagramSocket> Reactor::open_datagram_socket(const Endpoint& endpoint) {
+  return open_udp_socket(epoll_, endpoint);
 }
 
 TcpListener Reactor::listen_tcp(const Endpoint& endpoint) {

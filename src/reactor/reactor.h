@@ -46,6 +46,7 @@ class Reactor final : public io::Network {
   void remove_poller(io::Poller& poller);
 
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
+  std::unique_ptr<io::DatagramSocket> open_datagram_socket(const Endpoint& endpoint) override;
   TcpListener listen_tcp(const Endpoint& endpoint);
   // Replaces a socket file that no process listens on, and removes the file when it is destroyed.
   std::unique_ptr<io::Listener> listen_unix(const std::filesystem::path& path);

@@ -8,6 +8,8 @@
 
 #include "base/assert.h"
 #include "logging/log.h"
+#include "reactor/datagram_socket.h"
+#include "reactor/socket_setup.h"
 
 namespace keel::reactor {
 namespace {
@@ -135,6 +137,10 @@ void StreamListener::log_accept_error(int error_number) {
       "of descriptors (LimitNOFILE) or free memory",
       {{"error", std::generic_category().message(error_number)},
        {"descriptor_limit", limit.rlim_cur}});
+}
+
+std::unique_ptr<io::DatagramSocket> StreamListener::open_datagram_socket() {
+  return open_udp_socket(epoll_, get_local_endpoint(descriptor_));
 }
 
 void StreamListener::start_watching() {

@@ -47,6 +47,7 @@ class StreamListener final : public io::Listener {
 
   void set_observer(io::SocketObserver& observer) override;
   std::unique_ptr<io::Socket> accept() override;
+  std::unique_ptr<io::DatagramSocket> open_datagram_socket() override;
 
  private:
   void start_watching();

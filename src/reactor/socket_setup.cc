@@ -6,12 +6,9 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/un.h>
-
-#include <cstring>
-#include <span>
 
 #include "keel/status.h"
+#include "reactor/socket_address.h"
 
 namespace keel::reactor {
 namespace {
@@ -23,27 +20,7 @@ constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
 
-union SocketAddress {
-  sockaddr_un local;  // The largest member is first, so that {} zeroes all bytes.
-  sockaddr generic;
-  sockaddr_in ipv4;
-  sockaddr_in6 ipv6;
-};
-
-SocketAddress make_address(const Endpoint& endpoint) {
-  SocketAddress address{};
-  if (endpoint.is_ipv4()) {
-    address.ipv4 = {.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
-    std::memcpy(&address.ipv4.sin_addr, std::span{endpoint.address}.last<sizeof(in_addr)>().data(),
-                sizeof(in_addr));
-  } else {
-    address.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
-    std::memcpy(&address.ipv6.sin6_addr, endpoint.address.data(), sizeof(in6_addr));
-  }
-  return address;
-}
-
-SocketAddress make_address(const std::filesystem::path& path) {
+SocketAddress make_unix_address(const std::filesystem::path& path) {
   SocketAddress address{.local = {.sun_family = AF_UNIX}};
   const std::size_t path_bytes_max = sizeof address.local.sun_path - 1;
   if (path.empty() || path.native().size() > path_bytes_max) {
@@ -53,10 +30,6 @@ SocketAddress make_address(const std::filesystem::path& path) {
   }
   path.native().copy(address.local.sun_path, path_bytes_max);
   return address;
-}
-
-socklen_t get_size(const SocketAddress& address) {
-  return address.generic.sa_family == AF_UNIX ? sizeof address.local : sizeof address.ipv6;
 }
 
 void set_option(const FileDescriptor& descriptor, int level, int name, int value) {
@@ -119,7 +92,7 @@ FileDescriptor start_tcp_connection(const Endpoint& endpoint) {
 }
 
 FileDescriptor start_unix_connection(const std::filesystem::path& path) {
-  return start_connection(make_address(path));
+  return start_connection(make_unix_address(path));
 }
 
 FileDescriptor reserve_tcp_port(const Endpoint& endpoint) {
@@ -131,20 +104,19 @@ FileDescriptor open_tcp_listener(const Endpoint& endpoint) {
 }
 
 FileDescriptor open_unix_listener(const std::filesystem::path& path, mode_t mode) {
-  const SocketAddress address = make_address(path);
+  const SocketAddress address = make_unix_address(path);
   std::error_code ignored;
   if (is_socket(path, ignored) && is_connection_refused(address)) remove(path, ignored);
   return open_listener(address, path, mode);
 }
 
-std::uint16_t get_local_port(const FileDescriptor& descriptor) {
+Endpoint get_local_endpoint(const FileDescriptor& descriptor) {
   SocketAddress address{};
   socklen_t size = sizeof address;
   if (getsockname(descriptor.get(), &address.generic, &size) != 0) {
     throw_system_error("get", "the address of a listener");
   }
-  return ntohs(address.generic.sa_family == AF_INET ? address.ipv4.sin_port
-                                                    : address.ipv6.sin6_port);
+  return make_endpoint(address);
 }
 
 std::string get_remote_address(int socket) {

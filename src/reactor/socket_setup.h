@@ -22,7 +22,10 @@ FileDescriptor open_tcp_listener(const Endpoint& endpoint);
 // The socket never has more permissions than both `mode` and the umask allow.
 FileDescriptor open_unix_listener(const std::filesystem::path& path, mode_t mode = 0660);
 
-std::uint16_t get_local_port(const FileDescriptor& descriptor);
+Endpoint get_local_endpoint(const FileDescriptor& descriptor);
+inline std::uint16_t get_local_port(const FileDescriptor& descriptor) {
+  return get_local_endpoint(descriptor).port;
+}
 // Returns the numeric address of a TCP peer, or an empty string if it has disconnected.
 std::string get_remote_address(int socket);
 

@@ -56,7 +56,7 @@ bool ReadPath::start_next() {
   }
   wire::FrameHeader header{.flags = operation.take_cap_flags(),
                            .request_id = free_ids_.back(),
-                           .has_priority = operation.has_priority,
+                           .priority = operation.priority,
                            .slack_us = operation.slack_us,
                            .lease_end_ns = get_lease_end_ns(*replica).value_or(0)};
   free_ids_.pop_back();
@@ -90,7 +90,7 @@ void ReadPath::renew_ended_lease() {
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
     MemberLink& link = group_.get_link(slot);
     if (link.renewal_time <= outdated_time)
-      group_.renew(link, /*flags=*/0, queued_.front().has_priority);
+      group_.renew(link, /*flags=*/0, queued_.front().priority);
   }
 }
 

@@ -123,13 +123,13 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const s
        write.data.get_bytes());
 }
 
-void StripeGroup::renew(MemberLink& link, std::uint8_t flags, bool has_priority) {
+void StripeGroup::renew(MemberLink& link, std::uint8_t flags, qos::Priority priority) {
   if (link.is_renewing || !link.is_usable(get_time())) return;
   link.is_renewing = true;
   send(link, {.type = wire::MessageType::kRenew,
               .flags = flags,
               .request_id = wire::to_nanoseconds(get_time()),
-              .has_priority = has_priority});
+              .priority = priority});
 }
 
 }  // namespace keel::replication

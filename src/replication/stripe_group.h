@@ -92,7 +92,8 @@ class StripeGroup {
   void send_write(MemberLink& link, wire::FrameHeader header, const store::Write& write,
                   Sequence previous_sequence = {});
   // Does nothing if the link is not usable or is already renewing.
-  void renew(MemberLink& link, std::uint8_t flags = 0, bool has_priority = false);
+  void renew(MemberLink& link, std::uint8_t flags = 0,
+             qos::Priority priority = qos::Priority::kBulk);
 
   ViewId view_id;
   Pair pair;

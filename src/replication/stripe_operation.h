@@ -32,7 +32,7 @@ class StripeOperation : public ListNode<StripeOperation> {
   virtual void on_completion(StatusCode code, qos::Phase phase) = 0;
 
   Kind kind = Kind::kRead;
-  bool has_priority = false;   // See qos::PriorityMeter.
+  qos::Priority priority = qos::Priority::kBulk;
   std::uint16_t slack_us = 0;  // See wire::FrameHeader.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;

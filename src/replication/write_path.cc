@@ -66,7 +66,7 @@ bool WritePath::start_next() {
                       {.type = wire::MessageType::kAppend,
                        .flags = flags,
                        .request_id = wire::to_nanoseconds(operation.send_time),
-                       .has_priority = operation.has_priority,
+                       .priority = operation.priority,
                        .slack_us = operation.slack_us},
                       operation.write, previous_sequence);
   }

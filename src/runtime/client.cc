@@ -43,7 +43,8 @@ client::VolumeOptions to_volume_options(const AttachOptions& options) {
                             options.request_count_max, kRequestCountMax));
   }
   return {.request_count_max = options.request_count_max,
-          .queue_deadline = clamp_timeout(options.queue_deadline)};
+          .queue_deadline = clamp_timeout(options.queue_deadline),
+          .bounds_latency = true};
 }
 
 // Acquires the leases of several volumes on threads of its own, and stops at the first error.

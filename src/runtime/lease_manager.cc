@@ -225,6 +225,8 @@ std::uint64_t HeldVolume::get_size_bytes() const { return holder_->get_volume().
 
 const qos::Settings& HeldVolume::get_qos() const { return holder_->get_qos(); }
 
+Duration HeldVolume::get_p99_budget() const { return holder_->get_volume().get_p99_budget(); }
+
 void HeldVolume::start_detach(Duration timeout, DetachCallback on_detached) {
   holder_->start_detach(timeout, std::move(on_detached));
 }

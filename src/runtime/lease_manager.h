@@ -82,6 +82,7 @@ class HeldVolume {
   const std::vector<Snapshot>& get_base_snapshots() const { return base_snapshots_; }
   // Returns the settings of the latest grant.
   const qos::Settings& get_qos() const;
+  Duration get_p99_budget() const;
 
   // Refuses new requests, gives the accepted ones `timeout` to complete, sends the last report, and
   // calls `on_detached`. The release is retried for the ControlClient's retry_timeout. Call it at

@@ -103,11 +103,14 @@ class DeviceStore final : public Store {
 
   TimePoint get_next_deadline() const override {
     if (has_failed()) return kNever;
-    if (store_.io_queue.needs_poll() || store_.runner.is_runnable() || store_.reader.has_work() ||
-        store_.log_writer.has_work()) {
+    if (store_.io_queue.needs_poll() || store_.reader.has_work() || store_.log_writer.has_work()) {
       return kImmediately;
     }
     if (is_open_ && store_.allocator.has_new_demand()) return kImmediately;
+    return get_background_deadline();
+  }
+  TimePoint get_background_deadline() const override {
+    if (store_.runner.is_runnable()) return kImmediately;
     return store_.runner.is_idle() ? checkpointer_.get_deadline() : kNever;
   }
 

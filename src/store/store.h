@@ -127,6 +127,8 @@ class Store : public io::Poller {
 
   // Like poll(), but advances only reads and commits, and no checkpoint.
   virtual bool poll_requests(TimePoint now) = 0;
+  // Returns when poll() has work that poll_requests() leaves out.
+  virtual TimePoint get_background_deadline() const = 0;
 };
 
 // Starts recovery or formatting, which poll() carries out. `device` must be destroyed before the

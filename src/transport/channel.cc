@@ -91,24 +91,26 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   header.credit = std::max<std::uint8_t>(header.credit, 1);
   used_credit_ += header.credit;
   connection_->record_request(header.credit);
-  connection_->send(header, body, {&data, 1});
+  pool_.edit_request(header);
+  connection_->send(header, body, {&data, 1}, header.priority);
   drain_blocker_count_ += prevents_drain(header.type);
   if (header.type == wire::MessageType::kRead || header.type == wire::MessageType::kAppend ||
-      header.has_priority != 0) {
+      header.priority != qos::Priority::kBulk) {
     classify_request(header);
   }
 }
 
 void Channel::classify_request(const wire::FrameHeader& header) {
   const VolumeId volume_id = target_.capability.volume_id;
-  set_priority(header.has_priority != 0);
-  if (has_priority_) {
+  const bool is_conforming = header.priority != qos::Priority::kBulk;
+  connection_->record_request_priority(header.priority);
+  if (is_conforming) {
     connection_->record_priority_request(volume_id);
   } else {
     connection_->record_bulk_request(header.credit);
   }
   const TrafficClass next_class = classifier_.record_request(
-      has_priority_, header.credit, connection_->has_priority_neighbor(volume_id),
+      is_conforming, header.credit, connection_->has_priority_neighbor(volume_id),
       pool_.get_timers().get_time());
   if (next_class == traffic_class_) return cancel_move();
   if (!successor_) successor_ = std::make_unique<Successor>(*this);
@@ -142,17 +144,11 @@ void Channel::cancel_move() {
   if (successor_) successor_->channel.close();
 }
 
-void Channel::set_priority(bool has_priority) {
-  if (std::exchange(has_priority_, has_priority) == has_priority) return;
-  connection_->add_priority_channels(has_priority ? 1 : -1);
-}
-
 bool Channel::handle_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (header.credit > used_credit_) return false;
   used_credit_ -= header.credit;
   connection_->record_reply(header.credit);
-  if (used_credit_ == 0) set_priority(false);
   if (prevents_drain(header.type) && drain_blocker_count_ > 0) --drain_blocker_count_;
   credit_window_ = std::clamp<std::uint32_t>(header.credit_window, wire::kCreditWindowMin,
                                              wire::kCreditWindowMax);
@@ -191,7 +187,6 @@ void Channel::reset() {
   open_timer_.cancel();
   if (id_ != 0) connection_->unregister_channel(std::exchange(id_, 0));
   connection_->record_reply(std::exchange(used_credit_, 0));
-  set_priority(false);
   is_open_ = false;
 }
 

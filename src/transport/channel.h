@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/backoff.h"
+#include "base/intrusive_list.h"
 #include "base/timer_queue.h"
 #include "transport/connection.h"
 #include "transport/traffic_class.h"
@@ -77,7 +78,6 @@ class Channel : public ListNode<Channel> {
   bool handle_reply(const wire::Frame& frame);
   void handle_disconnect();
   void reset();
-  void set_priority(bool has_priority);
   void classify_request(const wire::FrameHeader& header);
   bool is_draining() const;
   void move_if_drained();
@@ -91,7 +91,6 @@ class Channel : public ListNode<Channel> {
   std::uint32_t credit_window_ = wire::kCreditWindowMin;
   bool is_open_ = false;
   bool is_refused_ = false;
-  bool has_priority_ = false;  // Whether the last read or write had it, until all are answered.
   std::uint32_t drain_blocker_count_ = 0;  // Unanswered requests that I/O must not wait for.
   TrafficClass traffic_class_ = TrafficClass::kDefault;
   TrafficClassifier classifier_;

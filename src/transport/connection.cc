@@ -3,137 +3,141 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/checksum.h"
+#include "transport/transfer_cost.h"
 
 namespace keel::transport {
 namespace {
 
-// These bound the time of one system call and of its frames' handlers.
-constexpr std::size_t kReceiveBytesMax = 128 << 10;
-constexpr std::size_t kSendBytesMax = 4 * OutputBatch::kPacketBytes;
-constexpr unsigned kConnectionsPerCallMax = 16;
+using qos::CoreScheduler;
+using qos::Priority;
+using wire::MessageType;
 
-// The input of one step, and the CPU time of a system call as the bytes that take as long.
+// What one short step receives: a packet, and the frame that it ends in.
 constexpr std::size_t kStepReceiveBytes = 68 << 10;
-constexpr std::size_t kReceiveCostBytes = 24 << 10;
+constexpr std::size_t kReceiveBytesMax = 2 * kStepReceiveBytes;
 
-constexpr std::size_t kScratchBytes = wire::kFrameBytesMax + kReceiveBytesMax;
-
-std::uint32_t compute_frame_checksum(Bytes header_and_body) {
-  return compute_checksum(header_and_body.subspan(sizeof(wire::FrameHeader::checksum)));
-}
+// A batch of this many frames is due, which keeps the peer supplied when frames are small.
+constexpr std::uint32_t kBatchFrameCountMax = 30;
+// Less urgent requests lower the priority of a connection's input after this time.
+constexpr Duration kInputPriorityLifetime = 10ms;
+constexpr Duration kProbeInterval = 1s;
 
 // Other frames are rare, and failure detection and failover wait for them.
-bool is_batchable(wire::MessageType type) {
-  using enum wire::MessageType;
+bool is_batchable(MessageType type) {
+  using enum MessageType;
   return type == kRead || type == kAppend || type == kForward || type == kPullBlocks;
 }
 
-void append(std::vector<std::byte>& output, Bytes bytes) {
-  output.insert(output.end(), bytes.begin(), bytes.end());
+// These are frequent, and their prompt reply shows a loss.
+bool may_use_datagram(MessageType type) {
+  using enum MessageType;
+  return type == kRead || type == kAppend || type == kRenew;
 }
 
 }  // namespace
 
-Connection::Connection(ConnectionSet& set, std::size_t unsent_bytes_max)
-    : set_(set), unsent_bytes_max_(unsent_bytes_max) {}
+ConnectionContext::ConnectionContext(CoreScheduler& core_scheduler)
+    : scheduler(core_scheduler),
+      receive_buffer(
+          std::make_unique_for_overwrite<std::byte[]>(wire::kFrameBytesMax + kReceiveBytesMax)) {}
+
+Connection::Connection(ConnectionContext& context, std::size_t unsent_bytes_max)
+    : scheduler_(context.scheduler),
+      receive_buffer_(context.receive_buffer.get()),
+      unsent_bytes_max_(unsent_bytes_max) {}
 
 void Connection::attach_socket(std::unique_ptr<io::Socket> socket) {
   socket_ = std::move(socket);
   socket_->set_observer(*this);
 }
 
+void Connection::attach_port(DatagramPort& port, const wire::Challenge& challenge,
+                             const Endpoint& peer) {
+  DatagramPort::Receiver& receiver = *this;
+  route_.emplace(port, receiver, challenge, peer);
+  next_probe_time_ = kImmediately;
+}
+
 void Connection::disconnect() {
   socket_.reset();
-  unread_input_.unlink();
-  ListNode<ReadableTag>::unlink();
-  ListNode<UnflushedTag>::unlink();
+  route_.reset();
+  receive_job_.unlink();
+  send_job_.unlink();
+  unread_input_time_ = kNever;
   partial_frame_.clear();
-  output_.clear();
-  sent_bytes_ = 0;
-  priority_bytes_ = 0;
+  received_frame_count_ = missing_frame_index_ = 0;
+  output_ = {};
   batch_ = {};
-  is_socket_full_ = false;
+  is_socket_full_ = may_send_datagrams_ = false;
   is_receiving_ = true;
   on_disconnect();
 }
 
-void Connection::send(wire::FrameHeader header, std::initializer_list<Bytes> body, Segments data) {
-  if (!socket_) return;
-  std::size_t body_bytes = 0;
-  std::size_t data_bytes = 0;
-  for (const Bytes segment : body) body_bytes += segment.size();
-  for (const Bytes segment : data) data_bytes += segment.size();
-  header.set_body_bytes(body_bytes);
-  header.data_block_count = data_bytes / kBlockBytes;
-
-  const std::size_t frame_offset = output_.size();
-  append(output_, get_object_bytes(header));
-  for (const Bytes segment : body) append(output_, segment);
-  const std::uint32_t checksum = compute_frame_checksum(Bytes{output_}.subspan(frame_offset));
-  std::memcpy(&output_[frame_offset], &checksum, sizeof(checksum));
-  for (const Bytes segment : data) append(output_, segment);
-
-  batch_.add_frame(set_.time_, header.slack_us * 1us);
-  if (!is_batchable(header.type)) batch_.expedite();
-  set_.is_busy_ = true;
-  request_flush();
-  update_read_interest();
+bool Connection::is_waiting_for_core() const {
+  return receive_job_.is_linked() || (route_ && route_->get_port().has_backlog()) ||
+         (send_job_.is_linked() && scheduler_.get_time() - batch_.start_time > 2 * kSlackMax);
 }
 
-void Connection::prioritize_output() {
-  priority_bytes_ = get_unsent_bytes();
-  if (priority_bytes_ == 0) return;
-  batch_.expedite();
-  ListNode<UnflushedTag>::unlink();
-  request_flush();
+// ---- Input ----
+
+void Connection::record_request_priority(Priority priority) {
+  const TimePoint now = scheduler_.get_time();
+  if (priority > input_priority_ && now < input_priority_end_) return;
+  input_priority_ = priority;
+  input_priority_end_ = now + kInputPriorityLifetime;
 }
 
-void Connection::request_flush() {
-  if (is_socket_full_ || get_unsent_bytes() == 0) return;
-  link_once(priority_bytes_ > 0 ? set_.priority_unflushed_ : set_.unflushed_, *this);
-}
-
+// A socket that the last step did not empty is due at once. A backlog then moves on to the tag
+// scheduler, instead of waiting in the sockets in arrival order. See journal/reservable-iops.md.
 void Connection::on_readable() {
-  if (!unread_input_.is_linked()) {
-    unread_input_.start_time = set_.time_;
-    set_.unread_inputs_.push_back(unread_input_);
-  }
-  if (!expects_priority_input(set_.time_)) return link_once(set_.readable_, *this);
-  // It may be waiting among the others.
-  if (!std::exchange(has_priority_input_, true)) ListNode<ReadableTag>::unlink();
-  link_once(set_.priority_readable_, *this);
+  if (receive_job_.is_linked()) return;
+  const bool may_wait = input_priority_ == Priority::kBulk && unread_input_time_ == kNever;
+  unread_input_time_ = std::min(unread_input_time_, scheduler_.get_time());
+  scheduler_.schedule(receive_job_, input_priority_, may_wait ? CoreScheduler::kBatchDelay : 0ns);
 }
 
-Duration Connection::get_input_age() const { return set_.time_ - unread_input_.start_time; }
-
-void Connection::on_writable() {
-  is_socket_full_ = false;
-  request_flush();
+Duration Connection::get_input_age() const {
+  return std::max(scheduler_.get_time() - unread_input_time_, Duration{});
 }
 
-std::size_t Connection::receive(std::size_t byte_count_max) {
-  has_priority_input_ = false;
-  const MutableBytes scratch{set_.scratch_.get(), kScratchBytes};
+Duration Connection::receive_stream() {
+  scheduler_.end_poll();
+  const std::size_t byte_count_max =
+      std::min(scheduler_.get_step_scale() * kStepReceiveBytes, kReceiveBytesMax);
   const std::size_t partial_bytes = partial_frame_.size();
-  io::TransferResult result = socket_->receive(scratch.subspan(partial_bytes, byte_count_max));
-  if (result.byte_count < byte_count_max) unread_input_.unlink();
+  io::TransferResult result = socket_->receive({receive_buffer_ + partial_bytes, byte_count_max});
   if (result.byte_count > 0) {
-    on_receive();
-    std::ranges::copy(partial_frame_, scratch.begin());
-    Bytes input = scratch.first(partial_bytes + result.byte_count);
+    if (route_ && route_->get_port().is_shard()) suspend_datagrams();
+    on_receive(/*is_datagram=*/false);
+    std::ranges::copy(partial_frame_, receive_buffer_);
+    Bytes input{receive_buffer_, partial_bytes + result.byte_count};
     result.is_closed |= !handle_frames(input);
     partial_frame_.assign(input.begin(), input.end());
   }
+  if (result.byte_count < byte_count_max) unread_input_time_ = kNever;
   if (result.is_closed) disconnect();
-  return result.byte_count;
+  return get_receive_cost(result.byte_count);
+}
+
+void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) {
+  const bool is_shard = route_->get_port().is_shard();
+  if (header.is_probe != 0) {
+    may_send_datagrams_ = !is_shard;
+    if (is_shard) route_->send_probe();
+  } else if (header.frame_index > received_frame_count_) {
+    if (std::exchange(missing_frame_index_, received_frame_count_) != received_frame_count_)
+      request_retransmission();
+  } else if (header.frame_index == received_frame_count_ && is_receiving_) {
+    may_send_datagrams_ |= is_shard;
+    on_receive(/*is_datagram=*/true);
+    if (!handle_frames(payload) || !payload.empty()) disconnect();
+  }
 }
 
 bool Connection::handle_frames(Bytes& input) {
-  while (input.size() >= sizeof(wire::FrameHeader)) {
-    wire::Frame frame;
-    std::memcpy(&frame.header, input.data(), sizeof(frame.header));
-    const wire::FrameHeader& header = frame.header;
+  wire::Frame frame;
+  const wire::FrameHeader& header = frame.header;
+  while (wire::BodyReader{input}.read(frame.header)) {
     if (header.get_body_bytes() > wire::kBodyBytesMax ||
         header.data_block_count > kChunkBlockCount) {
       return false;
@@ -145,115 +149,119 @@ bool Connection::handle_frames(Bytes& input) {
     frame.body = input.subspan(sizeof(header), header.get_body_bytes());
     frame.data = input.subspan(data_offset, data_bytes);
     input = input.subspan(data_offset + data_bytes);
-    if (!on_frame(frame)) return false;
+    if (!handle_frame(frame)) return false;
   }
   return true;
 }
 
-std::size_t Connection::get_due_bytes() const {
-  return batch_.get_due_bytes(get_unsent_bytes(), set_.time_);
+bool Connection::handle_frame(const wire::Frame& frame) {
+  // The kHello of another protocol version may have no frame numbers.
+  if (frame.header.type != MessageType::kHello) {
+    const auto distance =
+        static_cast<std::int32_t>(frame.header.frame_index - received_frame_count_);
+    if (distance < 0) return true;  // The stream repeats a datagram that has arrived.
+    if (distance > 0 || !output_.record_acknowledgment(frame.header.received_frame_count))
+      return false;
+  }
+  ++received_frame_count_;
+  if (frame.header.type != MessageType::kRetransmit) return on_frame(frame);
+  if (output_.has_unacknowledged_datagrams()) {
+    batch_.due_bytes = output_.peek_stream().size();
+    batch_.priority = input_priority_;
+    schedule_output();
+  }
+  return true;
 }
 
-void Connection::flush(std::size_t byte_count_max) {
-  const Bytes slice =
-      Bytes{output_}.subspan(sent_bytes_, std::min(get_due_bytes(), byte_count_max));
-  const io::TransferResult result = socket_->send(slice);
-  if (result.is_closed) return disconnect();
-  priority_bytes_ -= std::min(priority_bytes_, result.byte_count);
-  sent_bytes_ += result.byte_count;
-  is_socket_full_ = result.byte_count < slice.size();
-  batch_.record_send(get_unsent_bytes(), set_.time_);
-  // Moving the rest down only after half has been sent keeps the copying linear.
-  if (2 * sent_bytes_ >= output_.size()) {
-    output_.erase(output_.begin(), output_.begin() + std::exchange(sent_bytes_, 0));
-  }
-  request_flush();
+// ---- Output ----
+
+void Connection::send(const wire::FrameHeader& header, std::initializer_list<Bytes> body,
+                      Segments data, Priority priority) {
+  if (!socket_) return;
+  output_.add_frame(header, body, data, received_frame_count_);
+  const TimePoint now = scheduler_.get_time();
+  batch_.start_time = std::min(batch_.start_time, now);
+  batch_.slack_end = std::min({batch_.slack_end, now + header.slack_us * 1us, now + kSlackMax});
+  batch_.priority = std::min(batch_.priority, priority);
+  batch_.needs_stream |= !may_use_datagram(header.type);
+  if (priority != Priority::kBulk || !is_batchable(header.type))
+    batch_.due_bytes = output_.get_unsent_bytes();
+  schedule_output();
   update_read_interest();
 }
 
+void Connection::schedule_output() {
+  if (is_socket_full_ || output_.get_unsent_bytes() == 0) return;
+  const TimePoint now = scheduler_.get_time();
+  if (batch_.priority != Priority::kBulk) {
+    // The rest of a burst that is ready now goes first, and shares the packet.
+    scheduler_.schedule(send_job_, batch_.priority, 2 * CoreScheduler::kStepCost);
+  } else if (batch_.due_bytes > 0 || output_.get_unsent_bytes() >= kPacketBytes) {
+    scheduler_.schedule(send_job_, Priority::kBulk);
+  } else if (now < batch_.slack_end) {
+    scheduler_.get_timers().schedule(slack_timer_, batch_.slack_end);
+  } else {
+    const bool is_full = output_.get_unsent_frame_count() >= kBatchFrameCountMax;
+    const Duration delay = batch_.start_time + 2 * CoreScheduler::kBatchDelay - now;
+    scheduler_.schedule(send_job_, Priority::kBulk, is_full ? 0ns : std::max(delay, 0ns));
+  }
+}
+
+Duration Connection::send_output() {
+  if (!may_send_datagrams_ || batch_.needs_stream || !output_.fits_datagram()) return send_stream();
+  const auto [frame_index, frames] = output_.take_datagram();
+  route_->send_frames(frame_index, frames);
+  batch_ = {};
+  on_datagram_sent();
+  return get_send_cost(frames.size());
+}
+
+Duration Connection::send_stream() {
+  const TimePoint now = scheduler_.get_time();
+  if (route_ && !route_->get_port().is_shard() && !may_send_datagrams_ && now >= next_probe_time_) {
+    next_probe_time_ = now + kProbeInterval;
+    route_->send_probe();
+  }
+  // Repeated datagrams come first, so the end of the due frames is counted from the end.
+  const bool has_due_frames = batch_.due_bytes > 0;
+  const std::size_t waiting_bytes = output_.get_unsent_bytes() - batch_.due_bytes;
+  const Bytes bytes = output_.peek_stream();
+  const std::size_t remainder =
+      has_due_frames || bytes.size() < kPacketBytes ? 0 : bytes.size() % kPacketBytes;
+  const std::size_t byte_count =
+      std::min(bytes.size() - remainder, scheduler_.get_step_scale() * kPacketBytes);
+  const io::TransferResult result = socket_->send(bytes.first(byte_count));
+  if (result.is_closed) {
+    disconnect();
+    return get_send_cost(0);
+  }
+  output_.consume_stream(result.byte_count);
+  is_socket_full_ = result.byte_count < byte_count;
+
+  const std::size_t unsent_bytes = output_.get_unsent_bytes();
+  if (unsent_bytes == 0) {
+    batch_ = {};
+  } else if (has_due_frames && unsent_bytes > waiting_bytes) {
+    batch_.due_bytes = unsent_bytes - waiting_bytes;
+  } else {
+    batch_ = {.start_time = now, .slack_end = now + (batch_.slack_end - batch_.start_time)};
+  }
+  schedule_output();
+  update_read_interest();
+  return get_send_cost(result.byte_count);
+}
+
+void Connection::on_writable() {
+  is_socket_full_ = false;
+  schedule_output();
+}
+
 void Connection::update_read_interest() {
-  const bool should_receive = get_unsent_bytes() <= unsent_bytes_max_;
+  const bool should_receive = output_.get_unsent_bytes() <= unsent_bytes_max_;
   if (should_receive == is_receiving_) return;
   is_receiving_ = should_receive;
-  unread_input_.unlink();
+  unread_input_time_ = kNever;
   socket_->set_read_interest(should_receive);
-}
-
-ConnectionSet::ConnectionSet()
-    : scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
-
-unsigned ConnectionSet::receive_priority(TimePoint now) {
-  return receive_from(priority_readable_, now);
-}
-
-unsigned ConnectionSet::flush_priority(TimePoint now) {
-  time_ = now;
-  return flush_due(priority_unflushed_, kConnectionsPerCallMax, kSendBytesMax, false);
-}
-
-bool ConnectionSet::receive(TimePoint now) { return receive_from(readable_, now) > 0; }
-
-bool ConnectionSet::flush(TimePoint now) {
-  time_ = now;
-  const bool is_idle = !std::exchange(is_busy_, false);
-  return flush_due(unflushed_, kConnectionsPerCallMax, kSendBytesMax, is_idle) > 0;
-}
-
-bool ConnectionSet::receive_step(TimePoint now) {
-  time_ = now;
-  std::size_t cost = 0;
-  while (cost < kStepReceiveBytes && !readable_.empty()) {
-    cost += kReceiveCostBytes + take_front(readable_).receive(kStepReceiveBytes - cost);
-  }
-  return cost > 0;
-}
-
-bool ConnectionSet::flush_step(TimePoint now, bool is_idle) {
-  time_ = now;
-  return flush_due(unflushed_, 1, OutputBatch::kPacketBytes, is_idle) > 0;
-}
-
-Duration ConnectionSet::get_input_age(TimePoint now) const {
-  return unread_inputs_.empty() ? Duration{} : now - unread_inputs_.front().start_time;
-}
-
-TimePoint ConnectionSet::get_next_deadline() const {
-  if (has_priority_input() || !readable_.empty() || !priority_unflushed_.empty()) {
-    return kImmediately;
-  }
-  TimePoint deadline = kNever;
-  for (const Connection& connection : unflushed_) {
-    deadline = std::min(deadline, connection.batch_.get_idle_deadline());
-    if (deadline <= time_ || connection.get_due_bytes() > 0) return kImmediately;
-  }
-  return deadline;
-}
-
-unsigned ConnectionSet::receive_from(ReadableList& connections, TimePoint now) {
-  time_ = now;
-  unsigned count = 0;
-  for (; count < kConnectionsPerCallMax && !connections.empty(); ++count) {
-    is_busy_ = true;
-    take_front(connections).receive(kReceiveBytesMax);
-  }
-  return count;
-}
-
-unsigned ConnectionSet::flush_due(UnflushedList& connections, unsigned count_max,
-                                  std::size_t byte_count_max, bool is_idle) {
-  // A disconnect may destroy any connection, so none is flushed during the search.
-  UnflushedList batch;
-  unsigned count = 0;
-  for (auto next = connections.begin(); next != connections.end() && count < count_max;) {
-    const auto connection = next++;
-    OutputBatch& output_batch = connection->batch_;
-    if (is_idle && time_ >= output_batch.get_idle_deadline()) output_batch.expedite();
-    if (connection->get_due_bytes() == 0) continue;
-    batch.splice(batch.end(), connections, connection);
-    ++count;
-  }
-  while (!batch.empty()) take_front(batch).flush(byte_count_max);
-  return count;
 }
 
 }  // namespace keel::transport

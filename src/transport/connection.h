@@ -1,133 +1,122 @@
 #pragma once
 
-#include <initializer_list>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "base/intrusive_list.h"
 #include "io/network.h"
-#include "transport/output_batch.h"
-#include "wire/frame.h"
+#include "qos/core_scheduler.h"
+#include "transport/datagram_port.h"
+#include "transport/output_queue.h"
 
 namespace keel::transport {
 
-class ConnectionSet;
-struct ReadableTag;
-struct UnflushedTag;
+// What the connections of one core share.
+struct ConnectionContext {
+  explicit ConnectionContext(qos::CoreScheduler& core_scheduler);
 
-using Segments = std::span<const Bytes>;
+  qos::CoreScheduler& scheduler;
+  // One receive buffer stays in the cache, and an idle connection needs none.
+  const std::unique_ptr<std::byte[]> receive_buffer;
+};
 
-// Frames over one socket. Frames share system calls, as OutputBatch decides.
-class Connection : private io::SocketObserver,
-                   public ListNode<ReadableTag>,
-                   public ListNode<UnflushedTag> {
+// A reliable, ordered exchange of frames over one TCP socket. While few frames are in flight, they
+// travel in datagrams instead, which take less CPU time. See journal/datagrams.md.
+//
+// Receiving and sending are jobs of the core's scheduler. The kernel's time for a packet hardly
+// depends on its size, so bulk frames wait for others to share it. See journal/batching.md.
+class Connection : private io::SocketObserver, private DatagramPort::Receiver {
  public:
+  // The largest payload that passes through the TCP stack as one packet, with room for IPv6.
+  static constexpr std::size_t kPacketBytes = (64 << 10) - 128;
+  static constexpr Duration kSlackMax = 1ms;  // See wire::FrameHeader::slack_us.
+
   // The connection stops receiving while more than `unsent_bytes_max` wait for the peer to read.
-  Connection(ConnectionSet& set, std::size_t unsent_bytes_max);
+  Connection(ConnectionContext& context, std::size_t unsent_bytes_max);
 
   // Copies the frame, and fills in its sizes and checksum. Drops it if there is no socket.
-  void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Segments data = {});
-  // Has the frames sent so far leave with the next ConnectionSet::flush_priority.
-  void prioritize_output();
+  void send(const wire::FrameHeader& header, std::initializer_list<Bytes> body = {},
+            Segments data = {}, qos::Priority priority = qos::Priority::kBulk);
+  // Input is read with the priority of the connection's most urgent recent request.
+  void record_request_priority(qos::Priority priority);
+  std::uint64_t get_received_frame_count() const { return received_frame_count_; }
 
  protected:
   bool has_socket() const { return socket_ != nullptr; }
   void attach_socket(std::unique_ptr<io::Socket> socket);
+  // Allows datagrams until the next disconnect. A client sends them once the shard has echoed a
+  // probe, and a shard while the client's latest frame came in one.
+  void attach_port(DatagramPort& port, const wire::Challenge& challenge, const Endpoint& peer = {});
   // Closes the socket and calls on_disconnect. It must not be called from on_frame.
   void disconnect();
 
-  // In on_frame: returns an upper bound on how long the frame has waited in the socket.
+  // Has both sides repeat their unacknowledged datagrams in the stream.
+  void request_retransmission() {
+    send({.type = wire::MessageType::kRetransmit}, {}, {}, input_priority_);
+  }
+  // Uses only the stream until the shard echoes another probe.
+  void suspend_datagrams() { may_send_datagrams_ = false; }
+  bool has_unread_datagrams() const { return route_ && route_->get_port().has_unread_input(); }
+
+  // In on_frame: returns an upper bound on how long the frame has waited in the TCP socket.
   Duration get_input_age() const;
   // Whether this core has yet to read input that has arrived, or to send output that is due.
-  bool is_waiting_for_core() const {
-    return ListNode<ReadableTag>::is_linked() ||
-           (ListNode<UnflushedTag>::is_linked() && get_due_bytes() > 0);
-  }
+  bool is_waiting_for_core() const;
 
-  // Whether the next input may hold a priority request, or the reply to one.
-  virtual bool expects_priority_input(TimePoint /*now*/) const { return false; }
-  virtual void on_receive() {}
+  virtual void on_receive(bool /*is_datagram*/) {}
+  virtual void on_datagram_sent() {}
   // Returns false if the frame violates the protocol, which disconnects.
   virtual bool on_frame(const wire::Frame& frame) = 0;
   // May destroy the connection.
   virtual void on_disconnect() = 0;
 
  private:
-  friend class ConnectionSet;
-
-  // Linked from when the socket becomes readable until a receive call empties it.
-  struct UnreadInput : ListNode<> {
-    TimePoint start_time;
+  // The frames that have been added since the last send.
+  struct Batch {
+    TimePoint start_time = kNever;
+    TimePoint slack_end = kNever;  // The earliest of the frames'.
+    qos::Priority priority = qos::Priority::kBulk;
+    std::size_t due_bytes = 0;  // Unsent, up to the end of the last frame that must not wait.
+    bool needs_stream = false;
   };
 
   void on_readable() final;
   void on_writable() final;
+  void on_datagram(const wire::DatagramHeader& header, Bytes payload) final;
 
-  // Returns the number of bytes received.
-  std::size_t receive(std::size_t byte_count_max);
+  Duration receive_stream();
   // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
   bool handle_frames(Bytes& input);
-  std::size_t get_unsent_bytes() const { return output_.size() - sent_bytes_; }
-  std::size_t get_due_bytes() const;
-  void request_flush();
-  void flush(std::size_t byte_count_max);
+  bool handle_frame(const wire::Frame& frame);
+
+  void schedule_output();
+  Duration send_output();
+  Duration send_stream();
   void update_read_interest();
 
-  ConnectionSet& set_;
+  qos::CoreScheduler& scheduler_;
+  std::byte* const receive_buffer_;
   const std::size_t unsent_bytes_max_;
   std::unique_ptr<io::Socket> socket_;
-  std::vector<std::byte> partial_frame_;
-  std::vector<std::byte> output_;
-  std::size_t sent_bytes_ = 0;      // The prefix of output_ that the socket has taken.
-  std::size_t priority_bytes_ = 0;  // Unsent, up to the end of the last frame with priority.
-  OutputBatch batch_;
   bool is_socket_full_ = false;
   bool is_receiving_ = true;
-  UnreadInput unread_input_;
-  bool has_priority_input_ = false;
-};
+  bool may_send_datagrams_ = false;
+  std::optional<DatagramPort::Route> route_;
 
-// The connections of one core. They share one receive buffer, which therefore stays in the cache,
-// and an idle connection needs none. Those with priority frames are served by separate calls.
-class ConnectionSet {
- public:
-  ConnectionSet();
+  std::uint64_t received_frame_count_ = 0;
+  qos::Priority input_priority_ = qos::Priority::kBulk;
+  TimePoint input_priority_end_;
 
-  // Each serves a bounded number of the connections with priority, and returns how many.
-  unsigned receive_priority(TimePoint now);
-  unsigned flush_priority(TimePoint now);
+  OutputQueue output_;
+  Batch batch_;
+  qos::Job send_job_{[this] { return send_output(); }};
+  Timer slack_timer_{[this] { schedule_output(); }};
 
-  // Each serves a bounded number of the others, and returns whether it served any.
-  bool receive(TimePoint now);
-  bool flush(TimePoint now);
-  // The same, for about one packet in all. With `is_idle`, output waits only for its slack.
-  bool receive_step(TimePoint now);
-  bool flush_step(TimePoint now, bool is_idle);
-
-  // Returns the longest time for which a socket has had unread input.
-  Duration get_input_age(TimePoint now) const;
-  bool has_priority_input() const { return !priority_readable_.empty(); }
-  // Returns when a core without other work has a connection to serve.
-  TimePoint get_next_deadline() const;
-
- private:
-  friend class Connection;
-
-  using ReadableList = IntrusiveList<Connection, ReadableTag>;
-  using UnflushedList = IntrusiveList<Connection, UnflushedTag>;
-
-  unsigned receive_from(ReadableList& connections, TimePoint now);
-  unsigned flush_due(UnflushedList& connections, unsigned count_max, std::size_t byte_count_max,
-                     bool is_idle);
-
-  std::unique_ptr<std::byte[]> scratch_;
-  ReadableList priority_readable_;
-  ReadableList readable_;
-  UnflushedList priority_unflushed_;
-  UnflushedList unflushed_;
-  TimePoint time_;                                        // Of the last receive or flush.
-  IntrusiveList<Connection::UnreadInput> unread_inputs_;  // By start_time.
-  bool is_busy_ = false;  // Whether a frame was received or buffered since the last flush.
+  qos::Job receive_job_{[this] { return receive_stream(); }};
+  TimePoint unread_input_time_ = kNever;  // From when the socket is readable until it is empty.
+  std::vector<std::byte> partial_frame_;
+  std::uint64_t missing_frame_index_ = 0;  // Of the last frame whose loss has been reported.
+  TimePoint next_probe_time_;
 };
 
 }  // namespace keel::transport

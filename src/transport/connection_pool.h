@@ -13,16 +13,16 @@ class ConnectionPool {
   struct Options {
     std::uint64_t random_seed = 0;
     Duration ping_timeout{};
-    // See client::EngineOptions for these two.
+    // See client::EngineOptions for the rest.
     bool skips_backoff = false;
     void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
+    std::function<void(wire::FrameHeader&)> edit_request;
   };
 
-  ConnectionPool(io::Network& network, ConnectionSet& connection_set, TimerQueue& timers,
-                 const Options& options)
+  ConnectionPool(io::Network& network, ConnectionContext& context, const Options& options)
       : network_(network),
-        connection_set_(connection_set),
-        timers_(timers),
+        context_(context),
+        timers_(context.scheduler.get_timers()),
         options_(options),
         random_(options.random_seed) {}
 
@@ -41,8 +41,22 @@ class ConnectionPool {
       options_.on_version_mismatch(shard, protocol_version);
   }
 
+  void edit_request(wire::FrameHeader& header) const {
+    if (options_.edit_request) options_.edit_request(header);
+  }
+
+  // Returns the port for the address family of `shard`.
+  DatagramPort& get_datagram_port(const Endpoint& shard) {
+    std::optional<DatagramPort>& port = shard.is_ipv4() ? ipv4_port_ : ipv6_port_;
+    if (port) return *port;
+    return port.emplace(
+        context_.scheduler,
+        network_.open_datagram_socket(shard.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint),
+        wire::Sender::kClient);
+  }
+
   io::Network& get_network() { return network_; }
-  ConnectionSet& get_connection_set() { return connection_set_; }
+  ConnectionContext& get_context() { return context_; }
   TimerQueue& get_timers() { return timers_; }
   RandomEngine& get_random() { return random_; }
   PingTimeout& get_ping_timeout() { return ping_timeout_; }
@@ -50,11 +64,13 @@ class ConnectionPool {
 
  private:
   io::Network& network_;
-  ConnectionSet& connection_set_;
+  ConnectionContext& context_;
   TimerQueue& timers_;
   const Options options_;
   PingTimeout ping_timeout_{options_.ping_timeout};
   RandomEngine random_;
+  std::optional<DatagramPort> ipv4_port_;
+  std::optional<DatagramPort> ipv6_port_;
   std::map<ConnectionKey, ShardConnection> connections_;
 };
 

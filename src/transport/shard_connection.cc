@@ -1,6 +1,5 @@
 #include "transport/shard_connection.h"
 
-#include "qos/priority_meter.h"
 #include "transport/connection_pool.h"
 
 namespace keel::transport {
@@ -16,6 +15,9 @@ constexpr Duration kLinger = 2s;
 // A shard that is avoided for its backlog may send no more replies, so the report expires.
 constexpr Duration kBacklogLifetime = 10ms;
 
+// Bulk channels leave a connection for this long after its last conforming request.
+constexpr Duration kPriorityRequestLifetime = 500ms;
+
 // A probe is a ping of a slow shard that owes no reply. All its clients together send one in this
 // interval, or the probes would keep it slow. See journal/congestion.md.
 constexpr Duration kSharedProbeInterval = 4ms;
@@ -24,7 +26,7 @@ constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
 }  // namespace
 
 ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
-    : Connection(pool.get_connection_set(), SIZE_MAX),
+    : Connection(pool.get_context(), SIZE_MAX),
       pool_(pool),
       key_(key),
       detector_(pool.get_ping_timeout()),
@@ -71,6 +73,11 @@ void ShardConnection::record_request(std::uint32_t credit) {
   start_checks();
 }
 
+void ShardConnection::record_reply(std::uint32_t credit) {
+  unanswered_credit_ -= credit;
+  if (unanswered_credit_ == 0) loss_timer_.cancel();
+}
+
 void ShardConnection::record_bulk_request(std::uint32_t block_count) {
   const TimePoint now = pool_.get_timers().get_time();
   if (congestion_detector_.record_bulk_request(block_count, now) && !ping_time_) send_ping();
@@ -78,15 +85,36 @@ void ShardConnection::record_bulk_request(std::uint32_t block_count) {
 
 void ShardConnection::record_priority_request(VolumeId volume_id) {
   priority_volume_id_ = volume_id;
-  protection_end_ = pool_.get_timers().get_time() + qos::PriorityMeter::kProtectionTime;
-  prioritize_output();
+  priority_request_time_ = pool_.get_timers().get_time();
 }
 
 bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
-  return volume_id != priority_volume_id_ && pool_.get_timers().get_time() < protection_end_;
+  return volume_id != priority_volume_id_ &&
+         pool_.get_timers().get_time() < priority_request_time_ + kPriorityRequestLifetime;
 }
 
-void ShardConnection::on_receive() {
+void ShardConnection::on_datagram_sent() {
+  if (loss_timer_.is_linked()) return;
+  loss_deadline_ = pool_.get_timers().get_time() + loss_timeout_.get_duration();
+  pool_.get_timers().schedule(loss_timer_, loss_deadline_);
+}
+
+// The request that follows an expiry is in the stream, so the shard then sends no datagrams either.
+void ShardConnection::check_loss() {
+  TimerQueue& timers = pool_.get_timers();
+  if (has_unread_datagrams())
+    loss_deadline_ = std::max(loss_deadline_, timers.get_time() + qos::CoreScheduler::kStepCost);
+  if (timers.get_time() < loss_deadline_) return timers.schedule(loss_timer_, loss_deadline_);
+  loss_timeout_.record_expiry();
+  if (loss_timeout_.is_path_broken()) suspend_datagrams();
+  request_retransmission();
+}
+
+void ShardConnection::on_receive(bool is_datagram) {
+  if (is_datagram) {
+    loss_timeout_.record_datagram();
+    loss_deadline_ = pool_.get_timers().get_time() + loss_timeout_.get_duration();
+  }
   if (const Duration silence = detector_.record_receive(); silence > Duration::zero()) {
     pool_.get_ping_timeout().record_silence(silence, counted_round_, pool_.get_connection_count(),
                                             pool_.get_timers().get_time());
@@ -112,14 +140,18 @@ bool ShardConnection::on_frame(const wire::Frame& frame) {
 }
 
 bool ShardConnection::handle_hello(const wire::Frame& frame) {
-  const auto hello = wire::read_body<wire::Hello>(frame);
-  if (frame.header.type != wire::MessageType::kHello || !hello) return false;
-  if (frame.header.protocol_version != wire::kProtocolVersion) {
+  const std::uint64_t version = frame.header.protocol_version;
+  if (frame.header.type != wire::MessageType::kHello) return false;
+  if (version != wire::kProtocolVersion) {
     if (!std::exchange(has_reported_version_, true))
-      pool_.report_version_mismatch(key_.endpoint, frame.header.protocol_version);
+      pool_.report_version_mismatch(key_.endpoint, version);
     return false;
   }
+  const auto hello = wire::read_body<wire::Hello>(frame);
+  if (!hello) return false;
   challenge_ = hello->challenge;
+  if (!getenv("KEEL_X_TCP"))
+    attach_port(pool_.get_datagram_port(key_.endpoint), challenge_, key_.endpoint);
   is_established_ = true;
   send_ping();  // The first sample of the round-trip time.
   for (Channel& channel : channels_) channel.send_open();
@@ -145,6 +177,7 @@ void ShardConnection::on_disconnect() {
   ping_time_.reset();
   check_timer_.cancel();
   probe_timer_.cancel();
+  loss_timer_.cancel();
   health_ = Health::kSilent;
   pool_.schedule_retry(connect_timer_, connect_backoff_);
   TimerQueue& timers = pool_.get_timers();

@@ -7,6 +7,7 @@
 #include "transport/channel.h"
 #include "transport/congestion_detector.h"
 #include "transport/failure_detector.h"
+#include "transport/loss_timeout.h"
 
 namespace keel::transport {
 
@@ -40,19 +41,15 @@ class ShardConnection final : public Connection {
   }
 
   void record_request(std::uint32_t credit);
-  void record_reply(std::uint32_t credit) { unanswered_credit_ -= credit; }
+  void record_reply(std::uint32_t credit);
   void record_bulk_request(std::uint32_t block_count);
   void record_priority_request(VolumeId volume_id);
   // Whether a recent priority request was the last one, and came from another volume.
   bool has_priority_neighbor(VolumeId volume_id) const;
-  // Counts the channels that may be owed the reply to a priority request.
-  void add_priority_channels(int count) { priority_channel_count_ += count; }
 
  private:
-  bool expects_priority_input(TimePoint /*now*/) const override {
-    return priority_channel_count_ > 0;
-  }
-  void on_receive() override;
+  void on_receive(bool is_datagram) override;
+  void on_datagram_sent() override;
   bool on_frame(const wire::Frame& frame) override;
   void on_disconnect() override;
 
@@ -61,6 +58,7 @@ class ShardConnection final : public Connection {
   void connect();
   void start_checks();
   void check_liveness();
+  void check_loss();
   void send_ping();
   void set_health(Health health);
 
@@ -70,9 +68,8 @@ class ShardConnection final : public Connection {
   absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
   std::uint32_t last_channel_id_ = 0;
   std::uint64_t unanswered_credit_ = 0;
-  int priority_channel_count_ = 0;
   VolumeId priority_volume_id_{};
-  TimePoint protection_end_;
+  TimePoint priority_request_time_;
 
   bool is_established_ = false;
   bool has_reported_version_ = false;
@@ -86,6 +83,9 @@ class ShardConnection final : public Connection {
   std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
   Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};
+  LossTimeout loss_timeout_;
+  Timer loss_timer_{[this] { check_loss(); }};
+  TimePoint loss_deadline_;
   Timer connect_timer_;
   Timer check_timer_;
   Timer probe_timer_;

@@ -32,7 +32,7 @@ class TrafficClassifier {
     bulk_time_ = now;
     if (class_ == TrafficClass::kDefault && has_priority_neighbor) {
       class_ = TrafficClass::kBulk;
-      // A volume with periodic bursts soon stays.
+      // The delay doubles, so that a channel with periodic bursts ends up staying in kBulk.
       return_delay_ = std::clamp(2 * return_delay_, kReturnDelayMin, kReturnDelayMax);
     }
     return class_;

@@ -9,10 +9,12 @@
 #include "base/geometry.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "qos/priority.h"
 #include "qos/service.h"
 
-// A frame is a FrameHeader, a body (see messages.h) and whole data blocks. Every request except
-// kClose has exactly one reply, of the same type, unless its channel or connection closes first.
+// A frame is a FrameHeader, a body (see messages.h) and whole data
+// blocks. Every request except kClose and kRetransmit has exactly one reply, of the same type,
+// unless its channel or connection closes first.
 
 namespace keel::wire {
 
@@ -39,6 +41,9 @@ enum class MessageType : std::uint8_t {
   // From the target of kSync or kRepair to the source.
   kPullList,
   kPullBlocks,
+
+  // From either side: send the unacknowledged datagrams again, in the stream.
+  kRetransmit = 64,
 };
 
 enum class Result : std::uint8_t {
@@ -99,7 +104,8 @@ inline std::uint64_t to_nanoseconds(TimePoint time) { return time.time_since_epo
 
 struct FrameHeader {
   std::uint32_t checksum = 0;  // CRC32C of the rest of the header and the body
-  // Of the last field and the body. Every protocol version has this field count from byte 64.
+  // Of the last three fields and the body. Every protocol version has this field count from
+  // byte 64.
   std::uint16_t length_bytes = 0;
   std::uint8_t data_block_count = 0;  // The body has each block's checksum.
   MessageType type{};
@@ -117,10 +123,10 @@ struct FrameHeader {
     ShardTimes shard_times;           // Replies.
   };
   union {
-    std::uint16_t has_priority = 0;  // Requests: 1 if the holder's qos::PriorityMeter grants it.
-    std::uint16_t credit_window;     // Replies.
+    qos::Priority priority = qos::Priority::kBulk;  // Requests.
+    std::uint16_t credit_window;                    // Replies.
   };
-  // How long the frame may wait for others to share its packet. A reply repeats it.
+  // How long a bulk frame may wait for others to share its packet. A reply repeats it.
   std::uint16_t slack_us = 0;
   // The times are on the shard's clock. See replication/read_lease.h.
   union {
@@ -128,12 +134,16 @@ struct FrameHeader {
     std::uint64_t shard_time_ns;              // Replies.
     std::uint64_t protocol_version;           // kHello.
   };
+  // Each side of a connection numbers its frames from zero. Both fields hold the low 32 bits.
+  std::uint32_t frame_index = 0;
+  std::uint32_t received_frame_count = 0;  // Acknowledges the peer's frames.
 
+  static constexpr std::size_t kCountedFieldBytes = 16;
   // The result exceeds kBodyBytesMax if length_bytes is too small.
-  std::size_t get_body_bytes() const { return length_bytes - sizeof(lease_end_ns); }
-  void set_body_bytes(std::size_t body_bytes) { length_bytes = sizeof(lease_end_ns) + body_bytes; }
+  std::size_t get_body_bytes() const { return length_bytes - kCountedFieldBytes; }
+  void set_body_bytes(std::size_t body_bytes) { length_bytes = kCountedFieldBytes + body_bytes; }
 };
-static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 72);
+static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 80);
 
 inline constexpr std::size_t kFrameBytesMax = sizeof(FrameHeader) + kBodyBytesMax + kChunkBytes;
 

@@ -14,9 +14,9 @@
 
 namespace keel::wire {
 
-inline constexpr std::uint64_t kProtocolVersion = 1;
+inline constexpr std::uint64_t kProtocolVersion = 2;
 
-// kHello. Every later protocol version keeps this frame's layout.
+// kHello. Every protocol version keeps the layout of its header and of protocol_version.
 struct Hello {
   Challenge challenge{};
 };

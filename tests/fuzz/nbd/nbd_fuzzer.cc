@@ -107,7 +107,7 @@ class Program {
 
   bool run_iteration() {
     disk_.clients.deliver_readiness();
-    const bool has_worked = server_.poll(now_);
+    const bool has_worked = scheduler_.poll(now_);
     return disk_.volume.poll(now_) || has_worked;
   }
 
@@ -124,7 +124,8 @@ class Program {
 
   FuzzedDataProvider input_;
   TimePoint now_{1s};
-  Server server_{kOptions};
+  qos::CoreScheduler scheduler_;
+  Server server_{scheduler_, kOptions};
   MemoryExport disk_{server_, kVolumeBytes};
   std::array<Channel*, 3> channels_{};
 };

@@ -9,25 +9,20 @@
 namespace keel::fuzz {
 
 // A simulated host whose sockets carry frames.
-class FrameHost final : private io::Poller {
+class FrameHost {
  public:
   FrameHost(simulation::EventLoop& loop, simulation::SimulatedNetwork& network,
             simulation::HostId host_id)
       : interface(network, host_id), process_(loop) {
     process_.add_poller(interface);
-    process_.add_poller(*this);
+    process_.add_poller(scheduler);
   }
 
   simulation::NetworkInterface interface;
-  transport::ConnectionSet connection_set;
+  qos::CoreScheduler scheduler;
+  transport::ConnectionContext connections{scheduler};
 
  private:
-  bool poll(TimePoint now) override {
-    const bool has_received = connection_set.receive(now);
-    return connection_set.flush(now) || has_received;
-  }
-  TimePoint get_next_deadline() const override { return connection_set.get_next_deadline(); }
-
   simulation::Process process_;
 };
 
@@ -37,7 +32,7 @@ class FrameStream final : public transport::Connection {
   using FrameHandler = std::function<void(const wire::Frame&)>;
 
   FrameStream(FrameHost& host, std::unique_ptr<io::Socket> socket, FrameHandler handle_frame)
-      : Connection(host.connection_set, SIZE_MAX),
+      : Connection(host.connections, SIZE_MAX),
         socket_(socket.get()),
         handle_frame_(std::move(handle_frame)) {
     attach_socket(std::move(socket));

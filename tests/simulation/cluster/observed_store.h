@@ -16,6 +16,7 @@ class ObservedStore final : public store::Store {
 
   bool poll(TimePoint now) override { return store_->poll(now); }
   bool poll_requests(TimePoint now) override { return store_->poll_requests(now); }
+  TimePoint get_background_deadline() const override { return store_->get_background_deadline(); }
   TimePoint get_next_deadline() const override { return store_->get_next_deadline(); }
   store::StoreStatus get_status() const override { return store_->get_status(); }
   std::string get_error() const override { return store_->get_error(); }

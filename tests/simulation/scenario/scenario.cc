@@ -125,10 +125,13 @@ Scenario draw_scenario(Random& random) {
   scenario.has_old_data = scenario.has_bit_rot || random.draw_chance(0.2);
   draw_nodes(random, scenario);
   draw_clients(random, scenario.cluster.client);
-  scenario.network = {.latency = draw_latency(random),
-                      .buffer_bytes = random.draw_from<std::size_t>({3000, 32 << 10, 256 << 10}),
-                      .split_probability = random.draw_from({0.0, 0.05, 0.3}),
-                      .retransmission_delay_max = random.draw_from<Duration>({1ms, 200ms})};
+  scenario.network = {
+      .latency = draw_latency(random),
+      .buffer_bytes = random.draw_from<std::size_t>({3000, 32 << 10, 256 << 10}),
+      .split_probability = random.draw_from({0.0, 0.05, 0.3}),
+      .retransmission_delay_max = random.draw_from<Duration>({1ms, 200ms}),
+      .datagram_loss_probability = random.draw_from({0.0, 0.0, 0.001, 0.01, 0.3, 1.0}),
+      .datagram_replay_probability = random.draw_from({0.0, 0.01, 0.3})};
   scenario.control_faults.loss_probability = random.draw_from({0.0, 0.0, 0.2});
   scenario.control_faults.duplication_probability = random.draw_from({0.0, 0.2});
   scenario.control_faults.latency.outlier_probability = random.draw_from({0.0, 0.1});

@@ -87,6 +87,9 @@ class SimulatedListener final : public io::Listener {
 
   void set_observer(io::SocketObserver& observer) override;
   std::unique_ptr<io::Socket> accept() override;
+  std::unique_ptr<io::DatagramSocket> open_datagram_socket() override {
+    return interface_.open_datagram_socket(endpoint_);
+  }
 
   void enqueue_connection(std::shared_ptr<SimulatedConnection> connection);
   bool is_ready() const { return observer_ != nullptr && !backlog_.empty(); }

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "simulation/world/simulated_connection.h"
+#include "simulation/world/simulated_datagram_socket.h"
 
 namespace keel::simulation {
 
@@ -99,6 +100,17 @@ std::unique_ptr<io::Socket> NetworkInterface::connect(const Endpoint& endpoint) 
   return std::make_unique<SimulatedSocket>(*this, std::move(connection), 0);
 }
 
+std::unique_ptr<io::DatagramSocket> NetworkInterface::open_datagram_socket(
+    const Endpoint& endpoint) {
+  constexpr std::uint16_t kFirstEphemeralPort = 32768;
+  Endpoint local = SimulatedNetwork::get_endpoint(host_, endpoint.port);
+  if (endpoint.port == 0) {
+    local.port = kFirstEphemeralPort;
+    while (network_.datagram_sockets_.contains(local)) ++local.port;
+  }
+  return std::make_unique<SimulatedDatagramSocket>(*this, local);
+}
+
 std::unique_ptr<io::Listener> NetworkInterface::listen(std::uint16_t port) {
   return std::make_unique<SimulatedListener>(*this, SimulatedNetwork::get_endpoint(host_, port));
 }
@@ -111,12 +123,17 @@ bool NetworkInterface::poll(TimePoint /*now*/) {
   for (SimulatedSocket* socket : sockets_) {
     if (socket->is_ready()) socket->notify_observer();
   }
+  for (SimulatedDatagramSocket* socket : datagram_sockets_) {
+    if (socket->is_ready()) socket->notify_observer();
+  }
   return true;
 }
 
 TimePoint NetworkInterface::get_next_deadline() const {
-  may_be_ready_ = may_be_ready_ && (std::ranges::any_of(sockets_, &SimulatedSocket::is_ready) ||
-                                    std::ranges::any_of(listeners_, &SimulatedListener::is_ready));
+  may_be_ready_ = may_be_ready_ &&
+                  (std::ranges::any_of(sockets_, &SimulatedSocket::is_ready) ||
+                   std::ranges::any_of(datagram_sockets_, &SimulatedDatagramSocket::is_ready) ||
+                   std::ranges::any_of(listeners_, &SimulatedListener::is_ready));
   return may_be_ready_ ? kImmediately : kNever;
 }
 

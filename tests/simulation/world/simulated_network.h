@@ -24,15 +24,18 @@ struct NetworkOptions {
   Duration retransmission_delay_max = 5ms;
   // The rate of one FIFO link that all segments pass. Zero is unlimited.
   std::uint64_t link_bytes_per_second = 0;
+  double datagram_loss_probability = 0;
+  double datagram_replay_probability = 0;  // A copy arrives up to 5 s later.
 };
 
 class NetworkInterface;
+class SimulatedDatagramSocket;
 struct SimulatedConnection;
 class SimulatedListener;
 class SimulatedSocket;
 
-// TCP between hosts. A partition delays segments and loses none. A host without power is silent,
-// and afterwards resets an old connection only when a segment of it arrives.
+// TCP and UDP between hosts. A partition delays segments and loses none. A host without power is
+// silent, and afterwards resets an old connection only when a segment of it arrives.
 class SimulatedNetwork {
  public:
   // `loop` must not run after the network is destroyed.
@@ -54,10 +57,12 @@ class SimulatedNetwork {
   void reset_connections(HostId host, double probability);
 
   void set_options(const NetworkOptions& options) { options_ = options; }
-  std::uint64_t get_segment_count() const { return segment_count_; }
+  std::uint64_t get_packet_count() const { return segment_count_ + datagram_count_; }
+  std::uint64_t get_datagram_count() const { return datagram_count_; }
 
  private:
   friend class NetworkInterface;
+  friend class SimulatedDatagramSocket;
   friend class SimulatedListener;
   friend class SimulatedSocket;
   friend struct SimulatedConnection;
@@ -74,6 +79,8 @@ class SimulatedNetwork {
   std::multiset<std::pair<HostId, HostId>> blocked_links_;
   std::set<HostId> unpowered_hosts_;
   std::map<Endpoint, SimulatedListener*> listeners_;
+  std::map<Endpoint, SimulatedDatagramSocket*> datagram_sockets_;
+  std::uint64_t datagram_count_ = 0;
   std::vector<std::shared_ptr<SimulatedConnection>> connections_;  // Those with an open end.
 };
 
@@ -84,6 +91,8 @@ class NetworkInterface final : public io::Network, public io::Poller {
   NetworkInterface(SimulatedNetwork& network, HostId host) : network_(network), host_(host) {}
 
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
+  // Ignores the address of `endpoint`. Port 0 selects the lowest free one, so ports are reused.
+  std::unique_ptr<io::DatagramSocket> open_datagram_socket(const Endpoint& endpoint) override;
   // The port must be free on this host.
   std::unique_ptr<io::Listener> listen(std::uint16_t port);
 
@@ -91,6 +100,7 @@ class NetworkInterface final : public io::Network, public io::Poller {
   TimePoint get_next_deadline() const override;
 
  private:
+  friend class SimulatedDatagramSocket;
   friend class SimulatedListener;
   friend class SimulatedSocket;
   friend struct SimulatedConnection;
@@ -98,6 +108,7 @@ class NetworkInterface final : public io::Network, public io::Poller {
   SimulatedNetwork& network_;
   HostId host_;
   std::vector<SimulatedSocket*> sockets_;
+  std::vector<SimulatedDatagramSocket*> datagram_sockets_;
   std::vector<SimulatedListener*> listeners_;
   // False only if nothing is ready. It spares idle processes a scan of their sockets in each step.
   mutable bool may_be_ready_ = false;

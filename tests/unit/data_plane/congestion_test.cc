@@ -34,8 +34,8 @@ TEST(CongestionTest, FailoversAreRareWhileAllShardsAnswerLateAndAreFastAgainAfte
 class IdleClient final : public io::Poller {
  public:
   IdleClient(io::Network& network, std::uint64_t random_seed, TimePoint now)
-      : pool_(network, connections, timers_, {random_seed, 40ms}) {
-    timers_.set_time(now);
+      : pool_(network, connections, {random_seed, 40ms}) {
+    scheduler.run_timers(now);
     get_connection();
   }
 
@@ -44,21 +44,19 @@ class IdleClient final : public io::Poller {
   }
 
   bool poll(TimePoint now) override {
-    timers_.set_time(now);
-    const bool has_received = is_receiving && connections.receive(now);
-    reply_count += has_received ? 1 : 0;
-    return timers_.run_due_timers(1) || connections.flush(now) || has_received;
+    if (!is_receiving) return scheduler.run_timers(now);
+    const bool has_worked = scheduler.poll(now);
+    reply_count = get_connection().get_received_frame_count();
+    return has_worked;
   }
-  TimePoint get_next_deadline() const override {
-    return std::min(connections.get_next_deadline(), timers_.get_next_deadline());
-  }
+  TimePoint get_next_deadline() const override { return scheduler.get_next_deadline(); }
 
-  transport::ConnectionSet connections;
+  qos::CoreScheduler scheduler;
+  transport::ConnectionContext connections{scheduler};
   bool is_receiving = true;
   int reply_count = 0;
 
  private:
-  TimerQueue timers_;
   transport::ConnectionPool pool_;
 };
 
@@ -123,7 +121,7 @@ TEST(CongestionTest, AFloodOfPingsDoesNotStopAShardsOtherWork) {
     connections.emplace_back(flood.connections, SIZE_MAX)
         .attach_socket(interface.connect(TestCluster::get_endpoint(0)));
   }
-  // After this priority request, the shard works in steps.
+  // After this conforming request, the shard works in steps.
   client.run(Operation::kWrite, 0, kBlockBytes, 1);
   cluster.loop.run_for(100ms);
   EXPECT_GT(cluster.get_node(0).shard->get_statistics().connection_count, connections.size());

@@ -34,12 +34,12 @@ struct CapCase {
   nbd::CommandType command_type{};
 };
 
-// The fixture polls the server, and is the client of its connections. Their requests for 4 s at the
+// The fixture is the client of its connections. Their requests for 4 s at the
 // cap are all in the sockets from the start.
 class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
  protected:
   NbdCapsTest() {
-    export_.set_qos(GetParam().settings);
+    export_.set_qos(GetParam().settings, 5ms);
     client_.get_process().add_poller(*this);
     for (nbd::Channel*& channel : channels_) {
       channel = &sockets_.connect();
@@ -67,6 +67,8 @@ class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
     cluster_.loop.run_for(duration);
   }
 
+  void set_core_busy() { client_.get_core_scheduler().schedule(other_job_, qos::Priority::kBulk); }
+
   void deschedule_core(Duration duration) {
     client_.get_process().set_paused(true);
     run_for(duration);
@@ -75,6 +77,7 @@ class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
 
   // Returns the most replies that the export has sent in one second, once it has sent all.
   std::ptrdiff_t finish_requests() {
+    other_job_.unlink();
     run_for(5s);
     EXPECT_EQ(reply_times_.size(), 4 * kCapIops);
     const std::ptrdiff_t reply_count = count_busiest_second(reply_times_);
@@ -84,19 +87,17 @@ class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
 
   TestCluster cluster_;
   TestClient client_{cluster_, TestCluster::make_lease(3, GetParam().settings)};
-  nbd::Server server_{{}};
+  nbd::Server server_{client_.get_core_scheduler(), {}};
   std::array<nbd::Channel*, kConnectionCount> channels_{};
 
  private:
-  bool poll(TimePoint now) override {
-    sockets_.deliver_readiness();
-    const bool has_worked = server_.poll(now);
+  bool poll(TimePoint /*now*/) override {
     sockets_.deliver_readiness();
     for (nbd::Channel* const channel : channels_)
       if (channel != nullptr) take_replies(channel->output);
-    return has_worked;
+    return false;
   }
-  TimePoint get_next_deadline() const override { return server_.get_next_deadline(); }
+  TimePoint get_next_deadline() const override { return kNever; }
 
   void take_replies(std::vector<std::byte>& output) {
     const std::size_t reply_bytes = sizeof(nbd::SimpleReply) + (is_read() ? kRequestBytes : 0);
@@ -104,6 +105,10 @@ class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
     output.resize(output.size() % reply_bytes);
   }
 
+  qos::Job other_job_{[this] {
+    set_core_busy();
+    return qos::CoreScheduler::kStepCost;
+  }};
   std::vector<TimePoint> reply_times_;
   nbd::MemoryClients sockets_;
   EngineVolume volume_{client_.get_volume()};
@@ -119,7 +124,7 @@ TEST_P(NbdCapsTest, NoWindowExceedsTheCapAfterAStallOfTheNodes) {
 }
 
 TEST_P(NbdCapsTest, NoWindowExceedsTheCapOnABusyCoreThatIsDescheduled) {
-  server_.set_core_busy(true);
+  set_core_busy();
   for (const Duration duration : {300ms, 3ms, 30ms, 100ms}) {
     deschedule_core(duration);
     run_for(duration);
@@ -127,16 +132,15 @@ TEST_P(NbdCapsTest, NoWindowExceedsTheCapOnABusyCoreThatIsDescheduled) {
   EXPECT_LE(finish_requests(), kCapIops * 105 / 100);
 }
 
-// The first burst has passed the gate but not the socket, and the gate refills meanwhile. This
-// misses the promise of 5%: see journal/cap-gates.md.
-TEST_P(NbdCapsTest, CoreThatIsDescheduledWithUnsentRepliesSendsAtMostTwoBursts) {
+// A burst has passed the gate but not the socket, so the gate must not refill meanwhile.
+TEST_P(NbdCapsTest, NoWindowExceedsTheCapOnACoreThatIsDescheduledWithUnsentReplies) {
   for (const bool is_paused : {true, false}) {
     for (const int index : {0, 1, 2}) cluster_.get_node(index).process.set_paused(is_paused);
-    server_.set_core_busy(!is_paused);
+    if (!is_paused) set_core_busy();
     run_for(is_paused ? 300ms : 1ms);
   }
   deschedule_core(100ms);
-  EXPECT_LE(finish_requests(), kCapIops * 107 / 100);
+  EXPECT_LE(finish_requests(), kCapIops * 105 / 100);
 }
 
 // The replies that wait for a full socket have passed the gate, and leave together.

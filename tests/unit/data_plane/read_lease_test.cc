@@ -17,7 +17,7 @@ double measure_extra_packets(std::uint32_t stripe_count, double read_fraction) {
   TestClient client{cluster, TestCluster::make_lease(stripe_count)};
   simulation::Random random{1};
   std::mt19937_64 arrivals{random.draw()};
-  std::uint64_t expected_count = cluster.network.get_segment_count();
+  std::uint64_t expected_count = cluster.network.get_packet_count();
   for (int index = 0; index < kRequestCount; ++index) {
     cluster.loop.run_for(std::geometric_distribution<int>{1.0 / 200}(arrivals)*1ms);
     const bool is_read = random.draw_chance(read_fraction);
@@ -25,7 +25,7 @@ double measure_extra_packets(std::uint32_t stripe_count, double read_fraction) {
                random.draw_below(stripe_count) * kChunkBytes, kBlockBytes);
     expected_count += is_read ? 2 : 4;
   }
-  return static_cast<double>(cluster.network.get_segment_count() - expected_count) / kRequestCount;
+  return static_cast<double>(cluster.network.get_packet_count() - expected_count) / kRequestCount;
 }
 
 TEST(ReadLeaseTest, AVolumeWithFewRequestsSendsFewRenewals) {

@@ -18,16 +18,15 @@ using wire::Result;
 constexpr ViewId kView = get_successor(get_first_of_epoch<ViewId>(LeaseEpoch{1}));
 constexpr Sequence kFirstSequence = get_successor(get_first_of_epoch<Sequence>(LeaseEpoch{1}));
 
-class RawClient final : public transport::Connection, public io::Poller {
+class RawClient final : public transport::Connection {
  public:
-  RawClient(TestCluster& cluster, transport::ConnectionSet& set)
-      : Connection(set, SIZE_MAX),
+  RawClient(TestCluster& cluster, transport::ConnectionContext& context)
+      : Connection(context, SIZE_MAX),
         cluster_(cluster),
-        set_(set),
         process_(cluster.loop),
         interface_(cluster.network, kClientHost) {
     process_.add_poller(interface_);
-    process_.add_poller(*this);
+    process_.add_poller(context.scheduler);
     attach_socket(interface_.connect(TestCluster::get_endpoint(0)));
     wait_for_reply();
   }
@@ -61,11 +60,6 @@ class RawClient final : public transport::Connection, public io::Poller {
   }
 
  private:
-  bool poll(TimePoint now) override {
-    const bool has_flushed = set_.flush(now);
-    return set_.receive(now) || has_flushed;
-  }
-  TimePoint get_next_deadline() const override { return set_.get_next_deadline(); }
   void on_disconnect() override {}
   bool on_frame(const wire::Frame& frame) override {
     if (frame.header.type == MessageType::kHello) {
@@ -76,7 +70,6 @@ class RawClient final : public transport::Connection, public io::Poller {
   }
 
   TestCluster& cluster_;
-  transport::ConnectionSet& set_;
   simulation::Process process_;
   simulation::NetworkInterface interface_;
   wire::Challenge challenge_{};
@@ -100,8 +93,9 @@ class ShardTest : public testing::Test {
   }
 
   TestCluster cluster;
-  transport::ConnectionSet connection_set;
-  RawClient client{cluster, connection_set};
+  qos::CoreScheduler scheduler;
+  transport::ConnectionContext connections{scheduler};
+  RawClient client{cluster, connections};
   const wire::StripeGrant grant = TestCluster::make_lease(1, {.limit_iops = 1000}).stripes[0];
 };
 
@@ -115,8 +109,7 @@ TEST_F(ShardTest, RefusesAnAlteredCapability) {
 TEST_F(ShardTest, RefusesAProofFromAnotherConnection) {
   const wire::OpenRequest request = client.make_open_request(grant);
   ASSERT_EQ(client.open(request), Result::kOk);
-  transport::ConnectionSet other_set;
-  RawClient other_client{cluster, other_set};
+  RawClient other_client{cluster, connections};
   EXPECT_EQ(other_client.open(request), Result::kDenied);
 }
 

@@ -42,6 +42,7 @@ class TestClient final : private client::VolumeObserver {
   }
 
   client::AttachedVolume& get_volume() { return *volume_; }
+  qos::CoreScheduler& get_core_scheduler() { return engine_->get_core_scheduler(); }
   simulation::Process& get_process() { return process_; }
 
   Status submit(Operation operation, std::uint64_t offset_bytes, std::uint64_t length_bytes,

@@ -34,6 +34,8 @@ TestNode::TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& ne
                                   .saturation_cost = 80us};
   shard = node::create_shard(interface.listen(kPort), interface, *store, buffer_pool,
                              {.cluster_secret = kSecret,
+                              .random_seed = std::bit_cast<wire::Digest>(
+                                  std::array<std::uint64_t, 4>{index, loop.get_step_count()}),
                               .cost_model = cost_model,
                               .recovery_budget = {1000, 50'000},
                               .scrub_interval = 100s});

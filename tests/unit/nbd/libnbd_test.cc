@@ -31,7 +31,7 @@ std::vector<char> generate_bytes(std::size_t size_bytes) {
 class LibnbdTest : public testing::Test {
  protected:
   LibnbdTest() {
-    reactor_.add_poller(server_);
+    reactor_.add_poller(scheduler_);
     reactor_.add_poller(volume_);
     thread_ = std::jthread([this] { reactor_.run(); });
     nbd_add_meta_context(handle_, LIBNBD_CONTEXT_BASE_ALLOCATION);
@@ -93,7 +93,8 @@ class LibnbdTest : public testing::Test {
 
   const std::filesystem::path path_ = "/tmp/keel-nbd-test-" + std::to_string(getpid()) + ".sock";
   reactor::Reactor reactor_;
-  Server server_{{.preallocated_bytes = 0}};
+  qos::CoreScheduler scheduler_;
+  Server server_{scheduler_, {.preallocated_bytes = 0}};
   MemoryVolume volume_{kVolumeBytes};
   Export export_{server_, "disk é/1", volume_, reactor_.listen_unix(path_)};
   nbd_handle* handle_ = nbd_create();

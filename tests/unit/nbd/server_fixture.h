@@ -22,7 +22,7 @@ class ServerFixture : public testing::Test {
 
   bool run_iteration() {
     for (MemoryExport& entry : exports_) entry.clients.deliver_readiness();
-    bool has_worked = server_.poll(now_);
+    bool has_worked = scheduler_.poll(now_);
     for (MemoryExport& entry : exports_) has_worked |= entry.volume.poll(now_);
     return has_worked;
   }
@@ -30,7 +30,7 @@ class ServerFixture : public testing::Test {
   // Also fails if the server spins while it cannot make progress.
   void run_until_idle() {
     for (int iteration = 0; run_iteration(); ++iteration) ASSERT_LT(iteration, 1'000'000);
-    EXPECT_GT(server_.get_next_deadline(), now_);
+    EXPECT_GT(scheduler_.get_next_deadline(), now_);
   }
 
   void advance_time(Duration duration) {
@@ -49,7 +49,8 @@ class ServerFixture : public testing::Test {
   }
 
   TimePoint now_{1s};
-  Server server_{kOptions};
+  qos::CoreScheduler scheduler_;
+  Server server_{scheduler_, kOptions};
   std::list<MemoryExport> exports_;
   MemoryExport& disk_ = exports_.emplace_back(server_, kVolumeBytes);
 };

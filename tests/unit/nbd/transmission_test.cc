@@ -47,6 +47,12 @@ class TransmissionTest : public ServerFixture {
  protected:
   std::size_t count_written_bytes() const { return std::ranges::count(volume_.bytes, kPattern); }
 
+  // Returns the client of a new export with a reservation.
+  Channel& connect_reserved_client() {
+    exports_.emplace_back(server_, kVolumeBytes).nbd_export.set_qos({.reservation_iops = 10}, 5ms);
+    return connect_client(exports_.back());
+  }
+
   MemoryVolume& volume_ = disk_.volume;
   Channel& client_ = connect_client(disk_);
 };
@@ -212,7 +218,7 @@ TEST_F(TransmissionTest, ClientThatReadsNoRepliesHoldsBoundedMemory) {
   run_until_idle();
   // One slice of replies has left the commands for the output buffer.
   EXPECT_LE(volume_.submission_count,
-            kOptions.connection_memory_bytes_max / (16 << 10) + kSliceBytes / 4096);
+            kOptions.connection_memory_bytes_max / (16 << 10) + kLongSliceBytes / 4096);
 
   client_.output_bytes_max = 100 * kMebibyte;
   run_until_idle();
@@ -242,22 +248,23 @@ TEST_F(TransmissionTest, ExhaustedExportMemoryDelaysOnlyLargeRequestsOfThatExpor
 }
 
 TEST_F(TransmissionTest, LargeRequestsMoveOneSliceAnIterationAndAreSubmittedWhole) {
-  connect_client(exports_.emplace_back(server_, kVolumeBytes));
+  scheduler_.request_short_steps();
   Channel& reader = connect_client(disk_);
   write_request(client_, kWrite, 0, kMebibyte);
   write_request(reader, kRead, kMebibyte, kMebibyte);
   const auto count_moved_bytes = [&] { return client_.input_offset + reader.output.size(); };
   for (std::size_t moved_bytes = count_moved_bytes(); run_iteration();) {
     const std::size_t previous_bytes = std::exchange(moved_bytes, count_moved_bytes());
-    EXPECT_LE(moved_bytes - previous_bytes, 2 * kSliceBytes);
+    EXPECT_LE(moved_bytes - previous_bytes, 2 * kShortSliceBytes);
   }
   EXPECT_EQ(volume_.submission_count, 2);
   EXPECT_EQ(count_written_bytes(), kMebibyte);
   EXPECT_THAT(take_errors(reader, kMebibyte), ElementsAre(0));
 }
 
-TEST_F(TransmissionTest, SlicesGrowOnlyWhileNoOtherExportHasWork) {
-  Channel& neighbor = connect_client(exports_.emplace_back(server_, kVolumeBytes));
+TEST_F(TransmissionTest, SlicesAreShortOnlyBesideConformingWork) {
+  Channel& neighbor = connect_reserved_client();
+  now_ += 1s;
   write_request(client_, kWrite, 0, kVolumeBytes);
   const auto measure_slice = [&] {
     const std::size_t previous_offset = client_.input_offset;
@@ -265,18 +272,16 @@ TEST_F(TransmissionTest, SlicesGrowOnlyWhileNoOtherExportHasWork) {
     return client_.input_offset - previous_offset;
   };
   run_iteration();
-  EXPECT_EQ(measure_slice(), kSliceBytes);
-
-  now_ += kExclusiveDelay + 1ms;
-  EXPECT_EQ(measure_slice(), kExclusiveSliceBytes);
+  EXPECT_EQ(measure_slice(), kLongSliceBytes);
 
   write_reads(neighbor, 1, 4096);
   run_iteration();
-  for (int iteration = 0; iteration < 10; ++iteration) EXPECT_EQ(measure_slice(), kSliceBytes);
+  run_iteration();
+  for (int iteration = 0; iteration < 10; ++iteration) EXPECT_EQ(measure_slice(), kShortSliceBytes);
 }
 
 TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnections) {
-  Channel& neighbor = connect_client(exports_.emplace_back(server_, kVolumeBytes));
+  Channel& neighbor = connect_reserved_client();
   std::vector<Channel*> bulk_clients(4);
   for (Channel*& channel : bulk_clients) channel = &connect_client(disk_);
   for (Channel* channel : bulk_clients) write_request(*channel, kWrite, 0, kMebibyte / 2);
@@ -287,37 +292,28 @@ TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnecti
   EXPECT_THAT(take_errors(neighbor, 4096), ElementsAre(0));
   std::size_t bulk_bytes = 0;
   for (const Channel* channel : bulk_clients) bulk_bytes += channel->input_offset;
-  EXPECT_LT(bulk_bytes, 3 * kSliceBytes);
+  EXPECT_LT(bulk_bytes, 3 * kShortSliceBytes);
 }
 
 TEST_F(TransmissionTest, ExportWithinItsReservationGoesBeforeAllBulkExports) {
   std::vector<Channel*> bulk_clients(8);
-  for (Channel*& channel : bulk_clients) {
-    channel = &connect_client(exports_.emplace_back(server_, kVolumeBytes));
-    exports_.back().nbd_export.set_qos({.reservation_iops = 250});
-  }
+  for (Channel*& channel : bulk_clients) channel = &connect_reserved_client();
   const auto count_bulk_bytes = [&] {
     std::size_t byte_count = 0;
     for (const Channel* channel : bulk_clients) byte_count += channel->input_offset;
     return byte_count;
   };
   for (Channel* channel : bulk_clients) write_request(*channel, kWrite, 0, kMebibyte);
-  for (int iteration = 0; iteration < 5; ++iteration) run_iteration();  // They use up their credit.
+  for (int iteration = 0; iteration < 128; ++iteration)
+    run_iteration();  // They use up their bursts.
 
   const std::size_t initial_bytes = count_bulk_bytes();
-  disk_.nbd_export.set_qos({.reservation_iops = 250});
+  disk_.nbd_export.set_qos({.reservation_iops = 250}, 5ms);
   write_reads(client_, 1, 4096);
   run_iteration();
   run_iteration();
   EXPECT_THAT(take_errors(client_, 4096), ElementsAre(0));
   EXPECT_EQ(count_bulk_bytes(), initial_bytes);
-
-  // The core's other work can take two polls in three, and no more.
-  for (int iteration = 0; iteration < 6; ++iteration) {
-    server_.skip_bulk_slice();
-    run_iteration();
-  }
-  EXPECT_EQ(count_bulk_bytes() - initial_bytes, 2 * kBulkSliceBytes);
 
   run_until_idle();
   for (Channel* channel : bulk_clients) EXPECT_THAT(take_errors(*channel, 0), ElementsAre(0));
@@ -326,15 +322,15 @@ TEST_F(TransmissionTest, ExportWithinItsReservationGoesBeforeAllBulkExports) {
 class ReplyBatchTest : public TransmissionTest {
  protected:
   ReplyBatchTest() {
-    server_.set_core_busy(true);
     volume_.is_paused = true;
     write_reads(client_, ReplyBatch::kCommandCountMin + 1, 512);
     run_until_idle();
+    scheduler_.schedule(other_job_, qos::Priority::kBulk);
   }
 
   // Returns the number of replies that the client has received since the last call.
   std::size_t take_reply_count() {
-    run_iteration();
+    for (int iteration = 0; iteration < 4; ++iteration) run_iteration();
     return take_errors(client_, 512).size();
   }
 
@@ -342,6 +338,11 @@ class ReplyBatchTest : public TransmissionTest {
     volume_.requests.front()->on_completion({});
     volume_.requests.pop_front();
   }
+
+  qos::Job other_job_{[this] {
+    scheduler_.schedule(other_job_, qos::Priority::kBulk);
+    return Duration{1ms};
+  }};
 };
 
 TEST_F(ReplyBatchTest, RepliesWaitUntilTheQueueIsShallow) {
@@ -359,13 +360,13 @@ TEST_F(ReplyBatchTest, ReplyWaitsAtMostTheDelayLimit) {
 
 TEST_F(ReplyBatchTest, IdleCoreSendsHeldRepliesInsteadOfBlocking) {
   complete_request();
-  server_.set_core_busy(false);
-  EXPECT_EQ(server_.get_next_deadline(), kImmediately);
+  other_job_.unlink();
+  EXPECT_EQ(scheduler_.get_next_deadline(), kImmediately);
   EXPECT_EQ(take_reply_count(), 1);
 }
 
 TEST_F(ReplyBatchTest, ExportWithinItsReservationIsNotHeld) {
-  disk_.nbd_export.set_qos({.reservation_iops = 250});
+  disk_.nbd_export.set_qos({.reservation_iops = 250}, 5ms);
   complete_request();
   EXPECT_EQ(take_reply_count(), 1);
 }

@@ -28,16 +28,15 @@ TEST(DeviceQueueTest, BackgroundRequestsDisplaceOnlyTheWeightPhase) {
   EXPECT_EQ(queue.get_last_phase(kBatching, 2ms), Phase::kShifted);
 }
 
-TEST(DeviceQueueTest, PriorityRoomIsBoundedAndLeavesTheReservedPhasesOpen) {
+TEST(DeviceQueueTest, ConformingRequestsHaveBoundedRoomBesideAFullQueue) {
   DeviceQueue queue({.saturation_cost = 80us});
   queue.add(80us + DeviceQueue::kStepRefillInterval);
   EXPECT_EQ(queue.get_last_phase(kNormal), Phase::kWeight);
   EXPECT_EQ(queue.get_last_phase(kShort), std::nullopt);
-  EXPECT_TRUE(queue.has_priority_room());
-  queue.add(40us, /*uses_priority_room=*/true);
-  EXPECT_FALSE(queue.has_priority_room());
-  queue.remove(5us);
-  EXPECT_EQ(queue.get_last_phase(kShort), Phase::kShifted);
+  queue.add(1ms);
+  EXPECT_TRUE(queue.has_conforming_room());
+  queue.add(40us, /*is_conforming=*/true);
+  EXPECT_FALSE(queue.has_conforming_room());
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ struct FakeVolume final : client::AttachedVolume {
   void start_detach(Duration /*timeout*/) override { change_state(VolumeState::kDetaching); }
   VolumeState get_state() const override { return state; }
   std::uint64_t get_size_bytes() const override { return 0; }
+  Duration get_p99_budget() const override { return {}; }
   VolumeStatistics get_statistics() const override { return {}; }
   wire::LeaseReport get_report() const override { return report; }
   void update_grants(std::span<const wire::StripeGrant> grants) override {
@@ -41,8 +42,7 @@ struct FakeVolume final : client::AttachedVolume {
 };
 
 struct FakeEngine final : client::Engine {
-  bool has_priority_input() const override { return false; }
-  void skip_bulk_step() override {}
+  qos::CoreScheduler& get_core_scheduler() override { return scheduler; }
   bool poll(TimePoint /*now*/) override { return false; }
   TimePoint get_next_deadline() const override { return kNever; }
   std::unique_ptr<client::AttachedVolume> attach(const wire::Lease& lease,
@@ -54,6 +54,7 @@ struct FakeEngine final : client::Engine {
   }
 
   std::vector<FakeVolume*> volumes;
+  qos::CoreScheduler scheduler;
 };
 
 wire::StripeGrant make_grant(std::uint64_t revision, std::uint64_t limit_iops) {

@@ -30,7 +30,7 @@ class ExportFixture : public testing::Test {
   static constexpr std::uint16_t kQueueSize = 16;
 
   ExportFixture() {
-    reactor.add_poller(server);
+    reactor.add_poller(scheduler);
     reactor.add_poller(volume);
     reactor.add_poller(poller);
     start_export();
@@ -94,7 +94,7 @@ class ExportFixture : public testing::Test {
   }
 
   void run_until_idle() {
-    while (reactor.run_once(0s) || server.get_next_deadline() == kImmediately ||
+    while (reactor.run_once(0s) || scheduler.get_next_deadline() == kImmediately ||
            poller.get_next_deadline() == kImmediately) {
     }
   }
@@ -107,7 +107,8 @@ class ExportFixture : public testing::Test {
   test::TemporaryDirectory directory{"/tmp"};
   std::filesystem::path path = directory.get_path() / "socket";
   reactor::Reactor reactor;
-  nbd::Server server{{.preallocated_bytes = 0}};
+  qos::CoreScheduler scheduler;
+  nbd::Server server{scheduler, {.preallocated_bytes = 0}};
   QueuePoller poller{reactor};
   Unmapper unmapper;
   nbd::MemoryVolume volume{1 << 20};

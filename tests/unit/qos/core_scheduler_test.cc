@@ -1,0 +1,86 @@
+#include "qos/core_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <string>
+
+namespace keel::qos {
+namespace {
+
+constexpr Priority kPremium = get_tier_priority(1ms);
+constexpr Priority kStandard = get_tier_priority(5ms);
+
+class CoreSchedulerTest : public testing::Test {
+ protected:
+  // Each step of the job appends `name` to trace_ and takes a whole short step.
+  Job& start_job(char name, Priority priority, Duration delay = {}, bool is_endless = false) {
+    const std::size_t index = jobs_.size();
+    scheduler_.schedule(jobs_.emplace_back([=, this] {
+      trace_ += name;
+      if (is_endless) scheduler_.schedule(jobs_[index], priority, delay);
+      return CoreScheduler::kStepCost;
+    }),
+                        priority, delay);
+    return jobs_.back();
+  }
+
+  std::string run_polls(int poll_count) {
+    for (int index = 0; index < poll_count; ++index) {
+      scheduler_.request_short_steps();
+      scheduler_.poll(scheduler_.get_time() + CoreScheduler::kStepCost);
+    }
+    return std::exchange(trace_, {});
+  }
+
+  CoreScheduler scheduler_;
+  std::deque<Job> jobs_;
+  std::string trace_;
+};
+
+TEST_F(CoreSchedulerTest, TighterTierGoesBeforeAnOverdueJobOfALowerOne) {
+  start_job('b', Priority::kBulk);
+  start_job('s', kStandard);
+  scheduler_.run_timers(TimePoint{1s});
+  start_job('q', kPremium, 1us);
+  start_job('p', kPremium);
+  EXPECT_EQ(run_polls(4), "pqsb");
+  EXPECT_EQ(scheduler_.get_next_deadline(), kNever);
+}
+
+TEST_F(CoreSchedulerTest, DelayHoldsAJobOnlyWhileTheCoreHasOtherWork) {
+  start_job('d', Priority::kBulk, 1s);
+  EXPECT_EQ(run_polls(1), "d");
+  start_job('d', Priority::kBulk, 3 * CoreScheduler::kStepCost);
+  start_job('e', Priority::kBulk, {}, /*is_endless=*/true);
+  EXPECT_EQ(run_polls(5), "eeede");
+}
+
+TEST_F(CoreSchedulerTest, EndlessUrgentWorkStarvesNoPriority) {
+  start_job('b', Priority::kBulk, {}, /*is_endless=*/true);
+  start_job('s', kStandard, {}, /*is_endless=*/true);
+  start_job('p', kPremium, {}, /*is_endless=*/true);
+  EXPECT_EQ(run_polls(13), "ppppspppbppps");
+}
+
+TEST_F(CoreSchedulerTest, SchedulingAgainOnlyMakesAJobMoreUrgent) {
+  start_job('s', kStandard);
+  Job& job = start_job('j', Priority::kBulk);
+  scheduler_.schedule(job, kPremium);
+  scheduler_.schedule(job, Priority::kBulk);
+  EXPECT_EQ(run_polls(3), "js");
+}
+
+TEST_F(CoreSchedulerTest, NoJobFollowsInputWithinAPoll) {
+  Job input{[this] {
+    scheduler_.end_poll();
+    return Duration{};
+  }};
+  scheduler_.schedule(input, Priority::kHighest);
+  start_job('p', kPremium);
+  EXPECT_EQ(run_polls(1), "");
+  EXPECT_EQ(run_polls(1), "p");
+}
+
+}  // namespace
+}  // namespace keel::qos
