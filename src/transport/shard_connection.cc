@@ -105,9 +105,14 @@ void ShardConnection::check_loss() {
   if (has_unread_datagrams())
     loss_deadline_ = std::max(loss_deadline_, timers.get_time() + qos::CoreScheduler::kStepCost);
   if (timers.get_time() < loss_deadline_) return timers.schedule(loss_timer_, loss_deadline_);
+  record_loss();
+  request_retransmission();
+}
+
+void ShardConnection::record_loss() {
+  loss_timer_.cancel();
   loss_timeout_.record_expiry();
   if (loss_timeout_.is_path_broken()) suspend_datagrams();
-  request_retransmission();
 }
 
 void ShardConnection::on_receive(bool is_datagram) {
@@ -214,10 +219,14 @@ void ShardConnection::check_liveness() {
   }
   if (detector_.get_silence() >= kDisconnectSilence) return disconnect();
   timers.schedule(check_timer_, now + detector_.get_check_interval());
-  if (needs_ping && is_established_ && !ping_time_) send_ping();
+  if (needs_ping && is_established_ && !ping_time_) {
+    if (loss_timer_.is_linked()) record_loss();
+    send_ping();
+  }
   if (detector_.has_timed_out()) set_health(Health::kSilent);
 }
 
+// A ping and its reply are in the stream, so they also repeat any lost datagrams.
 void ShardConnection::send_ping() {
   ping_time_ = pool_.get_timers().get_time();
   send({.type = wire::MessageType::kPing});

@@ -57,7 +57,7 @@ class SimulatedNetwork {
   void reset_connections(HostId host, double probability);
 
   void set_options(const NetworkOptions& options) { options_ = options; }
-  std::uint64_t get_packet_count() const { return segment_count_ + datagram_count_; }
+  std::uint64_t get_packet_count() const { return segment_count_; }
   std::uint64_t get_datagram_count() const { return datagram_count_; }
 
  private:

@@ -51,9 +51,9 @@ TEST_F(DatagramTest, LossReorderingAndReplayKeepTheWriteOrderAndCauseNoFailover)
   run_rounds(/*write_count_max=*/20);
 }
 
-TEST_F(DatagramTest, RareLossCostsAFewMilliseconds) {
-  cluster_.network.set_options({.datagram_loss_probability = 0.01});
-  EXPECT_LT(run_rounds()[kRoundCount * 99 / 100] / 1us, 5000);
+TEST_F(DatagramTest, RareLossCostsAboutAMillisecond) {
+  cluster_.network.set_options({.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.001});
+  EXPECT_LT(run_rounds().back() / 1us, 2000);
 }
 
 TEST_F(DatagramTest, BlockedPathLeavesEverythingToTheStreamUntilItWorksAgain) {
