@@ -143,7 +143,7 @@ bool Connection::handle_frames(Bytes& input) {
       return false;
     }
     const std::size_t data_offset = sizeof(header) + header.get_body_bytes();
-    const std::size_t data_bytes = std::size_t{header.data_block_count} * kBlockBytes;
+    const std::size_t data_bytes = header.get_data_bytes();
     if (input.size() < data_offset + data_bytes) break;
     if (compute_frame_checksum(input.first(data_offset)) != header.checksum) return false;
     frame.body = input.subspan(sizeof(header), header.get_body_bytes());

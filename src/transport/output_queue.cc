@@ -16,7 +16,7 @@ void OutputQueue::add_frame(wire::FrameHeader header, std::initializer_list<Byte
   const auto append = [this](Bytes bytes) {
     bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
   };
-  header.frame_index = frame_count_;
+  header.frame_index = frame_count_++;
   header.received_frame_count = received_frame_count;
   std::size_t body_bytes = 0;
   std::size_t data_bytes = 0;
@@ -31,7 +31,6 @@ void OutputQueue::add_frame(wire::FrameHeader header, std::initializer_list<Byte
   const std::uint32_t checksum = compute_frame_checksum(Bytes{bytes_}.subspan(frame_offset));
   std::memcpy(&bytes_[frame_offset], &checksum, sizeof(checksum));
   for (const Bytes segment : data) append(segment);
-  frame_sizes_[frame_count_++ % kWindowFrameCount] = bytes_.size() - frame_offset;
 }
 
 bool OutputQueue::record_acknowledgment(std::uint32_t frame_count) {
@@ -40,9 +39,13 @@ bool OutputQueue::record_acknowledgment(std::uint32_t frame_count) {
   if (increase > sent_frame_count_ - acknowledged_frame_count_) return false;
   std::uint64_t index = std::max(acknowledged_frame_count_, stream_frame_count_);
   acknowledged_frame_count_ += increase;
-  std::size_t byte_count = 0;
-  for (; index < acknowledged_frame_count_; ++index)
-    byte_count += frame_sizes_[index % kWindowFrameCount];
+  // Usually everything is acknowledged, and the frames, which have left the cache, need no look.
+  std::size_t byte_count = acknowledged_frame_count_ == sent_frame_count_ ? datagram_bytes_ : 0;
+  for (wire::FrameHeader header; index < acknowledged_frame_count_ && byte_count < datagram_bytes_;
+       ++index) {
+    std::memcpy(&header, &bytes_[begin_ + byte_count], sizeof(header));
+    byte_count += sizeof(header) + header.get_body_bytes() + header.get_data_bytes();
+  }
   datagram_bytes_ -= byte_count;
   if (byte_count > 0) discard_bytes(byte_count);
   return true;

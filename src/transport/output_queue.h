@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <initializer_list>
 #include <vector>
@@ -58,7 +57,6 @@ class OutputQueue {
   std::uint64_t sent_frame_count_ = 0;
   std::uint64_t stream_frame_count_ = 0;  // Up to the last frame that is committed to the stream.
   std::uint64_t acknowledged_frame_count_ = 0;
-  std::array<std::uint32_t, kWindowFrameCount> frame_sizes_{};  // Of the latest frames, by index.
 };
 
 // Returns the value of FrameHeader::checksum.

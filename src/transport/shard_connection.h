@@ -59,6 +59,7 @@ class ShardConnection final : public Connection {
   void start_checks();
   void check_liveness();
   void check_loss();
+  void record_loss();
   void send_ping();
   void set_health(Health health);
 

@@ -141,6 +141,7 @@ struct FrameHeader {
   static constexpr std::size_t kCountedFieldBytes = 16;
   // The result exceeds kBodyBytesMax if length_bytes is too small.
   std::size_t get_body_bytes() const { return length_bytes - kCountedFieldBytes; }
+  std::size_t get_data_bytes() const { return std::size_t{data_block_count} * kBlockBytes; }
   void set_body_bytes(std::size_t body_bytes) { length_bytes = kCountedFieldBytes + body_bytes; }
 };
 static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 80);
