@@ -3,8 +3,10 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <system_error>
 #include <vector>
 
+#include "logging/log.h"
 #include "reactor/socket_address.h"
 
 namespace keel::reactor {
@@ -79,7 +81,12 @@ std::unique_ptr<io::DatagramSocket> open_udp_socket(Epoll& epoll, const Endpoint
   const SocketAddress address = make_address(endpoint);
   FileDescriptor descriptor{
       socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  if (bind(descriptor.get(), &address.generic, get_size(address)) != 0) return nullptr;
+  if (bind(descriptor.get(), &address.generic, get_size(address)) != 0) {
+    logging::log_warning(
+        "cannot bind a UDP socket, so all requests use TCP and take more CPU time",
+        {{"endpoint", to_string(endpoint)}, {"error", std::generic_category().message(errno)}});
+    return nullptr;
+  }
   for (const int option : {SO_RCVBUF, SO_SNDBUF})
     setsockopt(descriptor.get(), SOL_SOCKET, option, &kSocketBufferBytes, sizeof(int));
   return std::make_unique<UdpSocket>(epoll, std::move(descriptor));

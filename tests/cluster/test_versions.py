@@ -68,8 +68,8 @@ def test_shard_of_an_unknown_version_is_logged_once_and_gets_no_request(cluster)
     address = ("127.0.0.1", int(shard["listen"].rpartition(":")[2]))
     with socket.create_connection(address, TIMEOUT_SECONDS) as connection:
         hello = bytearray(connection.recv(BLOCK_BYTES))
-    # The frame starts with its checksum, and ends with the version and a challenge of 16 bytes.
-    struct.pack_into("<Q", hello, -24, UNKNOWN_VERSION)
+    # The frame starts with its checksum, and has the version at byte 64 in every version.
+    struct.pack_into("<Q", hello, 64, UNKNOWN_VERSION)
     struct.pack_into("<I", hello, 0, compute_crc32c(hello[4:]))
 
     cluster.run_dev("kill", node)

@@ -52,6 +52,7 @@ class ShardClient {
 
  private:
   Result send_request(wire::FrameHeader header, Bytes body) {
+    header.frame_index = sent_frame_count_++;
     header.set_body_bytes(body.size());
     std::vector<std::byte> frame(sizeof(header) + body.size());
     std::ranges::copy(body, std::ranges::copy(get_object_bytes(header), frame.begin()).out);
@@ -69,6 +70,7 @@ class ShardClient {
   const reactor::FileDescriptor socket_;
   agent::tls::Channel stream_{socket_.get(), BootClock::now() + kTimeout};
   wire::Challenge challenge_{};
+  std::uint32_t sent_frame_count_ = 0;
 };
 
 class CapabilityTest : public testing::Test {
