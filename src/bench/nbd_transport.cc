@@ -29,6 +29,11 @@ int complete_request(void* request, int* error_number) {
   return 1;  // Retires the command.
 }
 
+int ignore_extents(void* /*user_data*/, const char* /*context*/, std::uint64_t /*offset_bytes*/,
+                   std::uint32_t* /*entries*/, std::size_t /*entry_count*/, int* /*error_number*/) {
+  return 0;
+}
+
 int complete_flush(void* has_failed, int* error_number) {
   *static_cast<bool*>(has_failed) |= *error_number != 0;
   return 1;
@@ -42,6 +47,7 @@ class NbdTransport::Connection {
       : sends_flushes_(volume.group->sends_flushes) {
     // BlockLedger detects a buffer that a read did not fill, so libnbd need not clear it.
     if (!handle_ || nbd_set_pread_initialize(handle_.get(), false) < 0 ||
+        nbd_add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION) < 0 ||
         nbd_connect_uri(handle_.get(), volume.uri.c_str()) < 0) {
       throw Error(StatusCode::kUnavailable,
                   fmt::format("cannot connect to {}: {}", volume.uri, nbd_get_error()));
@@ -88,6 +94,9 @@ class NbdTransport::Connection {
         return nbd_aio_pread(handle_.get(), request.data, length, offset, callback, 0);
       case Operation::kWrite:
         return nbd_aio_pwrite(handle_.get(), request.data, length, offset, callback, write_flags_);
+      case Operation::kBlockStatus:
+        return nbd_aio_block_status(handle_.get(), length, offset, {.callback = ignore_extents},
+                                    callback, 0);
       default:  // Unlike NBD_CMD_TRIM, this guarantees zeros on any server.
         return nbd_aio_zero(handle_.get(), length, offset, callback, write_flags_);
     }

@@ -13,6 +13,7 @@ constexpr double kIntervalSecondsMax = 1e9;
 
 std::string_view to_string(Operation operation) {
   if (operation == Operation::kTrim) return "trim";
+  if (operation == Operation::kBlockStatus) return "block status";
   return operation == Operation::kRead ? "read" : "write";
 }
 
@@ -24,14 +25,17 @@ VolumeLoad::VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport&
       ledger_(ledger),
       transport_(transport),
       volume_index_(volume_index),
-      blocks_(std::size_t{workload.depth} * workload.request_block_count),
       slots_(workload.depth),
       is_block_changed_(ledger.get_block_count()) {
+  const std::size_t block_count =
+      std::size_t{workload.request_block_count} * workload.size_mix.get_maximum();
+  const std::size_t stride = divide_rounding_up(block_count * block_bytes_, kBlockBytes);
+  blocks_ = std::make_unique<Block[]>(workload.depth * stride);
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     slot.load = this;
-    slot.data = blocks_[index * workload.request_block_count].bytes.data();
-    slot.oldest_versions.resize(workload.request_block_count);
+    slot.data = blocks_[index * stride].bytes.data();
+    slot.oldest_versions.resize(block_count);
     free_slots_.push_back(slot);
   }
 }
@@ -80,7 +84,7 @@ std::uint32_t VolumeLoad::run_slice(TimePoint now) {
     }
     if (pending_slot_ == nullptr) accept_arrival(now);
     block_count += prepare_blocks(*pending_slot_, block_count_max);
-    if (pending_slot_->processed_block_count == workload_.request_block_count) submit_pending(now);
+    if (pending_slot_->processed_block_count == pending_slot_->block_count) submit_pending(now);
   }
   return block_count;
 }
@@ -118,7 +122,7 @@ void VolumeLoad::run_action(TimePoint now) {
     slot.operation = Operation::kTrim;
     slot.offset_bytes = 0;
     slot.length_bytes = workload_.volume_bytes;
-    slot.processed_block_count = workload_.request_block_count;
+    slot.processed_block_count = slot.block_count = 0;
   }
 }
 
@@ -168,10 +172,13 @@ void VolumeLoad::accept_arrival(TimePoint now) {
       workload_.offsets == nullptr
           ? arrival_count_
           : std::uint64_t{workload_.offsets->draw_index(*random_)} + workload_.offset_rotation;
-  const std::uint64_t offset_count = ledger_.get_block_count() / workload_.request_block_count;
+  slot.block_count = workload_.request_block_count * workload_.size_mix.draw_multiple(*random_);
+  const std::uint64_t offset_count = ledger_.get_block_count() / slot.block_count;
   const bool is_read = std::bernoulli_distribution{workload_.read_share}(*random_);
-  slot.operation = is_read ? Operation::kRead : Operation::kWrite;
-  slot.length_bytes = std::uint64_t{workload_.request_block_count} * block_bytes_;
+  slot.operation =
+      workload_.metadata_operation.value_or(is_read ? Operation::kRead : Operation::kWrite);
+  slot.length_bytes = std::uint64_t{slot.block_count} * block_bytes_;
+  if (workload_.metadata_operation) slot.block_count = 0;
   slot.offset_bytes = offset % offset_count * slot.length_bytes;
   if (const HotSpot& hot_spot = workload_.hot_spot;
       hot_spot.share > 0 && std::bernoulli_distribution{hot_spot.share}(*random_)) {
@@ -190,7 +197,7 @@ void VolumeLoad::accept_arrival(TimePoint now) {
 
 std::uint32_t VolumeLoad::prepare_blocks(Slot& slot, std::uint32_t block_count_max) {
   const std::uint32_t begin = slot.processed_block_count;
-  const std::uint32_t end = std::min(begin + block_count_max, workload_.request_block_count);
+  const std::uint32_t end = std::min(begin + block_count_max, slot.block_count);
   for (std::uint32_t index = begin; index < end; ++index) {
     const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     if (slot.operation == Operation::kRead) {
@@ -242,14 +249,15 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
     return;
   }
 
-  if (slot.operation == Operation::kTrim) {
+  if (slot.operation == Operation::kTrim && !workload_.metadata_operation) {
     ledger_.acknowledge_trim();
     is_draining_ = false;
     action_time_ = now + workload_.action_interval;
     return release_slot(slot, now);
   }
 
-  record_latency(slot, now);
+  if (slot.block_count <= workload_.request_block_count * workload_.size_mix.get_small_maximum())
+    record_latency(slot, now);
   if (now < schedule_.end) {
     measurement_.window.record_completion(now);
     if (now >= schedule_.measurement_start) ++measurement_.completion_count;
@@ -262,7 +270,7 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
     unchecked_slots_.push_back(slot);
     return;
   }
-  for (std::uint32_t index = 0; index < workload_.request_block_count; ++index) {
+  for (std::uint32_t index = 0; index < slot.block_count; ++index) {
     const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     ledger_.acknowledge_write(block_index, slot.write_version);
     measurement_.changed_block_count += !is_block_changed_[block_index];
@@ -294,7 +302,7 @@ void VolumeLoad::record_latency(const Slot& slot, TimePoint now) {
 
 std::uint32_t VolumeLoad::check_blocks(Slot& slot, std::uint32_t block_count_max, TimePoint now) {
   const std::uint32_t begin = slot.processed_block_count;
-  const std::uint32_t end = std::min(begin + block_count_max, workload_.request_block_count);
+  const std::uint32_t end = std::min(begin + block_count_max, slot.block_count);
   for (std::uint32_t index = begin; index < end; ++index) {
     const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     const auto defect =
@@ -303,7 +311,7 @@ std::uint32_t VolumeLoad::check_blocks(Slot& slot, std::uint32_t block_count_max
   }
   measurement_.checked_block_count += end - begin;
   slot.processed_block_count = end;
-  if (end == workload_.request_block_count) {
+  if (end == slot.block_count) {
     slot.unlink();
     release_slot(slot, now);
   }

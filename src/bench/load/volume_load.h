@@ -3,6 +3,8 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,7 @@
 #include "bench/load/histogram.h"
 #include "bench/load/hot_spot.h"
 #include "bench/load/latency_timeline.h"
+#include "bench/load/size_mix.h"
 #include "bench/load/sliding_window.h"
 #include "bench/load/transport.h"
 #include "bench/load/zipf.h"
@@ -34,7 +37,10 @@ struct Workload {
   // The most requests in flight. Further arrivals wait, and the wait counts as latency.
   std::uint32_t depth = 1;
   std::uint32_t request_block_count = 1;
+  SizeMix size_mix;
   double read_share = 0;
+  // A trim or block status in place of every read and write. The ledger does not see it.
+  std::optional<Operation> metadata_operation;
   // Draws offsets in units of the request size. Null selects sequential offsets.
   const ZipfDistribution* offsets = nullptr;
   // Added to each drawn offset, so that volumes which share `offsets` have different hot blocks.
@@ -136,6 +142,7 @@ class VolumeLoad : public ListNode<> {
     TimePoint intended_time;
     Status status;
     std::uint32_t processed_block_count = 0;  // Progress of preparing, then of checking.
+    std::uint32_t block_count = 0;            // Of its data.
     BlockLedger::Version write_version = 0;
     std::vector<BlockLedger::Version> oldest_versions;  // For each block of a read.
   };
@@ -182,7 +189,7 @@ class VolumeLoad : public ListNode<> {
   bool is_draining_ = false;  // Arrivals wait, because an action must run alone.
   bool is_receiving_ = true;
 
-  std::vector<Block> blocks_;
+  std::unique_ptr<Block[]> blocks_;
   std::vector<Slot> slots_;
   std::uint32_t used_slot_count_ = 0;
   IntrusiveList<Slot> free_slots_;  // Most recently used first, because its buffer is cached.

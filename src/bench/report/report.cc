@@ -40,9 +40,9 @@ void keep_highest(std::optional<double>& highest, std::optional<double> ratio) {
 // Returns the ratio to the tighter cap, or nothing if `request_count` is zero.
 std::optional<double> get_cap_ratio(const VolumePlan& plan, double request_count) {
   if (request_count == 0) return std::nullopt;
-  return std::max(
-      get_ratio(request_count, plan.qos.limit_iops),
-      get_ratio(request_count * plan.group->request_bytes, plan.qos.limit_bytes_per_second));
+  return std::max(get_ratio(request_count, plan.qos.limit_iops),
+                  get_ratio(request_count * plan.group->get_mean_request_bytes(),
+                            plan.qos.limit_bytes_per_second));
 }
 
 void add_window_ratios(const VolumeResult& result, LoadReport& report) {
@@ -52,10 +52,10 @@ void add_window_ratios(const VolumeResult& result, LoadReport& report) {
   keep_highest(report.backlogged_cap_ratio, get_cap_ratio(plan, window.get_backlogged_maximum()));
   keep_highest(report.submission_cap_ratio,
                get_cap_ratio(plan, 0.5 * result.measurement->sent_half_blocks.get_maximum() *
-                                       kBlockBytes / plan.group->request_bytes));
-  keep_highest(
-      report.bandwidth_cap_ratio,
-      get_ratio(window.get_maximum() * plan.group->request_bytes, plan.qos.limit_bytes_per_second));
+                                       kBlockBytes / plan.group->get_mean_request_bytes()));
+  keep_highest(report.bandwidth_cap_ratio,
+               get_ratio(window.get_maximum() * plan.group->get_mean_request_bytes(),
+                         plan.qos.limit_bytes_per_second));
 
   // A volume that offers less than its reservation cannot complete it, even if it is never idle.
   const double reserved_rate = plan.get_reserved_request_rate();
@@ -76,7 +76,7 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
     const double iops = measurement.completion_count / get_seconds(duration);
     report.offered_iops += result.plan->get_rate_iops();
     report.iops += iops;
-    report.bytes_per_second += iops * result.plan->group->request_bytes;
+    report.bytes_per_second += iops * result.plan->group->get_mean_request_bytes();
     report.failover_count += result.failover_count;
     report.action_count += measurement.action_count;
     report.busy_count += measurement.busy_count;

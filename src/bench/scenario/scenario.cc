@@ -121,6 +121,34 @@ void read_sizes(const Table& table, Group& group) {
   }
 }
 
+void read_request_mix(const Table& table, Group& group) {
+  const std::uint64_t bytes_max =
+      std::min<std::uint64_t>(group.working_set_bytes, kTransferBytesMax);
+  SizeMix& mix = group.size_mix;
+  const std::uint64_t small_bytes_max =
+      read_size(table, "request_size_max", group.request_bytes, bytes_max, group.request_bytes);
+  if (!std::has_single_bit(small_bytes_max / group.request_bytes))
+    table.reject_value("request_size_max", "must be request_size times a power of 2");
+  mix.doubling_count = std::countr_zero(small_bytes_max / group.request_bytes);
+  if (table.has_key("large_request_size")) {
+    mix.large_share = table.get_number("large_request_share", 0, 1);
+    mix.large_multiple =
+        read_size(table, "large_request_size", 2 * small_bytes_max, bytes_max, {}) /
+        group.request_bytes;
+  }
+  if (mix.get_maximum() > 1 && table.has_key("hot_share"))
+    table.reject_value("hot_share", "needs requests of one size");
+
+  if (!table.has_key("operation")) return;
+  group.metadata_operation = table.get_choice<Operation>(
+      "operation", {{"trim", Operation::kTrim}, {"block-status", Operation::kBlockStatus}},
+      Operation::kTrim);
+  if (group.metadata_operation == Operation::kTrim &&
+      (group.is_prefilled || group.overwrite_count > 0))
+    table.reject_value("operation", "trim needs prefill = false and no overwrites");
+  if (table.has_key("action")) table.reject_value("operation", "cannot be combined with action");
+}
+
 void read_load(const Table& table, Group& group) {
   group.rate_iops = table.get_number("rate_iops", 0, qos::kLimitIopsMax, 0);
   group.reservation_share = table.get_number("reservation_share", 0, kReservationShareMax, 0);
@@ -130,7 +158,9 @@ void read_load(const Table& table, Group& group) {
   group.block_skew = table.get_number("block_skew", 0, kSkewMax, 0);
   group.is_sequential = table.get_boolean("sequential", false);
 
-  if (group.depth.value_or(0) * group.request_bytes * group.volume_count > kGroupBufferBytesMax) {
+  if (group.depth.value_or(0) * group.request_bytes * group.size_mix.get_maximum() *
+          group.volume_count >
+      kGroupBufferBytesMax) {
     table.reject_value("depth", fmt::format("count * depth * request_size exceeds {} of buffers",
                                             config::format_size(kGroupBufferBytesMax)));
   }
@@ -231,6 +261,7 @@ Group read_group(const Table& table, const Scenario& scenario) {
   if (group.worker_indexes.empty()) table.reject_value("workers", "must not be empty");
   read_volume_settings(table, group);
   read_sizes(table, group);
+  read_request_mix(table, group);
   read_load(table, group);
   read_hot_spot(table, group);
   read_client_behavior(table, group);

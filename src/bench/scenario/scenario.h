@@ -44,7 +44,9 @@ struct Group {
   std::uint64_t working_set_bytes = 0;
   bool is_prefilled = true;
   std::uint32_t overwrite_count = 0;  // Random single-block writes per block, before the phases.
-  std::uint64_t request_bytes = kBlockBytes;
+  std::uint64_t request_bytes = kBlockBytes;  // The smallest size.
+  SizeMix size_mix;
+  std::optional<Operation> metadata_operation;
   // The Poisson rate of the busiest volume. At most one is positive; neither in a closed loop.
   double rate_iops = 0;
   double reservation_share = 0;
@@ -71,6 +73,9 @@ struct Group {
   std::uint32_t connection_count = 1;  // NBD: for each volume.
   bool sends_flushes = false;          // NBD: one after each write.
 
+  double get_mean_request_bytes() const {
+    return size_mix.compute_mean(std::identity{}) * request_bytes;
+  }
   // Returns the unit in which the volume's contents are generated and checked.
   std::uint32_t get_block_bytes() const {
     return std::min<std::uint64_t>(request_bytes, kBlockBytes);

@@ -29,11 +29,12 @@ std::uint32_t get_default_depth(double rate_iops, std::uint64_t request_bytes) {
 
 std::uint32_t get_depth(const VolumePlan& volume, bool is_overloaded) {
   const Group& group = *volume.group;
+  const std::uint64_t bytes_max = group.request_bytes * group.size_mix.get_maximum();
   if (is_overloaded) {
-    return std::min<std::uint64_t>(kOverloadDepth, kTransferBytesMax / group.request_bytes);
+    return std::min<std::uint64_t>(kOverloadDepth, kTransferBytesMax / bytes_max);
   }
   if (group.depth && volume.scaled_rate_iops == 0) return *group.depth;
-  return get_default_depth(volume.get_rate_iops(), group.request_bytes);
+  return get_default_depth(volume.get_rate_iops(), bytes_max);
 }
 
 }  // namespace
@@ -59,8 +60,11 @@ double VolumePlan::get_rate_iops() const {
 }
 
 double VolumePlan::get_reserved_request_rate() const {
-  return static_cast<double>(qos.reservation_iops) * group->get_block_bytes() /
-         group->request_bytes;
+  // A request counts as at least one block.
+  const auto count_blocks = [&](std::uint32_t multiple) {
+    return divide_rounding_up(multiple * group->request_bytes, kBlockBytes);
+  };
+  return qos.reservation_iops / group->size_mix.compute_mean(count_blocks);
 }
 
 std::vector<VolumePlan> plan_volumes(const Scenario& scenario, const Part& part) {
@@ -99,11 +103,12 @@ void validate_load(const VolumePlan& volume) {
                     "applies; lower the rate or set role = \"aggressor\"",
                     volume.get_rate_iops(), volume.get_reserved_request_rate()));
   }
-  if (group.request_bytes > kBudgetRequestBytesMax) {
+  const std::uint64_t request_bytes = group.request_bytes * group.size_mix.get_small_maximum();
+  if (request_bytes > kBudgetRequestBytesMax) {
     reject(
         fmt::format("no p99 budget applies to request_size={}, which is above {}; set role = "
                     "\"aggressor\"",
-                    group.request_bytes, kBudgetRequestBytesMax));
+                    request_bytes, kBudgetRequestBytesMax));
   }
 }
 
@@ -127,7 +132,9 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
           .depth = get_depth(volume, is_overloaded),
           .request_block_count =
               static_cast<std::uint32_t>(group.request_bytes / group.get_block_bytes()),
+          .size_mix = group.size_mix,
           .read_share = group.read_share.value_or(phase.read_share),
+          .metadata_operation = group.metadata_operation,
           .offsets = offsets,
           .offset_rotation = static_cast<std::uint32_t>(random()),
           .hot_spot = hot_spot,
