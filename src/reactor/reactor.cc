@@ -68,8 +68,9 @@ std::unique_ptr<Watch> Reactor::watch_descriptor(int descriptor, io::SocketObser
 bool Reactor::run_once(Duration max_wait) {
   bool has_worked = wait_for_events(max_wait);
   has_worked |= run_tasks();
-  has_worked |= run_pollers();
-  spin_policy_.record_iteration(BootClock::now(), has_worked);
+  const TimePoint now = BootClock::now();
+  has_worked |= run_pollers(now);
+  spin_policy_.record_iteration(now, has_worked);
   return has_worked;
 }
 
@@ -135,11 +136,12 @@ bool Reactor::run_tasks() {
   return true;
 }
 
-bool Reactor::run_pollers() {
+bool Reactor::run_pollers(TimePoint now) {
   bool has_worked = false;
   // By index, because a poller may add another.
   for (std::size_t index = 0; index < pollers_.size(); ++index) {
-    if (pollers_[index] != nullptr) has_worked |= pollers_[index]->poll(BootClock::now());
+    if (has_worked) now = BootClock::now();
+    if (pollers_[index] != nullptr) has_worked |= pollers_[index]->poll(now);
   }
   if (std::exchange(has_removed_poller_, false)) std::erase(pollers_, nullptr);
   return has_worked;

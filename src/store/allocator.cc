@@ -193,9 +193,23 @@ void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitma
   region.pointer = pointer;
 }
 
+// The step comes out of the writable space at once, so it must leave most of the headroom.
+void Allocator::request_larger_log() {
+  requested_log_block_count_ = log_block_count_ + std::min(log_block_count_, get_headroom() / 8);
+}
+
+std::uint64_t Allocator::get_nominal_log_block_count() const {
+  return std::min(log_block_count_,
+                  std::max<std::uint64_t>(first_address_ - kLogAddress,
+                                          io_queue_.get_block_count() / kDeviceBlocksPerLogBlock));
+}
+
 std::uint64_t Allocator::count_missing_log_blocks(std::uint64_t device_block_count) const {
-  return subtract_saturating(std::min(device_block_count / kDeviceBlocksPerLogBlock,
-                                      kLogSegmentCountMax * log_segment_block_count_),
+  const std::uint64_t requested_count = std::min(
+      requested_log_block_count_, io_queue_.get_block_count_limit() / kDeviceBlocksPerLogBlock);
+  const std::uint64_t target_count =
+      std::max(device_block_count / kDeviceBlocksPerLogBlock, requested_count);
+  return subtract_saturating(std::min(target_count, kLogSegmentCountMax * log_segment_block_count_),
                              log_block_count_);
 }
 

@@ -42,6 +42,10 @@ class Allocator {
   void allocate(std::span<BlockPointer> pointers);
   // Returns zero if the log is large enough for the device, or if no run is free.
   Address allocate_log_segment();
+  // Has the log grow by one step ahead of the device, up to its size on a device at the size limit.
+  void request_larger_log();
+  // Returns the size that the log would have without such requests.
+  std::uint64_t get_nominal_log_block_count() const;
 
   // Frees a block that the present state no longer references, after the next checkpoint.
   void release(Address address) { released_.push_back(address); }
@@ -104,6 +108,7 @@ class Allocator {
   std::uint64_t end_address_ = 0;  // Of the managed blocks.
   std::uint64_t free_count_ = 0;   // Among the managed blocks.
   std::uint64_t log_block_count_ = 0;
+  std::uint64_t requested_log_block_count_ = 0;
   std::uint64_t log_segment_block_count_ = 0;
   std::uint64_t reserved_count_ = 0;
   std::uint64_t page_demand_ = 0;

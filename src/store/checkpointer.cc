@@ -47,7 +47,7 @@ std::uint64_t Checkpointer::count_committed_log_blocks() const {
 }
 
 std::uint64_t Checkpointer::get_update_count_target() const {
-  return kUpdateCountPerPage * std::min(store_.log_writer.get_block_count(),
+  return kUpdateCountPerPage * std::min(store_.allocator.get_nominal_log_block_count(),
                                         std::max(store_.cache.get_capacity(), kDeltaPageCountMin));
 }
 
@@ -75,7 +75,13 @@ bool Checkpointer::reclaim_space() {
 void Checkpointer::poll(TimePoint now) {
   if (std::exchange(is_scheduled_, false)) idle_deadline_ = now + kCheckpointDelay;
   if (needs_timer()) garbage_deadline_ = now + kCheckpointDelay;
-  if (store_.runner.is_idle() && get_deadline() <= now) store_.runner.start(write_checkpoint());
+  if (!store_.runner.is_idle() || get_deadline() > now) return;
+  // Lone writes take a log block each. See journal/lone-requests.md.
+  const LogWriter& log = store_.log_writer;
+  if (now - std::exchange(start_time_, now) < kCheckpointDelay &&
+      2 * log.get_used_block_count() >= log.get_block_count())
+    store_.allocator.request_larger_log();
+  store_.runner.start(write_checkpoint());
 }
 
 unsigned Checkpointer::get_pace() const {

@@ -53,6 +53,7 @@ class Checkpointer {
   std::vector<std::byte> chain_bytes_;   // The input of write_chain.
   std::uint64_t frozen_leaf_count_ = 0;  // Dirty, while the running checkpoint merges them.
   bool is_scheduled_ = false;
+  TimePoint start_time_;  // Of the last checkpoint.
   TimePoint idle_deadline_ = kNever;
   TimePoint garbage_deadline_ = kNever;
 };

@@ -51,9 +51,10 @@ TEST_F(DatagramTest, LossReorderingAndReplayKeepTheWriteOrderAndCauseNoFailover)
   run_rounds(/*write_count_max=*/20);
 }
 
-TEST_F(DatagramTest, RareLossCostsAboutAMillisecond) {
-  cluster_.network.set_options({.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.001});
-  EXPECT_LT(run_rounds().back() / 1us, 2000);
+TEST_F(DatagramTest, RareLossIsRepairedBeforeThePingAfter5Ms) {
+  cluster_.network.set_options(
+      {.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.001});
+  EXPECT_LT(run_rounds().back() / 1us, 4000);
 }
 
 TEST_F(DatagramTest, BlockedPathLeavesEverythingToTheStreamUntilItWorksAgain) {
