@@ -155,8 +155,7 @@ bool ShardConnection::handle_hello(const wire::Frame& frame) {
   const auto hello = wire::read_body<wire::Hello>(frame);
   if (!hello) return false;
   challenge_ = hello->challenge;
-  if (!getenv("KEEL_X_TCP"))
-    attach_port(pool_.get_datagram_port(key_.endpoint), challenge_, key_.endpoint);
+  attach_port(pool_.get_datagram_port(key_.endpoint), challenge_, key_.endpoint);
   is_established_ = true;
   send_ping();  // The first sample of the round-trip time.
   for (Channel& channel : channels_) channel.send_open();

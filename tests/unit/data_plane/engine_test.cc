@@ -88,6 +88,10 @@ TEST(EngineTest, AnswersBusyOnceTheCapWouldHoldARequestPastTheDeadline) {
 
 TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
   TestCluster cluster;
+  // An outlier stops the writer for up to 2 ms, during which no replica is saturated.
+  cluster.network.set_options({.latency = {.outlier_probability = 0}});
+  for (const std::uint32_t index : {0, 2})
+    cluster.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
   TestClient reader{cluster, TestCluster::make_lease(1)};  // Replicas on nodes 0 and 1.
   reader.run(Operation::kWrite, 0, kBlockBytes, 1);
 
