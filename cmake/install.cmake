@@ -36,6 +36,7 @@ foreach(daemon agent controller etcd node)
 endforeach()
 install(FILES packaging/systemd/keel.target DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf RENAME keel.conf DESTINATION lib/sysusers.d)
+install(FILES packaging/sysctl.conf RENAME 10-keel.conf DESTINATION lib/sysctl.d)
 
 # The library. Its CMake package and pkg-config file have relative paths, so they work in any prefix.
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/keel)

@@ -140,7 +140,7 @@ bool Reactor::run_pollers(TimePoint now) {
   bool has_worked = false;
   // By index, because a poller may add another.
   for (std::size_t index = 0; index < pollers_.size(); ++index) {
-    if (has_worked) now = BootClock::now();
+    if (index > 0) now = BootClock::now();
     if (pollers_[index] != nullptr) has_worked |= pollers_[index]->poll(now);
   }
   if (std::exchange(has_removed_poller_, false)) std::erase(pollers_, nullptr);

@@ -29,7 +29,7 @@ struct TcpListener {
 };
 
 // The event loop of one thread. Each iteration delivers socket readiness, runs posted tasks, and
-// polls every Poller in the order of registration, with a time that is later than all work so far.
+// polls every Poller in the order of registration, each with a fresh time.
 //
 // post, call, wake and stop are thread-safe. Everything else, including the sockets, listeners and
 // watches, belongs to the thread that runs the loop, or to any one thread while it does not run.
