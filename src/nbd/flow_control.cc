@@ -17,7 +17,10 @@ std::size_t get_charge_bytes(std::size_t payload_bytes) {
 }  // namespace
 
 FlowControl::FlowControl(Server& server, Volume& volume)
-    : server_(server), volume_(volume), retry_timer_([this] { retry_deferred_commands(); }) {}
+    : server_(server),
+      volume_(volume),
+      memory_(server.get_memory_budget(), [this] { wake_next_memory_waiter(); }),
+      retry_timer_([this] { retry_deferred_commands(); }) {}
 
 bool FlowControl::try_reserve(Account& account, std::size_t payload_bytes) {
   const ServerOptions& options = server_.get_options();
@@ -32,24 +35,25 @@ bool FlowControl::try_reserve(Account& account, std::size_t payload_bytes) {
   // the export's other connections.
   const bool is_guaranteed = !account.has_commands() && payload_bytes <= kChunkBytes;
   const bool is_next = memory_waiters_.empty() || &memory_waiters_.front() == &account;
-  if (!is_guaranteed && !(is_next && memory_bytes_ < options.export_memory_bytes_max)) {
+  if (!is_guaranteed && !(is_next && memory_.get_used_bytes() < options.export_memory_bytes_max &&
+                          memory_.request_memory(get_charge_bytes(payload_bytes)))) {
     if (!waiter.is_linked()) memory_waiters_.push_back(account);
     return false;
   }
-  waiter.unlink();
   account.memory_bytes_ += get_charge_bytes(payload_bytes);
-  memory_bytes_ += get_charge_bytes(payload_bytes);
-  wake_next_memory_waiter();
+  memory_.charge(get_charge_bytes(payload_bytes));
+  cancel_reservation(account);
   return true;
 }
 
 void FlowControl::release(Account& account, std::size_t payload_bytes) {
   account.memory_bytes_ -= get_charge_bytes(payload_bytes);
-  memory_bytes_ -= get_charge_bytes(payload_bytes);
+  memory_.release(get_charge_bytes(payload_bytes));
   wake_next_memory_waiter();
 }
 
 void FlowControl::cancel_reservation(Account& account) {
+  if (!memory_waiters_.empty() && &memory_waiters_.front() == &account) memory_.stop_waiting();
   account.ListNode<MemoryTag>::unlink();
   wake_next_memory_waiter();
 }
@@ -87,7 +91,8 @@ bool FlowControl::try_submit(Account& account, Command& command) {
 }
 
 void FlowControl::wake_next_memory_waiter() {
-  if (!memory_waiters_.empty() && memory_bytes_ < server_.get_options().export_memory_bytes_max) {
+  if (!memory_waiters_.empty() &&
+      memory_.get_used_bytes() < server_.get_options().export_memory_bytes_max) {
     memory_waiters_.front().wake();
   }
 }

@@ -59,7 +59,7 @@ class FlowControl {
 
   Server& server_;
   Volume& volume_;
-  std::size_t memory_bytes_ = 0;
+  MemoryBudget::Share memory_;  // Waits on behalf of the first of memory_waiters_.
   IntrusiveList<Account, MemoryTag> memory_waiters_;
   IntrusiveList<Account, SubmissionTag> submission_waiters_;
   Timer retry_timer_;

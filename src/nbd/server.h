@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "nbd/memory_budget.h"
 #include "nbd/payload_pool.h"
 #include "qos/arrival_curve.h"
 #include "qos/core_scheduler.h"
@@ -22,6 +23,8 @@ struct ServerOptions {
   // export, hold this much memory. The last request may exceed a limit by kTransferBytesMax.
   std::size_t connection_memory_bytes_max = std::size_t{8} << 20;
   std::size_t export_memory_bytes_max = std::size_t{64} << 20;
+  // See MemoryBudget.
+  std::size_t shared_memory_bytes = std::size_t{256} << 20;
   // See PayloadPool.
   std::size_t preallocated_bytes = std::size_t{8} << 20;
 };
@@ -71,11 +74,13 @@ class Server {
   qos::CoreScheduler& get_scheduler() { return scheduler_; }
   TimerQueue& get_timers() { return scheduler_.get_timers(); }
   PayloadPool& get_payloads() { return payloads_; }
+  MemoryBudget& get_memory_budget() { return memory_budget_; }
 
  private:
   qos::CoreScheduler& scheduler_;
   ServerOptions options_;
   PayloadPool payloads_;
+  MemoryBudget memory_budget_{options_.shared_memory_bytes};
 };
 
 }  // namespace keel::nbd

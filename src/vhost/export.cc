@@ -78,6 +78,7 @@ Export::Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper,
                std::unique_ptr<io::Listener> listener)
     : context_{.poller = poller,
                .timers = server.get_timers(),
+               .memory_budget = server.get_memory_budget(),
                .unmapper = unmapper,
                .volume = volume,
                .serial_number = std::move(serial_number),

@@ -9,6 +9,11 @@ namespace {
 constexpr std::size_t kTurnCostBytes = 512;
 constexpr std::size_t kDescriptorCostBytes = 128;
 
+// The volume keeps the ciphertext of a write until it completes. A read takes no buffer.
+std::size_t get_ciphertext_bytes(const Request& request) {
+  return request.operation == Operation::kWrite ? request.length_bytes : 0;
+}
+
 }  // namespace
 
 void RequestDispatcher::add_ready_queue(Queue& queue) {
@@ -30,6 +35,8 @@ std::size_t RequestDispatcher::run_slice(std::size_t slice_bytes) {
                            {{"volume_id", context_.serial_number}, {"error", error.what()}});
     }
   }
+  // The request that waited may be gone, because the guest has changed it or its queue has stopped.
+  if (!needs_memory_) ciphertext_memory_.stop_waiting();
   if (can_take_request()) context_.request_slice();
   return cost;
 }
@@ -37,6 +44,11 @@ std::size_t RequestDispatcher::run_slice(std::size_t slice_bytes) {
 void RequestDispatcher::pause() {
   is_paused_ = true;
   ready_queues_.remove_if([this](const Queue& queue) { return !may_serve(queue); });
+}
+
+void RequestDispatcher::close() {
+  is_closed_ = is_paused_ = true;
+  ciphertext_memory_.stop_waiting();
 }
 
 bool RequestDispatcher::may_serve(const Queue& queue) const {
@@ -57,23 +69,38 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
   const std::size_t descriptor_count = chain.descriptor_count;
   QueuedRequest& request = requests_.create(std::move(chain), *this, queue, *head);
   const auto result = request.prepare(context_.volume, context_.serial_number);
-  const Status status = result ? Status{*result} : context_.volume.submit(request);
+  const Status status = result ? Status{*result} : submit_request(request);
   if (status.code == StatusCode::kBusy) {
     requests_.destroy(request);
     ready_queues_.push_front(queue);
-    nbd::schedule_retry(context_.timers, retry_timer_, status);
     return descriptor_count;
   }
   ring.take_request(*head);
   ++request_count_;
+  ciphertext_memory_.charge(get_ciphertext_bytes(request));
   ready_queues_.push_back(queue);
   if (result || !status.is_ok()) complete_request(request, status.code);
   return descriptor_count;
 }
 
+Status RequestDispatcher::submit_request(QueuedRequest& request) {
+  const std::size_t size_bytes = get_ciphertext_bytes(request);
+  needs_memory_ = size_bytes > 0 && !ciphertext_memory_.request_memory(size_bytes);
+  if (needs_memory_) return {StatusCode::kBusy};
+  const Status status = context_.volume.submit(request);
+  if (status.code == StatusCode::kBusy) nbd::schedule_retry(context_.timers, retry_timer_, status);
+  return status;
+}
+
+void RequestDispatcher::end_memory_wait() {
+  if (std::exchange(needs_memory_, false)) context_.request_slice();
+}
+
 void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code) {
   if (!is_closed_)
     request.queue.complete_request(request.head, request.write_status(memory_, code));
+  ciphertext_memory_.release(get_ciphertext_bytes(request));
+  end_memory_wait();
   requests_.destroy(request);
   const bool was_full = request_count_-- == kRequestCountMax;
   if (was_full || (is_paused_ && request_count_ == 0)) context_.request_slice();

@@ -5,6 +5,7 @@
 
 #include "base/object_pool.h"
 #include "base/timer_queue.h"
+#include "nbd/memory_budget.h"
 #include "vhost/block_request.h"
 #include "vhost/queue.h"
 
@@ -14,6 +15,7 @@ namespace keel::vhost {
 struct DeviceContext {
   QueuePoller& poller;
   TimerQueue& timers;
+  nbd::MemoryBudget& memory_budget;
   Unmapper& unmapper;
   nbd::Volume& volume;
   std::string serial_number;
@@ -29,7 +31,10 @@ class RequestDispatcher {
 
   // Both must outlive the dispatcher. So must a queue that has requests in flight, and its ring.
   RequestDispatcher(DeviceContext& context, const GuestMemory& memory)
-      : context_(context), memory_(memory), retry_timer_(context.request_slice) {}
+      : context_(context),
+        memory_(memory),
+        retry_timer_(context.request_slice),
+        ciphertext_memory_(context.memory_budget, [this] { end_memory_wait(); }) {}
 
   void add_ready_queue(Queue& queue);
   // See nbd::Task.
@@ -39,7 +44,7 @@ class RequestDispatcher {
   void pause();
   void resume() { is_paused_ = false; }
   // Drops the completions of the requests in flight, so their queues may stop.
-  void close() { is_closed_ = is_paused_ = true; }
+  void close();
 
   bool has_requests_in_flight() const { return request_count_ > 0; }
   bool is_idle() const { return request_count_ == 0 && ready_queues_.empty(); }
@@ -57,11 +62,14 @@ class RequestDispatcher {
   };
 
   bool can_take_request() const {
-    return !ready_queues_.empty() && request_count_ < kRequestCountMax && !retry_timer_.is_linked();
+    return !ready_queues_.empty() && request_count_ < kRequestCountMax &&
+           !retry_timer_.is_linked() && !needs_memory_;
   }
   bool may_serve(const Queue& queue) const;
   std::size_t serve_queue(Queue& queue);
   void complete_request(QueuedRequest& request, StatusCode code);
+  Status submit_request(QueuedRequest& request);
+  void end_memory_wait();
 
   DeviceContext& context_;
   const GuestMemory& memory_;
@@ -69,6 +77,8 @@ class RequestDispatcher {
   ObjectPool<QueuedRequest> requests_;
   std::size_t request_count_ = 0;
   Timer retry_timer_;  // Scheduled while the volume is busy.
+  nbd::MemoryBudget::Share ciphertext_memory_;
+  bool needs_memory_ = false;  // For the next request of the first ready queue.
   bool is_paused_ = false;
   bool is_closed_ = false;
   bool has_logged_error_ = false;

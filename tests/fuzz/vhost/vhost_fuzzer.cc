@@ -198,7 +198,9 @@ class Program {
   TimerQueue timers_;
   vhost::QueuePoller poller_{host_.reactor};
   nbd::MemoryVolume volume_{16 << 10};
-  vhost::DeviceContext context_{poller_, timers_, host_.unmapper, volume_, "serial", [] {}};
+  nbd::MemoryBudget budget_{kTransferBytesMax};
+  vhost::DeviceContext context_{poller_, timers_,  budget_, host_.unmapper,
+                                volume_, "serial", [] {}};
   std::optional<vhost::Device> device_;
   std::uint16_t available_index_ = 0;
   bool is_closed_ = false;

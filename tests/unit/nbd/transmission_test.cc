@@ -247,6 +247,20 @@ TEST_F(TransmissionTest, ExhaustedExportMemoryDelaysOnlyLargeRequestsOfThatExpor
   EXPECT_THAT(take_errors(client_, kMebibyte), SizeIs(1));
 }
 
+TEST_F(TransmissionTest, ExhaustedCoreMemoryDelaysOnlyRequestsBeyondThePrivatePart) {
+  MemoryBudget::Share neighbor(server_.get_memory_budget(), [] {});
+  neighbor.charge(MemoryBudget::kPrivateBytes + kOptions.shared_memory_bytes);
+  write_reads(client_, 10, kMebibyte);
+  write_reads(client_, 1, 2 * kMebibyte);
+  run_until_idle();
+  EXPECT_EQ(volume_.submission_count, 10);
+  EXPECT_THAT(take_errors(client_, kMebibyte), SizeIs(10));
+
+  neighbor.release(neighbor.get_used_bytes());
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_, 2 * kMebibyte), SizeIs(1));
+}
+
 TEST_F(TransmissionTest, LargeRequestsMoveOneSliceAnIterationAndAreSubmittedWhole) {
   scheduler_.request_short_steps();
   Channel& reader = connect_client(disk_);

@@ -120,6 +120,26 @@ TEST_F(RequestTest, BusyVolumeLeavesRequestsInTheRing) {
   EXPECT_EQ(volume.submission_count, 10);
 }
 
+TEST_F(RequestTest, WritesBeyondThePrivateMemoryWaitForANeighborsRelease) {
+  nbd::MemoryBudget::Share neighbor(server.get_memory_budget(), [] {});
+  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  volume.bytes.resize(2 << 20);
+  volume.is_paused = true;
+  for (int index = 0; index < 3; ++index) submit(Operation::kWrite, 0, 512 << 10);
+  run_until_idle();
+  EXPECT_EQ(volume.submission_count, 2);
+  volume.is_paused = false;
+  EXPECT_EQ(wait_for(requests.back()), StatusCode::kOk);
+
+  volume.is_paused = true;
+  submit(Operation::kWrite, 0, 2 << 20);
+  run_until_idle();
+  EXPECT_EQ(volume.submission_count, 3);
+  neighbor.release(neighbor.get_used_bytes());
+  run_until_idle();
+  EXPECT_EQ(volume.submission_count, 4);
+}
+
 TEST_F(RequestTest, ChangeToDescriptorsInFlightHasNoEffect) {
   volume.is_paused = true;
   const GuestRequest& write = submit(Operation::kWrite, 4096, 4096);
