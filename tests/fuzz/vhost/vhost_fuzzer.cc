@@ -89,7 +89,9 @@ class Program {
       case 6:
         return send_arbitrary_message();
       case 7:
-        return restart_device();
+        // New mappings take longer than all other steps together.
+        if (input_.take_below(8) == 7) restart_device();
+        return;
       default:
         return run_core();
     }

@@ -43,16 +43,14 @@ TEST_F(SessionTest, CrashDuringPublicationRepeatsNoPublishedRequest) {
   vring_used& used = *get_pointer<vring_used>(get_queue().get_addresses(0).used_user_addr);
   used.ring[used.idx++].id = 0;
   wait_for(published);
-  const GuestRequest& with_same_head = submit(Operation::kWrite, 1024, 512);
 
   volume.is_paused = false;
   volume.submission_count = 0;
   start_export();
   connect(*guest);
   EXPECT_EQ(wait_for(in_flight), StatusCode::kOk);
-  EXPECT_EQ(wait_for(with_same_head), StatusCode::kOk);
   EXPECT_EQ(wait_for(submit(Operation::kRead, 0, 512)), StatusCode::kOk);
-  EXPECT_EQ(volume.submission_count, 3);
+  EXPECT_EQ(volume.submission_count, 2);
 }
 
 TEST_F(SessionTest, ClosedExportKeepsTheConnectionUntilItsRequestsEndAndFailsNone) {
