@@ -91,6 +91,12 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
     if (group_.pair.is_joint) abandon_joint_view();
     repair_.abandon_attempt();
     if (!view_change_) recovery_.restart();
+    // The controller replaces any member of a read-only stripe, also one of the pair.
+    for (std::uint32_t slot = 0; grant.capability.is_read_only != 0 && slot < wire::kMemberCount;
+         ++slot) {
+      if (grant.capability.members[slot] != current.capability.members[slot])
+        on_reset(group_.get_link(slot));
+    }
   }
   // An idle stripe changes its pair too, or its next request would wait for a stopped node.
   const bool must_change_pair = grant.avoided_slot && group_.pair.contains(*grant.avoided_slot);

@@ -29,7 +29,8 @@ struct StripeGrant {
   Digest signature{};
   std::array<Endpoint, kSlotCount> endpoints{};
   // Rises whenever capability.members changes: with a swap, and with a new or cancelled candidate.
-  // Slots below kMemberCount change only through a swap that the current holder requested.
+  // Slots below kMemberCount change only through a swap that the current holder requested, unless
+  // the stripe is read-only.
   std::uint64_t membership_version = 0;
   // The controller has heard that a member holds corrupt blocks. An idle holder then contacts it.
   bool needs_inspection = false;

@@ -117,29 +117,24 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
   return stripe;
 }
 
-// Returns the reader's changed stripe, if it is not on the way to its parent's stores.
+// Returns the reader's changed stripe, if it is not on its parent's stores. A reader has no writes
+// that a change of members could lose, so it needs neither a candidate nor its holder.
 std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRecord& reader,
                                           std::size_t stripe_index) {
   const auto& parent_members =
       context.state.find_volume(reader.origin->volume_id)->stripes[stripe_index].members;
   StripeRecord stripe = reader.stripes[stripe_index];
-  if (stripe.candidate) {
-    const auto& [member, slot] = *stripe.candidate;
-    if (!member.is_lost && member.store_id == parent_members[slot].store_id &&
-        context.is_reachable(member) && can_replace(context, stripe, slot))
-      return std::nullopt;
-    cancel_candidate(stripe);
-    return stripe;
-  }
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-    const Member& member = stripe.members[slot];
+    Member& member = stripe.members[slot];
     if ((member.is_lost || member.store_id != parent_members[slot].store_id) &&
-        context.is_reachable(parent_members[slot]) && can_replace(context, stripe, slot)) {
-      add_candidate(context, stripe, slot, parent_members[slot].store_id);
-      return stripe;
+        context.is_reachable(parent_members[slot])) {
+      member = {context.generate_id<MemberId>(), parent_members[slot].store_id};
     }
   }
-  return std::nullopt;
+  if (stripe.members == reader.stripes[stripe_index].members && !stripe.candidate)
+    return std::nullopt;
+  cancel_candidate(stripe);
+  return stripe;
 }
 
 }  // namespace

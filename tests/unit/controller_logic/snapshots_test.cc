@@ -382,7 +382,7 @@ TEST_F(SnapshotTest, ReaderOfASilentHolderDoesNotBlockADrain) {
   const StoreId store_id = get_stripe().members[0].store_id;
   set_node_state(get_node_index(store_id), control::NodeState::kDraining);
   repair_until([&] { return state.get_store(store_id).members.empty(); });
-  EXPECT_FALSE(get_info("first").holder);
+  EXPECT_EQ(get_info("first").holder, "host");
 }
 
 }  // namespace
