@@ -50,7 +50,7 @@ KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, v
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
 KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
                  stripe_count, replaced_slot, volume_block_count, qos, members, origin,
-                 is_read_only);
+                 is_read_only, ancestors);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
                  is_snapshot_pending, member_progress);

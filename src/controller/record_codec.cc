@@ -16,7 +16,7 @@ KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
                  is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
-                 replicated_snapshot_id, member_progress);
+                 replicated_snapshot_id, member_progress, ancestors);
 KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,

@@ -40,6 +40,8 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   auto member = find_member(member_id);
   if (!member) return nullptr;
   fork_from_origin(store_, member->get_store());
+  member->ancestors = capability.ancestors;
+  member->is_writable = capability.is_read_only == 0;
 
   if (!member->volume) {
     auto& entry = volumes_[capability.volume_id];
@@ -69,6 +71,20 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
                               capability.members[1 - capability.replaced_slot] == location;
   if (!member->get_protocol().is_witness()) set_serving(*member, true);
   return member;
+}
+
+Lineage MemberTable::get_lineage(const store::MemberStore& member) const {
+  const store::MemberRecord& record = member.get_record();
+  const auto entry =
+      record.origin == store::Origin{} ? members_.end() : members_.find(record.member_id);
+  return {record, entry == members_.end() ? store::Ancestors{} : entry->second->ancestors};
+}
+
+bool MemberTable::may_be_read_only(const store::MemberStore& member) const {
+  const store::MemberRecord& record = member.get_record();
+  if (member.get_state().settled_through > record.origin.sequence) return false;
+  const auto entry = members_.find(record.member_id);
+  return entry == members_.end() || !entry->second->is_writable;
 }
 
 void MemberTable::create_if_new(MemberId member_id, const wire::Capability& capability) {

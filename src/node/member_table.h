@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/hosted_member.h"
+#include "node/lineage.h"
 #include "node/member_list.h"
 #include "node/member_sizes.h"
 #include "node/reserved_demand.h"
@@ -28,6 +29,9 @@ class MemberTable {
   // Like find_member, but creates a member that is newer than the store's list, and applies the
   // capability's QoS settings. The capability must be verified.
   std::shared_ptr<HostedMember> open_member(MemberId member_id, const wire::Capability& capability);
+  // Until a capability opens the member, its lineage ends at its origin.
+  Lineage get_lineage(const store::MemberStore& member) const;
+  bool may_be_read_only(const store::MemberStore& member) const;
   // See Shard::reconcile_members.
   void reconcile(const MemberList& list);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/dispatcher.h"
+#include "node/family_sync.h"
 #include "node/member_table.h"
 #include "node/pull_admission.h"
 #include "node/pull_pacer.h"
@@ -80,6 +81,7 @@ struct ShardContext {
   qos::Flow recovery_flow;
   PullAdmission pull_admission{timers};
   PullPacer pull_pacer{timers};
+  IntrusiveList<FamilySync, FamilySync> family_syncs;  // In the order of their arrival.
   qos::Flow handshake_flow;
   std::uint8_t media_flags = 0;  // From the MediaMonitor.
   ShardStatistics statistics;

@@ -25,8 +25,18 @@ void SyncRequest::start(const wire::Frame& frame) {
   // A read-only clone has no space booked for a copy, so it waits for its parent's replica.
   if (session_->capability.is_read_only != 0 && lacks_origin(member))
     return finish_with_status(Result::kBehind);
-  start_pass(get_member().get_protocol().get_state().settled_through);
+  // This sync would not pull what the previous one has imported, although a crash may undo that.
+  if (get_member().is_importing) return finish_with_status(Result::kBusy);
+  if ((header_.flags & wire::kFlagUrgent) == 0 && !get_member().get_protocol().is_witness())
+    family_.emplace(get_context(), get_member(), timer_);
   PullRequest::start(frame);
+}
+
+// The parent's replica may have arrived while this sync waited.
+void SyncRequest::start_first_pass() {
+  has_started_pass_ = true;
+  fork_from_origin(get_context().store, get_member().get_store());
+  start_pass(get_member().get_protocol().get_state().settled_through);
 }
 
 void SyncRequest::start_pass(Sequence after_sequence) {
@@ -34,11 +44,18 @@ void SyncRequest::start_pass(Sequence after_sequence) {
   complete_through_ = Sequence{UINT64_MAX};
   snapshot_id_ = {};
   listed_end_ = 0;
+  if (family_) family_->start_pass(after_sequence);
 }
 
 void SyncRequest::advance() {
   if (CommitWaiter::is_linked()) return;
-  if (get_member().sync_count != sync_number_) return set_result(Result::kBusy);
+  if (is_superseded()) return set_result(Result::kBusy);
+  if (!has_started_pass_) {
+    if (family_ && !family_->has_turn()) return;
+    start_first_pass();
+  }
+  // The import starts with the source's first listing, which tells where the pass ends.
+  if (family_ && listed_end_ > 0 && !family_->import_through(complete_through_)) return;
   if (has_local_listing_ && !local_list_.is_pending()) compare_listings();
   if (has_result()) return;
   pull_missing_blocks();
@@ -88,15 +105,19 @@ void SyncRequest::start_next_listing() {
 void SyncRequest::handle_list_reply(const wire::Frame& frame) {
   const auto list = wire::parse_list(frame, make_list_request());
   if (!list || !std::exchange(is_source_listing_, false)) return set_result(Result::kSourceFailed);
+  if (is_superseded()) return set_result(Result::kBusy);
   if (list->complete_through < complete_through_) {
     complete_through_ = list->complete_through;
     snapshot_id_ = list->snapshot.snapshot_id;
   }
   source_corruption_id_ = list->corruption_id;
   listed_end_ = list->next_block;
+  if (family_) family_->import_through(complete_through_);
   reply_.listed_extent_count += list->extents.size();
   for (const store::Extent& extent : list->extents) {
-    if (extent.kind != store::ExtentKind::kTrim) {
+    // Merging a trim again would copy the map pages that an import has shared.
+    if (extent.kind != store::ExtentKind::kTrim ||
+        (family_ && family_->may_import(extent.sequence))) {
       source_extents_.push_back(extent);
     } else if (!get_member().get_store().merge({.extent = extent})) {
       set_result(Result::kNoSpace);
@@ -130,11 +151,11 @@ void SyncRequest::copy_extent(const store::Extent& extent) {
   for (std::uint32_t index = 0; index < extent.get_data_block_count(); ++index) {
     missing_blocks_.push_back(extent.first_block + index);
   }
-  if (extent.kind == store::ExtentKind::kLost &&
-      handle_corrupt_source(extent.first_block, source_corruption_id_) &&
-      !get_member().get_store().merge({.extent = extent})) {
+  const bool is_merged = extent.kind == store::ExtentKind::kTrim ||
+                         (extent.kind == store::ExtentKind::kLost &&
+                          handle_corrupt_source(extent.first_block, source_corruption_id_));
+  if (is_merged && !get_member().get_store().merge({.extent = extent}))
     set_result(Result::kNoSpace);
-  }
 }
 
 void SyncRequest::pull_missing_blocks() {

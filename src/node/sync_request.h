@@ -20,13 +20,16 @@ class SyncRequest : public PullRequest, private CommitWaiter {
  private:
   void advance() override;
   bool has_pending_operation() const override {
-    return local_list_.is_pending() || CommitWaiter::is_linked();
+    return local_list_.is_pending() || CommitWaiter::is_linked() ||
+           (family_ && family_->is_importing());
   }
   void handle_list_reply(const wire::Frame& frame) override;
   bool handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) override;
   bool store_write(store::Write write) override;
   void on_commit() override;
 
+  bool is_superseded() const { return get_member().sync_count != sync_number_; }
+  void start_first_pass();
   void start_pass(Sequence after_sequence);
   wire::ListRequest make_list_request() const;
   void start_next_listing();
@@ -35,6 +38,8 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   void pull_missing_blocks();
 
   const std::uint64_t sync_number_;
+  std::optional<FamilySync> family_;  // Unless I/O waits for the sync, or the member is a witness.
+  bool has_started_pass_ = false;
   Sequence after_sequence_{};
   // The source's listings of this pass are complete up to it.
   Sequence complete_through_{};

@@ -72,6 +72,11 @@ bool Checkpointer::reclaim_space() {
   return has_changes || !store_.garbage.empty() || !store_.runner.is_idle();
 }
 
+void Checkpointer::import_blocks(ImportOperation& operation) {
+  tree_importer_.enqueue(operation);
+  request_checkpoint();
+}
+
 void Checkpointer::poll(TimePoint now) {
   if (std::exchange(is_scheduled_, false)) idle_deadline_ = now + kCheckpointDelay;
   if (needs_timer()) garbage_deadline_ = now + kCheckpointDelay;
@@ -115,6 +120,7 @@ Task Checkpointer::write_checkpoint() {
   frozen_leaf_count_ = store_.member_context.changes.dirty_leaf_count;
   store_.directory.start_checkpoint();
   store_.allocator.start_checkpoint();
+  tree_importer_.start_checkpoint();
 
   for (std::size_t index = 0; index < store_.directory.get_bucket_count(); ++index) {
     if (store_.directory.get_bucket(index).flags.is_in_checkpoint) co_await write_bucket(index);
@@ -135,6 +141,7 @@ Task Checkpointer::write_checkpoint() {
   store_.log_writer.truncate(store_.superblock);
   // Until its group is durable, the log writer answers reads of an address from memory.
   while (store_.log_writer.get_durable_position() < position) co_await store_.runner.wait();
+  tree_importer_.complete_operations();
   co_await free_retired_blocks();
 }
 
@@ -146,6 +153,7 @@ Task Checkpointer::write_bucket(std::size_t bucket_index) {
     const Member::Image* image = member.get_image();
     if (image == nullptr) break;  // The remaining members are younger than the checkpoint.
     co_await tree_merger_.merge_member(bucket, member_index);
+    co_await tree_importer_.import_into(member);
     const Duration cost = kLookupCost + kPageCost * image->encoding.size() / kBlockBytes;
     if (image->layers.empty()) {
       store_.directory.destroy_deleted_member(bucket_index, member_index);
@@ -169,10 +177,8 @@ Task Checkpointer::collect_garbage() {
   const LogWriter& log = store_.log_writer;
   const std::uint64_t initial_log_use = log.get_used_block_count();
   for (unsigned count = 0; count < kGarbageBatchCountMax && !store_.garbage.empty(); ++count) {
-    const bool is_log_filling =
-        8 * (log.get_used_block_count() - initial_log_use) >= log.get_block_count() ||
-        4 * log.get_used_block_count() >= 3 * log.get_block_count();
-    if (count >= kGarbageBatchCountMin && (is_log_filling || is_space_short())) break;
+    if (count >= kGarbageBatchCountMin && (log.is_filling(initial_log_use) || is_space_short()))
+      break;
     co_await tree_merger_.collect_garbage();
   }
 }

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "store/components.h"
-#include "store/tree_merger.h"
+#include "store/tree_importer.h"
 
 namespace keel::store {
 
@@ -19,6 +19,7 @@ class Checkpointer {
   // Has a checkpoint start as soon as none is running.
   void request_checkpoint() { garbage_deadline_ = kImmediately; }
   bool reclaim_space();
+  void import_blocks(ImportOperation& operation);
 
   // Returns when the next checkpoint is due, provided that none is running.
   TimePoint get_deadline() const;
@@ -50,6 +51,7 @@ class Checkpointer {
 
   Components& store_;
   TreeMerger tree_merger_;
+  TreeImporter tree_importer_{store_, tree_merger_};
   std::vector<std::byte> chain_bytes_;   // The input of write_chain.
   std::uint64_t frozen_leaf_count_ = 0;  // Dirty, while the running checkpoint merges them.
   bool is_scheduled_ = false;

@@ -26,6 +26,7 @@ class Layer {
   Run find_delta_run(Key key) const;
 
   Sequence get_sequence_max() const { return sequence_max_; }
+  void raise_sequence_max(Sequence bound) { sequence_max_ = std::max(sequence_max_, bound); }
   std::size_t get_active_trim_count() const { return deltas_[active_index_].get_trims().size(); }
   bool is_empty() const;
   // Upper bounds: all data blocks, and those above previous_sequence.

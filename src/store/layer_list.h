@@ -14,6 +14,7 @@ class LayerList {
       : context_(context), live_(std::make_unique<Layer>(context)) {}
 
   Layer& get_live() const { return *live_; }
+  bool is_live(const Layer* layer) const { return layer == live_.get(); }
   // Returns the oldest layer whose sequence is at least `sequence`.
   Layer& select_layer(Sequence sequence) const;
   std::size_t find_layer_index(Sequence sequence) const;

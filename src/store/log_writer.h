@@ -50,6 +50,12 @@ class LogWriter {
   std::uint64_t get_used_block_count() const {
     return next_position_ + get_block_count() - end_position_;
   }
+  // Whether a checkpoint should leave optional work, begun at `initial_used_count`, to the next
+  // one.
+  bool is_filling(std::uint64_t initial_used_count) const {
+    return 8 * (get_used_block_count() - initial_used_count) >= get_block_count() ||
+           4 * get_used_block_count() >= 3 * get_block_count();
+  }
 
  private:
   // A group is sealed, and written without a commit request, when it has this much data.

@@ -357,6 +357,11 @@ Member::Image* Member::get_image() {
   return creation_checkpoint_count_ == context_.checkpoint_count ? nullptr : &image_;
 }
 
+Layer* Member::find_frozen_live_layer() const {
+  Layer* const layer = image_.layers.empty() ? nullptr : image_.layers.back().layer;
+  return layers_.is_live(layer) ? layer : nullptr;
+}
+
 void Member::take_image() {
   if (image_checkpoint_count_ == context_.checkpoint_count) return;
   image_checkpoint_count_ = context_.checkpoint_count;

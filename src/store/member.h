@@ -83,6 +83,10 @@ class Member final : public MemberStore {
   // Returns null if the member is younger than the running checkpoint. The image is taken on the
   // first call or the first mutation after the checkpoint starts, so that starting costs nothing.
   Image* get_image();
+  // Returns the image's live layer, or null if that is no longer the member's live layer.
+  Layer* find_frozen_live_layer() const;
+  // Keeps the running checkpoint's image as it is, and puts the member in the next checkpoint.
+  void prepare_mutation();
 
  private:
   struct StagedWrite {
@@ -101,7 +105,6 @@ class Member final : public MemberStore {
   // Takes write.data.
   StoredWrite log_write(RecordType type, Write& write, Sequence layer = kLiveLayer);
 
-  void prepare_mutation();
   void take_image();
   void apply_advance(Sequence sequence);
   void apply_delta_base(Sequence sequence);

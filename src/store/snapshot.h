@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -43,5 +44,10 @@ struct Origin {
 
   bool operator==(const Origin&) const = default;
 };
+
+// The origins of a clone's parent and of its earlier ancestors, the nearest first, and then zeros.
+// A longer ancestry omits entries from its middle. It is part of the wire format.
+inline constexpr std::size_t kAncestorCountMax = 4;
+using Ancestors = std::array<Origin, kAncestorCountMax>;
 
 }  // namespace keel::store

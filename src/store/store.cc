@@ -90,6 +90,10 @@ class DeviceStore final : public Store {
     store_.directory.delete_member(member_id);
   }
 
+  void import_blocks(ImportOperation& operation) override {
+    checkpointer_.import_blocks(operation);
+  }
+
   CommitIndex request_commit() override {
     schedule_checkpoint();
     return store_.log_writer.request_commit();

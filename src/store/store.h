@@ -71,6 +71,34 @@ struct ScrubPosition {
   bool operator==(const ScrubPosition&) const = default;
 };
 
+struct ImportSource {
+  MemberId member_id{};
+  Sequence shared_through{};  // Its writes up to this one are also writes of the importing member.
+  Sequence complete_through{};  // It has settled those up to this one.
+};
+
+// Like MemberStore::merge for the shared versions that other replicas in the store have, but shares
+// their blocks and map pages instead of copying them. It may omit any version, and does so if the
+// store is full.
+//
+// Listings may show the result before it is durable, and no commit covers it. So the caller must
+// not advance the member on the strength of a listing until on_completion, which Store::poll calls.
+class ImportOperation {
+ public:
+  static constexpr std::size_t kSourceCountMax = 5;
+
+  virtual ~ImportOperation() = default;
+  virtual void on_completion() = 0;
+
+  MemberId member_id{};
+  std::vector<ImportSource> sources;  // Of equal versions, the first source's is taken.
+  Sequence after_sequence{};          // The member has settled the writes up to it.
+  std::uint64_t first_block = 0;
+
+  // A result. The work is bounded, so it covers only [first_block, next_block), which is not empty.
+  std::uint64_t next_block = 0;
+};
+
 // The redirect-on-write store of one shard. Performs I/O only through its Device, which the driver
 // polls, and reads no clock. Everything but get_status, get_error and Poller requires kReady.
 class Store : public io::Poller {
@@ -119,6 +147,8 @@ class Store : public io::Poller {
   virtual MemberStore& create_member(const MemberRecord& record) = 0;
   // Frees the member's blocks in the background.
   virtual void delete_member(MemberId member_id) = 0;
+  // All members in `operation` must exist, and be replicas. It takes one checkpoint.
+  virtual void import_blocks(ImportOperation& operation) = 0;
 
   // Returns the index that covers all mutations so far, and has the next poll commit them as one
   // group. Mutations that nobody commits cause no device write until memory runs short.

@@ -4,21 +4,13 @@
 #include <cstring>
 #include <numeric>
 
+#include "store/map_page.h"
+
 namespace keel::store {
 namespace {
 
 constexpr std::size_t kRemovalBatchSize = 16;
 constexpr Sequence kSequenceMax{UINT64_MAX};
-
-template <typename Page>
-Page& get_page(const Buffer& buffer) {
-  return *reinterpret_cast<Page*>(buffer.get_bytes().data());
-}
-
-std::span<MapEntry> get_entries(const Buffer& page, unsigned level) {
-  if (level == kLeafLevel) return get_page<LeafPage>(page).entries;
-  return get_page<InteriorPage>(page).entries;
-}
 
 // Fills `page` with the children of a subtree that has no page.
 void expand_subtree(const Subtree& subtree, const Buffer& page) {
@@ -61,15 +53,19 @@ Task TreeMerger::merge_layer(Layer& layer, Sequence dropped_through) {
   const unsigned level = get_root_level(delta.get_last_key());
   if (root.level < level) co_await raise_root(root, level);
   if (prune(root, 0)) co_await merge_page(root, 0);
-  if (root.entry.sequence == Sequence{} && !root.entry.has_address()) root = {};
-  for (std::size_t count = layer.set_root(root, added_block_count_); count > 0; --count) {
-    add_reference(root.entry);
-  }
+  set_root(root);
   co_await store_.runner.charge(kLookupCost);
 
   // Lookups may still see the rest of the delta: each of its versions is in the tree or loses.
   while (!delta.is_empty()) {
     co_await store_.runner.charge(8 * delta.remove_some(kRemovalBatchSize) * kItemCost);
+  }
+}
+
+void TreeMerger::set_root(Subtree root) {
+  if (root.entry.sequence == Sequence{} && !root.entry.has_address()) root = {};
+  for (std::size_t count = layer_->set_root(root, added_block_count_); count > 0; --count) {
+    add_reference(root.entry);
   }
 }
 
@@ -110,29 +106,35 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
   return has_block || has_trim || (image_->has_new_drop && subtree.entry.has_address());
 }
 
+Task TreeMerger::copy_page(Subtree& subtree, PageCache::Pin& old_page, Buffer& page,
+                           bool& was_exclusive) {
+  while (old_page.has_page() && old_page.is_loading()) co_await store_.runner.wait();
+  if (old_page.has_page() && !old_page.is_loaded()) {
+    old_page = {};
+    discard_corrupt_page(subtree);
+  }
+  if (old_page.has_page()) {
+    page = store_.buffer_pool.copy(old_page.get_bytes());
+    was_exclusive = !unshare_page(subtree, page);
+    if (!was_exclusive) co_await store_.runner.charge(kLeafEntryCount * kItemCost);
+  } else {
+    page = store_.buffer_pool.allocate(1);
+    was_exclusive = false;
+    expand_subtree(subtree, page);
+  }
+}
+
 Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   PageCache::Pin old_page;
-  Buffer page;
   if (subtree.entry.has_address()) {
     old_page = store_.cache.load_map_page(subtree.entry.pointer, volume_id_);
     if (old_page.is_loading())
       co_await prefetcher_.load_leaves(*layer_, first_key, *bucket_, member_index_);
-    while (old_page.is_loading()) co_await store_.runner.wait();
-    if (!old_page.is_loaded()) {
-      old_page = {};
-      discard_corrupt_page(subtree);
-    }
   }
-  if (old_page.has_page()) {
-    page = store_.buffer_pool.copy(old_page.get_bytes());
-    if (unshare_page(subtree, page)) {
-      old_page = {};
-      co_await store_.runner.charge(kLeafEntryCount * kItemCost);
-    }
-  } else {
-    page = store_.buffer_pool.allocate(1);
-    expand_subtree(subtree, page);
-  }
+  Buffer page;
+  bool was_exclusive = false;
+  co_await copy_page(subtree, old_page, page, was_exclusive);
+  if (!was_exclusive) old_page = {};
 
   Duration cost = kPageCost;
   if (subtree.level == kLeafLevel) {

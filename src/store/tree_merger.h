@@ -20,10 +20,17 @@ class TreeMerger {
   Task evict_replaced_pages();
 
  private:
+  friend class TreeImporter;  // It changes trees with the same steps.
+
   Task merge_layer(Layer& layer, Sequence dropped_through);
+  void set_root(Subtree root);
   Task raise_root(Subtree& root, unsigned level);
 
   bool prune(Subtree& subtree, Key first_key);
+  // Sets `page` to the children of `subtree`, with references of its own. `old_page` pins the page
+  // of `subtree`, if it has one. If no other tree shared that page, the caller must free or keep
+  // it.
+  Task copy_page(Subtree& subtree, PageCache::Pin& old_page, Buffer& page, bool& was_exclusive);
   Task merge_page(Subtree& subtree, Key first_key);
   Task merge_children(InteriorPage& page, unsigned child_level, Key first_key);
   Duration merge_leaf(LeafPage& page, Key first_key);

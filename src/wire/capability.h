@@ -42,11 +42,12 @@ struct Capability {
   store::Origin origin{};
   // 1 for a clone that only reads its origin. Its members store no blocks of their own.
   std::uint64_t is_read_only = 0;
+  store::Ancestors ancestors{};
 
   bool has_candidate() const { return members[kCandidateSlot].member_id != MemberId{}; }
   bool operator==(const Capability&) const = default;
 };
-static_assert(Packed<Capability> && sizeof(Capability) == 168);
+static_assert(Packed<Capability> && sizeof(Capability) == 232);
 
 using Digest = std::array<std::uint8_t, 32>;
 using ClusterSecret = Digest;  // Known to controllers and nodes only.

@@ -25,6 +25,16 @@ VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot
   return reader;
 }
 
+// Returns the ancestors of a clone of `parent`. Of too many, it keeps the nearest, which share the
+// most blocks with the clone, and the oldest, which the most volumes descend from.
+store::Ancestors list_ancestors(const VolumeRecord& parent, const StripeRecord& parent_stripe) {
+  store::Ancestors ancestors = parent_stripe.ancestors.value_or(store::Ancestors{});
+  const bool is_full = ancestors.back() != store::Origin{};
+  std::shift_right(ancestors.begin(), ancestors.end() - (is_full ? ancestors.size() / 2 : 0), 1);
+  ancestors.front() = parent.get_origin(parent_stripe);
+  return ancestors;
+}
+
 }  // namespace
 
 void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot) {
@@ -57,6 +67,7 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
     const StripeRecord& parent_stripe = parent.stripes[index];
     StripeRecord& stripe = clone.stripes[index];
     stripe.origin_sequence = snapshot.stripes[index].sequence;
+    if (parent.origin) stripe.ancestors = list_ancestors(parent, parent_stripe);
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
       stripe.members[slot] = {context.generate_id<MemberId>(),
                               parent_stripe.members[slot].store_id};

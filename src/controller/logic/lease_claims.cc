@@ -110,6 +110,8 @@ VolumeRecord apply_claim(const Context& context, const control::HolderReport& re
     stripe.candidate = find_requested_swap(report.report, grant);
     stripe.grant_revision = grant.capability.issued_revision;
     stripe.origin_sequence = grant.capability.origin.sequence;
+    if (grant.capability.ancestors != store::Ancestors{})
+      stripe.ancestors = grant.capability.ancestors;
   }
   return volume;
 }

@@ -41,7 +41,8 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
       .volume_block_count = divide_rounding_up(grant.volume_size_bytes, kBlockBytes),
       .qos = volume.get_granted_qos(),
       .origin = volume.get_origin(stripe),
-      .is_read_only = volume.is_reader};
+      .is_read_only = volume.is_reader,
+      .ancestors = stripe.ancestors.value_or(store::Ancestors{})};
   std::size_t index = 0;
   visit_members(stripe, [&](const Member& member, std::uint32_t) {
     grant.capability.members[index] = {member.member_id, member.store_id};

@@ -56,6 +56,7 @@ struct StripeRecord {
   // the time it is swapped in.
   SnapshotId replicated_snapshot_id{};
   std::vector<wire::MemberProgress> member_progress;  // From the last holder that reported it.
+  std::optional<store::Ancestors> ancestors;          // Of the clone of a clone.
 
   bool has_destination() const {
     return std::ranges::any_of(members,

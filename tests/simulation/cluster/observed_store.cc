@@ -197,6 +197,12 @@ void ObservedStore::delete_member(MemberId member_id) {
   store_->delete_member(member_id);
 }
 
+void ObservedStore::import_blocks(store::ImportOperation& operation) {
+  static_cast<ObservedMember*>(find_member(operation.member_id))
+      ->record_event(Probe::kBlocksImported, "import");
+  store_->import_blocks(operation);
+}
+
 store::MemberStore& ObservedStore::observe_member(store::MemberStore& member) {
   std::unique_ptr<store::MemberStore>& observed = members_[member.get_record().member_id];
   if (!observed) observed = std::make_unique<ObservedMember>(context_, host_, member);

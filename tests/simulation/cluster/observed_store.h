@@ -52,6 +52,7 @@ class ObservedStore final : public store::Store {
   store::MemberStore* find_member(MemberId member_id) override;
   store::MemberStore& create_member(const store::MemberRecord& record) override;
   void delete_member(MemberId member_id) override;
+  void import_blocks(store::ImportOperation& operation) override;
 
  private:
   store::MemberStore& observe_member(store::MemberStore& member);

@@ -34,6 +34,7 @@ namespace keel::simulation {
   X(kSnapshotRepaired, "corrupt block of a snapshot repaired")                     \
   X(kSnapshotDeleted, "snapshot deleted by a member")                              \
   X(kCloneForked, "replica of a clone forked from its parent")                     \
+  X(kBlocksImported, "sync shared the blocks of a relative")                       \
   /* Nodes */                                                                      \
   X(kStoreOpening, "store opening")                                                \
   X(kShardStarted, "shard started")                                                \

@@ -8,16 +8,16 @@ namespace keel::simulation {
 namespace {
 
 constexpr std::array kTriggerProbes{
-    Probe::kPromiseRaised, Probe::kTakeoverWithTail, Probe::kTailRead,
-    Probe::kWitnessAppend, Probe::kWriteStaged,      Probe::kViewAccepted,
-    Probe::kTailDropped,   Probe::kReplicaListed,    Probe::kWitnessListed,
-    Probe::kReplicaMerge,  Probe::kSyncCompleted,    Probe::kDeltaDropped,
-    Probe::kBlockRepaired, Probe::kStoreOpening,     Probe::kShardStarted,
-    Probe::kAttached,      Probe::kCandidateChosen,  Probe::kSwapRequested,
-    Probe::kSwapApplied,   Probe::kFailover,         Probe::kMemberCreated,
-    Probe::kReleased,      Probe::kRepairLease,      Probe::kVolumeGrown,
-    Probe::kReplicaMarker, Probe::kWitnessMarker,    Probe::kSnapshotCopied,
-    Probe::kCloneForked};
+    Probe::kPromiseRaised,  Probe::kTakeoverWithTail, Probe::kTailRead,
+    Probe::kWitnessAppend,  Probe::kWriteStaged,      Probe::kViewAccepted,
+    Probe::kTailDropped,    Probe::kReplicaListed,    Probe::kWitnessListed,
+    Probe::kReplicaMerge,   Probe::kSyncCompleted,    Probe::kDeltaDropped,
+    Probe::kBlockRepaired,  Probe::kStoreOpening,     Probe::kShardStarted,
+    Probe::kAttached,       Probe::kCandidateChosen,  Probe::kSwapRequested,
+    Probe::kSwapApplied,    Probe::kFailover,         Probe::kMemberCreated,
+    Probe::kReleased,       Probe::kRepairLease,      Probe::kVolumeGrown,
+    Probe::kBlocksImported, Probe::kReplicaMarker,    Probe::kWitnessMarker,
+    Probe::kSnapshotCopied, Probe::kCloneForked};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 

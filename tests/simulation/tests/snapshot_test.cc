@@ -142,6 +142,41 @@ TEST_F(SnapshotScheduleTest, CloneAvoidsAnEmptiedStoreThatADelayedHeartbeatLists
   EXPECT_EQ(read(attach_clone(), kX), x1_);
 }
 
+TEST_F(SnapshotScheduleTest, DrainCopiesASharedBlockOnceAfterTheSnapshotIsDeleted) {
+  request_snapshot();
+  wait_for_snapshot();
+  LeaseSession& clone = attach_clone();
+  const ContentId y1 = write(clone, kY);
+  cluster_.get_control_plane().execute([&](const auto& logic) {
+    return controller::plan_snapshot_deletion(logic, cluster_.get_record(volume_).volume_id,
+                                              SnapshotId{1});
+  });
+  cluster_.set_node_state(a_, control::NodeState::kDraining);
+  wait_until([&] { return a_.find_serving_store()->list_members().empty(); });
+  EXPECT_EQ(context_.get_probe_count(Probe::kReplicaMerge), 2)
+      << "expected blocks X and Y once each";
+
+  b_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(clone, kX), x1_);
+  EXPECT_EQ(read(clone, kY), y1);
+  EXPECT_EQ(read(first_, kX), x1_);
+  EXPECT_EQ(read(first_, kY), ContentId::kZeros);
+}
+
+// The reader never has two of its first members, so it could not request a swap.
+TEST_F(SnapshotScheduleTest, SnapshotIsReadWithoutItsWitnessAfterAReplicaOfItsVolumeHasMoved) {
+  request_snapshot();
+  wait_for_snapshot();
+  partition(a_.get_host(), h3_.get_host());
+  partition(w_.get_host(), h3_.get_host());
+  LeaseSession& reader = attach_snapshot();
+  a_.crash(CrashKind::kKill);
+  cluster_.set_node_state(a_, control::NodeState::kDraining);
+  wait_until([&] { return &cluster_.get_store_node(get_stripe().members[0].store_id) == &c_; });
+  w_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(reader, kX), x1_);
+}
+
 TEST_F(SnapshotScheduleTest, ReaderThatReachesNoReplicaWithItsSnapshotReadsNoZeros) {
   take_snapshot_during_maintenance();
   partition(h3_.get_host(), b_.get_host());
