@@ -99,7 +99,7 @@ without the origin. `SnapshotCheckerTest` shows that the checker rejects an inco
 
 ## Not covered
 
-The simulator does not delete volumes or attach snapshots; the store's tests and the cluster tests do.
+The simulator does not delete volumes; the store's tests and the cluster tests do.
 
 In the first 200,000 seeds, these failures had other causes than snapshots' logic in the store:
 
@@ -107,7 +107,30 @@ In the first 200,000 seeds, these failures had other causes than snapshots' logi
 |---|---|
 | A snapshot's copy stayed unreadable | Bit rot in a map page that its node had cached. The checker now restarts such a node, as it does for live blocks; the scrubber still does not notice |
 | A volume never became clean | A device was judged slow for ever (`slow-members.md`) |
-| A new clone's replicas differed | They forked only at the first attach. They now fork when they are created. A checker that also requested their commit was reverted, because it could hide a missing one, so seed 38382 still compares too early |
+| A new clone's replicas differed | They forked only at the first attach. They now fork when they are created. A checker that also requested their commit was reverted, because it could hide a missing one |
 | A restored snapshot had no copy | Each holder repeats a pending marker, and the restore took the witness's later one. It now takes the first |
 
-`docs/simulation.md` lists the seeds that still fail.
+## The last failures in a million seeds
+
+| Seeds at `14b41bd` | Cause | Fix |
+|---|---|---|
+| 74717, 565239 | A delayed heartbeat of a node's previous process listed its emptied store again. A new clone got its witness there, while its parent had lost a replica | A store that returns gets members only once its process has confirmed a generation |
+| 384709, 971058 | During a restore, a claim named a store whose failure domain was not yet known. Its demands were added under one domain and removed under another, and the booking wrapped around to 193,690,812,773,951,984 IOPS | A store's stripes are booked again when its domain changes |
+| 38382 | The checker read a new clone's disks during the commit of its fork | It waits for the commits that the shard itself has requested |
+
+The first diagnosis of 74717, "two losses that the controller has not noticed", was wrong. A fix for it, keeping
+the parent's witness, passed a schedule written from the same guess. Only the trace showed that the controller
+had already recorded the first loss.
+
+The wrapped booking showed in 2 seeds of a million, because it needs a later resize. Comparing the bookings with
+those of a restarted controller failed 5 of 3,000 seeds, and found a second cause: a restore corrected a snapshot's
+size without booking it. A check of an invariant beats waiting for its symptom.
+
+## Readers
+
+The simulator had never attached a snapshot. Doing so with one node down found two hangs.
+
+| Hang | Fix | Rejected |
+|---|---|---|
+| Only a failed replica and the witness have the snapshot. The reader waits for the parent's stale replica, and no holder syncs that one | A waiting reader is repair work of its parent, and an idle degraded holder probes its pair | Letting the reader pull from the parent's witness: it would need a capability for another volume |
+| The reader's replica never forked, because its parent's had moved. With the witness down it has no pair, and a swap needs one | The controller replaces a reader's members directly | Copying the snapshot: a reader books no space |
