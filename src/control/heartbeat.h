@@ -83,6 +83,7 @@ struct StoreDirective {
   bool may_start_serving = true;
   // The store makes it durable before its next heartbeat. Zero if this one was not recorded.
   std::uint64_t next_generation = 0;
+  wire::NodeKey node_key{};  // The shard verifies capabilities with it.
 };
 
 struct HeartbeatReply {

@@ -53,7 +53,7 @@ KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stri
                  is_read_only, ancestors);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
-                 is_snapshot_pending, member_progress);
+                 is_snapshot_pending, member_progress, member_signatures);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
                  holder, volume_name, tenant, base_snapshots);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
@@ -77,7 +77,8 @@ KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
 KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids, retentions);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
-                 witness_space_bytes, needs_inventory, may_start_serving, next_generation);
+                 witness_space_bytes, needs_inventory, may_start_serving, next_generation,
+                 node_key);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,

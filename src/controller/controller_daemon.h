@@ -26,7 +26,7 @@ namespace keel::controller {
 //   cluster_keys_file = "cluster.keys"       # required; see security::ClusterKeys
 //   audit_log = "audit.log"                  # the default is the daemon's log
 //   backup_directory = "backup"              # the default is beside audit_log, or else this file
-//   cluster_secret_file = "cluster_secret"   # required; the same as the nodes'
+//   cluster_secret_file = "cluster_secret"   # required; the same on all controllers
 //   name = "<host name>:<port>"              # unique among the controllers
 //   etcd_prefix = "/keel/"
 //   metrics_listen = "127.0.0.1:7401"        # default: no metrics

@@ -99,7 +99,6 @@ std::string format_node_config(const Layout& layout, const Service& node) {
                   {"controllers", make_array(layout.list_urls(Role::kController))},
                   {"ca_file", format_credential_path(setup::kAuthorityFileName)},
                   {"token_file", setup::kNodeTokenFileName},
-                  {"cluster_secret_file", format_credential_path(setup::kClusterSecretFileName)},
                   {"media", layout.settings.media},
                   {"device_profile", layout.settings.device_profile},
                   {"capacity_iops_min", layout.settings.capacity_iops_min},

@@ -106,8 +106,9 @@ void ClientConnection::open_session(Session& session, const wire::FrameHeader& h
 
 Result ClientConnection::authorize(Session& session, const wire::OpenRequest& request) {
   const wire::Capability& capability = request.capability;
-  const wire::Digest signature = wire::sign_capability(context_.options.cluster_secret, capability);
-  if (!wire::verify_proof(signature, challenge_, request.proof)) return Result::kDenied;
+  wire::Digest key = wire::sign_capability(context_.options.node_key, capability);
+  if (!request.pull_scope.is_empty()) key = wire::derive_pull_ticket(key, request.pull_scope);
+  if (!wire::verify_proof(key, challenge_, request.proof)) return Result::kDenied;
   authentication_timer_.cancel();
   if (capability.stripe_index >= capability.stripe_count ||
       capability.volume_block_count > kStripeBlockCountMax) {
@@ -118,6 +119,7 @@ Result ClientConnection::authorize(Session& session, const wire::OpenRequest& re
   if (session.member && session.member != member) return Result::kInvalid;
   session.member = std::move(member);
   session.capability = capability;
+  session.pull_scope = request.pull_scope;
   // A stripe of a tiny volume may have no block, and a sync still needs a range to list.
   session.stripe_block_count =
       std::max<std::uint64_t>(1, StripeLayout{capability.stripe_count}.count_stripe_blocks(

@@ -30,17 +30,27 @@ void PullRequest::start(const wire::Frame& frame) {
   // Its buffers count as credit, so a client cannot start pulls without bound.
   const std::uint32_t credit = transfers_.size() * kChunkBlockCount;
   if (!admit(wire::BodyReader{frame.body}.read(body_), credit)) return;
+  source_ = make_source_target();
   if ((header_.flags & wire::kFlagUrgent) != 0) return open_channel();
   get_context().pull_admission.enqueue(*this);
 }
 
+// The ticket belongs to the session's present capability, which may change before the admission.
+transport::ChannelTarget PullRequest::make_source_target() const {
+  const wire::PullScope scope = wire::get_pull_scope(header_);
+  const wire::Digest signature =
+      wire::sign_capability(session_->context.options.node_key, session_->capability);
+  return {
+      .endpoint = body_.source_endpoint,
+      .member_id = body_.source_id,
+      .capability = session_->capability,
+      .signature = wire::mask_pull_ticket(body_.masked_ticket, signature, body_.source_id, scope),
+      .pull_scope = scope};
+}
+
 void PullRequest::open_channel() {
   ShardContext& context = get_context();
-  channel_.open(
-      {.endpoint = body_.source_endpoint,
-       .member_id = body_.source_id,
-       .capability = session_->capability,
-       .signature = wire::sign_capability(context.options.cluster_secret, session_->capability)});
+  channel_.open(source_);
   open_deadline_ = context.timers.get_time() + kOpenTimeout;
   request_step();
 }

@@ -69,10 +69,12 @@ class PullRequest : public Request,
   void on_health_change() override { request_step(); }
 
   void step();
+  transport::ChannelTarget make_source_target() const;
   bool has_source_failed();
   void handle_blocks(Transfer& transfer, const wire::Frame& frame);
   store::Write make_write(std::uint64_t first_block, std::span<const wire::ReceivedBlock> blocks);
 
+  transport::ChannelTarget source_;
   transport::Channel channel_;
   TimePoint open_deadline_ = kNever;
   std::array<Transfer, 8> transfers_;

@@ -7,10 +7,6 @@ namespace {
 
 using wire::MessageType;
 
-bool is_from_peer(MessageType type) {
-  return type == MessageType::kPullList || type == MessageType::kPullBlocks;
-}
-
 // A member must apply these in the order of their arrival.
 bool is_ordered_change(MessageType type) {
   using enum MessageType;
@@ -20,7 +16,7 @@ bool is_ordered_change(MessageType type) {
 }  // namespace
 
 qos::Flow& Request::get_flow() const {
-  const bool is_recovery = is_from_peer(header_.type) || header_.type == MessageType::kSync ||
+  const bool is_recovery = wire::is_pull(header_.type) || header_.type == MessageType::kSync ||
                            header_.type == MessageType::kRepair;
   return is_recovery && (header_.flags & wire::kFlagUrgent) == 0 ? get_context().recovery_flow
                                                                  : get_member().volume->flow;
@@ -45,7 +41,7 @@ bool Request::admit(bool is_valid, std::uint32_t credit) {
 void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) {
   HostedVolume& volume = *get_member().volume;
   qos::Flow& flow = get_flow();
-  if (!is_from_peer(header_.type)) volume.counters = header_.counters;
+  if (!wire::is_pull(header_.type)) volume.counters = header_.counters;
   if (&flow == &volume.flow) counters = volume.counters;
   cost = request_cost;
   block_count = std::max(request_block_count, 1U);
@@ -81,7 +77,7 @@ void Request::leave_queue() {
 void Request::record_phase() {
   header_.phase = phase;
   const TimePoint now = get_context().timers.get_time();
-  if (!is_from_peer(header_.type)) {
+  if (!wire::is_pull(header_.type)) {
     get_context().dispatcher.get_batching_policy().record_dispatch(
         get_member().volume->batching_state, phase, get_member().unanswered_credit - credit_, now);
   }

@@ -8,8 +8,15 @@ namespace {
 using wire::MessageType;
 using wire::Result;
 
+// Another node can only read, and can advance the member no further than the holder's request did.
+bool is_permitted(const Session& session, const wire::FrameHeader& header) {
+  return session.pull_scope.is_empty() ||
+         (wire::is_pull(header.type) && wire::get_pull_scope(header) == session.pull_scope);
+}
+
 Result apply_header(Session& session, const wire::FrameHeader& header) {
   if (!session.has_member()) return Result::kUnknownMember;
+  if (!is_permitted(session, header)) return Result::kDenied;
   const LeaseEpoch lease_epoch = session.capability.lease_epoch;
   if (get_epoch(header.view_id) != lease_epoch ||
       get_epoch(std::max(header.settled_through, header.delta_base)) > lease_epoch) {

@@ -33,6 +33,7 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   // These are set once the capability is verified.
   std::shared_ptr<HostedMember> member;
   wire::Capability capability;
+  wire::PullScope pull_scope;
   std::uint64_t stripe_block_count = 0;
 };
 

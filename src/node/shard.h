@@ -24,7 +24,7 @@ struct RecoveryBudget {
 };
 
 struct ShardOptions {
-  wire::ClusterSecret cluster_secret{};
+  wire::NodeKey node_key{};
   wire::Digest random_seed{};  // Must be unpredictable, and new for each start.
   qos::CostModel cost_model;
   RecoveryBudget recovery_budget;

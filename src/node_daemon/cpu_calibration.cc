@@ -47,7 +47,7 @@ class ScratchShard {
     endpoint_ = listener.endpoint;
     const qos::CostModel::Line cost{.per_request = 1us, .per_block = 1us};
     shard_ = node::create_shard(std::move(listener.listener), reactor_, *store_, buffer_pool_,
-                                {.cluster_secret = secret_,
+                                {.node_key = node_key_,
                                  .random_seed = generate_random<wire::Digest>(),
                                  .cost_model = media::build_cost_model({cost, cost}, {}, {}),
                                  .slow_media_threshold = kTimeout});
@@ -65,7 +65,7 @@ class ScratchShard {
       grant.capability.members[slot] = {generate_random<MemberId>(), store_->get_store_id()};
       grant.endpoints[slot] = endpoint_;
     }
-    grant.signature = wire::sign_capability(secret_, grant.capability);
+    grant.member_signatures.fill(wire::sign_capability(node_key_, grant.capability));
     return {volume_id,
             LeaseEpoch{1},
             kVolumeChunkCount * kChunkBytes,
@@ -84,7 +84,7 @@ class ScratchShard {
   }
 
  private:
-  const wire::ClusterSecret secret_ = generate_random<wire::ClusterSecret>();
+  const wire::NodeKey node_key_ = generate_random<wire::NodeKey>();
   reactor::Reactor reactor_;
   reactor::FileDescriptor file_;
   BufferPool buffer_pool_;

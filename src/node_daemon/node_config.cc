@@ -7,9 +7,9 @@
 #include "config/units.h"
 #include "control/heartbeat.h"
 #include "control/volume.h"
+#include "logging/log.h"
 #include "media/backing_file.h"
 #include "metrics/metrics_server.h"
-#include "wire/cluster_secret.h"
 
 namespace keel::node_daemon {
 namespace {
@@ -62,6 +62,17 @@ std::optional<media::DeviceProfile> read_profile(const config::Table& root) {
   return profile;
 }
 
+// The nodes of release 0.1.0 needed the secret, with which any node can open every shard.
+void warn_about_cluster_secret(const config::Table& root) {
+  for (const char* key : {"cluster_secret", "cluster_secret_file"}) {
+    if (root.get_string(key, "").empty()) continue;
+    logging::log_warning(
+        "a node does not use the cluster secret: delete this key and the secret from the "
+        "node, and give the controllers a new secret",
+        {{"key", key}});
+  }
+}
+
 bool is_wildcard(Endpoint endpoint) {
   endpoint.port = 0;
   return endpoint == Endpoint{} || endpoint == parse_endpoint("0.0.0.0:0");
@@ -107,7 +118,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   node.failure_domain = root.get_string("failure_domain", node.name);
   control::validate_name("failure_domain", node.failure_domain);
   node.controller_access = config::read_controller_access(root);
-  node.cluster_secret = wire::derive_cluster_secret(root.get_secret("cluster_secret"));
+  warn_about_cluster_secret(root);
   node.media = root.get_choice<MediaKind>(
       "media", {{"file", MediaKind::kFile}, {"ram", MediaKind::kRam}}, node.media);
   node.device_profile = read_profile(root);

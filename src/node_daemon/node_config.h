@@ -10,7 +10,6 @@
 #include "config/client_config.h"
 #include "media/device_profile.h"
 #include "node/shard.h"
-#include "wire/capability.h"
 
 namespace keel::node_daemon {
 
@@ -31,7 +30,6 @@ struct ShardConfig {
 //   failure_domain = "rack1"                 # default: the name
 //   controllers = ["http://127.0.0.1:7400"]  # with token_file and ca_file, as in ClientConfig
 //   token_file = "node.token"
-//   cluster_secret_file = "cluster.secret"   # the same as the controllers'
 //   media = "file"                           # or "ram", whose paths must be on tmpfs
 //   device_profile = "none"                  # or "nvme"
 //   spin = true                              # false: pinned shards too block when idle
@@ -60,7 +58,6 @@ struct NodeConfig {
   std::string name;
   std::string failure_domain;
   config::ClientConfig controller_access;
-  wire::ClusterSecret cluster_secret{};
   MediaKind media = MediaKind::kFile;
   std::optional<media::DeviceProfile> device_profile;
   bool is_spinning = true;

@@ -78,7 +78,7 @@ void ShardRunner::apply_directive(const control::StoreDirective& directive,
   next_generation_ = directive.next_generation;
   if (shard_ == nullptr && !directive.may_start_serving) return;
 
-  if (shard_ == nullptr) start_serving(directive.recovery_budget);
+  if (shard_ == nullptr) start_serving(directive);
   shard_->set_recovery_budget(directive.recovery_budget);
   recovery_budget_ = directive.recovery_budget;
   shard_->set_witness_space(directive.witness_space_bytes);
@@ -116,7 +116,6 @@ void ShardRunner::open_store(Formatting formatting) {
   try {
     if (!has_store(node_, path_) && formatting != Formatting::kIfBlank) {
       retry_time_ = kImmediately;
-      retry_delay_ = {};
       return set_offline(
           OfflineCause::kBlank,
           fmt::format("{} holds no store; mount its disk or, if the data is lost, run `keel node "
@@ -175,13 +174,13 @@ void ShardRunner::fail_shard(std::string_view reason) {
   set_offline(OfflineCause::kFailed, std::move(message));
 }
 
-void ShardRunner::start_serving(const node::RecoveryBudget& recovery_budget) {
+void ShardRunner::start_serving(const control::StoreDirective& directive) {
   shard_ =
       node::create_shard(reactor_.listen_tcp(endpoint_).listener, reactor_, *store_, buffer_pool_,
-                         {.cluster_secret = node_.cluster_secret,
+                         {.node_key = directive.node_key,
                           .random_seed = generate_random<wire::Digest>(),
                           .cost_model = resources_.cost_model,
-                          .recovery_budget = recovery_budget,
+                          .recovery_budget = directive.recovery_budget,
                           .scrub_interval = node_.scrub_interval});
   logging::log_info("serving a store", {{"path", path_},
                                         {"endpoint", to_string(endpoint_)},

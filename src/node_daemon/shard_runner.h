@@ -67,7 +67,7 @@ class ShardRunner final : public io::Poller {
   void set_offline(control::OfflineCause cause, std::string reason);
   void quarantine_store(std::string_view reason);
   void fail_shard(std::string_view reason);
-  void start_serving(const node::RecoveryBudget& recovery_budget);
+  void start_serving(const control::StoreDirective& directive);
   bool advance_report();
   void send_report();
   ShardReport build_report() const;

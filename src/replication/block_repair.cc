@@ -56,9 +56,16 @@ void BlockRepair::abandon_attempt() {
   if (pending_request_id_ != 0) end_attempt(false);
 }
 
-wire::PullRequest BlockRepair::make_pull_request(std::uint32_t source_slot) const {
-  return {.source_id = group_.get_link(source_slot).member_id,
-          .source_endpoint = group_.get_grant().endpoints[source_slot]};
+wire::PullRequest BlockRepair::make_pull_request(const MemberLink& target,
+                                                 std::uint32_t source_slot) const {
+  const wire::StripeGrant& grant = group_.get_grant();
+  const MemberId source_id = group_.get_link(source_slot).member_id;
+  const wire::PullScope scope{group_.view_id, group_.settled_through, group_.delta_base};
+  const wire::Digest ticket = wire::derive_pull_ticket(grant.member_signatures[source_slot], scope);
+  return {.source_id = source_id,
+          .source_endpoint = grant.endpoints[source_slot],
+          .masked_ticket = wire::mask_pull_ticket(ticket, grant.member_signatures[target.slot],
+                                                  source_id, scope)};
 }
 
 bool BlockRepair::has_corrupt_member() const {
@@ -89,7 +96,7 @@ void BlockRepair::start_attempt() {
   } else {
     pending_request_id_ = ++last_request_id_;
     group_.send(target, {.type = wire::MessageType::kRepair, .request_id = pending_request_id_},
-                {get_object_bytes(make_pull_request(source.slot))});
+                {get_object_bytes(make_pull_request(target, source.slot))});
   }
 }
 

@@ -28,8 +28,8 @@ class BlockRepair {
   // block that is still corrupt then is lost.
   bool is_exhausted(Ticket ticket) const { return last_exhaustive_round_ > to_integer(ticket); }
 
-  // Returns the body of a kSync or kRepair that pulls from `source_slot`.
-  wire::PullRequest make_pull_request(std::uint32_t source_slot) const;
+  // Returns the body of a kSync or kRepair with which `target` pulls from `source_slot`.
+  wire::PullRequest make_pull_request(const MemberLink& target, std::uint32_t source_slot) const;
 
  private:
   static constexpr std::uint32_t kAttemptCount = wire::kMemberCount * wire::kMemberCount;

@@ -117,7 +117,7 @@ void Recovery::start_next_sync(std::uint32_t source_slot) {
 
 void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags) {
   source_slot_ = source_slot;
-  wire::PullRequest request = repair_.make_pull_request(source_slot);
+  wire::PullRequest request = repair_.make_pull_request(target, source_slot);
   if (repair_.is_exhausted(corrupt_ticket_)) {
     request.lost_block = corrupt_block_;
     request.lost_corruption_id = corruption_id_;

@@ -52,7 +52,7 @@ void StripeGroup::connect() {
     link->channel.open({.endpoint = grant_.endpoints[link->slot],
                         .member_id = link->member_id,
                         .capability = grant_.capability,
-                        .signature = grant_.signature});
+                        .signature = grant_.member_signatures[link->slot]});
   }
 }
 

@@ -33,8 +33,7 @@ void write_credentials(const ClusterFilesOptions& options, const AddressList& ma
   if (options.adds_cluster_key) credentials.add_cluster_key();
   credentials.issue_admin_token({control::Role::kAdmin});
   for (const Machine& machine : machines.storage) {
-    const fs::path directory =
-        prepare_directory(root, machine, {kAuthorityFileName, kClusterSecretFileName});
+    const fs::path directory = prepare_directory(root, machine, {kAuthorityFileName});
     credentials.issue_node_token(machine.name, directory);
   }
   for (const Machine& machine : machines.compute)

@@ -99,11 +99,9 @@ class ConfigGenerator {
     const toml::table defaults{
         {"shard", toml::array{toml::table{{"path", "/var/lib/keel/shard0.store"}}}},
         {"metrics_listen", format_endpoint(machine.address, kNodeMetricsPort)}};
-    const toml::table keys =
-        merge_tables(make_access_keys(index, kNodeTokenFileName),
-                     toml::table{{"name", machine.name},
-                                 {"failure_domain", machine.failure_domain},
-                                 {"cluster_secret_file", kClusterSecretFileName}});
+    const toml::table keys = merge_tables(
+        make_access_keys(index, kNodeTokenFileName),
+        toml::table{{"name", machine.name}, {"failure_domain", machine.failure_domain}});
     toml::table& node = get_file(machine, "node.toml") =
         merge_tables(settings_.apply_section("node", machine, defaults), keys);
     for (std::uint16_t port = kFirstShardPort; toml::node & shard : *node["shard"].as_array())

@@ -82,7 +82,8 @@ void Channel::send_open() {
   const wire::OpenRequest request{
       .member_id = target_.member_id,
       .capability = target_.capability,
-      .proof = wire::compute_proof(target_.signature, connection_->get_challenge())};
+      .proof = wire::compute_proof(target_.signature, connection_->get_challenge()),
+      .pull_scope = target_.pull_scope};
   transmit({.type = wire::MessageType::kOpen}, {get_object_bytes(request)}, {});
 }
 

@@ -19,7 +19,8 @@ struct ChannelTarget {
   Endpoint endpoint;
   MemberId member_id{};
   wire::Capability capability;
-  wire::Digest signature{};
+  wire::Digest signature{};  // A pull has its ticket here.
+  wire::PullScope pull_scope{};
 };
 
 // An observer may close its own channel in a callback, but no other, and may not destroy any.

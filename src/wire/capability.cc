@@ -4,6 +4,7 @@
 #include <openssl/hmac.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/assert.h"
 
@@ -20,8 +21,32 @@ Digest compute_hmac(const Digest& key, Bytes message) {
 
 }  // namespace
 
-Digest sign_capability(const ClusterSecret& secret, const Capability& capability) {
-  return compute_hmac(secret, get_object_bytes(capability));
+// The intermediate key keeps a node's name from ever being taken for a capability.
+NodeKey derive_node_key(const ClusterSecret& secret, std::string_view node_name) {
+  constexpr std::string_view kLabel = "node keys";
+  return compute_hmac(compute_hmac(secret, std::as_bytes(std::span{kLabel})),
+                      std::as_bytes(std::span{node_name}));
+}
+
+Digest sign_capability(const Digest& key, const Capability& capability) {
+  return compute_hmac(key, get_object_bytes(capability));
+}
+
+Digest derive_pull_ticket(const Digest& signature, const PullScope& scope) {
+  // A shard chooses its challenges, so no proof may equal a ticket.
+  static_assert(sizeof(PullScope) != sizeof(Challenge));
+  return compute_hmac(signature, get_object_bytes(scope));
+}
+
+Digest mask_pull_ticket(const Digest& ticket, const Digest& target_signature, MemberId source_id,
+                        const PullScope& scope) {
+  const struct {
+    MemberId source_id;
+    PullScope scope;
+  } nonce{source_id, scope};
+  Digest result = compute_hmac(target_signature, get_object_bytes(nonce));
+  std::ranges::transform(result, ticket, result.begin(), std::bit_xor<std::uint8_t>{});
+  return result;
 }
 
 Digest compute_proof(const Digest& signature, const Challenge& challenge) {

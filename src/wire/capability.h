@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/endpoint.h"
@@ -50,12 +51,35 @@ struct Capability {
 static_assert(Packed<Capability> && sizeof(Capability) == 232);
 
 using Digest = std::array<std::uint8_t, 32>;
-using ClusterSecret = Digest;  // Known to controllers and nodes only.
+using ClusterSecret = Digest;  // Known to controllers only.
+using NodeKey = Digest;        // Known to controllers and one node.
 using Challenge = std::array<std::uint8_t, 16>;
 
-// Returns HMAC-SHA256(secret, capability). The signature is also the key that proves possession,
-// so it is never sent to a shard.
-Digest sign_capability(const ClusterSecret& secret, const Capability& capability);
+// The header of the holder's kSync or kRepair, which each request of that pull must repeat. A
+// holder's own channel has an empty scope.
+struct PullScope {
+  ViewId view_id{};
+  Sequence settled_through{};
+  Sequence delta_base{};
+
+  bool is_empty() const { return *this == PullScope{}; }
+  bool operator==(const PullScope&) const = default;
+};
+
+NodeKey derive_node_key(const ClusterSecret& secret, std::string_view node_name);
+
+// Returns HMAC-SHA256(key, capability). The signature is also the key that proves possession, so it
+// is never sent to a shard.
+Digest sign_capability(const Digest& key, const Capability& capability);
+
+// Returns the ticket with which a member pulls from the member that `signature` opens. It takes the
+// place of the signature in the proof, and permits only pulls within `scope`.
+Digest derive_pull_ticket(const Digest& signature, const PullScope& scope);
+// Encrypts or decrypts a ticket on its way from the holder to the pulling member, so that a
+// listener on the network cannot use it. The other arguments determine the ticket, so no mask
+// covers two.
+Digest mask_pull_ticket(const Digest& ticket, const Digest& target_signature, MemberId source_id,
+                        const PullScope& scope);
 
 // Returns HMAC-SHA256(signature, challenge), which is valid on the challenge's connection only.
 Digest compute_proof(const Digest& signature, const Challenge& challenge);

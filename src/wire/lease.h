@@ -26,7 +26,8 @@ struct MemberProgress {
 
 struct StripeGrant {
   Capability capability;
-  Digest signature{};
+  Digest signature{};  // Under the cluster secret. It proves a claim after a restore.
+  std::array<Digest, kSlotCount> member_signatures{};  // Each under the key of the member's node.
   std::array<Endpoint, kSlotCount> endpoints{};
   // Rises whenever capability.members changes: with a swap, and with a new or cancelled candidate.
   // Slots below kMemberCount change only through a swap that the current holder requested, unless

@@ -30,7 +30,16 @@ struct OpenRequest {
   MemberId member_id{};
   Capability capability;
   Digest proof{};
+  PullScope pull_scope{};
 };
+
+inline bool is_pull(MessageType type) {
+  return type == MessageType::kPullList || type == MessageType::kPullBlocks;
+}
+
+inline PullScope get_pull_scope(const FrameHeader& header) {
+  return {header.view_id, header.settled_through, header.delta_base};
+}
 
 // The reply to kOpen, kPromise, kAccept and kAppend, and with kStaleView to anything. The reply to
 // kPromise continues with the tail's extents.
@@ -106,6 +115,7 @@ struct PullRequest {
   Endpoint source_endpoint;
   std::uint16_t reserved = 0;
   CorruptionId lost_corruption_id{};
+  Digest masked_ticket{};  // See mask_pull_ticket.
 };
 
 struct PullReply {

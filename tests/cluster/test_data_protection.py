@@ -43,6 +43,13 @@ def run_cluster_init(output_directory, *flags):
     return output_directory / "127.0.0.1"
 
 
+def test_storage_machines_get_no_cluster_secret(tmp_path):
+    control_directory = run_cluster_init(tmp_path)
+    node_directories = {path.parent for path in tmp_path.glob("*/node.toml")} - {control_directory}
+    assert node_directories
+    assert not any((directory / "cluster.secret").exists() for directory in node_directories)
+
+
 def test_shards_refuse_invalid_capabilities(shared_cluster):
     run_command(KEEL_BINARY.parents[1] / "test_bin/capabilities_test",
                 env={**os.environ, "KEEL_CONFIG": str(shared_cluster.config_path)})

@@ -134,7 +134,6 @@ def test_file_media_refuse_a_path_that_a_reboot_would_lose(tmp_path, path, expec
             name = "node"
             controllers = ["http://127.0.0.1:{controller.getsockname()[1]}"]
             token = "{'t' * 32}"
-            cluster_secret = "{'s' * 32}"
             shard = [{{path = "{store_path}", listen = "127.0.0.1:0"}}]""")
         for command in "format", "run":
             result = run_keel("node", command, "--config", tmp_path / "node.toml",

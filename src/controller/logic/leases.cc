@@ -25,6 +25,16 @@ Revision get_issued_revision(const ClusterState& state, const StripeRecord& stri
   return revision;
 }
 
+void sign_grant(const Context& context, const StripeRecord& stripe, wire::StripeGrant& grant) {
+  grant.signature = wire::sign_capability(context.cluster_secret, grant.capability);
+  std::size_t index = 0;
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    const wire::NodeKey key = wire::derive_node_key(
+        context.cluster_secret, context.state.get_store(member.store_id).node_name);
+    grant.member_signatures[index++] = wire::sign_capability(key, grant.capability);
+  });
+}
+
 wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume,
                               std::uint32_t stripe_index) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
@@ -48,7 +58,7 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
     grant.capability.members[index] = {member.member_id, member.store_id};
     grant.endpoints[index++] = context.state.get_store(member.store_id).record.heartbeat.endpoint;
   });
-  grant.signature = wire::sign_capability(context.cluster_secret, grant.capability);
+  sign_grant(context, stripe, grant);
   grant.member_progress = stripe.member_progress;
   grant.membership_version = stripe.membership_version;
   grant.needs_inspection = needs_inspection(context.state, stripe);

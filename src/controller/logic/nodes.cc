@@ -405,8 +405,11 @@ control::HeartbeatReply build_heartbeat_reply(const Context& context, const Hear
   control::HeartbeatReply reply{
       .may_format_quarantined = may_format_quarantined(context.state, heartbeat),
       .may_format_blank = has_offline_shard(context.state, heartbeat, OfflineCause::kBlank)};
-  for (const StoreHeartbeat& store : heartbeat.stores)
+  const wire::NodeKey node_key = wire::derive_node_key(context.cluster_secret, heartbeat.node_name);
+  for (const StoreHeartbeat& store : heartbeat.stores) {
     reply.stores.push_back(build_directive(context, store, is_recorded(context.state, heartbeat)));
+    reply.stores.back().node_key = node_key;
+  }
   return reply;
 }
 

@@ -28,9 +28,9 @@ class ShardClient {
     challenge_ = stream_.read_object<wire::Hello>().challenge;
   }
 
-  wire::OpenRequest make_open_request() const {
+  wire::OpenRequest make_open_request(const wire::PullScope& pull_scope = {}) const {
     return {grant_.capability.members[0].member_id, grant_.capability,
-            wire::compute_proof(grant_.signature, challenge_)};
+            wire::compute_proof(grant_.member_signatures[0], challenge_), pull_scope};
   }
   Result open_channel(const wire::OpenRequest& request) {
     return send_request({.type = MessageType::kOpen}, get_object_bytes(request));
@@ -81,8 +81,9 @@ class CapabilityTest : public testing::Test {
     ASSERT_EQ(holder.read_block(epoch), Result::kOk);
   }
 
-  wire::Lease attach_new_volume(const std::string& volume_name) {
-    control.create_volume({.name = volume_name, .size_bytes = 1 << 20, .stripe_count = 1});
+  wire::Lease attach_new_volume(const std::string& volume_name, std::uint32_t stripe_count = 1) {
+    control.create_volume(
+        {.name = volume_name, .size_bytes = 1 << 20, .stripe_count = stripe_count});
     return control.attach_volume({.volume_name = volume_name, .holder = "test"});
   }
 
@@ -111,6 +112,43 @@ TEST_F(CapabilityTest, AlteredCapabilityIsRefused) {
   }
 }
 
+// The other members' signatures are all that their nodes' keys can compute.
+TEST_F(CapabilityTest, SignatureOfAnotherNodeIsRefused) {
+  for (const wire::Digest& signature :
+       {grant.member_signatures[1], grant.member_signatures[2], grant.signature}) {
+    wire::StripeGrant other_grant = grant;
+    other_grant.member_signatures[0] = signature;
+    EXPECT_EQ(ShardClient{other_grant}.open_channel(), Result::kDenied);
+  }
+}
+
+TEST_F(CapabilityTest, PullTicketPermitsOnlyPullsWithinItsScope) {
+  const wire::PullScope scope{get_successor(get_first_of_epoch<ViewId>(epoch))};
+  const wire::PullScope other_scope{scope.view_id, Sequence{1}};
+  const auto make_ticket_grant = [&](const wire::PullScope& ticket_scope) {
+    wire::StripeGrant result = grant;
+    result.member_signatures[0] =
+        wire::derive_pull_ticket(grant.member_signatures[0], ticket_scope);
+    return result;
+  };
+  const wire::ListRequest listing{.end_block = 1};
+
+  ShardClient peer{make_ticket_grant(scope)};
+  EXPECT_EQ(peer.open_channel(), Result::kDenied);
+  EXPECT_EQ(peer.open_channel(peer.make_open_request(other_scope)), Result::kDenied);
+  ASSERT_EQ(peer.open_channel(peer.make_open_request(scope)), Result::kOk);
+  EXPECT_EQ(peer.send_request(MessageType::kPullList, epoch, get_object_bytes(listing)),
+            Result::kOk);
+  using enum MessageType;
+  for (const MessageType type :
+       {kAppend, kStage, kForward, kAccept, kPromise, kRenew, kSync, kRepair})
+    EXPECT_EQ(peer.send_request(type, epoch), Result::kDenied) << "type=" << to_integer(type);
+
+  ShardClient other_peer{make_ticket_grant(other_scope)};
+  ASSERT_EQ(other_peer.open_channel(other_peer.make_open_request(other_scope)), Result::kOk);
+  EXPECT_EQ(other_peer.send_request(kPullList, epoch, get_object_bytes(listing)), Result::kDenied);
+}
+
 TEST_F(CapabilityTest, SupersededCapabilityIsRefused) {
   const wire::Lease next_lease =
       control.attach_volume({.volume_name = name, .holder = "next", .is_forced = true});
@@ -129,7 +167,15 @@ TEST_F(CapabilityTest, SupersededCapabilityIsRefused) {
 }
 
 TEST_F(CapabilityTest, CapabilityOfAnotherVolumeIsRefused) {
-  wire::StripeGrant other_grant = attach_new_volume(name + "-other").stripes.at(0);
+  // This grant has a valid signature for the shard, on which it has a member too.
+  wire::StripeGrant other_grant;
+  for (const wire::StripeGrant& stripe : attach_new_volume(name + "-other", 16).stripes) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      if (stripe.endpoints[slot] != grant.endpoints[0]) continue;
+      other_grant = stripe;
+      other_grant.member_signatures[0] = stripe.member_signatures[slot];
+    }
+  }
   other_grant.endpoints = grant.endpoints;
   ShardClient other{other_grant};
   wire::OpenRequest request = other.make_open_request();

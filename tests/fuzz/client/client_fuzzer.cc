@@ -90,7 +90,7 @@ class Program {
     capability.members[wire::kCandidateSlot] = {MemberId{++last_candidate_id_},
                                                 capability.members[slot].store_id};
     grant.endpoints[wire::kCandidateSlot] = grant.endpoints[slot];
-    grant.signature = wire::sign_capability(data_plane_test::kSecret, capability);
+    grant.member_signatures.fill(wire::sign_capability(data_plane_test::kNodeKey, capability));
     ++grant.membership_version;
     user_->get_volume().update_grants({&grant, 1});
   }

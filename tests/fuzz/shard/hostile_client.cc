@@ -23,6 +23,15 @@ std::uint64_t take_block_count(Input& input) {
   return input.take_near<std::uint64_t>(1 + input.take_below(kChunkBlockCount));
 }
 
+// The ticket is valid on a channel of the first stripe and lease. All nodes have the same key.
+wire::Digest make_masked_ticket(const wire::FrameHeader& header, MemberId source_id) {
+  const wire::Digest signature =
+      TestCluster::make_lease(2, {}, LeaseEpoch{1}).stripes[0].member_signatures[0];
+  const wire::PullScope scope = wire::get_pull_scope(header);
+  return wire::mask_pull_ticket(wire::derive_pull_ticket(signature, scope), signature, source_id,
+                                scope);
+}
+
 }  // namespace
 
 HostileClient::HostileClient(TestCluster& cluster, FrameHost& host, std::uint32_t node_index)
@@ -75,7 +84,7 @@ wire::OpenRequest HostileClient::make_open_request(std::uint32_t stripe_index,
                                                    LeaseEpoch lease_epoch) const {
   const wire::StripeGrant grant = TestCluster::make_lease(2, {}, lease_epoch).stripes[stripe_index];
   return {grant.capability.members[(node_index_ + 3 - stripe_index) % 3].member_id,
-          grant.capability, wire::compute_proof(grant.signature, challenge_.value())};
+          grant.capability, wire::compute_proof(grant.member_signatures[0], challenge_.value())};
 }
 
 void HostileClient::send_request(Input& input, MessageType type) {
@@ -148,11 +157,12 @@ void HostileClient::take_body(Input& input, Message& message) {
     case MessageType::kSync:
     case MessageType::kRepair: {
       const std::uint32_t source_index = input.take_below(3);
-      return message.append(
-          wire::PullRequest{.source_id = MemberId{source_index + 1},
-                            .lost_block = input.take_below(kChunkBlockCount),
-                            .source_endpoint = MutatingProxy::get_endpoint(source_index),
-                            .lost_corruption_id = input.take_near(wire::CorruptionId{})});
+      return message.append(wire::PullRequest{
+          .source_id = MemberId{source_index + 1},
+          .lost_block = input.take_below(kChunkBlockCount),
+          .source_endpoint = MutatingProxy::get_endpoint(source_index),
+          .lost_corruption_id = input.take_near(wire::CorruptionId{}),
+          .masked_ticket = make_masked_ticket(message.header, MemberId{source_index + 1})});
     }
     case MessageType::kPullBlocks: {
       message.append(

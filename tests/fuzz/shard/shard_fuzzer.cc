@@ -33,7 +33,7 @@ wire::Lease make_neighbor_lease() {
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     grant.capability.members[slot].member_id = MemberId{kFirstNeighborMemberId + slot};
   }
-  grant.signature = wire::sign_capability(data_plane_test::kSecret, grant.capability);
+  grant.member_signatures.fill(wire::sign_capability(data_plane_test::kNodeKey, grant.capability));
   return lease;
 }
 

@@ -43,7 +43,6 @@ Cluster::Cluster(Context& context, const ClusterOptions& options)
   for (std::uint32_t index = 0; index < options.node_count; ++index) {
     NodeOptions node_options = options.node;
     node_options.name = fmt::format("node{}", index);
-    node_options.shard.cluster_secret = control_plane_.get_cluster_secret();
     nodes_
         .emplace_back(context, control_plane_, HostId{index}, std::move(node_options),
                       DiskImage{options.disk_bytes, options.disk_limit_bytes})

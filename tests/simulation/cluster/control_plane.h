@@ -34,7 +34,6 @@ class ControlPlane {
 
   ControlPlane(Context& context, controller::Policy policy);
 
-  const wire::ClusterSecret& get_cluster_secret() const { return cluster_secret_; }
   wire::VolumeKey get_volume_key(const controller::VolumeRecord& volume) const {
     return cluster_keys_->unwrap_key(volume.volume_key);
   }

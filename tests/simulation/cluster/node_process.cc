@@ -157,6 +157,7 @@ void NodeProcess::apply_directive(const control::StoreDirective& directive,
   if (!shard_ && !directive.may_start_serving) return;
   if (!shard_) {
     node::ShardOptions shard_options = options_.shard;
+    shard_options.node_key = directive.node_key;
     shard_options.recovery_budget = directive.recovery_budget;
     context_.random.fill_bytes(std::as_writable_bytes(std::span{shard_options.random_seed}));
     shard_ = node::create_shard(interface_.listen(port_), interface_, *store_, buffer_pool_,

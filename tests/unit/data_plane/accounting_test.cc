@@ -61,7 +61,7 @@ TEST_P(AccountingTest, NamesTheShardQueue) {
   wire::StripeGrant& grant = lease.stripes.back();
   grant.capability.qos.limit_iops = 50;
   grant.capability.issued_revision = Revision{11};
-  grant.signature = wire::sign_capability(kSecret, grant.capability);
+  grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));
   TestClient client{cluster, lease};
   EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1, 0.05);
 }

@@ -181,7 +181,7 @@ TEST_F(CapsTest, ABacklogFromBeforeALoweredCapDoesNotConfine) {
   wire::Lease lease = TestCluster::make_lease(kStripeCount, {.limit_iops = 100});
   for (wire::StripeGrant& grant : lease.stripes) {
     grant.capability.issued_revision = get_successor(grant.capability.issued_revision);
-    grant.signature = wire::sign_capability(kSecret, grant.capability);
+    grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));
   }
   client.get_volume().update_grants(lease.stripes);
   for (std::uint32_t index = 0; index < 3; ++index) set_paused(index, false);

@@ -101,7 +101,7 @@ TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
   lease.volume_id = capability.volume_id = VolumeId{2};
   capability.stripe_index = 0;
   capability.stripe_count = 1;
-  lease.stripes[0].signature = wire::sign_capability(kSecret, capability);
+  lease.stripes[0].member_signatures.fill(wire::sign_capability(kNodeKey, capability));
   TestClient writer{cluster, lease};
   for (std::uint64_t block = 0; block < 4000; ++block) {
     ASSERT_TRUE(writer.submit(Operation::kWrite, block * kBlockBytes, kBlockBytes).is_ok());

@@ -38,7 +38,7 @@ class IsolationTest : public testing::Test, private client::VolumeObserver {
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
       grant.capability.members[slot].member_id = MemberId{100 + slot};
     }
-    grant.signature = wire::sign_capability(kSecret, grant.capability);
+    grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));
     aggressor_ = engine_->attach(lease, {}, *this);
     victim_ = engine_->attach(TestCluster::make_lease(1, victim_settings), {}, *this);
     wait_for(submit(*victim_, Operation::kWrite, kBlockBytes));

@@ -47,7 +47,7 @@ class RawClient final : public transport::Connection {
 
   wire::OpenRequest make_open_request(const wire::StripeGrant& grant) const {
     return {grant.capability.members[0].member_id, grant.capability,
-            wire::compute_proof(grant.signature, challenge_)};
+            wire::compute_proof(grant.member_signatures[0], challenge_)};
   }
 
   Result open(const wire::OpenRequest& request, std::uint32_t channel_id = 0) {

@@ -33,7 +33,7 @@ TestNode::TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& ne
                                   .media_write_per_block = 2us,
                                   .saturation_cost = 80us};
   shard = node::create_shard(interface.listen(kPort), interface, *store, buffer_pool,
-                             {.cluster_secret = kSecret,
+                             {.node_key = kNodeKey,
                               .random_seed = std::bit_cast<wire::Digest>(
                                   std::array<std::uint64_t, 4>{index, loop.get_step_count()}),
                               .cost_model = cost_model,
@@ -78,7 +78,7 @@ wire::Lease TestCluster::make_lease(std::uint32_t stripe_count, const qos::Setti
                                         get_store_id(node_index)};
       grant.endpoints[slot] = get_endpoint(node_index);
     }
-    grant.signature = wire::sign_capability(kSecret, grant.capability);
+    grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));
   }
   return lease;
 }

@@ -12,7 +12,7 @@
 namespace keel::data_plane_test {
 
 inline constexpr simulation::HostId kClientHost{100};
-inline constexpr wire::ClusterSecret kSecret{1, 2, 3};
+inline constexpr wire::NodeKey kNodeKey{1, 2, 3};
 
 // One shard on simulated time, which has opened its store when the constructor returns.
 class TestNode {

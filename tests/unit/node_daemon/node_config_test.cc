@@ -7,7 +7,6 @@
 
 #include "keel/status.h"
 #include "support/temporary_directory.h"
-#include "wire/cluster_secret.h"
 
 namespace keel::node_daemon {
 namespace {
@@ -16,7 +15,6 @@ constexpr char kRequiredKeys[] = R"(
 name = "node0"
 controllers = ["http://127.0.0.1:7400"]
 token = "token"
-cluster_secret = "0123456789abcdef0123456789abcdef"
 )";
 
 constexpr char kShardTable[] = R"(
@@ -45,7 +43,6 @@ class NodeConfigTest : public testing::Test {
 TEST_F(NodeConfigTest, DefaultsToDurableMediaWithoutAProfile) {
   const NodeConfig config = load_config(shard);
   EXPECT_EQ(config.failure_domain, "node0");
-  EXPECT_EQ(config.cluster_secret, wire::derive_cluster_secret("0123456789abcdef0123456789abcdef"));
   EXPECT_EQ(config.media, MediaKind::kFile);
   EXPECT_EQ(config.device_profile, std::nullopt);
   ASSERT_EQ(config.shards.size(), 1);
