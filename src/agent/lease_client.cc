@@ -67,7 +67,7 @@ wire::Lease LeaseClient::attach_volume(const std::string& tenant,
                             ? find_volume(tenant, *request.expected_volume_id)
                             : find_volume({request.volume_name, tenant});
     if (!is_holder(volume)) throw;
-    request.expected_lease_epoch = volume->lease_epoch;
+    request.expected_lease_epoch = volume->attach_epoch;
     request.expected_volume_id = volume->volume_id;
   }
   return client.attach_volume(request);

@@ -40,6 +40,7 @@ void add_commands(CLI::App& app) {
   add_cluster_commands(app);
   add_setup_commands(*app.get_subcommand("cluster"));
   add_access_commands(app);
+  add_host_commands(app);
   add_top_command(app);
   CLI::App& node = add_group(app, "node", "List, drain, remove and run storage nodes");
   CLI::App& controller = add_group(app, "controller", "Run a controller");

@@ -47,7 +47,8 @@ struct VolumeOptions {
 };
 
 enum class VolumeState : std::uint8_t {
-  kAttaching,  // The previous holder is not yet fenced on every stripe. Requests are queued.
+  kStandby,    // The other host of a live migration has the lease. A request asks for it.
+  kAttaching,  // Requests wait for a lease, or until the previous holder is fenced on every stripe.
   kAttached,
   kDetaching,
   kDetached,  // Final. No request is incomplete.
@@ -85,11 +86,15 @@ class AttachedVolume {
   virtual Duration get_p99_budget() const = 0;
   virtual VolumeStatistics get_statistics() const = 0;
 
-  // What to tell the controller, and its two possible answers. Grants may be any subset of the
+  // What to tell the controller, and its possible answers. Grants may be any subset of the
   // stripes; outdated ones are ignored.
   virtual wire::LeaseReport get_report() const = 0;
   virtual void update_grants(std::span<const wire::StripeGrant> grants) = 0;
   virtual void fence() = 0;
+  // The lease has ended, and requests wait for the next one.
+  virtual void suspend() = 0;
+  // Continues all requests under a later lease. Not from inside Engine::poll.
+  virtual void resume(const wire::Lease& lease) = 0;
 };
 
 // The client side of the data plane on one core: its volumes, connections and scheduler. Performs

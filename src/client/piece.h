@@ -65,6 +65,10 @@ class Piece : public replication::StripeOperation,
 
   // Encrypts the data, if any, and submits the piece to its holder.
   void start();
+  // Submits a started piece again, to the holder that has replaced its own.
+  void resubmit() {
+    if (is_started_) holder_.submit(*this);
+  }
   // Makes it the piece that limit_iops counts for its request.
   void mark_first_part();
   // Keeps the shards from counting it against the caps.

@@ -360,9 +360,15 @@ void RequestPipeline::complete_request(PendingRequest& pending) {
   context_.requests.destroy(pending);
   backlog_block_count_ -= count_blocks(layout, request);
   if (--request_count_ == 0 && idle_timer_ != nullptr) {
-    context_.timers.schedule(*idle_timer_, kImmediately);
+    context_.timers.schedule(*std::exchange(idle_timer_, nullptr), kImmediately);
   }
   request.on_completion(status);
+}
+
+// A write may thus take effect twice. No later write or read of its blocks has completed.
+void RequestPipeline::resubmit_pieces() {
+  service_counters = {};
+  for (Piece& piece : active_pieces_) piece.resubmit();
 }
 
 void RequestPipeline::fail_requests(StatusCode code) {

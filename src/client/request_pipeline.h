@@ -39,8 +39,10 @@ class RequestPipeline final : public qos::ScheduledRequest,
   Status submit(Request& request);
   std::uint32_t get_request_count() const { return request_count_; }
   bool is_idle() const { return request_count_ == 0; }
-  // Schedules `timer` when the pipeline becomes idle.
+  // Schedules `timer` when the pipeline next becomes idle.
   void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
+  // Call it once the holders have been replaced by those of a new lease.
+  void resubmit_pieces();
   // Completes every request with `code`. The holders must have been stopped.
   void fail_requests(StatusCode code);
 

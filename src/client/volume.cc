@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "wire/view_id.h"
+
 namespace keel::client {
 namespace {
 
 // The flush only spares the next holder some work, so a detach does not wait long for it.
 constexpr Duration kFlushTimeout = 1s;
+constexpr auto kHandoverRetryDelay = 1ms;
 
 }  // namespace
 
@@ -16,27 +19,73 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
                            const VolumeOptions& options, VolumeObserver& observer)
     : context_(context),
       observer_(observer),
+      holder_name_(lease.holder),
       timer_([this] { step(); }),
       read_lease_(context.read_lease_duration),
       accounting_(context.timers, observer, lease.volume_id),
       pipeline_(context, lease, options, holders_, accounting_),
       granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
-      report_{.volume_id = lease.volume_id, .lease_epoch = lease.lease_epoch} {
-  HolderObserver& holder_observer = *this;
-  pipeline_.set_p99_budget(lease.stripes.front().p99_budget_us * 1us);
-  for (const wire::StripeGrant& grant : lease.stripes) {
-    holders_.emplace_back(context.holders, holder_observer, pipeline_.service_counters, read_lease_,
-                          grant);
-    settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
-  }
-  if (!lease.is_takeover) set_exclusive_time(kImmediately);
-  start_snapshot(lease.stripes.front());
+      report_{.volume_id = lease.volume_id} {
+  if (!lease.stripes.front().attach_epoch) report_.attach_epoch = lease.lease_epoch;
+  start_lease(lease);
+  if (lease.is_standby) stop_lease(/*is_standby=*/true);
   update_report();
+}
+
+void LeasedVolume::start_lease(const wire::Lease& lease) {
+  report_.lease_epoch = lease.lease_epoch;
+  suspension_.reset();
+  apply_settings(lease.stripes.front());
+  HolderObserver& holder_observer = *this;
+  for (std::size_t index = 0; index < lease.stripes.size(); ++index) {
+    const wire::StripeGrant& grant = lease.stripes[index];
+    settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
+    if (index == holders_.size()) {
+      holders_.emplace_back(context_.holders, holder_observer, pipeline_.service_counters,
+                            read_lease_, grant);
+      continue;
+    }
+    // The new holder has the old one's address, to which the pieces refer.
+    earlier_failover_count_ += holders_[index].get_failover_count();
+    std::destroy_at(&holders_[index]);
+    std::construct_at(&holders_[index], context_.holders, holder_observer,
+                      pipeline_.service_counters, read_lease_, grant);
+  }
+  set_exclusive_time(lease.is_takeover ? kNever : kImmediately);
+  last_snapshot_id_ = {};
+  update_grants(lease.stripes);
+}
+
+void LeasedVolume::stop_lease(bool is_standby) {
+  for (Holder& holder : holders_) holder.stop();
+  suspension_ = {holder_name_, is_standby};
+  if (state_ != VolumeState::kDetaching)
+    state_ = is_standby ? VolumeState::kStandby : VolumeState::kAttaching;
+}
+
+void LeasedVolume::suspend() {
+  if (is_stopped() || suspension_) return;
+  stop_lease(/*is_standby=*/false);
+  on_stripe_change();
+}
+
+void LeasedVolume::resume(const wire::Lease& lease) {
+  if (is_stopped()) return;
+  stop_lease(/*is_standby=*/false);
+  start_lease(lease);
+  pipeline_.resubmit_pieces();
+  update_report();
+  on_stripe_change();
 }
 
 Status LeasedVolume::submit(Request& request) {
   if (is_fenced_) return {StatusCode::kFenced};
   if (state_ == VolumeState::kDetaching || is_stopped()) return {StatusCode::kDetached};
+  if (state_ == VolumeState::kStandby) {
+    on_stripe_change();
+  } else if (is_handover_requested_) {
+    return {StatusCode::kBusy, kHandoverRetryDelay};
+  }
   return pipeline_.submit(request);
 }
 
@@ -69,12 +118,16 @@ void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
       granted_sizes_bytes_[capability.stripe_index] = grant.volume_size_bytes;
       on_stripe_change();
     }
-    if (capability.issued_revision > settings_revision_) {
-      settings_revision_ = capability.issued_revision;
-      pipeline_.set_settings(capability.qos);
-      pipeline_.set_p99_budget(grant.p99_budget_us * 1us);
-    }
+    if (capability.issued_revision > settings_revision_) apply_settings(grant);
   }
+}
+
+void LeasedVolume::apply_settings(const wire::StripeGrant& grant) {
+  settings_revision_ = grant.capability.issued_revision;
+  pipeline_.set_settings(grant.capability.qos);
+  pipeline_.set_p99_budget(grant.p99_budget_us * 1us);
+  is_handover_requested_ = grant.is_handover_requested && report_.attach_epoch;
+  if (is_handover_requested_) on_stripe_change();
 }
 
 // The markers are queued at one instant. So if a write is in the snapshot, so are all that
@@ -100,19 +153,15 @@ void LeasedVolume::set_exclusive_time(TimePoint time) {
 
 void LeasedVolume::step() {
   if (is_stopped()) return;
-  // A previous holder can renew its read lease through any one stripe.
-  if (exclusive_time_ == kNever && std::ranges::all_of(holders_, &Holder::has_promises))
-    set_exclusive_time(context_.timers.get_time() + read_lease_.get_takeover_delay());
-  is_fenced_ |= std::ranges::any_of(holders_, &Holder::is_fenced);
+  check_fencing();
   if (is_fenced_) {
     stop(VolumeState::kFenced, StatusCode::kFenced);
-  } else if (state_ == VolumeState::kDetaching) {
-    continue_detach();
-  } else if (state_ == VolumeState::kAttaching &&
-             std::ranges::all_of(holders_, &Holder::has_taken_over)) {
-    pipeline_.discard_bursts();
-    state_ = VolumeState::kAttached;
+  } else if (suspension_) {
+    suspension_->has_requests = suspension_->is_standby && !pipeline_.is_idle();
+  } else {
+    step_lease();
   }
+  if (state_ == VolumeState::kDetaching) continue_detach();
   pipeline_.set_writes_blocked(std::ranges::any_of(holders_, &Holder::is_witness_full));
   const bool has_report_changed = update_report();
   const std::uint64_t size_bytes = std::ranges::min(granted_sizes_bytes_);
@@ -123,11 +172,34 @@ void LeasedVolume::step() {
   }
 }
 
+// A later lease on behalf of this attachment is a repair's, and only interrupts the requests.
+void LeasedVolume::check_fencing() {
+  for (const Holder& holder : holders_) {
+    if (!holder.is_fenced()) continue;
+    is_fenced_ |= wire::get_attach_epoch(holder.get_fencing_view_id()) != report_.attach_epoch;
+    if (!suspension_) stop_lease(/*is_standby=*/false);
+  }
+}
+
+void LeasedVolume::step_lease() {
+  const TimePoint now = context_.timers.get_time();
+  // A previous holder can renew its read lease through any one stripe.
+  if (exclusive_time_ == kNever && std::ranges::all_of(holders_, &Holder::has_promises))
+    set_exclusive_time(now + read_lease_.get_takeover_delay());
+  if (exclusive_time_ > now) context_.timers.schedule(timer_, exclusive_time_);
+  if (state_ == VolumeState::kAttaching && std::ranges::all_of(holders_, &Holder::has_taken_over)) {
+    pipeline_.discard_bursts();
+    state_ = VolumeState::kAttached;
+  }
+  if (!is_handover_requested_) return;
+  pipeline_.is_idle() ? stop_lease(/*is_standby=*/true) : pipeline_.set_idle_timer(timer_);
+}
+
 void LeasedVolume::continue_detach() {
   const TimePoint now = context_.timers.get_time();
   TimePoint deadline = detach_deadline_.value_or(now + detach_timeout_);
   if (pipeline_.is_idle() && !std::exchange(is_flushing_, true)) {
-    deadline = std::min(deadline, now + kFlushTimeout);
+    deadline = std::min(deadline, suspension_ ? now : now + kFlushTimeout);
     for (Holder& holder : holders_) holder.start_flush();
   }
   detach_deadline_ = deadline;
@@ -148,7 +220,13 @@ void LeasedVolume::stop(VolumeState state, StatusCode code) {
 }
 
 bool LeasedVolume::update_report() {
-  if (std::ranges::equal(report_.stripes, holders_, {}, {}, &Holder::get_report)) return false;
+  const bool is_exclusive = exclusive_time_ <= context_.timers.get_time();
+  if (std::ranges::equal(report_.stripes, holders_, {}, {}, &Holder::get_report) &&
+      report_.is_exclusive == is_exclusive && report_.suspension == suspension_) {
+    return false;
+  }
+  report_.is_exclusive = is_exclusive;
+  report_.suspension = suspension_;
   report_.stripes.clear();
   for (const Holder& holder : holders_) report_.stripes.push_back(holder.get_report());
   ++report_.report_number;

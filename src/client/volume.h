@@ -7,7 +7,8 @@
 
 namespace keel::client {
 
-// The life cycle of one attachment: its holders, its state and its report to the controller.
+// The life cycle of one attachment: its leases and their holders, its state and its report to the
+// controller.
 class LeasedVolume final : public AttachedVolume, private replication::HolderObserver {
  public:
   LeasedVolume(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
@@ -22,6 +23,8 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   wire::LeaseReport get_report() const override { return report_; }
   void update_grants(std::span<const wire::StripeGrant> grants) override;
   void fence() override;
+  void suspend() override;
+  void resume(const wire::Lease& lease) override;
 
  private:
   void on_stripe_change() override { context_.timers.schedule(timer_, kImmediately); }
@@ -29,9 +32,14 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   bool is_stopped() const {
     return state_ == VolumeState::kDetached || state_ == VolumeState::kFenced;
   }
+  void start_lease(const wire::Lease& lease);
+  void stop_lease(bool is_standby);
+  void apply_settings(const wire::StripeGrant& grant);
   void start_snapshot(const wire::StripeGrant& grant);
   void set_exclusive_time(TimePoint time);
   void step();
+  void check_fencing();
+  void step_lease();
   void continue_detach();
   void stop(VolumeState state, StatusCode code);
   // Returns whether the report changed.
@@ -39,6 +47,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
 
   EngineContext& context_;
   VolumeObserver& observer_;
+  const std::string holder_name_;
   Timer timer_;
   replication::ReadLease read_lease_;
   std::deque<replication::Holder> holders_;
@@ -48,7 +57,10 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeState state_ = VolumeState::kAttaching;
   VolumeState notified_state_ = VolumeState::kAttaching;
   bool is_fenced_ = false;
-  TimePoint exclusive_time_ = kNever;  // From then on, no previous holder reads.
+  bool is_handover_requested_ = false;
+  std::optional<wire::Suspension> suspension_;
+  std::uint64_t earlier_failover_count_ = 0;  // Under the attachment's earlier leases.
+  TimePoint exclusive_time_ = kNever;         // From then on, no previous holder reads.
   Revision settings_revision_{};
   SnapshotId last_snapshot_id_{};
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.

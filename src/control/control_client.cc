@@ -340,6 +340,16 @@ void ControlClient::detach_volume(const wire::LeaseReport& report) {
   transport_->send_with_retries({"POST", kDetachPath, encode_json(report)});
 }
 
+std::vector<VolumeInfo> ControlClient::list_host_volumes(const std::string& name) {
+  validate_name("the host name", name);
+  return transport_->get_json<std::vector<VolumeInfo>>(kHostVolumesPath, {{"name", name}});
+}
+
+void ControlClient::release_host(const std::string& name) {
+  validate_name("the host name", name);
+  transport_->send_with_retries({"POST", kHostReleasePath, encode_json(NodeSelector{name})});
+}
+
 HeartbeatReply ControlClient::send_heartbeat(const Heartbeat& heartbeat) {
   return transport_->post_json<HeartbeatReply>(kHeartbeatPath, heartbeat);
 }

@@ -102,6 +102,9 @@ class ControlClient {
   // Ends the lease of `report`, and succeeds if it has already ended. `report.stripes` may be
   // empty if the holder never used the lease.
   void detach_volume(const wire::LeaseReport& report);
+  // `name` is an agent's or a holder's. The volumes are those of all tenants, without `stripes`.
+  std::vector<VolumeInfo> list_host_volumes(const std::string& name);
+  void release_host(const std::string& name);
 
   // Throws kConflict if the node is removed, or its name or stores belong to another node or
   // cluster. A starting node must not serve then, and may retry.

@@ -75,7 +75,8 @@ struct StoreDirective {
   std::string refusal_reason;
   std::optional<node::MemberList> members;  // Absent if unchanged since reconciled_revision.
   node::RecoveryBudget recovery_budget;
-  std::uint64_t witness_space_bytes = 0;  // For Shard::set_witness_space.
+  std::uint64_t witness_space_bytes = 0;       // For Shard::set_witness_space.
+  std::vector<VolumeId> queried_volume_ids{};  // For Shard::set_queried_volumes.
   bool needs_inventory = false;  // The database was restored, so the store may know more than it.
   // The recorded generation was issued to this process, so no other copy of the store has it. A
   // restored database lacks the generations that expose a rolled-back store, so one that does not

@@ -24,7 +24,8 @@ KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, 
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
                  stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
-                 pending_allocation, is_update_pending, origin, snapshot_count, stripes);
+                 pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
+                 standby_holder, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots);
@@ -53,17 +54,23 @@ KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stri
                  is_read_only, ancestors);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
-                 is_snapshot_pending, member_progress, member_signatures);
+                 is_snapshot_pending, member_progress, member_signatures, attach_epoch,
+                 is_handover_requested);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
-                 holder, volume_name, tenant, base_snapshots);
+                 holder, volume_name, tenant, base_snapshots, is_standby);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version, excluded_slot, snapshot, member_progress);
-KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes);
+KEEL_JSON_FIELDS(wire::Suspension, holder, is_standby, has_requests);
+KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes,
+                 attach_epoch, is_exclusive, suspension);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
-                 expected_volume_id, request_id, protocol_version);
+                 expected_volume_id, request_id, protocol_version, is_standby,
+                 has_predecessor_exited);
 KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity, claim);
-KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim);
+KEEL_JSON_FIELDS(NextLease, lease_epoch, is_takeover);
+KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim, is_suspended,
+                 next_lease);
 
 KEEL_JSON_FIELDS(StoreInventory, store_id, entries);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
@@ -77,8 +84,8 @@ KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
 KEEL_JSON_FIELDS(node::MemberList, revision, records, deleted_member_ids, retentions);
 KEEL_JSON_FIELDS(node::RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
-                 witness_space_bytes, needs_inventory, may_start_serving, next_generation,
-                 node_key);
+                 witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
+                 queried_volume_ids);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,

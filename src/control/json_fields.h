@@ -25,10 +25,11 @@ KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(RecoverySettings, reservation_percent, limit_percent, limit_min_bytes_per_second);
 KEEL_JSON_FIELDS(node::MemberSizes, replica_bytes, witness_bytes, syncing_bytes, source_count,
                  source_bytes);
+KEEL_JSON_FIELDS(node::HolderSilence, volume_id, silence_ms);
 KEEL_JSON_FIELDS(node::ShardStatistics, time_us, connection_count, read_count, write_count,
                  busy_count, synced_bytes, sync_sent_bytes, sync_listing_count,
                  sync_sent_listing_count, forwarded_bytes, scrubbed_bytes, repaired_block_count,
-                 corrupt_member_ids, member_sizes);
+                 corrupt_member_ids, member_sizes, holder_silences);
 KEEL_JSON_FIELDS(node::MemberDemand, member_id, demand_iops);
 KEEL_JSON_FIELDS(node::ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_members);
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,

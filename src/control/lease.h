@@ -33,6 +33,10 @@ struct AttachRequest {
   std::optional<std::string> request_id;
   // A request that omits it has the controller's.
   std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
+  // For the destination of a live migration: leaves the lease with its holder.
+  bool is_standby = false;
+  // The process that got expected_lease_epoch has provably exited, so it reads no more.
+  bool has_predecessor_exited = false;
 };
 
 struct HolderReport {
@@ -47,13 +51,20 @@ struct HolderReport {
   std::optional<wire::Lease> claim;
 };
 
+struct NextLease {
+  LeaseEpoch lease_epoch{};
+  bool is_takeover = false;
+};
+
 // The answer to one HolderReport.
 struct LeaseUpdate {
   VolumeId volume_id{};
   LeaseEpoch lease_epoch{};               // That of the report.
-  bool is_fenced = false;                 // Final: the lease has ended, or the volume is deleted.
+  bool is_fenced = false;                 // Final: the attachment or repair has ended.
   std::vector<wire::StripeGrant> grants;  // Those that changed after grants_revision.
-  bool needs_claim = false;  // The database was restored, so the holder may know more than it.
+  bool needs_claim = false;   // The database was restored, so the holder may know more than it.
+  bool is_suspended = false;  // The lease has ended, but not the attachment.
+  std::optional<NextLease> next_lease{};  // Of the attachment. `grants` has all its stripes.
 };
 
 // Changes whenever a lease of one holder needs a report, or would get another answer to one.
@@ -64,7 +75,7 @@ struct LeaseDigest {
 // The answer to a long poll.
 struct LeaseEvents {
   Revision revision{};               // The after_revision of the next poll.
-  std::vector<VolumeId> volume_ids;  // Their grants have a pending snapshot.
+  std::vector<VolumeId> volume_ids;  // Their grants have a pending snapshot or a handover.
 };
 
 // Returns the highest issued_revision in `grants`, or `previous` if that is higher. A stripe's

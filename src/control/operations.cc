@@ -97,7 +97,7 @@ std::vector<Operation> list_snapshot_operations() {
       {"get",
        kWatchPath,
        "watch_leases",
-       "Wait up to 20 s until one of a holder's volumes may have a pending snapshot",
+       "Wait up to 20 s until one of a holder's volumes may have a pending snapshot or handover",
        nullptr,
        describe_json<LeaseEvents>,
        {{"holder", "The holder's name", /*is_required=*/true},
@@ -121,6 +121,15 @@ std::vector<Operation> list_lease_operations() {
        {{"holder", "The holder's name", /*is_required=*/true}}},
       {"post", kDetachPath, "detach_volume", "Release a lease, unless it has already ended",
        describe_json<wire::LeaseReport>, nullptr},
+      {"get",
+       kHostVolumesPath,
+       "list_host_volumes",
+       "List the volumes that a compute host has attached",
+       nullptr,
+       describe_json<std::vector<VolumeInfo>>,
+       {{"name", "An agent's or a holder's name", /*is_required=*/true}}},
+      {"post", kHostReleasePath, "release_host", "End all attachments of a compute host",
+       describe_json<NodeSelector>, nullptr},
   };
 }
 

@@ -34,6 +34,8 @@ inline constexpr char kDigestPath[] = "/v1/leases/digest";
 inline constexpr char kWatchPath[] = "/v1/leases/watch";
 inline constexpr char kReportPath[] = "/v1/leases/report";
 inline constexpr char kDetachPath[] = "/v1/leases/detach";
+inline constexpr char kHostVolumesPath[] = "/v1/host/volumes";
+inline constexpr char kHostReleasePath[] = "/v1/host/release";
 inline constexpr char kNodesPath[] = "/v1/nodes";
 inline constexpr char kHeartbeatPath[] = "/v1/nodes/heartbeat";
 inline constexpr char kUsagePath[] = "/v1/nodes/usage";
@@ -54,7 +56,7 @@ inline constexpr char kTenantParameter[] = "tenant";
 // Names who a request is for, unless its token is a tenant's. The default is its source address.
 inline constexpr char kCallerHeader[] = "Keel-Caller";
 
-// The body of a request that changes a node's state.
+// The body of a request that changes a node's state, or releases a compute host.
 struct NodeSelector {
   std::string name;
   // Limits a drain, or its end, to these shards.

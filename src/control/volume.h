@@ -143,7 +143,10 @@ struct VolumeInfo {
   bool is_update_pending = false;
   std::optional<std::string> origin;  // The snapshot of a clone, which may have been deleted since.
   std::uint32_t snapshot_count = 0;
-  std::vector<StripeInfo> stripes;  // Empty in a VolumePage.
+  // The lease_epoch of the attach whose client has the lease, or gets it back after a repair.
+  std::optional<LeaseEpoch> attach_epoch;
+  std::optional<std::string> standby_holder;  // The other host of a live migration.
+  std::vector<StripeInfo> stripes;            // Empty in a VolumePage.
 };
 
 // Volumes in the byte order of their names.

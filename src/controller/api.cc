@@ -5,6 +5,7 @@
 
 #include "control/json.h"
 #include "control/protocol.h"
+#include "controller/logic/attachments.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/nodes.h"
 #include "controller/logic/recovery.h"
@@ -51,6 +52,8 @@ std::vector<Route> Api::get_routes() {
       {kPost, kReportPath, std::bind_front(&Api::report_leases, this), kExemptCost, hosts},
       {kGet, kDigestPath, std::bind_front(&Api::show_lease_digest, this), kExemptCost, hosts},
       {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this), kDefaultCost, hosts},
+      {kGet, kHostVolumesPath, std::bind_front(&Api::show_host_volumes, this), kListingCost},
+      {kPost, kHostReleasePath, std::bind_front(&Api::release_host, this), kListingCost},
       {kGet, kNodesPath, bind_reader(list_nodes), kListingCost, admins_and_hosts},
       {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this), kExemptCost, nodes},
       {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this), kExemptCost, nodes},
@@ -158,7 +161,7 @@ std::string Api::attach_volume(const ApiRequest& request) {
         return plan_attach(context, attach);
       },
       [&](const Context& context) {
-        return build_lease(context, context.get_volume(attach.volume_name));
+        return build_attach_reply(context, context.get_volume(attach.volume_name));
       },
       &Database::execute_write);
 }
@@ -196,6 +199,24 @@ std::string Api::detach_volume(const ApiRequest& request) {
   const auto report = decode_json<wire::LeaseReport>(request.body);
   return execute_plan(request,
                       [&](const Context& context) { return plan_detach(context, report); });
+}
+
+std::string Api::show_host_volumes(const ApiRequest& request) {
+  const std::string name = get_parameter(request, "name");
+  control::validate_name("name", name);
+  return execute_request(request, {}, [&](const Context& context) {
+    std::vector<control::VolumeInfo> volumes;
+    for (const VolumeRecord* volume : list_host_volumes(context.state, name))
+      volumes.push_back(summarize_volume(context, *volume));
+    return volumes;
+  });
+}
+
+std::string Api::release_host(const ApiRequest& request) {
+  const std::string name = decode_json<control::NodeSelector>(request.body).name;
+  control::validate_name("name", name);
+  return execute_plan(request,
+                      [&](const Context& context) { return plan_release(context.state, name); });
 }
 
 std::string Api::show_volume_activity(const ApiRequest& request) {

@@ -36,6 +36,8 @@ class Api : RequestExecutor {
   std::string detach_volume(const ApiRequest& request);
   std::string show_lost_stripes(const ApiRequest& request);
   std::string salvage_volume(const ApiRequest& request);
+  std::string show_host_volumes(const ApiRequest& request);
+  std::string release_host(const ApiRequest& request);
   std::string show_volume_activity(const ApiRequest& request);
   std::string show_cluster_activity(const ApiRequest& request);
   std::string update_recovery_settings(const ApiRequest& request);

@@ -18,9 +18,12 @@ KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_versio
                  is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
                  replicated_snapshot_id, member_progress, ancestors);
 KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
+KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, last_lease_epoch,
+                 has_requests);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
-                 unconfirmed_update_revision, epoch_floor, claimed_snapshot_id);
+                 unconfirmed_update_revision, epoch_floor, claimed_snapshot_id,
+                 has_attachment_ended, standby);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "control/lease.h"
+#include "controller/logic/leases.h"
 
 namespace keel::controller {
 
@@ -25,8 +25,8 @@ void SnapshotEvents::record_writes(const Transaction& writes) {
 }
 
 void SnapshotEvents::record_volume(const VolumeRecord& volume, bool has_snapshot_write) {
-  notify_listeners(volume.is_snapshot_pending ? Topic{volume.lease.holder}
-                                              : Topic{volume.volume_id});
+  if (has_urgent_grants(volume)) notify_listeners(volume.lease.holder);
+  if (!volume.is_snapshot_pending) notify_listeners(volume.volume_id);
   if ((has_snapshot_write || volume.is_snapshot_pending) &&
       volume.lease.holder_kind != HolderKind::kClient) {
     leader_signal_.notify();

@@ -16,7 +16,7 @@ namespace keel::controller {
 // previous one. They also poll, so a missed event costs only time. Thread-safe.
 class SnapshotEvents {
  public:
-  // A holder's name stands for a pending snapshot of one of its volumes, and a VolumeId for a
+  // A holder's name stands for has_urgent_grants of one of its volumes, and a VolumeId for a
   // change of that volume which leaves no snapshot pending.
   using Topic = std::variant<std::string, VolumeId>;
 

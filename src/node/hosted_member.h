@@ -26,6 +26,7 @@ struct HostedVolume : ListNode<HostedVolume> {
   // The replicas, and the witnesses that are in a pair. Each has a base share.
   std::uint32_t serving_member_count = 0;
   qos::ServiceCounters counters;  // The holder's latest.
+  std::optional<TimePoint> holder_request_time;
   BatchingPolicy::VolumeState batching_state;
 };
 

@@ -233,9 +233,18 @@ std::vector<qos::LeaseUsage> MemberTable::take_usage() {
   return leases;
 }
 
+std::shared_ptr<HostedVolume> MemberTable::find_volume(VolumeId volume_id) const {
+  const auto entry = volumes_.find(volume_id);
+  return entry == volumes_.end() ? nullptr : entry->second.lock();
+}
+
+std::optional<TimePoint> MemberTable::find_holder_request_time(VolumeId volume_id) const {
+  const auto volume = find_volume(volume_id);
+  return volume ? volume->holder_request_time : std::nullopt;
+}
+
 void MemberTable::restrict_lease(const qos::LeaseRestriction& lease) {
-  const auto entry = volumes_.find(lease.volume_id);
-  const auto volume = entry == volumes_.end() ? nullptr : entry->second.lock();
+  const auto volume = find_volume(lease.volume_id);
   if (volume && volume->lease_epoch == lease.lease_epoch) {
     scheduler_.set_restriction(volume->flow, lease.restriction, timers_.get_time());
   }

@@ -44,6 +44,8 @@ class MemberTable {
 
   // Whether the member's holder must sequence no more data.
   bool is_full(HostedMember& member);
+  std::optional<TimePoint> find_holder_request_time(VolumeId volume_id) const;
+
   // See Shard::set_witness_space.
   void set_witness_space(std::uint64_t size_bytes);
 
@@ -57,6 +59,7 @@ class MemberTable {
   ReservedDemand measure_demand();
 
  private:
+  std::shared_ptr<HostedVolume> find_volume(VolumeId volume_id) const;
   void create_if_new(MemberId member_id, const wire::Capability& capability);
   void count_witness_blocks(HostedMember& member);
   void delete_member(MemberId member_id);

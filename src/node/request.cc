@@ -29,6 +29,8 @@ wire::Result Request::check_member() const {
 }
 
 bool Request::admit(bool is_valid, std::uint32_t credit) {
+  if (!wire::is_pull(header_.type))
+    get_member().volume->holder_request_time = get_context().timers.get_time();
   credit = std::max(credit, 1U);
   if (is_valid && get_context().members.take_credit(get_member(), credit)) {
     credit_ = credit;

@@ -85,6 +85,10 @@ class PollingShard final : public Shard, private io::SocketObserver {
                 .limit_credit = kRecoveryLimitCredit});
   }
 
+  void set_queried_volumes(std::vector<VolumeId> volume_ids) override {
+    queried_volume_ids_ = std::move(volume_ids);
+  }
+
   void set_witness_space(std::uint64_t size_bytes) override {
     context_.members.set_witness_space(size_bytes);
   }
@@ -97,6 +101,12 @@ class PollingShard final : public Shard, private io::SocketObserver {
     statistics.corrupt_page_count = context_.store.get_corrupt_page_count();
     statistics.corrupt_member_ids = context_.members.list_corrupt_members();
     statistics.member_sizes = context_.members.sum_member_sizes();
+    for (const VolumeId volume_id : queried_volume_ids_) {
+      if (const auto time = context_.members.find_holder_request_time(volume_id)) {
+        const std::uint64_t silence_ms = (context_.timers.get_time() - *time) / 1ms;
+        statistics.holder_silences.push_back({volume_id, silence_ms});
+      }
+    }
     return statistics;
   }
 
@@ -144,6 +154,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   std::unique_ptr<io::Listener> listener_;
   std::optional<transport::DatagramPort> datagram_port_{
       std::in_place, context_.core, listener_->open_datagram_socket(), wire::Sender::kShard};
+  std::vector<VolumeId> queried_volume_ids_;
   std::uint64_t accepted_count_ = 0;
   std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;

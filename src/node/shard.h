@@ -35,6 +35,12 @@ struct ShardOptions {
 };
 
 // Counters are cumulative since the shard started.
+// How long ago a volume's holder last sent a request to a shard.
+struct HolderSilence {
+  VolumeId volume_id{};
+  std::uint64_t silence_ms = 0;
+};
+
 struct ShardStatistics {
   std::uint64_t time_us = 0;  // On the shard's clock, so that two readings give exact rates.
   std::uint64_t connection_count = 0;
@@ -52,6 +58,7 @@ struct ShardStatistics {
   std::uint64_t corrupt_page_count = 0;      // See store::Store::get_corrupt_page_count.
   std::vector<MemberId> corrupt_member_ids;  // Members with corrupt blocks that await repair.
   MemberSizes member_sizes;
+  std::vector<HolderSilence> holder_silences;  // Of the queried volumes that have had a request.
 };
 
 // The server side of the data plane on one core: connections, scheduler and members. Performs I/O
@@ -73,6 +80,9 @@ class Shard : public io::Poller {
   // Bounds what all witnesses together hold above their quotas, so that they cannot take the space
   // that is booked for replicas. Beyond it, the witnesses that are above their quota are full.
   virtual void set_witness_space(std::uint64_t size_bytes) = 0;
+  // The controller does not hear from the holders of these volumes, and asks whether the shard
+  // does.
+  virtual void set_queried_volumes(std::vector<VolumeId> volume_ids) = 0;
   // Whether a conforming request has arrived recently.
   virtual bool is_protecting() const = 0;
   virtual ShardStatistics get_statistics() const = 0;

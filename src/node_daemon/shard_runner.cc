@@ -82,6 +82,7 @@ void ShardRunner::apply_directive(const control::StoreDirective& directive,
   shard_->set_recovery_budget(directive.recovery_budget);
   recovery_budget_ = directive.recovery_budget;
   shard_->set_witness_space(directive.witness_space_bytes);
+  shard_->set_queried_volumes(directive.queried_volume_ids);
   if (directive.members) {
     shard_->reconcile_members(*directive.members);
   }

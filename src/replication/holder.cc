@@ -58,7 +58,7 @@ void Holder::submit(StripeOperation& operation) {
 }
 
 void Holder::run() {
-  if (is_stopped_ || is_fenced_) return;
+  if (is_stopped_ || is_fenced()) return;
   if (std::exchange(needs_step_, false)) step();
   if (is_view_broken_) return;
   if (view_change_) return view_change_->send_requests();
@@ -135,7 +135,7 @@ void Holder::request_step() {
 }
 
 void Holder::step() {
-  if (!writes_.has_sequences_left()) return on_fenced();
+  if (!writes_.has_sequences_left()) return on_fenced(group_.view_id);
   if (!group_.is_connected()) {
     if (!std::exchange(needs_connection_, false) && reads_.is_idle() && writes_.is_idle()) {
       return update_report();
@@ -306,7 +306,7 @@ void Holder::update_report() {
 }
 
 void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
-  if (is_fenced_) return;
+  if (is_fenced()) return;
   const wire::FrameHeader& header = frame.header;
   reads_.record_shard_time(link, header.shard_time_ns);
   // The reply has returned credit.
@@ -384,8 +384,8 @@ void Holder::on_reset(MemberLink& link) {
   request_step();
 }
 
-void Holder::on_fenced() {
-  is_fenced_ = true;
+void Holder::on_fenced(ViewId promised_view_id) {
+  fencing_view_id_ = std::max(fencing_view_id_, promised_view_id);
   observer_.on_stripe_change();
 }
 

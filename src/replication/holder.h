@@ -63,7 +63,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // promises alone, a later holder could still adopt a write that reached the third member.
   bool has_taken_over() const { return has_served_; }
   // Another holder has taken over, or this lease has used all its sequences.
-  bool is_fenced() const { return is_fenced_; }
+  bool is_fenced() const { return fencing_view_id_ != ViewId{}; }
+  ViewId get_fencing_view_id() const { return fencing_view_id_; }
   // Writes wait until the stale replica rejoins or the witness has space again.
   bool is_witness_full() const { return is_witness_full_; }
 
@@ -78,7 +79,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void on_reply(MemberLink& link, const wire::Frame& frame) override;
   void on_reset(MemberLink& link) override;
   void on_link_change() override { request_step(); }
-  void on_fenced() override;
+  void on_fenced(ViewId promised_view_id) override;
 
   bool is_serving() const { return !takeover_ && !view_change_ && !is_view_broken_; }
   void request_step();
@@ -118,11 +119,11 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool needs_step_ = true;
   bool needs_connection_ = true;
   bool has_served_ = false;
-  bool is_fenced_ = false;
   bool is_stopped_ = false;
   bool is_flush_requested_ = false;
   bool is_flushed_ = false;
   bool is_witness_full_ = false;
+  ViewId fencing_view_id_{};
   TimePoint view_start_time_;
   TimePoint activity_time_;
   TimePoint inspection_time_;

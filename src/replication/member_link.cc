@@ -48,7 +48,8 @@ void MemberLink::on_reply(const wire::Frame& frame) {
     shard_clock.restart({header.shard_time_ns, reply_time});
   if (header.type == MessageType::kOpen || header.result == wire::Result::kStaleView) {
     const auto status = wire::read_body<wire::MemberStatus>(frame).value_or(wire::MemberStatus{});
-    if (get_epoch(status.promised_view_id) > lease_epoch_) return observer_.on_fenced();
+    if (get_epoch(status.promised_view_id) > lease_epoch_)
+      return observer_.on_fenced(status.promised_view_id);
     if (header.type == MessageType::kOpen) {
       is_lost |= has_rolled_back(header, status);
       return observer_.on_link_change();

@@ -21,7 +21,7 @@ class LinkObserver {
   // The link opened, or its health or its flags changed.
   virtual void on_link_change() = 0;
   // The member has promised a holder with a higher lease epoch.
-  virtual void on_fenced() = 0;
+  virtual void on_fenced(ViewId promised_view_id) = 0;
 };
 
 // The holder's channel to one member, and what the holder knows about that member.

@@ -201,7 +201,7 @@ void ReadPath::retry_corrupt() { queued_.splice(queued_.begin(), awaiting_repair
 void ReadPath::clear() {
   retry_in_flight();
   retry_corrupt();
-  queued_.clear();
+  while (!queued_.empty()) take_front(queued_).repair_ticket_.reset();
 }
 
 }  // namespace keel::replication

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transport/connection_pool.h"
+#include "wire/view_id.h"
 
 namespace keel::replication {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kErrorPenalty = 100ms;
 
 StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
                          const qos::ServiceCounters& counters, const wire::StripeGrant& grant)
-    : view_id(get_first_of_epoch<ViewId>(grant.capability.lease_epoch)),
+    : view_id(wire::make_first_view_id(grant.capability.lease_epoch, grant.attach_epoch)),
       settled_through(grant.capability.origin.sequence),
       delta_base(settled_through),
       pool_(pool),

@@ -7,6 +7,7 @@
 #include "reactor/reactor.h"
 #include "runtime/lease_releaser.h"
 #include "runtime/lease_reporter.h"
+#include "runtime/lease_tracker.h"
 
 namespace keel::runtime {
 
@@ -68,7 +69,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
                                  public std::enable_shared_from_this<Holder> {
  public:
   Holder(LeaseManager& manager, const wire::Lease& lease, std::function<void()> on_change)
-      : manager_(manager), lease_(lease), on_change_(std::move(on_change)) {
+      : manager_(manager), tracker_(lease), on_change_(std::move(on_change)) {
     record_grants(lease.stripes);
   }
 
@@ -100,15 +101,9 @@ class HeldVolume::Holder final : public client::VolumeObserver,
 
   void apply_update(const control::LeaseUpdate& update) {
     if (is_stopped()) return;
-    if (update.is_fenced) {
-      volume_->fence();
-    } else {
-      record_grants(update.grants);
-      control::merge_grants(lease_, update.grants);
-      needs_claim_ = update.needs_claim;
-      volume_->update_grants(update.grants);
-      on_volume_change();  // The next report confirms the grants.
-    }
+    record_grants(update.grants);
+    tracker_.apply_update(update, *volume_);
+    on_volume_change();  // The next report confirms the grants.
   }
 
   void on_activity(const client::VolumeActivity& activity) override {
@@ -142,14 +137,12 @@ class HeldVolume::Holder final : public client::VolumeObserver,
       manager_.reporter_->remove_report(mailbox_);
       if (is_detach_requested_ && !std::exchange(is_release_started_, true)) start_release();
     } else {
-      control::HolderReport report{volume_->get_report(), grants_revision_};
-      if (std::exchange(needs_claim_, false)) {
-        report.claim = lease_;
-        report.claim->is_takeover = volume_->get_state() == VolumeState::kAttaching;
-      }
+      control::HolderReport report = tracker_.build_report(*volume_);
       const SnapshotId snapshot_id =
           std::max(snapshot_id_, report.report.get_complete_snapshot_id());
-      const bool is_urgent = std::exchange(snapshot_id_, snapshot_id) != snapshot_id;
+      const std::optional<wire::Suspension>& suspension = report.report.suspension;
+      bool is_urgent = std::exchange(snapshot_id_, snapshot_id) != snapshot_id;
+      is_urgent |= std::exchange(suspension_, suspension) != suspension && suspension;
       manager_.reporter_->set_report(mailbox_, std::move(report), is_urgent);
     }
     if (on_change_) on_change_();
@@ -168,12 +161,12 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   }
 
   LeaseManager& manager_;
-  wire::Lease lease_;
-  bool needs_claim_ = false;
+  LeaseTracker tracker_;
   qos::Settings qos_;
   ActivityHistory activity_history_;
   Revision grants_revision_{};
-  SnapshotId snapshot_id_{};  // The last one that a report had on every stripe.
+  SnapshotId snapshot_id_{};                    // The last one that a report had on every stripe.
+  std::optional<wire::Suspension> suspension_;  // Of the last report.
   std::function<void()> on_change_;
   DetachCallback on_detached_;
   bool is_change_posted_ = false;

@@ -31,20 +31,20 @@ LeaseReporter::~LeaseReporter() {
 }
 
 void LeaseReporter::set_report(std::shared_ptr<LeaseListener> listener,
-                               control::HolderReport report, bool has_new_snapshot) {
-  add_change({std::move(listener), std::move(report)}, has_new_snapshot);
+                               control::HolderReport report, bool is_immediate) {
+  add_change({std::move(listener), std::move(report)}, is_immediate);
 }
 
 void LeaseReporter::remove_report(std::shared_ptr<LeaseListener> listener) {
-  add_change({std::move(listener), std::nullopt}, /*has_new_snapshot=*/false);
+  add_change({std::move(listener), std::nullopt}, /*is_immediate=*/false);
 }
 
-void LeaseReporter::add_change(Change change, bool has_new_snapshot) {
+void LeaseReporter::add_change(Change change, bool is_immediate) {
   {
     const std::scoped_lock lock(mutex_);
     if (change.report)
       schedule_.record_change(BootClock::now(), requests_swap(change.report->report));
-    if (has_new_snapshot) schedule_.record_snapshot_step();
+    if (is_immediate) schedule_.request_immediate_call();
     changes_.push_back(std::move(change));
   }
   condition_.notify_one();
@@ -53,7 +53,7 @@ void LeaseReporter::add_change(Change change, bool has_new_snapshot) {
 void LeaseReporter::request_reports(const std::vector<VolumeId>& volume_ids) {
   {
     const std::scoped_lock lock(mutex_);
-    schedule_.record_snapshot_step();
+    schedule_.request_immediate_call();
     requested_volume_ids_.insert(volume_ids.begin(), volume_ids.end());
   }
   condition_.notify_one();
@@ -131,7 +131,7 @@ void LeaseReporter::send_reports(bool is_periodic) {
   if (is_periodic) {
     for (auto& [listener, entry] : entries_) {
       entry.report.activity = listener->take_activity();
-      entry.is_due |= entry.report.activity.has_value();
+      entry.is_due |= entry.report.activity || entry.report.report.suspension;
       needs_digests |= !entry.is_due;
     }
   }
@@ -175,7 +175,7 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
     entry.report.report.stripes.clear();  // They are recorded, so repetitions omit them.
     entry.report.grants_revision =
         control::get_grants_revision(update.grants, entry.report.grants_revision);
-    if (update.is_fenced || update.needs_claim || !update.grants.empty()) {
+    if (update.is_fenced || update.is_suspended || update.needs_claim || !update.grants.empty()) {
       listeners[index]->on_lease_update(std::move(update));
     }
   }

@@ -24,7 +24,7 @@ class LeaseListener {
   virtual ~LeaseListener() = default;
 
   virtual const std::string& get_holder_name() const = 0;
-  // Called only if `update` fences the lease, needs a claim or has grants.
+  // Called only if `update` ends the lease, needs a claim or has grants.
   virtual void on_lease_update(control::LeaseUpdate update) = 0;
   // Returns what the volume has done since the previous call, if anything.
   virtual std::optional<client::VolumeActivity> take_activity() = 0;
@@ -38,11 +38,12 @@ class LeaseReporter {
   explicit LeaseReporter(control::ControlClient& control_client);
   ~LeaseReporter();
 
-  // Pending snapshots reach the leases of the latest `holder` at once, and others periodically.
+  // Snapshots and handovers reach the leases of the latest `holder` at once, and others
+  // periodically.
   void watch_holder(const std::string& holder) { watcher_.set_holder(holder); }
   // Starts to report the lease of `listener`, or replaces its report.
   void set_report(std::shared_ptr<LeaseListener> listener, control::HolderReport report,
-                  bool has_new_snapshot);
+                  bool is_immediate);
   // A report that is being sent may still cause one call to `listener`.
   void remove_report(std::shared_ptr<LeaseListener> listener);
 
@@ -58,7 +59,7 @@ class LeaseReporter {
 
   using Digests = absl::flat_hash_map<std::string, std::string>;  // By holder.
 
-  void add_change(Change change, bool has_new_snapshot);
+  void add_change(Change change, bool is_immediate);
   void request_reports(const std::vector<VolumeId>& volume_ids);
   void run_loop();
   void apply_changes(std::vector<Change> changes);

@@ -14,7 +14,7 @@ class ReportSchedule {
   explicit ReportSchedule(std::uint64_t random_seed) : random_(random_seed) {}
 
   TimePoint get_call_time() const {
-    if (has_snapshot_step_) return kImmediately;
+    if (is_immediate_) return kImmediately;
     const TimePoint due_time = std::max(std::min(change_time_, periodic_time_), throttle_end_);
     return std::max(is_urgent_ ? kImmediately : due_time, earliest_time_);
   }
@@ -25,14 +25,14 @@ class ReportSchedule {
     if (change_time_ == kNever) change_time_ = now + draw_between(kChangeDelayMin, kChangeDelayMax);
   }
 
-  // A snapshot takes two calls in a row, and a user waits for it.
-  void record_snapshot_step() { has_snapshot_step_ = true; }
+  // A snapshot or a handover takes several calls in a row, and a user waits for it.
+  void request_immediate_call() { is_immediate_ = true; }
 
   // Returns whether the call is the periodic one, and not only for the changed reports.
   bool start_call(TimePoint now) {
     call_start_ = now;
     change_time_ = kNever;
-    is_urgent_ = has_snapshot_step_ = false;
+    is_urgent_ = is_immediate_ = false;
     return now >= periodic_time_;
   }
 
@@ -73,7 +73,7 @@ class ReportSchedule {
   TimePoint periodic_time_;
   TimePoint change_time_ = kNever;
   bool is_urgent_ = false;
-  bool has_snapshot_step_ = false;
+  bool is_immediate_ = false;
 };
 
 }  // namespace keel::runtime

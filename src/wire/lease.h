@@ -45,6 +45,10 @@ struct StripeGrant {
   SnapshotId last_snapshot_id{};
   bool is_snapshot_pending = false;
   std::vector<MemberProgress> member_progress{};  // From the last holder that reported it.
+  // The attachment on whose behalf the lease is held, unless the lease is that of its attach.
+  std::optional<LeaseEpoch> attach_epoch{};
+  // The attachment in standby has requests, so the holder is to complete its own and stand by.
+  bool is_handover_requested = false;
 
   bool operator==(const StripeGrant&) const = default;
 };
@@ -65,13 +69,14 @@ struct Lease {
   std::uint64_t size_bytes = 0;  // A multiple of 512.
   VolumeKey volume_key{};
   // Whether a previous holder may still read, so that the first write must wait for its read lease.
-  // False only for a new volume, and after a release that reported is_releasable.
+  // False only for a new volume, and if the previous holder has stopped after its own wait.
   bool is_takeover = false;
   std::vector<StripeGrant> stripes;
   std::string holder;
   std::string volume_name;
   std::string tenant;
   std::vector<BaseSnapshot> base_snapshots{};  // For Request::base_snapshot_id.
+  bool is_standby = false;  // Its epoch only names the attachment, and its grants are not signed.
 
   bool is_read_only() const {
     return !stripes.empty() && stripes.front().capability.is_read_only != 0;
@@ -96,6 +101,17 @@ struct StripeReport {
   bool operator==(const StripeReport&) const = default;
 };
 
+// The holder has stopped using its lease, and its attachment continues.
+struct Suspension {
+  std::string holder;
+  // It has completed all that it sent, so another attachment may have the lease. Otherwise a repair
+  // or a restore has ended the lease, and the holder asks for the next one.
+  bool is_standby = false;
+  bool has_requests = false;  // In standby: it asks for the lease.
+
+  bool operator==(const Suspension&) const = default;
+};
+
 struct LeaseReport {
   VolumeId volume_id{};
   LeaseEpoch lease_epoch{};
@@ -106,6 +122,9 @@ struct LeaseReport {
   // need not wait. Only the report of a detach sets it.
   bool is_releasable = false;
   std::vector<StripeReport> stripes;
+  std::optional<LeaseEpoch> attach_epoch{};  // Names the attachment. A repair has none.
+  bool is_exclusive = false;                 // Any wait for the previous holder has ended.
+  std::optional<Suspension> suspension{};
 
   // Returns the snapshot that every stripe reports, or zero if they differ.
   SnapshotId get_complete_snapshot_id() const {

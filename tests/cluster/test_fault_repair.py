@@ -72,7 +72,7 @@ def test_rebuild_is_spread_over_several_nodes(start_cluster):
     disk.verify_volume()
 
 
-def test_volume_of_a_paused_holder_is_repaired_and_the_holder_is_fenced(start_cluster):
+def test_volume_of_a_paused_holder_is_repaired_and_the_holder_resumes(start_cluster):
     cluster = start_cluster(media="ram")
     cluster.reconfigure_process("controller-0", 'holder_timeout = "4s"')
     disk = create_filled_volume(cluster)
@@ -84,9 +84,7 @@ def test_volume_of_a_paused_holder_is_repaired_and_the_holder_is_fenced(start_cl
     cluster.run_dev("kill", other_replica)
     cluster.run_dev("resume", "agent")
 
-    with pytest.raises(nbd.Error, match="Input/output error"):
-        disk.write_range(0, BLOCK_BYTES)
-    disk.connect(cluster.attach_volume("data"))
+    disk.write_range(0, BLOCK_BYTES)
     disk.verify_volume()
 
 

@@ -80,7 +80,7 @@ def call_lease_operations(call):
     lease = call("attach_volume", {"volume_name": "leased", "holder": "test"})
     report = {
         "volume_id": lease["volume_id"], "lease_epoch": lease["lease_epoch"], "report_number": 1,
-        "is_releasable": False,
+        "is_releasable": False, "is_exclusive": False,
         "stripes": [{"is_clean": True, "is_available": True, "lost_member_ids": [],
                      "excluded_slot": 2,
                      "snapshot": {"snapshot_id": 0, "previous_snapshot_id": 0, "sequence": "0" * 16,
@@ -106,6 +106,8 @@ def call_snapshot_operations(call):
     assert call("create_snapshot", {"volume_name": "clone", "name": "first"})["is_pending"]
     events = call("watch_leases", holder="silent", after_revision=0)
     assert events["volume_ids"] == [lease["volume_id"]]
+    assert call("list_host_volumes", name="silent")
+    call("release_host", {"name": "silent"})
 
 
 def call_node_operations(call):

@@ -379,8 +379,10 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   if (volume.origin) adjust_index(clone_ids_, volume.origin->volume_id, volume.volume_id, is_added);
   if (volume.lease.holder_kind != HolderKind::kNone)
     adjust_index(held_volume_ids_, volume.lease.holder, volume.volume_id, is_added);
+  if (volume.lease.is_report_requested) index_queried_volume(volume, is_added);
   if (!is_added) {
     snapshotting_volume_ids_.erase(volume.volume_id);
+    standby_volume_ids_.erase(volume.volume_id);
     unsettled_volume_ids_.erase(volume.volume_id);
     repair_volume_ids_.erase(volume.volume_id);
     unconfirmed_volume_ids_.erase(volume.volume_id);
@@ -388,6 +390,7 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
     return;
   }
   if (volume.is_snapshot_pending) snapshotting_volume_ids_.insert(volume.volume_id);
+  if (volume.lease.standby) standby_volume_ids_.insert(volume.volume_id);
   if (volume.lease.holder_kind == HolderKind::kRepair) repair_volume_ids_.insert(volume.volume_id);
   if (volume.provenance != Provenance::kVerified) unverified_volume_ids_.insert(volume.volume_id);
   if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
@@ -395,6 +398,19 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
     for (const Member& member : stripe.members)
       if (is_unconfirmed(volume, get_or_create_store(member.store_id)))
         unconfirmed_volume_ids_.insert(volume.volume_id);
+}
+
+void ClusterState::index_queried_volume(const VolumeRecord& volume, bool is_added) {
+  for (const StripeRecord& stripe : volume.stripes) {
+    for (const Member& member : stripe.members) {
+      std::set<VolumeId>& volume_ids = get_or_create_store(member.store_id).queried_volume_ids;
+      if (is_added) {
+        volume_ids.insert(volume.volume_id);
+      } else {
+        volume_ids.erase(volume.volume_id);
+      }
+    }
+  }
 }
 
 void ClusterState::index_node_start(const StoreEntry& store) {

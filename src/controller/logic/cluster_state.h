@@ -36,6 +36,7 @@ struct StoreEntry {
 
   absl::btree_map<MemberId, store::MemberRecord> members;  // Without known_revision.
   MemberLog member_log;
+  std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
   ReleasedSpace released_space;
   std::uint32_t arriving_member_count = 0;  // It is their destination, and has no candidate yet.
@@ -135,6 +136,7 @@ class ClusterState {
 
   const SnapshotMap& get_snapshots(VolumeId volume_id) const;
   const std::set<VolumeId>& get_snapshotting_volume_ids() const { return snapshotting_volume_ids_; }
+  const std::set<VolumeId>& get_standby_volume_ids() const { return standby_volume_ids_; }
   // The clones and readers of the volume's own snapshots.
   const std::set<VolumeId>& get_clone_ids(VolumeId volume_id) const;
   // Counts volumes and snapshots.
@@ -195,6 +197,7 @@ class ClusterState {
   void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
   void book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
   void set_domain(StoreEntry& store, DomainId domain_id);
+  void index_queried_volume(const VolumeRecord& volume, bool is_added);
   void index_node_start(const StoreEntry& store);
   StoreEntry& get_or_create_store(StoreId store_id);
 
@@ -210,6 +213,7 @@ class ClusterState {
   VolumeTotals volume_totals_;
   absl::node_hash_map<VolumeId, SnapshotMap> snapshots_;
   std::set<VolumeId> snapshotting_volume_ids_;
+  std::set<VolumeId> standby_volume_ids_;
   absl::flat_hash_map<VolumeId, std::set<VolumeId>> clone_ids_;  // By parent.
   absl::flat_hash_map<VolumeId, std::uint64_t> family_sizes_;
   FamilyIndex family_index_;

@@ -5,6 +5,7 @@
 
 #include "base/geometry.h"
 #include "controller/logic/leases.h"
+#include "controller/logic/volume_keys.h"
 #include "controller/logic/volume_settings.h"
 #include "keel/status.h"
 
@@ -48,14 +49,14 @@ std::optional<OriginRecord> build_origin(const ClusterState& state, const wire::
 VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
   const bool is_name_free = context.state.find_volume(claim.volume_name, claim.tenant) == nullptr;
   const std::string restored_name = fmt::format("restored-{:016x}", to_integer(claim.volume_id));
-  return {.name = is_name_free ? claim.volume_name : restored_name,
-          .tenant = claim.tenant,
-          .volume_id = claim.volume_id,
-          .tier = get_tier(context.policy, context.policy.default_tier),
-          .volume_key = context.cluster_keys->wrap_key(claim.volume_key,
-                                                       context.cluster_keys->get_newest_id()),
-          .create_request_id = restored_name,
-          .origin = build_origin(context.state, claim)};
+  return {
+      .name = is_name_free ? claim.volume_name : restored_name,
+      .tenant = claim.tenant,
+      .volume_id = claim.volume_id,
+      .tier = get_tier(context.policy, context.policy.default_tier),
+      .volume_key = context.cluster_keys->wrap_key(claim.volume_key, get_current_key_id(context)),
+      .create_request_id = restored_name,
+      .origin = build_origin(context.state, claim)};
 }
 
 // A grant does not name its tier, but tiers differ in their budgets.
@@ -95,7 +96,8 @@ VolumeRecord apply_claim(const Context& context, const control::HolderReport& re
   volume.lease = {.epoch = claim.lease_epoch,
                   .holder_kind = HolderKind::kClient,
                   .holder = claim.holder,
-                  .attach_epoch = claim.lease_epoch,
+                  .is_takeover = true,
+                  .attach_epoch = claim.stripes.front().attach_epoch.value_or(claim.lease_epoch),
                   .epoch_floor = volume.lease.epoch_floor,
                   .claimed_snapshot_id = claim.stripes.front().last_snapshot_id};
   // A holder that has not taken over could not tell a rolled-back member from a current one.

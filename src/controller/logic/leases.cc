@@ -6,6 +6,7 @@
 
 #include "base/geometry.h"
 #include "control/protocol_version.h"
+#include "controller/logic/attachments.h"
 #include "controller/logic/clones.h"
 #include "controller/logic/lease_claims.h"
 #include "controller/logic/maintenance.h"
@@ -64,7 +65,19 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.needs_inspection = needs_inspection(context.state, stripe);
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
   grant.p99_budget_us = volume.tier.p99_budget_us;
+  if (volume.lease.attach_epoch != volume.lease.epoch)
+    grant.attach_epoch = volume.lease.attach_epoch;
+  grant.is_handover_requested = volume.lease.is_handover_requested();
   return grant;
+}
+
+std::vector<wire::StripeGrant> build_grants(const Context& context, const VolumeRecord& volume,
+                                            Revision after_revision = {}) {
+  std::vector<wire::StripeGrant> grants;
+  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
+    if (get_issued_revision(context.state, volume.stripes[index]) > after_revision)
+      grants.push_back(build_grant(context, volume, index));
+  return grants;
 }
 
 // Returns the snapshots that are older than the reader's.
@@ -78,27 +91,6 @@ std::vector<wire::BaseSnapshot> list_base_snapshots(const ClusterState& state,
       bases.back().sequences.push_back(stripe.sequence);
   }
   return bases;
-}
-
-void check_attach_conditions(const VolumeRecord& volume, const control::AttachRequest& request) {
-  const LeaseRecord& lease = volume.lease;
-  std::string reason;
-  if (request.expected_volume_id && *request.expected_volume_id != volume.volume_id) {
-    reason = "it was deleted and created again";
-  } else if (request.expected_lease_epoch) {
-    if (*request.expected_lease_epoch == lease.attach_epoch) return;
-    reason = fmt::format("expected_lease_epoch={}, but its latest attach has lease_epoch={}",
-                         to_integer(*request.expected_lease_epoch), to_integer(lease.attach_epoch));
-  } else if (lease.holder_kind == HolderKind::kClient && !request.is_forced) {
-    reason = fmt::format(
-        "it is attached to \"{}\"; detach it there, or use --force to fence that "
-        "holder",
-        lease.holder);
-  } else {
-    return;
-  }
-  throw Error(StatusCode::kConflict,
-              fmt::format("cannot attach volume \"{}\": {}", volume.name, reason));
 }
 
 // Returns the volume if `report` is from its current holder.
@@ -159,9 +151,29 @@ void apply_report(const ClusterState& state, const wire::LeaseReport& report, Vo
       stripe.replicated_snapshot_id = volume.get_last_complete_snapshot_id();
   }
   volume.lease.report_number = report.report_number;
+  volume.lease.is_takeover &= !report.is_exclusive;
   if (volume.interim_allocation && !volume.has_destination()) {
     volume.interim_allocation.reset();
     volume.reissue_grants();
+  }
+}
+
+// Returns whether the volume's latest attach is in standby, and has never had the lease.
+bool is_new_standby(const LeaseRecord& lease) {
+  return lease.standby && lease.standby->attach_epoch > lease.attach_epoch &&
+         lease.standby->last_lease_epoch == LeaseEpoch{};
+}
+
+void describe_ended_lease(const Context& context, const VolumeRecord& volume,
+                          const wire::LeaseReport& report, control::LeaseUpdate& update) {
+  const LeaseRecord& lease = volume.lease;
+  if (!is_active_attachment(lease, report.attach_epoch)) {
+    update.is_fenced = !is_standby_attachment(lease, report.attach_epoch);
+  } else if (lease.holder_kind == HolderKind::kClient && !context.state.is_restoring()) {
+    update.next_lease = {lease.epoch, lease.is_takeover};
+    update.grants = build_grants(context, volume);
+  } else {
+    update.is_suspended = !report.suspension;
   }
 }
 
@@ -182,19 +194,19 @@ Transaction plan_attach(const Context& context, const control::AttachRequest& re
   std::vector<std::string>& request_ids = lease.attach_request_ids;
   if (absl::c_linear_search(request_ids, *request.request_id) ||
       (is_new_reader && context.state.is_deleted_creation(volume.tenant, *request.request_id))) {
-    if (lease.holder_kind == HolderKind::kClient && request_ids.back() == *request.request_id)
-      return {};
+    const bool is_current =
+        is_new_standby(lease) ||
+        (lease.holder_kind == HolderKind::kClient && lease.epoch == lease.attach_epoch &&
+         lease.holder == request.holder && !request.is_standby);
+    if (is_current && request_ids.back() == *request.request_id) return {};
     throw Error(StatusCode::kConflict,
                 fmt::format("this request attached volume \"{}\", but its lease has already ended; "
                             "attach again",
                             volume.name));
   }
-  check_attach_conditions(volume, request);
+  start_attachment(volume, request);
   // A controller that cannot build the lease must not fence the current holder.
   context.cluster_keys->unwrap_key(volume.volume_key);
-
-  start_lease(volume, HolderKind::kClient, request.holder);
-  lease.attach_epoch = lease.epoch;
   append_request_id(request_ids, *request.request_id);
   Transaction transaction;
   if (is_new_reader) add_parent_condition(context.state, volume, transaction);
@@ -211,9 +223,23 @@ wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
                     .holder = volume.lease.holder,
                     .volume_name = volume.name,
                     .tenant = volume.tenant};
-  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
-    lease.stripes.push_back(build_grant(context, volume, index));
+  lease.stripes = build_grants(context, volume);
   if (volume.is_reader) lease.base_snapshots = list_base_snapshots(context.state, volume);
+  return lease;
+}
+
+wire::Lease build_attach_reply(const Context& context, const VolumeRecord& volume) {
+  wire::Lease lease = build_lease(context, volume);
+  if (!volume.lease.standby || !is_new_standby(volume.lease)) return lease;
+  lease.is_standby = true;
+  lease.lease_epoch = volume.lease.standby->attach_epoch;
+  lease.holder = volume.lease.standby->holder;
+  for (wire::StripeGrant& grant : lease.stripes) {
+    grant.capability.lease_epoch = lease.lease_epoch;
+    grant.attach_epoch.reset();
+    grant.signature = {};
+    grant.member_signatures = {};
+  }
   return lease;
 }
 
@@ -246,7 +272,7 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
     transaction.push_back(state.make_write(std::move(volume)));
     if (transaction.size() >= kTransactionVolumeCountMax) break;
   }
-  return transaction;
+  return transaction.empty() ? plan_suspensions(state, reports) : transaction;
 }
 
 control::LeaseUpdate build_lease_update(const Context& context,
@@ -256,24 +282,24 @@ control::LeaseUpdate build_lease_update(const Context& context,
   // The holder knows a later revision than this state, which therefore proves nothing.
   // Neither does an empty database, which has replaced a lost one.
   if (report.grants_revision > state.get_revision() || state.get_nodes().empty()) return update;
+  const std::optional<wire::Suspension>& suspension = report.report.suspension;
+  const VolumeRecord* volume = state.find_volume(update.volume_id);
+  const bool is_held = find_held_volume(state, report.report) != nullptr;
   if (state.is_restoring()) {
-    update.needs_claim = !report.claim && needs_claim(state, update.volume_id, update.lease_epoch);
-    const VolumeRecord* volume = state.find_volume(update.volume_id);
-    update.is_fenced = volume != nullptr && volume->provenance == Provenance::kClaim &&
-                       volume->lease.epoch >= update.lease_epoch &&
-                       find_held_volume(state, report.report) == nullptr;
-    return update;
+    update.needs_claim = !report.claim && !(suspension && suspension->is_standby) &&
+                         needs_claim(state, update.volume_id, update.lease_epoch);
+    if (is_held || volume == nullptr || volume->provenance != Provenance::kClaim ||
+        volume->lease.epoch < update.lease_epoch) {
+      return update;
+    }
   }
-
-  const VolumeRecord* volume = find_held_volume(state, report.report);
   if (volume == nullptr) {
-    volume = state.find_volume(update.volume_id);
-    update.is_fenced = volume == nullptr || volume->lease.get_last_epoch() >= update.lease_epoch;
-    return update;
+    update.is_fenced = true;
+  } else if (is_held) {
+    update.grants = build_grants(context, *volume, report.grants_revision);
+  } else if (volume->lease.get_last_epoch() >= update.lease_epoch) {
+    describe_ended_lease(context, *volume, report.report, update);
   }
-  for (std::uint32_t index = 0; index < volume->stripes.size(); ++index)
-    if (get_issued_revision(state, volume->stripes[index]) > report.grants_revision)
-      update.grants.push_back(build_grant(context, *volume, index));
   return update;
 }
 
@@ -291,38 +317,60 @@ control::LeaseDigest compute_lease_digest(const ClusterState& state, const std::
   return {fmt::format("{:016x}", digest)};
 }
 
+bool has_urgent_grants(const VolumeRecord& volume) {
+  const LeaseRecord& lease = volume.lease;
+  const bool is_unreported_next_lease = lease.holder_kind == HolderKind::kClient &&
+                                        lease.epoch != lease.attach_epoch && !lease.report_number;
+  return volume.is_snapshot_pending || lease.is_handover_requested() || is_unreported_next_lease;
+}
+
 control::LeaseEvents list_lease_events(const ClusterState& state, const std::string& holder,
                                        Revision after_revision) {
   control::LeaseEvents events{.revision = state.get_revision()};
-  for (const VolumeId volume_id : state.get_snapshotting_volume_ids()) {
+  for (const VolumeId volume_id : state.get_held_volume_ids(holder)) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
-    if (volume.lease.holder == holder && volume.stripes.front().grant_revision > after_revision)
+    if (has_urgent_grants(volume) && volume.stripes.front().grant_revision > after_revision)
       events.volume_ids.push_back(volume_id);
   }
   return events;
 }
 
 Transaction plan_detach(const Context& context, const wire::LeaseReport& report) {
-  const VolumeRecord* current = find_held_volume(context.state, report);
+  const ClusterState& state = context.state;
+  const VolumeRecord* current = state.find_volume(report.volume_id);
   if (current == nullptr) return {};
-  if (current->is_reader) return context.state.make_deletion(*current);
   VolumeRecord volume = *current;
   Transaction transaction;
-  apply_report(context.state, report, volume, transaction);
-  end_lease(volume, report.is_releasable);
-  transaction.push_back(context.state.make_write(std::move(volume)));
+  if (find_held_volume(state, report) != nullptr) {
+    if (volume.is_reader) return state.make_deletion(volume);
+    apply_report(state, report, volume, transaction);
+    volume.lease.holder_kind == HolderKind::kRepair ? end_lease(volume, report.is_releasable)
+                                                    : end_attachment(volume, report.is_releasable);
+  } else if (is_active_attachment(volume.lease, report.attach_epoch)) {
+    // If the attachment has a later lease, its holder has never used that.
+    end_attachment(volume, /*is_releasable=*/!volume.lease.is_takeover);
+  } else if (is_standby_attachment(volume.lease, report.attach_epoch)) {
+    remove_standby(volume);
+  } else {
+    return {};
+  }
+  transaction.push_back(state.make_write(std::move(volume)));
   return transaction;
 }
 
-void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder) {
-  LeaseRecord& lease = volume.lease;
-  if (lease.get_last_epoch() == kLeaseEpochMax) {
+LeaseEpoch get_next_epoch(const VolumeRecord& volume) {
+  if (volume.lease.get_last_epoch() == kLeaseEpochMax) {
     throw Error(StatusCode::kConflict,
                 fmt::format("volume \"{}\" has reached the limit of {} attaches", volume.name,
                             to_integer(kLeaseEpochMax)));
   }
+  return get_successor(volume.lease.get_last_epoch());
+}
+
+void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder) {
+  LeaseRecord& lease = volume.lease;
+  lease.epoch = get_next_epoch(volume);
   lease.is_takeover |= lease.holder_kind != HolderKind::kNone;
-  lease.epoch = get_successor(lease.get_last_epoch());
   lease.holder_kind = holder_kind;
   lease.holder = holder;
   lease.report_number.reset();

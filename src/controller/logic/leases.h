@@ -7,9 +7,10 @@
 
 namespace keel::controller {
 
-// `request` must have a request_id. The reply is build_lease of the volume, or of the snapshot's
-// reader, which has the same name.
+// `request` must have a request_id. The reply is build_attach_reply of the volume, or of the
+// snapshot's reader, which has the same name.
 Transaction plan_attach(const Context& context, const control::AttachRequest& request);
+wire::Lease build_attach_reply(const Context& context, const VolumeRecord& volume);
 wire::Lease build_lease(const Context& context, const VolumeRecord& volume);
 
 // Applies changed reports and their swaps. A large batch takes several transactions.
@@ -18,12 +19,16 @@ Transaction plan_reports(const Context& context, std::span<const control::Holder
 control::LeaseUpdate build_lease_update(const Context& context,
                                         const control::HolderReport& report);
 control::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder);
+// Returns whether a user or a request waits until the holder has the volume's grants.
+bool has_urgent_grants(const VolumeRecord& volume);
 control::LeaseEvents list_lease_events(const ClusterState& state, const std::string& holder,
                                        Revision after_revision);
 
 Transaction plan_detach(const Context& context, const wire::LeaseReport& report);
 
-// Gives the volume's lease, under the next epoch, to `holder`. Throws Error if no epoch is left.
+// Throws Error if no epoch is left.
+LeaseEpoch get_next_epoch(const VolumeRecord& volume);
+// Gives the volume's lease, under the next epoch, to `holder`.
 void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder);
 void end_lease(VolumeRecord& volume, bool is_releasable);
 

@@ -305,6 +305,8 @@ control::StoreDirective build_directive(const Context& context, const StoreHeart
     directive.may_start_serving = store.generation >= entry->record.first_generation;
   }
   directive.witness_space_bytes = get_witness_space_bytes(context.policy, *entry);
+  directive.queried_volume_ids.assign(entry->queried_volume_ids.begin(),
+                                      entry->queried_volume_ids.end());
   // Members that changed after the node's record was written are sent with the next heartbeat.
   const Revision revision = get_node_revision(state, entry->node_name);
   if (!is_recorded && is_rolled_back(state, store)) {

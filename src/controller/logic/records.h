@@ -85,13 +85,22 @@ void visit_members(auto& stripe, auto&& visitor) {
 
 enum class HolderKind : std::uint8_t { kNone, kClient, kRepair };
 
+// The attachment of a live migration that does not have the lease.
+struct StandbyRecord {
+  std::string holder;
+  LeaseEpoch attach_epoch{};
+  bool is_source = false;  // It takes the lease back from a destination that is silent.
+  LeaseEpoch last_lease_epoch{};
+  bool has_requests = false;
+};
+
 struct LeaseRecord {
   LeaseEpoch epoch{};
   HolderKind holder_kind = HolderKind::kNone;
   std::string holder;
-  // While held: the lease's is_takeover. Otherwise: that of the next lease.
+  // While held: the holder's wait is not known to have ended. Otherwise: the next lease must wait.
   bool is_takeover = false;
-  // The epoch of the latest client attach, and the request_id of recent ones, the latest last.
+  // The name of the active attachment, and the request_id of recent attaches, the latest last.
   LeaseEpoch attach_epoch{};
   std::vector<std::string> attach_request_ids;
   std::optional<std::uint64_t> report_number;  // Of the last report that was applied.
@@ -102,10 +111,13 @@ struct LeaseRecord {
   bool is_report_requested = false;
   // The update of the volume's settings that the holder has not yet reported to have received.
   std::optional<Revision> unconfirmed_update_revision;
-  LeaseEpoch epoch_floor{};  // A lost database may have issued the epochs up to it.
+  LeaseEpoch epoch_floor{};  // A standby or a lost database may have the epochs up to it.
   // The last_snapshot_id in a claim during a restore. The holder ignores requests up to it.
   SnapshotId claimed_snapshot_id{};
+  bool has_attachment_ended = false;
+  std::optional<StandbyRecord> standby{};
 
+  bool is_handover_requested() const { return standby && standby->has_requests; }
   LeaseEpoch get_last_epoch() const { return std::max(epoch, epoch_floor); }
 };
 

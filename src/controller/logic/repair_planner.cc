@@ -1,5 +1,6 @@
 #include "controller/logic/repair_planner.h"
 
+#include "controller/logic/attachments.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/replacement.h"
 #include "controller/logic/restore.h"
@@ -19,6 +20,40 @@ constexpr Duration kIdleLeaseTimeout = 3s;
 constexpr Duration kReleaseTimeout = 15s;
 // Bounds the time of one plan after a large failure. The next plan continues behind these volumes.
 constexpr std::size_t kVisitedVolumeCountMax = 1000;
+// The source of a live migration waits this long for a silent destination. In that time, the shards
+// answer the query about the destination in their heartbeats.
+constexpr Duration kHandoverTimeout = 3s;
+
+bool is_heard_by_shards(const Context& context, const VolumeRecord& volume, Duration timeout) {
+  const auto is_recent = [&](const node::HolderSilence& silence) {
+    return silence.volume_id == volume.volume_id &&
+           std::cmp_less(silence.silence_ms, timeout / 1ms);
+  };
+  return std::ranges::any_of(volume.stripes, [&](const StripeRecord& stripe) {
+    return std::ranges::any_of(stripe.members, [&](const Member& member) {
+      const StoreEntry& store = context.state.get_store(member.store_id);
+      return context.is_up(store) &&
+             std::ranges::any_of(store.record.heartbeat.statistics.holder_silences, is_recent);
+    });
+  });
+}
+
+// Returns the changed volume if the source of a live migration has waited for `elapsed` in vain.
+std::optional<VolumeRecord> plan_return_to_source(const Context& context,
+                                                  const VolumeRecord& volume, Duration elapsed) {
+  const LeaseRecord& lease = volume.lease;
+  if (!lease.standby || !lease.standby->is_source || !lease.standby->has_requests ||
+      elapsed < kHandoverTimeout || lease.get_last_epoch() == kLeaseEpochMax) {
+    return std::nullopt;
+  }
+  VolumeRecord changed = volume;
+  if (lease.holder_kind == HolderKind::kClient) {
+    if (!std::exchange(changed.lease.is_report_requested, true)) return changed;
+    if (is_heard_by_shards(context, volume, kHandoverTimeout)) return std::nullopt;
+  }
+  end_attachment(changed, /*is_releasable=*/false);
+  return changed;
+}
 
 }  // namespace
 
@@ -44,6 +79,8 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
       changed = plan_takeover(context, volume, progress);
       lease_count += changed && is_own_lease(changed->lease);
     }
+    if (!changed)
+      changed = plan_return_to_source(context, volume, context.get_observed_time(progress.since));
     if (volume.is_snapshot_pending &&
         context.get_observed_time(progress.snapshot_time) >= control::kSnapshotTimeout) {
       deletion = plan_snapshot_deletion(context.with_tenant(volume.tenant), volume_id,
@@ -68,6 +105,7 @@ std::set<VolumeId> RepairPlanner::select_volumes(const Context& context) {
     unvisited_volume_ids_ = find_affected_volumes(state, [&](const StoreEntry& store) {
       return get_urgency(context, store) != Urgency::kNone;
     });
+    unvisited_volume_ids_.merge(std::set{state.get_standby_volume_ids()});
     pass_volume_count_ = unvisited_volume_ids_.size();
     std::erase_if(progress_,
                   [&](const auto& entry) { return !unvisited_volume_ids_.contains(entry.first); });
@@ -89,11 +127,15 @@ bool RepairPlanner::is_own_lease(const LeaseRecord& lease) const {
 RepairPlanner::Progress RepairPlanner::update_progress(const Context& context,
                                                        const VolumeRecord& volume) const {
   const LeaseRecord& lease = volume.lease;
-  // A snapshot does not justify fencing a silent client.
+  // A snapshot does not justify suspending a silent client.
   const bool has_work = has_repair_work(context, volume) ||
                         (volume.is_snapshot_pending && lease.holder_kind != HolderKind::kClient);
-  const Observation observation{lease.epoch, lease.holder_kind, lease.confirmed_revision,
-                                lease.is_report_requested, has_work};
+  const Observation observation{lease.epoch,
+                                lease.holder_kind,
+                                lease.confirmed_revision,
+                                lease.is_report_requested,
+                                has_work,
+                                lease.is_handover_requested()};
   const auto entry = progress_.find(volume.volume_id);
   Progress progress = entry == progress_.end() ? Progress{observation, context.now} : entry->second;
   progress.is_stopped &= progress.observation.epoch == lease.epoch;
@@ -140,11 +182,13 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
     return changed;
   }
   if (is_client) {
-    // The holder may be cut off from the controllers only, and a move does not justify fencing it.
+    // The holder may be cut off from the controllers only, and a move does not justify suspending
+    // it.
     VolumeRecord unmoved = volume;
     cancel_moves(context, unmoved);
     if (!has_repair_work(context, unmoved))
       return volume.interim_allocation ? std::nullopt : std::optional{unmoved};
+    if (is_heard_by_shards(context, volume, context.policy.holder_timeout)) return std::nullopt;
   }
   start_lease(changed, HolderKind::kRepair, holder_);
   return changed;

@@ -36,6 +36,7 @@ class RepairPlanner {
     Revision confirmed_revision{};
     bool is_report_requested = false;
     bool has_work = false;
+    bool is_handover_requested = false;
 
     bool operator==(const Observation&) const = default;
   };

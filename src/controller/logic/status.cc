@@ -49,28 +49,6 @@ control::StripeInfo describe_stripe(const Context& context, const VolumeRecord& 
   return info;
 }
 
-control::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume) {
-  control::VolumeInfo info{.name = volume.name,
-                           .tenant = volume.tenant,
-                           .volume_id = volume.volume_id,
-                           .size_bytes = volume.get_granted_allocation().size_bytes,
-                           .tier = volume.tier.name,
-                           .qos = volume.get_granted_qos(),
-                           .p99_budget_us = volume.tier.p99_budget_us,
-                           .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
-                           .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
-                           .lease_epoch = volume.lease.epoch,
-                           .overrides = volume.overrides};
-  if (volume.origin) info.origin = volume.origin->name;
-  info.snapshot_count = volume.snapshot_ids.size();
-  if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
-  info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
-  if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;
-  for (const StripeRecord& stripe : volume.stripes)
-    info.health = std::max(info.health, get_stripe_health(context, volume, stripe));
-  return info;
-}
-
 void add_problem(ClusterStatus& status, std::string problem) {
   if (status.problems.size() < kProblemCountMax) status.problems.push_back(std::move(problem));
 }
@@ -166,6 +144,31 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
 }
 
 }  // namespace
+
+control::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume) {
+  control::VolumeInfo info{.name = volume.name,
+                           .tenant = volume.tenant,
+                           .volume_id = volume.volume_id,
+                           .size_bytes = volume.get_granted_allocation().size_bytes,
+                           .tier = volume.tier.name,
+                           .qos = volume.get_granted_qos(),
+                           .p99_budget_us = volume.tier.p99_budget_us,
+                           .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
+                           .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
+                           .lease_epoch = volume.lease.epoch,
+                           .overrides = volume.overrides};
+  if (volume.origin) info.origin = volume.origin->name;
+  info.snapshot_count = volume.snapshot_ids.size();
+  if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
+  info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
+  if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;
+  if (volume.lease.attach_epoch != LeaseEpoch{} && !volume.lease.has_attachment_ended)
+    info.attach_epoch = volume.lease.attach_epoch;
+  if (volume.lease.standby) info.standby_holder = volume.lease.standby->holder;
+  for (const StripeRecord& stripe : volume.stripes)
+    info.health = std::max(info.health, get_stripe_health(context, volume, stripe));
+  return info;
+}
 
 control::VolumeInfo describe_volume(const Context& context, const VolumeRecord& volume) {
   control::VolumeInfo info = summarize_volume(context, volume);

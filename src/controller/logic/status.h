@@ -8,6 +8,8 @@
 
 namespace keel::controller {
 
+// The summary has no stripes.
+control::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume);
 control::VolumeInfo describe_volume(const Context& context, const VolumeRecord& volume);
 control::VolumePage list_volumes(const Context& context, std::string_view start_after,
                                  std::uint64_t volume_count_max);

@@ -5,6 +5,7 @@
 
 #include "controller/logic/leases.h"
 #include "controller/logic/snapshot_verification.h"
+#include "wire/view_id.h"
 
 namespace keel::controller {
 namespace {
@@ -140,17 +141,22 @@ void drop_missing_members(const Orphans& found, StripeRecord& stripe) {
 // later one.
 bool verify_lease(const Context& context, VolumeRecord& volume) {
   LeaseRecord& lease = volume.lease;
-  LeaseEpoch epoch = lease.epoch;
+  ViewId view_id{};
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
     for (const OrphanRecord* member :
          context.state.get_orphans().list_stripe_records(volume.volume_id, index))
-      epoch = std::max(epoch, get_epoch(member->entry.state.promised_view_id));
+      view_id = std::max(view_id, member->entry.state.promised_view_id);
+  const LeaseEpoch epoch = std::max(lease.epoch, get_epoch(view_id));
 
   const bool is_continued = volume.provenance == Provenance::kClaim &&
                             lease.holder_kind != HolderKind::kNone && epoch == lease.epoch;
   if (!is_continued) end_lease(volume, /*is_releasable=*/false);
-  // With attach_epoch, the agent that made the latest attach can resume it.
-  if (epoch > lease.epoch) lease.epoch = lease.attach_epoch = epoch;
+  if (epoch > lease.epoch) {
+    lease.epoch = epoch;
+    lease.attach_epoch = wire::get_attach_epoch(view_id);
+    lease.has_attachment_ended = false;
+  }
+  lease.standby.reset();
   lease.epoch_floor =
       std::min(skip_untraced_values(context, lease.get_last_epoch()), kLeaseEpochMax);
   return is_continued;

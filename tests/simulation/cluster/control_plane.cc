@@ -10,7 +10,15 @@
 
 namespace keel::simulation {
 
-using controller::HolderKind;
+namespace {
+
+Probe get_lease_cause(const controller::LeaseRecord& before, const controller::LeaseRecord& after) {
+  if (after.holder_kind == controller::HolderKind::kRepair) return Probe::kRepairLease;
+  if (after.attach_request_ids != before.attach_request_ids) return Probe::kAttached;
+  return after.attach_epoch == before.attach_epoch ? Probe::kResumed : Probe::kHandover;
+}
+
+}  // namespace
 
 ControlPlane::ControlPlane(Context& context, controller::Policy policy)
     : context_(context), policy_(std::move(policy)) {
@@ -55,7 +63,7 @@ void ControlPlane::attach(const Caller& caller, const control::AttachRequest& re
         return controller::plan_attach(logic, request);
       },
       [name = request.volume_name](const auto& logic) {
-        return controller::build_lease(logic, logic.state.get_volume(name));
+        return controller::build_attach_reply(logic, logic.state.get_volume(name));
       },
       std::move(on_reply));
 }
@@ -164,8 +172,9 @@ void ControlPlane::observe_change(const controller::VolumeRecord& before,
     issued_epochs_[after.volume_id] = after.lease.epoch;
     context_.trace("controller: {} epoch {} goes to {}, is_takeover={}", after.name,
                    to_integer(after.lease.epoch), after.lease.holder, after.lease.is_takeover);
-    const bool is_repair = after.lease.holder_kind == HolderKind::kRepair;
-    context_.record_probe(is_repair ? Probe::kRepairLease : Probe::kAttached, kControllerHost);
+    const Probe cause = get_lease_cause(before.lease, after.lease);
+    if (cause == Probe::kAttached) issued_attach_epochs_[after.volume_id] = after.lease.epoch;
+    context_.record_probe(cause, kControllerHost);
   }
   if (after.get_granted_allocation().size_bytes > before.get_granted_allocation().size_bytes)
     context_.record_probe(Probe::kVolumeGrown, kControllerHost);

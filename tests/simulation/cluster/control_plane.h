@@ -64,6 +64,10 @@ class ControlPlane {
   bool is_superseded(VolumeId volume_id, LeaseEpoch epoch) {
     return epoch < issued_epochs_[volume_id];
   }
+  // Likewise, for a client's attach that is not a standby.
+  bool has_later_attach(VolumeId volume_id, LeaseEpoch epoch) {
+    return epoch < issued_attach_epochs_[volume_id];
+  }
   // Replaces the database, as `keel controller restore` does. Replies in flight still arrive.
   void restore_backup(const Backup& backup);
 
@@ -96,6 +100,7 @@ class ControlPlane {
   controller::ClusterState state_;
   Records records_;
   std::map<VolumeId, LeaseEpoch> issued_epochs_;
+  std::map<VolumeId, LeaseEpoch> issued_attach_epochs_;
   ControlFaults faults_;
   bool is_available_ = true;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/logic/attachments.h"
+
 namespace keel::simulation {
 namespace {
 
@@ -21,38 +23,77 @@ auto LeaseSession::bind_weakly(Handler handler) {
   };
 }
 
-void LeaseSession::request_lease() {
+void LeaseSession::request_lease() { start_attach(/*is_standby=*/false); }
+
+void LeaseSession::request_standby(LeaseSession& source) {
+  lease_epoch_ = source.lease_epoch_;
+  has_application_ = false;
+  has_migration_ = source.has_migration_ = true;
+  start_attach(/*is_standby=*/true);
+}
+
+void LeaseSession::start_attach(bool is_standby) {
+  const std::string request_id = fmt::format("{:x}", context_.random.draw());
   attach_request_ = {.volume_name = volume_.name,
-                     .holder = fmt::format("host{}", to_integer(get_host())),
-                     .is_forced = true,
-                     .request_id = std::to_string(context_.random.draw())};
+                     .holder = fmt::format("host{}/{}", to_integer(get_host()), request_id),
+                     .is_forced = !is_standby,
+                     .request_id = request_id,
+                     .is_standby = is_standby};
   repeat_calls();
 }
 
 void LeaseSession::start_holding(const wire::Lease& lease) {
   if (attached_) return;
-  context_.trace("{} epoch {}: held by host {}", volume_.name, to_integer(lease.lease_epoch),
-                 to_integer(get_host()));
-  lease_epoch_ = lease.lease_epoch;
-  lease_ = lease;
-  grants_revision_ = control::get_grants_revision(lease.stripes);
+  context_.trace("{} epoch {}: {} host {}", volume_.name, to_integer(lease.lease_epoch),
+                 lease.is_standby ? "standby on" : "held by", to_integer(get_host()));
+  if (!lease.is_standby) lease_epoch_ = lease.lease_epoch;
+  tracker_ = std::make_unique<runtime::LeaseTracker>(lease);
   attached_ = environment_.engine.attach(lease, environment_.volume_options, *this);
   if (attach_attempt_count_ == 0) repeat_calls();
 }
 
 bool LeaseSession::is_holding() const {
-  return attached_ && attached_->get_state() <= VolumeState::kAttached;
+  return attached_ && has_application_ && attached_->get_state() <= VolumeState::kAttached;
 }
 
 bool LeaseSession::is_current() const {
-  const controller::VolumeRecord& record =
-      environment_.control_plane.get_state().get_volume(volume_.name);
-  if (record.lease.epoch != lease_epoch_) return false;
-  if (context_.get_probe_count(Probe::kDatabaseRestored) == 0) return true;
-  // Only a restore may end a lease without a new epoch.
+  if (!attached_ || !has_application_) return false;
+  ControlPlane& control_plane = environment_.control_plane;
+  const controller::VolumeRecord& record = control_plane.get_state().get_volume(volume_.name);
+  const std::optional<LeaseEpoch> attach_epoch = attached_->get_report().attach_epoch;
   return record.provenance == controller::Provenance::kVerified &&
-         record.lease.holder_kind != controller::HolderKind::kNone &&
-         !environment_.control_plane.is_superseded(record.volume_id, lease_epoch_);
+         !control_plane.has_later_attach(record.volume_id, lease_epoch_) &&
+         (is_active_attachment(record.lease, attach_epoch) ||
+          is_standby_attachment(record.lease, attach_epoch));
+}
+
+// It does not depend on the controller's records.
+bool LeaseSession::may_be_fenced() const {
+  const wire::LeaseReport report = attached_->get_report();
+  ControlPlane& control_plane = environment_.control_plane;
+  if (!report.attach_epoch) return control_plane.is_superseded(report.volume_id, lease_epoch_);
+  // A restore loses a standby, and an attach that has reached no member.
+  const bool may_be_lost = has_migration_ || !has_taken_over_;
+  return !has_application_ || control_plane.has_later_attach(report.volume_id, lease_epoch_) ||
+         (may_be_lost && context_.get_probe_count(Probe::kDatabaseRestored) > 0);
+}
+
+bool LeaseSession::move_application(LeaseSession& other) {
+  if (!is_holding() || !is_current() || !requests_.empty() || !other.requests_.empty())
+    return false;
+  other.has_application_ = true;
+  other.has_application_ = other.is_holding() && other.is_current();
+  has_application_ = !other.has_application_;
+  if (has_application_) return false;
+  context_.trace("{}: the application moves to host {}", volume_.name,
+                 to_integer(other.get_host()));
+  context_.record_probe(Probe::kApplicationMoved, other.get_host());
+  return true;
+}
+
+// The read is concurrent with the application's requests, so it has no position among them.
+void LeaseSession::submit_probing_read() {
+  if (attached_) submit_in_epoch(LeaseEpoch{}, {Operation::kRead, {0, 1}}, [](const auto&) {});
 }
 
 bool LeaseSession::is_clean() const {
@@ -61,9 +102,14 @@ bool LeaseSession::is_clean() const {
 }
 
 void LeaseSession::submit(const RequestSpecification& specification, OutcomeHandler on_outcome) {
+  submit_in_epoch(lease_epoch_, specification, std::move(on_outcome));
+}
+
+void LeaseSession::submit_in_epoch(LeaseEpoch epoch, const RequestSpecification& specification,
+                                   OutcomeHandler on_outcome) {
   const auto entry = requests_.emplace(requests_.end());
   CheckedRequest& request = entry->emplace(
-      context_, volume_, lease_epoch_, specification,
+      context_, volume_, epoch, specification,
       [this, entry, specification, on_outcome = std::move(on_outcome)](const auto& outcome) {
         requests_.erase(entry);
         check_outcome(specification, outcome.code);
@@ -74,7 +120,8 @@ void LeaseSession::submit(const RequestSpecification& specification, OutcomeHand
 }
 
 void LeaseSession::start_detach(Duration timeout) {
-  if (!is_holding()) return;
+  is_finished_ |= !attached_;
+  if (!attached_ || attached_->get_state() > VolumeState::kAttached) return;
   context_.trace("{} epoch {}: detach", volume_.name, to_integer(lease_epoch_));
   is_detaching_ = true;
   attached_->start_detach(timeout);
@@ -83,11 +130,14 @@ void LeaseSession::start_detach(Duration timeout) {
 void LeaseSession::on_volume_change() {
   const VolumeState state = attached_->get_state();
   const wire::LeaseReport report = attached_->get_report();
-  if (state == VolumeState::kAttached) volume_.history.record_takeover(lease_epoch_);
+  if (state == VolumeState::kAttached && report.attach_epoch) {
+    has_taken_over_ = true;
+    volume_.history.record_takeover(lease_epoch_);
+  }
   if (report.is_releasable) context_.record_probe(Probe::kReleased, get_host());
   if (state == VolumeState::kFenced) {
     context_.record_probe(Probe::kFenced, get_host());
-    if (is_current()) context_.report_violation("wrong fencing: the current holder was fenced");
+    if (!may_be_fenced()) context_.report_violation("wrong fencing: no other client has attached");
   }
   const std::uint64_t failover_count = attached_->get_statistics().failover_count;
   for (; failover_count_ < failover_count; ++failover_count_) {
@@ -102,8 +152,9 @@ void LeaseSession::on_volume_change() {
     if (stripe.swap_membership_version) stripes += "+swap";
     if (!stripe.lost_member_ids.empty()) stripes += "+lost";
   }
-  constexpr std::array kStateNames{"attaching", "attached", "detaching", "detached", "fenced"};
-  context_.trace("{} epoch {}: {};{}", volume_.name, to_integer(lease_epoch_),
+  constexpr std::array kStateNames{"standby",   "attaching", "attached",
+                                   "detaching", "detached",  "fenced"};
+  context_.trace("{} epoch {}: {};{}", volume_.name, to_integer(report.lease_epoch),
                  kStateNames.at(to_integer(state)), stripes);
   request_report();
 }
@@ -129,14 +180,10 @@ void LeaseSession::call_controller() {
     control_plane.detach(get_caller(), attached_->get_report(),
                          bind_weakly([this](bool /*reply*/) { is_finished_ = true; }));
   } else {
-    control::HolderReport report{attached_->get_report(), grants_revision_};
-    if (needs_claim_) {
-      report.claim = lease_;
-      report.claim->is_takeover = attached_->get_state() == VolumeState::kAttaching;
-    }
-    control_plane.report(
-        get_caller(), report,
-        bind_weakly([this](const control::LeaseUpdate& update) { handle_update(update); }));
+    control_plane.report(get_caller(), tracker_->build_report(*attached_),
+                         bind_weakly([this](const control::LeaseUpdate& update) {
+                           tracker_->apply_update(update, *attached_);
+                         }));
   }
 }
 
@@ -145,14 +192,6 @@ void LeaseSession::repeat_calls() {
   const Duration interval = environment_.report_interval;
   environment_.process.post_after(context_.random.draw_duration(interval / 2, interval),
                                   bind_weakly([this] { repeat_calls(); }));
-}
-
-void LeaseSession::handle_update(const control::LeaseUpdate& update) {
-  if (update.is_fenced) return attached_->fence();
-  grants_revision_ = control::get_grants_revision(update.grants, grants_revision_);
-  needs_claim_ = update.needs_claim;
-  control::merge_grants(lease_, update.grants);
-  attached_->update_grants(update.grants);
 }
 
 void LeaseSession::check_outcome(const RequestSpecification& specification, StatusCode code) {
@@ -173,7 +212,7 @@ void LeaseSession::check_outcome(const RequestSpecification& specification, Stat
   } else if (code == StatusCode::kNoSpace && is_mutation && volume_.may_run_out_of_space) {
     context_.record_probe(Probe::kNoSpace, get_host());
   } else if (code == StatusCode::kDetached ? !is_detaching_
-                                           : code != StatusCode::kFenced || is_current()) {
+                                           : code != StatusCode::kFenced || !may_be_fenced()) {
     context_.report_violation(fmt::format("unexpected error: {} in epoch {} of volume {}",
                                           to_string(code), to_integer(lease_epoch_), volume_.name));
   }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "client/engine.h"
+#include "runtime/lease_tracker.h"
 #include "simulation/cluster/checked_request.h"
 #include "simulation/cluster/control_plane.h"
 
@@ -21,7 +21,8 @@ struct ClientEnvironment {
   Duration report_interval;
 };
 
-// One lease, from the attach request to the release. It does the job of runtime::HeldVolume.
+// One attachment or repair, from the request to the release. It does the job of
+// runtime::HeldVolume.
 class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
                            private client::VolumeObserver {
  public:
@@ -30,14 +31,17 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
 
   // Call exactly one of these. The first takes the lease by force.
   void request_lease();
+  void request_standby(LeaseSession& source);
   void start_holding(const wire::Lease& lease);
 
   HostId get_host() const { return environment_.host; }
   TrackedVolume& get_volume() const { return volume_; }
+  const std::string& get_holder_name() const { return attach_request_.holder; }
+  // Its first epoch, which orders its requests in the history. A destination has its source's.
   LeaseEpoch get_epoch() const { return lease_epoch_; }
-  // It has a lease, and is neither detaching nor aware of being fenced.
+  // The application uses it, and it is neither detaching nor aware of being fenced.
   bool is_holding() const;
-  // Its lease is the volume's latest, as the database knows.
+  // The application uses it, and it has the volume's lease or will get it.
   bool is_current() const;
   // It has taken over, and reports every stripe as clean.
   bool is_clean() const;
@@ -51,17 +55,24 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   void submit(const RequestSpecification& specification, OutcomeHandler on_outcome);
   void start_detach(Duration timeout);
   void request_report();
+  // Reads on the host of a migration that does not run the application.
+  void submit_probing_read();
+  // Returns false if this session has requests, or the two are not the volume's attachments.
+  bool move_application(LeaseSession& other);
 
  private:
   void on_volume_change() override;
 
+  void start_attach(bool is_standby);
+  void submit_in_epoch(LeaseEpoch epoch, const RequestSpecification& specification,
+                       OutcomeHandler on_outcome);
+  bool may_be_fenced() const;
   ControlPlane::Caller get_caller() const;
   // Returns `handler` as a function that does nothing once this session is destroyed or finished.
   template <typename Handler>
   auto bind_weakly(Handler handler);
   void call_controller();
   void repeat_calls();
-  void handle_update(const control::LeaseUpdate& update);
   void check_outcome(const RequestSpecification& specification, StatusCode code);
 
   const ClientEnvironment& environment_;
@@ -69,9 +80,10 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   TrackedVolume& volume_;
   control::AttachRequest attach_request_;
   LeaseEpoch lease_epoch_{};
-  wire::Lease lease_;
-  bool needs_claim_ = false;
-  Revision grants_revision_{};
+  std::unique_ptr<runtime::LeaseTracker> tracker_;
+  bool has_application_ = true;
+  bool has_migration_ = false;
+  bool has_taken_over_ = false;
   std::uint64_t attach_attempt_count_ = 0;
   std::uint64_t failover_count_ = 0;
   bool is_detaching_ = false;

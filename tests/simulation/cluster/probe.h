@@ -45,6 +45,9 @@ namespace keel::simulation {
   /* Control plane */                                                              \
   X(kAttached, "lease granted")                                                    \
   X(kRepairLease, "lease taken for repair")                                        \
+  X(kResumed, "lease given back after a repair or a restore")                      \
+  X(kHandover, "lease passed to the attachment in standby")                        \
+  X(kApplicationMoved, "application moved to the other host of a migration")       \
   X(kCandidateChosen, "candidate chosen")                                          \
   X(kSwapRequested, "swap requested")                                              \
   X(kSwapApplied, "swap applied")                                                  \

@@ -17,7 +17,8 @@ constexpr std::array kTriggerProbes{
     Probe::kSwapApplied,    Probe::kFailover,         Probe::kMemberCreated,
     Probe::kReleased,       Probe::kRepairLease,      Probe::kVolumeGrown,
     Probe::kBlocksImported, Probe::kReplicaMarker,    Probe::kWitnessMarker,
-    Probe::kSnapshotCopied, Probe::kCloneForked};
+    Probe::kSnapshotCopied, Probe::kCloneForked,      Probe::kResumed,
+    Probe::kHandover};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 
@@ -51,7 +52,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::force_takeover,     &Self::force_partitioned_takeover,
                               &Self::move_member,        &Self::change_rates,
                               &Self::maintain_node,      &Self::copy_node,
-                              &Self::unmount_disk}) {
+                              &Self::unmount_disk,       &Self::silence_holder,
+                              &Self::migrate_volume}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }

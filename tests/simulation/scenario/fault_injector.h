@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "simulation/scenario/disk_faults.h"
@@ -24,6 +25,7 @@ class FaultInjector {
 
  private:
   using Fault = void (FaultInjector::*)();
+  struct Migration;
 
   void prepare_fault();
   void handle_probe(Probe probe, HostId host);
@@ -76,6 +78,10 @@ class FaultInjector {
   void force_takeover();
   void force_partitioned_takeover();
   void take_over_across_partition(TrackedVolume& volume, HostId old_host);
+  void silence_holder();
+  void migrate_volume();
+  void continue_migration(Migration migration);
+  void end_migration(const Migration& migration);
 
   Cluster& cluster_;
   Context& context_;
@@ -87,6 +93,7 @@ class FaultInjector {
   std::vector<Probe> armed_probes_;
   std::optional<HostId> focus_;  // The host whose probe triggered the fault being injected.
   std::map<std::uint64_t, std::function<void()>> pending_undos_;
+  std::set<std::string> migrated_volume_names_;
   std::uint64_t undo_count_ = 0;
   std::uint32_t maintenance_count_ = 0;
   bool is_draining_ = false;

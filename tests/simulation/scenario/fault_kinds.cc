@@ -229,6 +229,20 @@ void FaultInjector::stop_controller() {
 
 void FaultInjector::pause_client() { pause_client_for(choose_client(), draw_fault_duration()); }
 
+// The volume needs repair while the controller does not hear from its holder.
+void FaultInjector::silence_holder() {
+  SimulatedClient& client = choose_client();
+  const Duration duration = 2 * scenario_.cluster.policy.holder_timeout + draw_fault_duration();
+  if (random_.draw_chance(0.3)) {
+    pause_client_for(client, duration);
+  } else {
+    block_hosts(client.get_host(),
+                random_.draw_chance(0.5) ? cluster_.list_hosts() : std::vector{kControllerHost},
+                duration);
+  }
+  drain_node();
+}
+
 void FaultInjector::crash_client() {
   crash_client_process(choose_client(), draw_crash_kind(random_));
 }

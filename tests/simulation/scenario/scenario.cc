@@ -30,7 +30,6 @@ void draw_nodes(Random& random, Scenario& scenario) {
   if (!scenario.has_bit_rot && random.draw_chance(0.5)) {
     policy.replacement_timeout = policy.node_timeout;
   }
-  policy.holder_timeout = 4s;
   policy.rebuilds_per_store = random.draw_from({1, 16});
   policy.recovery.limit_percent = random.draw_from({1, 25});
   policy.recovery.reservation_percent = 1;
@@ -137,6 +136,7 @@ Scenario draw_scenario(Random& random) {
   scenario.control_faults.latency.outlier_probability = random.draw_from({0.0, 0.1});
   scenario.control_faults.latency.outlier_maximum = random.draw_from<Duration>({50ms, 1s});
   // Two clocks may differ by twice this, and the read lease tolerates 1/64.
+  scenario.cluster.policy.holder_timeout = 4 * scenario.cluster.client.report_interval;
   scenario.clock_drift_ppm = random.draw_from({0, 100, 7000});
 
   for (int count = random.draw_from({1, 1, 1, 2}); count > 0; --count) {

@@ -75,7 +75,7 @@ std::string LogicTest::fill_cluster(control::CreateVolumeRequest request) {
 wire::Lease LogicTest::attach_volume(control::AttachRequest request) {
   if (!request.request_id) request.request_id = std::to_string(random());
   execute_plan([&](const Context& context) { return plan_attach(context, request); });
-  return build_lease(get_context(), state.get_volume(request.volume_name));
+  return build_attach_reply(get_context(), state.get_volume(request.volume_name));
 }
 
 control::LeaseUpdate LogicTest::send_report(const wire::LeaseReport& report,

@@ -34,6 +34,8 @@ struct FakeVolume final : client::AttachedVolume {
     grant_count += grants.size();
   }
   void fence() override { change_state(VolumeState::kFenced); }
+  void suspend() override { change_state(VolumeState::kAttaching); }
+  void resume(const wire::Lease& lease) override { report.lease_epoch = lease.lease_epoch; }
 
   client::VolumeObserver& observer;
   wire::LeaseReport report;

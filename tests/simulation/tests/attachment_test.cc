@@ -1,0 +1,161 @@
+// An attachment outlives repairs and restores, and shares its lease with a standby.
+
+#include "controller/logic/attachments.h"
+#include "controller/logic/restore.h"
+#include "simulation/tests/script_fixture.h"
+
+namespace keel::simulation {
+namespace {
+
+using client::VolumeState;
+using controller::HolderKind;
+
+class AttachmentTest : public ScriptFixture {
+ protected:
+  const controller::LeaseRecord& get_lease() const { return cluster_.get_record(volume_).lease; }
+
+  void drain_replica() {
+    cluster_.set_node_state(b_, control::NodeState::kDraining);
+    wait_for_probe(Probe::kSwapApplied, c_.get_host());
+    wait_until([&] { return get_lease().holder_kind == HolderKind::kNone; });
+  }
+
+  void restore_backup() {
+    const controller::ClusterState& state = control_plane_.get_state();
+    cluster_.set_controller_available(false);
+    control_plane_.restore_backup(backup_);
+    cluster_.set_controller_available(true);
+    wait_until([&] { return describe_restore(state).unreported_node_count == 0; });
+    control_plane_.execute(controller::plan_restore_confirmation);
+    wait_until([&] { return !state.is_restoring(); });
+  }
+
+  ControlPlane& control_plane_ = cluster_.get_control_plane();
+  const ControlPlane::Backup backup_ = control_plane_.take_backup();
+  LeaseSession& first_ = attach(h1_);
+  const ContentId x1_ = write(first_, kX);
+};
+
+TEST_F(AttachmentTest, RepairLeavesTheLeaseWithAHolderThatTheShardsHear) {
+  partition(h1_.get_host(), kControllerHost);
+  cluster_.set_node_state(b_, control::NodeState::kDraining);
+  for (int index = 0; index < 10; ++index) {
+    cluster_.run_for(20s);
+    ASSERT_EQ(get_lease().epoch, first_.get_epoch());
+    read(first_, kX);
+  }
+  heal(h1_.get_host(), kControllerHost);
+  wait_for_probe(Probe::kSwapApplied, c_.get_host());
+}
+
+TEST_F(AttachmentTest, HolderCompletesItsRequestsInOrderAfterARepair) {
+  start_request(first_, Operation::kWrite, kX);
+  const PendingOutcome last_write = start_request(first_, Operation::kWrite, kX);
+  wait_for_probe(Probe::kReplicaAppend, a_.get_host());
+  for (const HostId host : cluster_.list_hosts()) partition(h1_.get_host(), host);
+  context_.network.reset_connections(h1_.get_host(), 1);
+  drain_replica();
+
+  for (const SimulatedNode& node : cluster_.get_nodes()) heal(h1_.get_host(), node.get_host());
+  cluster_.run_for(5s);
+  EXPECT_EQ(first_.find_attached_volume()->get_state(), VolumeState::kAttaching);
+  EXPECT_FALSE(last_write->has_value());
+  heal(h1_.get_host(), kControllerHost);
+  EXPECT_EQ(wait_for_outcome(last_write).code, StatusCode::kOk);
+  EXPECT_EQ(read(first_, kX), wait_for_outcome(last_write).content_id);
+}
+
+TEST_F(AttachmentTest, HolderResumesAfterARepairThatARestoreHasLost) {
+  h1_.set_paused(true);
+  drain_replica();
+  restore_backup();
+  h1_.set_paused(false);
+  EXPECT_EQ(read(first_, kX), x1_);
+}
+
+TEST_F(AttachmentTest, HolderDoesNotResumeAfterAnAttachThatARestoreHasLost) {
+  h1_.set_paused(true);
+  write(attach(h2_), kX);
+  h2_.crash(CrashKind::kKill);
+  drain_replica();
+  restore_backup();
+  h1_.set_paused(false);
+  EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code,
+            StatusCode::kFenced);
+}
+
+class MigrationTest : public AttachmentTest {
+ protected:
+  MigrationTest() {
+    destination_.request_standby(first_);
+    wait_until([&] { return destination_.find_attached_volume() != nullptr; });
+  }
+
+  Duration measure_write(LeaseSession& holder) {
+    const TimePoint start_time = context_.loop.get_time();
+    write(holder, kY);
+    return context_.loop.get_time() - start_time;
+  }
+
+  void probe_destination() {
+    destination_.submit_probing_read();
+    wait_until([&] { return destination_.get_request_count() == 0; });
+  }
+
+  // A simulated holder has no long poll, so a handover takes up to two of its report intervals.
+  const Duration handover_time_max_ = 2 * cluster_.get_options().client.report_interval + 100ms;
+  LeaseSession& destination_ = h2_.create_session(volume_);
+};
+
+TEST_F(MigrationTest, LeaseFollowsTheRequestsWithoutAWait) {
+  EXPECT_LT(measure_write(first_), 10ms);
+  ASSERT_TRUE(first_.move_application(destination_));
+  EXPECT_LT(measure_write(destination_), handover_time_max_);
+  EXPECT_EQ(read(destination_, kX), x1_);
+  const ContentId x2 = write(destination_, kX);
+  ASSERT_TRUE(destination_.move_application(first_));
+  EXPECT_LT(measure_write(first_), handover_time_max_);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
+TEST_F(MigrationTest, SourceTakesTheLeaseBackFromASilentDestination) {
+  probe_destination();
+  h2_.pause_with_clock();
+  write(first_, kX);
+  h2_.set_paused(false);
+  wait_until([&] { return destination_.is_finished(); });
+}
+
+TEST_F(MigrationTest, DestinationWaitsForASilentSourceUntilItsLeasesAreReleased) {
+  ASSERT_TRUE(first_.move_application(destination_));
+  h1_.set_paused(true);
+  const PendingOutcome outcome = start_request(destination_, Operation::kWrite, kX);
+  cluster_.run_for(60s);
+  EXPECT_FALSE(outcome->has_value());
+  control_plane_.execute([&](const auto& logic) {
+    return controller::plan_release(logic.state, first_.get_holder_name());
+  });
+  EXPECT_EQ(wait_for_outcome(outcome).code, StatusCode::kOk);
+}
+
+// H1 reaches only A, and H2 hands the lease to H3 before its own wait has ended.
+TEST_F(AttachmentTest, EarlyHandoverDoesNotSpareTheDestinationItsWait) {
+  h1_.pause_with_clock();
+  for (const HostId host : {b_.get_host(), w_.get_host(), kControllerHost})
+    partition(host, h1_.get_host());
+  partition(h2_.get_host(), a_.get_host());
+  partition(h3_.get_host(), a_.get_host());
+  LeaseSession& source = attach(h2_);
+  LeaseSession& destination = h3_.create_session(volume_);
+  destination.request_standby(source);
+  wait_until([&] { return source.move_application(destination); });
+  write(destination, kX);
+  h1_.set_paused(false);
+  const PendingOutcome first_read = start_request(first_, Operation::kRead, kX);
+  const PendingOutcome second_read = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(first_read->has_value() || second_read->has_value());
+}
+
+}  // namespace
+}  // namespace keel::simulation

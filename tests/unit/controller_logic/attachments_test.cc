@@ -1,0 +1,103 @@
+#include "controller/logic/attachments.h"
+
+#include "unit/controller_logic/logic_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+class AttachmentsTest : public LogicTest {
+ protected:
+  AttachmentsTest() {
+    add_nodes(3);
+    create_small_volume("a");
+  }
+
+  static wire::LeaseReport make_report(const wire::Lease& lease, std::uint64_t report_number) {
+    wire::LeaseReport report = make_clean_report(lease, report_number);
+    report.attach_epoch = lease.lease_epoch;
+    return report;
+  }
+  static wire::LeaseReport make_standby_report(const wire::Lease& lease, bool has_requests) {
+    wire::LeaseReport report = make_report(lease, 1);
+    report.suspension = {lease.holder, /*is_standby=*/true, has_requests};
+    return report;
+  }
+
+  wire::Lease restart(const wire::Lease& lease, bool has_predecessor_exited) {
+    return attach_volume({.volume_name = "a",
+                          .holder = lease.holder,
+                          .expected_lease_epoch = lease.lease_epoch,
+                          .has_predecessor_exited = has_predecessor_exited});
+  }
+  wire::Lease attach_standby() {
+    return attach_volume({.volume_name = "a", .holder = "agent@destination/1", .is_standby = true});
+  }
+  const LeaseRecord& get_lease() const { return state.get_volume("a").lease; }
+};
+
+TEST_F(AttachmentsTest, RestartSkipsTheWaitOnlyIfThePredecessorFinishedItsOwnAndExited) {
+  wire::Lease lease = restart(attach_volume(), /*has_predecessor_exited=*/true);
+  EXPECT_FALSE(lease.is_takeover);
+  lease = restart(lease, /*has_predecessor_exited=*/false);
+  EXPECT_TRUE(lease.is_takeover);
+  lease = restart(lease, /*has_predecessor_exited=*/true);
+  EXPECT_TRUE(lease.is_takeover);
+
+  wire::LeaseReport report = make_report(lease, 1);
+  report.is_exclusive = true;
+  send_report(report);
+  EXPECT_FALSE(restart(lease, /*has_predecessor_exited=*/true).is_takeover);
+  EXPECT_FALSE(get_stripe().is_clean);
+}
+
+TEST_F(AttachmentsTest, StandbyNeedsAHolderAndGetsNoUsableGrant) {
+  EXPECT_ERROR(attach_standby(), kConflict, "without --standby");
+  const wire::Lease source = attach_volume();
+  const wire::Lease standby = attach_standby();
+  EXPECT_TRUE(standby.is_standby);
+  EXPECT_EQ(standby.stripes.front().member_signatures.front(), wire::Digest{});
+  EXPECT_EQ(standby.stripes.front().signature, wire::Digest{});
+  EXPECT_EQ(get_lease().epoch, source.lease_epoch);
+  EXPECT_TRUE(send_report(make_standby_report(standby, /*has_requests=*/true)).grants.empty());
+}
+
+TEST_F(AttachmentsTest, StandbySurvivesRestartsButNoForcedAttach) {
+  const wire::Lease source = attach_volume();
+  const wire::Lease exited_standby = attach_standby();
+  EXPECT_FALSE(restart(source, /*has_predecessor_exited=*/true).is_standby);
+  const wire::Lease standby = restart(exited_standby, /*has_predecessor_exited=*/true);
+  EXPECT_TRUE(standby.is_standby);
+  EXPECT_TRUE(send_report(make_standby_report(exited_standby, false)).is_fenced);
+  EXPECT_FALSE(send_report(make_standby_report(standby, false)).is_fenced);
+  attach_volume({.volume_name = "a", .holder = "third", .is_forced = true});
+  EXPECT_TRUE(send_report(make_standby_report(standby, false)).is_fenced);
+}
+
+TEST_F(AttachmentsTest, DelayedReportDoesNotResumeADetachedAttachment) {
+  const wire::Lease lease = attach_volume();
+  wire::LeaseReport report = make_report(lease, 1);
+  report.suspension = {lease.holder};
+  EXPECT_TRUE(send_report(report).next_lease);
+  detach_volume(report);
+  EXPECT_TRUE(send_report(report).is_fenced);
+  EXPECT_EQ(get_lease().holder_kind, HolderKind::kNone);
+}
+
+TEST_F(AttachmentsTest, ReleaseEndsOnlyTheAttachmentsOfOneHostAndKeepsTheWait) {
+  const auto release = [&](const char* host) {
+    execute_plan([&](const Context& context) { return plan_release(context.state, host); });
+  };
+  const wire::Lease source = attach_volume(control::AttachRequest{"a", "agent@source/1"});
+  attach_standby();
+  release("sour");
+  EXPECT_EQ(get_lease().holder, "agent@source/1");
+  release("source");
+  EXPECT_EQ(get_lease().holder, "agent@destination/1");
+  EXPECT_TRUE(get_lease().is_takeover);
+  EXPECT_TRUE(send_report(make_report(source, 1)).is_fenced);
+  release("agent@destination/1");
+  EXPECT_TRUE(attach_volume().is_takeover);
+}
+
+}  // namespace
+}  // namespace keel::controller
