@@ -25,7 +25,8 @@ promise names the attachment that may resume. It leaves 19 bits for the views of
 no claim. The holder is then fenced, as it always was before.
 
 With resumption, the simulator's rule became stricter and independent of the database: a client may be
-fenced only if another client's attach was committed after its own.
+fenced only if another client's attach was committed after its own. A restore may also lose an attach that had
+reached no member.
 
 A snapshot's export is the exception. It has no data to repair, so if neither controllers nor shards hear
 from it during a drain, it is deleted. A repair would keep a dead host's export, and so its snapshot.
@@ -50,7 +51,23 @@ repeating them after the source's own would reorder them.
 The 2 s wait is skipped only if the previous holder has reported that its own wait is over. Otherwise an
 early handover would let a third, still earlier holder read old data.
 
-## A wrong guess
+## Measured
+
+`bench/migration`, one run with blocking threads on 6 CPUs of a machine whose load average was 50:
+
+| A write waits for | Median | Longest | Before |
+|---|---|---|---|
+| A handover, 40 times | 69 ms | 109 ms | Over 2 s, and the source's writes fail |
+| A kill and a start of the agent, 5 times | 264 ms | 296 ms | Over 2 s |
+
+A restarted agent proves that its predecessor has exited by holding the lock on the same directory under
+the same boot of the kernel. A copy of the directory proves nothing.
+
+## Failures on the way
+
+With requests on both hosts, handovers on real processes stopped after a few hundred. Two answers had
+brought the same next lease, the second with newer grants. The holder ignored it, and the reporting thread
+counted its grants as received. The simulator has no such thread, and passed.
 
 The simulator's first runs showed repairs without end. They had a `holder_timeout` of 400 ms, below the
 interval between reports, so healthy holders were suspended again and again. The timeout must be several

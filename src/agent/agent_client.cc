@@ -15,7 +15,7 @@
 namespace keel::agent {
 namespace {
 
-constexpr std::array<std::string_view, 3> kStateNames{"attaching", "attached", "fenced"};
+constexpr std::array<std::string_view, 4> kStateNames{"attaching", "attached", "fenced", "standby"};
 
 AttachmentState parse_state(std::string_view name) {
   const auto* position = std::ranges::find(kStateNames, name);
@@ -97,6 +97,7 @@ AttachmentInfo AgentClient::attach_volume(const std::string& volume_name,
                                           const AttachOptions& options) const {
   nlohmann::json body = make_selector(volume_name);
   body["force"] = options.is_forced;
+  body["standby"] = options.is_standby;
   body["vhost"] = options.protocol == Protocol::kVhost;
   return call_agent(kAttachRoute, body);
 }

@@ -15,10 +15,11 @@ namespace keel::agent {
 enum class AttachmentState : std::uint8_t {
   kAttaching,  // Waits for a controller, or for the previous holder to be fenced.
   kAttached,
-  kFenced,  // Another holder has the volume. All I/O fails.
+  kFenced,   // Another holder has the volume. All I/O fails.
+  kStandby,  // The other host of a live migration has the lease. A request fetches it.
 };
 
-// Returns "attaching", "attached" or "fenced".
+// Returns "attaching", "attached", "fenced" or "standby".
 std::string_view to_string(AttachmentState state);
 
 struct AttachmentInfo {
@@ -37,6 +38,7 @@ struct AttachmentInfo {
 struct AttachOptions {
   bool is_forced = false;
   Protocol protocol = Protocol::kNbd;
+  bool is_standby = false;
 };
 
 void to_json(nlohmann::json& json, const AttachmentInfo& info);

@@ -51,7 +51,7 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
 void add_agent_metrics(MetricSet& metrics, std::span<const VolumeSample> volumes) {
   using enum AttachmentState;
   const auto get_state = [](const VolumeSample& volume) { return volume.info.state; };
-  for (const AttachmentState state : {kAttaching, kAttached, kFenced}) {
+  for (const AttachmentState state : {kAttaching, kAttached, kFenced, kStandby}) {
     metrics.add_gauge("keel_agent_volumes", "Exported volumes.",
                       std::ranges::count(volumes, state, get_state),
                       add_label({}, "state", to_string(state)));

@@ -4,10 +4,8 @@ namespace keel::agent {
 
 Attachment::Attachment(Core& core, const AttachmentRecord& record, ExportEnvironment& environment)
     : core_(core), record_(record) {
-  core_.run([&] {
-    volume_ = std::make_unique<ExportedVolume>(core, record, environment, size_bytes_);
-    attach_completion_ = volume_->get_attach_completion();
-  });
+  core_.run(
+      [&] { volume_ = std::make_unique<ExportedVolume>(core, record, environment, size_bytes_); });
 }
 
 void Attachment::save_name(const StateStore& state_store, const std::string& volume_name) {
@@ -55,6 +53,12 @@ std::optional<Error> Attachment::detach() {
 void Attachment::close() {
   needs_lease_ = false;
   core_.run([this] { volume_.reset(); });
+}
+
+void Attachment::wait_until_attached(Duration timeout) const {
+  const std::shared_future<void> completion = core_.run(
+      [this] { return volume_ ? volume_->get_attach_completion() : std::shared_future<void>{}; });
+  if (completion.valid()) completion.wait_for(timeout);
 }
 
 std::optional<VolumeSample> Attachment::get_sample() const {

@@ -21,6 +21,7 @@ class Attachment {
   // attachment.
   const AttachmentRecord& get_record() const { return record_; }
   VolumeId get_volume_id() const { return record_.volume_id; }
+  void set_lock_id(const std::string& lock_id) { record_.lock_id = lock_id; }
   void save_name(const StateStore& state_store, const std::string& volume_name);
   // Returns whether the volume has grown beyond the size in the record.
   bool has_grown() const { return size_bytes_ != recorded_size_bytes_; }
@@ -40,7 +41,7 @@ class Attachment {
   std::optional<VolumeSample> get_sample() const;
   std::optional<AttachmentInfo> get_info() const;
   // Waits until the state is not kAttaching, the attachment is closed, or `timeout` has passed.
-  void wait_until_attached(Duration timeout) const { attach_completion_.wait_for(timeout); }
+  void wait_until_attached(Duration timeout) const;
 
  private:
   Core& core_;
@@ -48,7 +49,6 @@ class Attachment {
   std::atomic<std::uint64_t> size_bytes_{record_.size_bytes};
   std::atomic<std::uint64_t> recorded_size_bytes_{record_.size_bytes};
   std::atomic<bool> needs_lease_{true};
-  std::shared_future<void> attach_completion_;
   std::unique_ptr<ExportedVolume> volume_;  // Belongs to the core's thread.
 };
 

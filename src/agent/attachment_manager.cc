@@ -42,7 +42,7 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
 }
 
 AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease,
-                             Protocol protocol) {
+                             Protocol protocol, const StateStore& state_store) {
   AttachmentRecord record{volume_name.name,
                           lease.volume_id,
                           lease.lease_epoch,
@@ -53,6 +53,7 @@ AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& l
   for (const auto& [name, id] : runtime::list_base_snapshots(lease))
     record.base_snapshot_names[id] = name;
   record.protocol = protocol;
+  record.lock_id = state_store.get_lock_id();
   return record;
 }
 
@@ -196,6 +197,7 @@ bool AttachmentManager::try_detach_volume(const VolumeName& volume_name, VolumeI
   if (!force) check_no_connections(*attachment, volume_name);
   if (attachment->needs_lease()) resume_attachment(*attachment);
   // The record goes first: if it outlived the lease, a restart would attach the volume again.
+  state_store_.remove_record(volume_id);
   remove_attachment(*attachment);
   if (const std::optional<Error> error = attachment->detach()) {
     throw Error(error->get_code(),
@@ -282,7 +284,7 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   std::shared_ptr<Attachment> previous = volume_id ? find_attachment(*volume_id) : nullptr;
   if (previous != nullptr) {
     if (previous->needs_lease()) resume_attachment(*previous);
-    if (has_current_lease(*previous)) {
+    if (has_current_lease(*previous, options)) {
       check_protocol(*previous, volume_name, options.protocol);
       return previous;
     }
@@ -292,25 +294,27 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
         fmt::format("this agent has its maximum of {} volumes; detach one", kAttachmentCountMax));
   }
 
-  const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options.is_forced);
+  const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
   if (!lock) lock.emplace(*this, lease.volume_id);
-  discard_attachment(lease.volume_id);
+  close_attachment(lease.volume_id);  // Its pre-shared key stays valid.
   std::shared_ptr<Attachment> attachment = export_lease(lease, options.protocol);
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
     lock.emplace(*this, deleted_id);
-    discard_attachment(deleted_id);
+    state_store_.remove_record(deleted_id);
+    close_attachment(deleted_id);
   }
   return attachment;
 }
 
-bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
+bool AttachmentManager::has_current_lease(const Attachment& attachment,
+                                          const AttachOptions& options) const {
   const std::optional<AttachmentInfo> info = attachment.get_info();
   if (!info || info->state == AttachmentState::kFenced) return false;
+  if (info->state == AttachmentState::kStandby && options.is_forced) return false;
   // An idle volume learns of a takeover only with its next report, so the controller decides.
   try {
-    return lease_client_.is_holder(
-        lease_client_.find_volume(info->tenant, attachment.get_volume_id()));
+    return lease_client_.is_attached(attachment.get_record());
   } catch (const Error& error) {
     if (error.get_code() == StatusCode::kUnavailable) return true;
     throw;
@@ -320,7 +324,7 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
 std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease,
                                                             Protocol protocol) {
   const VolumeName volume_name{lease.volume_name, lease.tenant};
-  const AttachmentRecord record = make_record(volume_name, lease, protocol);
+  const AttachmentRecord record = make_record(volume_name, lease, protocol, state_store_);
   std::shared_ptr<Attachment> attachment;
   try {
     state_store_.save_record(record);
@@ -353,13 +357,12 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
 }
 
 void AttachmentManager::remove_attachment(const Attachment& attachment) {
-  state_store_.remove_record(attachment.get_record().volume_id);
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.extract(attachment.get_volume_id());
   core_balancer_.remove_volume(entry.mapped().core_index, attachment.get_record().reservation_iops);
 }
 
-void AttachmentManager::discard_attachment(VolumeId volume_id) {
+void AttachmentManager::close_attachment(VolumeId volume_id) {
   const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
   if (attachment == nullptr) return;
   remove_attachment(*attachment);
@@ -420,13 +423,15 @@ void AttachmentManager::resume_attachments(
 
 void AttachmentManager::resume_attachment(Attachment& attachment) {
   const AttachmentRecord& record = attachment.get_record();
-  const std::optional<wire::Lease> lease = lease_client_.resume_lease(record);
+  const std::optional<wire::Lease> lease =
+      lease_client_.resume_lease(record, record.lock_id == state_store_.get_lock_id());
   if (!lease) {
     logging::log_warning("the volume was deleted or has moved to another holder; it stays fenced",
                          {{"tenant", record.tenant}, {"volume", record.volume_name}});
     return attachment.fence();
   }
-  state_store_.save_record(make_record(record.get_name(), *lease, record.protocol));
+  state_store_.save_record(make_record(record.get_name(), *lease, record.protocol, state_store_));
+  attachment.set_lock_id(state_store_.get_lock_id());
   attachment.hold_lease(lease_manager_, *lease);
   logging::log_info("resumed a volume", {{"tenant", record.tenant},
                                          {"volume", record.volume_name},

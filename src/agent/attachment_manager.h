@@ -55,12 +55,12 @@ class AttachmentManager {
 
   std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name,
                                                 const AttachOptions& options);
-  bool has_current_lease(const Attachment& attachment) const;
+  bool has_current_lease(const Attachment& attachment, const AttachOptions& options) const;
   std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, Protocol protocol);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record);
   void remove_attachment(const Attachment& attachment);
-  // Closes and removes any attachment of the volume, whose lease must have ended.
-  void discard_attachment(VolumeId volume_id);
+  // Closes any attachment of the volume, whose lease must have ended, and keeps its files.
+  void close_attachment(VolumeId volume_id);
   // Returns false if the agent has neither an attachment nor a lease of the volume.
   bool try_detach_volume(const VolumeName& volume_name, VolumeId volume_id, bool force);
   std::shared_ptr<Attachment> find_attachment(VolumeId volume_id) const;

@@ -44,7 +44,8 @@ VolumeName get_volume_name(const json& body) {
 
 AttachOptions get_attach_options(const json& body) {
   return {.is_forced = body.value("force", false),
-          .protocol = body.value("vhost", false) ? Protocol::kVhost : Protocol::kNbd};
+          .protocol = body.value("vhost", false) ? Protocol::kVhost : Protocol::kNbd,
+          .is_standby = body.value("standby", false)};
 }
 
 }  // namespace

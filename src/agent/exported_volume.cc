@@ -13,6 +13,7 @@ namespace {
 constexpr auto kLeaseRetryDelay = 10ms;
 // How long a detach waits for requests in flight. They get no reply.
 constexpr Duration kDetachTimeout = 5s;
+constexpr Duration kFailoverLogInterval = 10s;
 
 }  // namespace
 
@@ -20,6 +21,7 @@ ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
                                ExportEnvironment& environment,
                                std::atomic<std::uint64_t>& size_bytes)
     : core_(core),
+      event_log_(environment.event_log),
       shared_size_bytes_(size_bytes),
       is_read_only_(record.is_read_only),
       info_{.volume_name = record.volume_name,
@@ -85,12 +87,28 @@ void ExportedVolume::handle_lease_change() {
   export_->set_qos(held_volume_->get_qos(), held_volume_->get_p99_budget());
   export_->on_volume_change();
   const client::VolumeState state = held_volume_->get_state();
+  if (state == client::VolumeState::kStandby) set_state(AttachmentState::kStandby);
+  if (state == client::VolumeState::kAttaching) set_state(AttachmentState::kAttaching);
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
   if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);
+  log_failovers();
+}
+
+void ExportedVolume::log_failovers() {
+  const std::uint64_t failover_count = held_volume_->get_statistics().failover_count;
+  if (std::exchange(info_.failover_count, failover_count) == failover_count) return;
+  const TimePoint now = BootClock::now();
+  if (now < next_failover_log_time_) return;
+  next_failover_log_time_ = now + kFailoverLogInterval;
+  event_log_.log_failover(info_);
 }
 
 void ExportedVolume::set_state(AttachmentState state) {
+  if (state == info_.state) return;
   if (std::exchange(info_.state, state) == AttachmentState::kAttaching) attach_promise_.set_value();
+  if (state == AttachmentState::kAttaching)
+    attach_completion_ = (attach_promise_ = {}).get_future();
+  if (held_volume_) event_log_.log_state(info_, held_volume_->get_report().lease_epoch);
 }
 
 }  // namespace keel::agent

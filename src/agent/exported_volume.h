@@ -7,6 +7,7 @@
 
 #include "agent/agent_client.h"
 #include "agent/core.h"
+#include "agent/event_log.h"
 #include "agent/state_store.h"
 #include "agent/volume_sample.h"
 #include "nbd/volume.h"
@@ -20,6 +21,7 @@ namespace keel::agent {
 struct ExportEnvironment {
   std::filesystem::path socket_directory;
   vhost::Unmapper unmapper{};
+  EventLog event_log{};
 };
 
 // Joins a volume's export to its lease. It accepts connections before it has a lease, and their
@@ -53,13 +55,16 @@ class ExportedVolume final : private nbd::Volume {
   Status submit(Request& request) override;
 
   void handle_lease_change();
+  void log_failovers();
   void set_state(AttachmentState state);
 
   Core& core_;
+  EventLog& event_log_;
   std::atomic<std::uint64_t>& shared_size_bytes_;
   const bool is_read_only_;
   std::vector<Snapshot> recorded_base_snapshots_;
   AttachmentInfo info_;
+  TimePoint next_failover_log_time_;
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};
   std::unique_ptr<nbd::VolumeExport> export_;

@@ -24,24 +24,34 @@ std::optional<control::VolumeInfo> LeaseClient::find_volume(const std::string& t
 }
 
 wire::Lease LeaseClient::acquire_lease(const VolumeName& volume_name,
-                                       std::optional<VolumeId> volume_id, bool force) const {
+                                       std::optional<VolumeId> volume_id,
+                                       const AttachOptions& options) const {
   return attach_volume(volume_name.tenant, {.volume_name = volume_name.name,
                                             .holder = holder_,
-                                            .is_forced = force,
-                                            .expected_volume_id = volume_id});
+                                            .is_forced = options.is_forced,
+                                            .expected_volume_id = volume_id,
+                                            .is_standby = options.is_standby});
 }
 
-std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& record) const {
+std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& record,
+                                                     bool has_predecessor_exited) const {
   try {
     return attach_volume(record.tenant, {.volume_name = record.volume_name,
                                          .holder = holder_,
                                          .expected_lease_epoch = record.lease_epoch,
-                                         .expected_volume_id = record.volume_id});
+                                         .expected_volume_id = record.volume_id,
+                                         .has_predecessor_exited = has_predecessor_exited});
   } catch (const Error& error) {
     const StatusCode code = error.get_code();
     if (code == StatusCode::kConflict || code == StatusCode::kNotFound) return std::nullopt;
     throw;
   }
+}
+
+bool LeaseClient::is_attached(const AttachmentRecord& record) const {
+  const auto volume = find_volume(record.tenant, record.volume_id);
+  return volume &&
+         (volume->attach_epoch == record.lease_epoch || volume->standby_holder == holder_);
 }
 
 bool LeaseClient::is_holder(const std::optional<control::VolumeInfo>& volume) const {
@@ -66,8 +76,16 @@ wire::Lease LeaseClient::attach_volume(const std::string& tenant,
     const auto volume = request.expected_volume_id
                             ? find_volume(tenant, *request.expected_volume_id)
                             : find_volume({request.volume_name, tenant});
-    if (!is_holder(volume)) throw;
-    request.expected_lease_epoch = volume->attach_epoch;
+    if (volume && volume->standby_holder == holder_) {
+      request.expected_lease_epoch.reset();
+      request.is_standby = true;
+    } else if (is_holder(volume)) {
+      request.expected_lease_epoch = volume->attach_epoch;
+      request.is_standby = false;
+    } else {
+      throw;
+    }
+    request.has_predecessor_exited = false;
     request.expected_volume_id = volume->volume_id;
   }
   return client.attach_volume(request);

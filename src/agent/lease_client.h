@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "agent/agent_client.h"
 #include "agent/state_store.h"
 #include "control/control_client.h"
 
@@ -21,20 +22,23 @@ class LeaseClient {
   std::optional<control::VolumeInfo> find_volume(const VolumeName& volume_name) const;
   std::optional<control::VolumeInfo> find_volume(const std::string& tenant,
                                                  VolumeId volume_id) const;
-  bool is_holder(const std::optional<control::VolumeInfo>& volume) const;
+  // Returns whether the attachment has the lease, or can get it.
+  bool is_attached(const AttachmentRecord& record) const;
 
   // `volume_id` is absent for a snapshot that is not attached, which has none.
   wire::Lease acquire_lease(const VolumeName& volume_name, std::optional<VolumeId> volume_id,
-                            bool force) const;
+                            const AttachOptions& options) const;
 
   // Returns a new lease, or nothing if the volume was deleted or has had another holder since
   // `record` was saved.
-  std::optional<wire::Lease> resume_lease(const AttachmentRecord& record) const;
+  std::optional<wire::Lease> resume_lease(const AttachmentRecord& record,
+                                          bool has_predecessor_exited) const;
 
   // Releases a lease that no engine uses. Returns false if this agent is not the holder.
   bool release_unused_lease(const std::string& tenant, VolumeId volume_id) const;
 
  private:
+  bool is_holder(const std::optional<control::VolumeInfo>& volume) const;
   wire::Lease attach_volume(const std::string& tenant, control::AttachRequest request) const;
 
   control::ControlClient& control_client_;

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
@@ -19,7 +20,7 @@ namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
                                    size_bytes, tenant, is_read_only, reservation_iops,
-                                   base_snapshot_names, protocol)
+                                   base_snapshot_names, protocol, lock_id)
 
 namespace {
 
@@ -39,6 +40,13 @@ reactor::FileDescriptor lock_directory(const std::filesystem::path& directory) {
                           directory.native()));
 }
 
+std::string make_lock_id(const reactor::FileDescriptor& directory) {
+  struct stat status {};
+  if (fstat(directory.get(), &status) != 0) reactor::throw_system_error("stat", "state_directory");
+  return fmt::format("{}:{}:{}", status.st_dev, status.st_ino,
+                     config::read_secret_file("/proc/sys/kernel/random/boot_id"));
+}
+
 std::string load_or_create_agent_id(const std::filesystem::path& path) {
   if (!exists(path)) {
     config::write_private_file(
@@ -52,7 +60,8 @@ std::string load_or_create_agent_id(const std::filesystem::path& path) {
 StateStore::StateStore(const std::filesystem::path& directory)
     : directory_(directory),
       directory_descriptor_(lock_directory(directory)),
-      agent_id_(load_or_create_agent_id(directory / "agent-id")) {}
+      agent_id_(load_or_create_agent_id(directory / "agent-id")),
+      lock_id_(make_lock_id(directory_descriptor_)) {}
 
 std::vector<AttachmentRecord> StateStore::load_records() const {
   std::vector<AttachmentRecord> records;
@@ -60,7 +69,9 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
     if (entry.path().extension() != kRecordExtension) continue;
     try {
       auto json = nlohmann::json::parse(config::read_text_file(entry.path()));
-      json.emplace("protocol", Protocol::kNbd);  // The records of release 0.1.0 have none.
+      // The records of release 0.1.0 have neither.
+      json.emplace("protocol", Protocol::kNbd);
+      json.emplace("lock_id", "");
       AttachmentRecord record = json;
       control::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));

@@ -25,6 +25,7 @@ struct AttachmentRecord {
   std::uint64_t reservation_iops = 0;  // At the attach. It selects the core.
   std::map<std::uint32_t, std::string> base_snapshot_names{};  // By id.
   Protocol protocol = Protocol::kNbd;
+  std::string lock_id{};  // StateStore::get_lock_id in the process that got lease_epoch.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;
@@ -39,6 +40,10 @@ class StateStore {
 
   // Random, and the same for each start with this directory.
   const std::string& get_agent_id() const { return agent_id_; }
+
+  // Names the lock on the directory in the running kernel. Any other process that has had the same
+  // value has exited. A copy of the directory has another value.
+  const std::string& get_lock_id() const { return lock_id_; }
 
   // Logs and skips a damaged file, so that it affects no other volume.
   std::vector<AttachmentRecord> load_records() const;
@@ -59,6 +64,7 @@ class StateStore {
   std::filesystem::path directory_;
   reactor::FileDescriptor directory_descriptor_;  // Holds the lock.
   std::string agent_id_;
+  std::string lock_id_;
 };
 
 }  // namespace keel::agent

@@ -35,6 +35,7 @@ struct AttachFlags {
   bool is_forced = false;
   bool is_over_tcp = false;
   bool is_vhost = false;
+  bool is_standby = false;
 };
 
 // `flags` must outlive `command`.

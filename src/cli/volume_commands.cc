@@ -72,6 +72,7 @@ void print_volume(const VolumeInfo& volume, Format format) {
       {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
       {"Health:", std::string{to_string(volume.health)}},
       {"Attached to:", format_holder(volume)}};
+  if (volume.standby_holder) rows.push_back({"In standby:", *volume.standby_holder});
   if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
   if (volume.snapshot_count > 0)
     rows.push_back({"Snapshots:", format_count(volume.snapshot_count)});
@@ -234,6 +235,10 @@ void add_attach_command(CLI::App& group) {
       group, "attach", "Export a volume through this host's agent, and print its NBD URI",
       [flags](const std::string& name, Format format) { attach_volume(name, *flags, format); });
   add_attach_flags(command, *flags);
+  command
+      .add_flag("--standby", flags->is_standby,
+                "For a live migration to this host: the lease follows the requests")
+      ->excludes("--force");
 }
 
 void add_salvage_command(CLI::App& group) {
@@ -272,7 +277,8 @@ void attach_volume(const std::string& name, const AttachFlags& flags, Format for
   const agent::AgentClient client = connect_to_agent();
   agent::AttachmentInfo attachment = client.attach_volume(
       name, {.is_forced = flags.is_forced,
-             .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd});
+             .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd,
+             .is_standby = flags.is_standby});
   if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
   if (format == Format::kJson) return print_json(attachment);
   fmt::print("{}\n", attachment.uri);

@@ -173,8 +173,11 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
     entry.report.activity.reset();
     entry.report.claim.reset();
     entry.report.report.stripes.clear();  // They are recorded, so repetitions omit them.
-    entry.report.grants_revision =
-        control::get_grants_revision(update.grants, entry.report.grants_revision);
+    // The holder takes a next lease only from the first of several answers.
+    if (!update.next_lease) {
+      entry.report.grants_revision =
+          control::get_grants_revision(update.grants, entry.report.grants_revision);
+    }
     if (update.is_fenced || update.is_suspended || update.needs_claim || !update.grants.empty()) {
       listeners[index]->on_lease_update(std::move(update));
     }

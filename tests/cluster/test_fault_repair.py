@@ -88,6 +88,31 @@ def test_volume_of_a_paused_holder_is_repaired_and_the_holder_resumes(start_clus
     disk.verify_volume()
 
 
+def test_holder_with_a_revoked_token_keeps_serving_during_a_drain(start_cluster):
+    cluster = start_cluster(media="ram")
+    cluster.reconfigure_process("controller-0", 'holder_timeout = "8s"')
+    token_path = cluster.directory / "agent/host.token"
+    original_token = token_path.read_text()
+    token_path.write_text(cluster.run_keel("token", "create", "old", "--role=host").stdout)
+    cluster.reconfigure_process("agent")
+    disk = create_filled_volume(cluster)
+    node = cluster.get_stripe_nodes("data")[0]
+
+    cluster.run_keel("token", "revoke", "old")
+    cluster.run_keel("node", "drain", node)
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        disk.write_random_blocks(1)
+        time.sleep(0.05)
+
+    token_path.write_text(original_token)
+    uri = disk.handle.get_uri()
+    cluster.reconfigure_process("agent")
+    disk.connect(uri)
+    wait_until(lambda: node not in cluster.get_stripe_nodes("data"), "the drain finishes")
+    disk.verify_volume()
+
+
 def test_drained_node_can_be_removed_and_join_again(start_cluster):
     cluster = start_cluster(media="ram")
     disk = create_filled_volume(cluster, stripes=8)

@@ -119,6 +119,14 @@ def test_detach_ends_connections_and_revokes_the_key(shared_cluster, tmp_path):
         CheckedDisk(uri).verify_volume()
 
 
+def test_key_survives_a_new_attach_of_a_fenced_volume(cluster, run_on_second_host, tmp_path):
+    export = TcpExport(cluster, "data")
+    key = export.read_key()
+    run_on_second_host("volume", "attach", "data", "--force")
+    cluster.attach_volume("data", "--force")
+    export.connect_with_key(export.identity, key, tmp_path).pread(BLOCK_BYTES, 0)
+
+
 def test_idle_handshakes_displace_only_each_other(export, exit_stack):
     disk = CheckedDisk(export.uri)
     idle = [exit_stack.enter_context(connect_plaintext(export.address)) for _ in range(200)]

@@ -18,8 +18,8 @@ Each line is a Unix time and an event. Only the order of the lines matters.
     snapshotting NAME                         The snapshot may be taken from now on.
     snapshotted NAME                          It has been taken.
     contents NAME [VALUE*COUNT ...]           All its sectors, read at any later time.
-    begin CONDITION, end CONDITION            CONDITION is outage (at most one node runs), or full
-                                              (stores may be full).
+    begin CONDITION, end CONDITION            CONDITION is outage (at most one node runs), full
+                                              (stores may be full), or migration (both hosts serve).
 
 The checks:
 
@@ -164,7 +164,8 @@ class Checker:
                    "zero": "zeros"}[operation],
             host=int(host), sectors=range(int(first_sector), int(first_sector) + int(sector_count)),
             start=self.now, start_seconds=self.now_seconds)
-        request.is_fenced = request.host not in (self.holder, self.attaching_host)
+        request.is_fenced = (request.host not in (self.holder, self.attaching_host)
+                             and "migration" not in self.conditions)
         request.may_fail = request.is_fenced or self.attaching_host is not None
         if operation == "scan":
             request.promise = Promise.DURABILITY

@@ -263,7 +263,27 @@ def drain_node_without_holder(nemesis):
     nemesis.repeat_keel("node", "activate", node)
 
 
+def migrate_under_faults(nemesis):
+    """Both hosts get requests, so each lease passes back and forth all the time."""
+    cluster = nemesis.cluster
+    run_commands(nemesis, "idle", "begin migration")
+    for volume in nemesis.volumes:
+        nemesis.count_fault("migrate_volume", volume.name)
+        nemesis.repeat_keel("volume", "attach", volume.name, "--standby", host=1 - volume.holder)
+    run_commands(nemesis, "load")
+    for inject_fault in [nemesis.kill_node,
+                         lambda: nemesis.pause_processes("pause_group", cluster.controllers)]:
+        time.sleep(2)
+        end_fault = inject_fault()
+        time.sleep(4)
+        end_fault()
+    run_commands(nemesis, "probe", "idle", "end migration")
+    for volume in nemesis.volumes:
+        nemesis.attach_volume(volume, 1 - volume.holder, is_forced=False)
+    run_commands(nemesis, "load")
+
+
 DIRECTED_EPISODES = {episode.__name__: episode for episode in [
-    drain_node_without_holder, trim_full_stores, restart_nodes_without_disks,
+    migrate_under_faults, drain_node_without_holder, trim_full_stores, restart_nodes_without_disks,
     serve_from_copied_store, damage_map_pages, kill_clients_with_queued_writes,
     wipe_node_while_degraded, kill_all_nodes_but_one, take_over_during_faults]}

@@ -31,6 +31,11 @@ void check_attach_conditions(const VolumeRecord& volume, const control::AttachRe
   if (request.is_standby) {
     if (volume.is_reader) refuse_attach(volume, "a snapshot has no standby; attach a clone of it");
     if (!is_held) refuse_attach(volume, "no other client has it; attach it without --standby");
+    if (lease.standby && lease.standby->holder != request.holder) {
+      refuse_attach(volume, fmt::format("it is in standby on \"{}\"; detach it there, or run `keel "
+                                        "host release` if that host is dead",
+                                        lease.standby->holder));
+    }
   } else if (is_held && !request.is_forced) {
     refuse_attach(volume, fmt::format("it is attached to \"{}\"; detach it there, or use --force "
                                       "to fence that holder",

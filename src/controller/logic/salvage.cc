@@ -52,6 +52,8 @@ void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& 
 void fence_attachment(VolumeRecord& volume) {
   start_lease(volume, HolderKind::kClient, "");
   volume.lease.attach_epoch = volume.lease.epoch;
+  volume.lease.standby.reset();
+  volume.lease.has_attachment_ended = true;
   end_lease(volume, /*is_releasable=*/false);
 }
 

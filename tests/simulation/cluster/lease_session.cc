@@ -34,6 +34,7 @@ void LeaseSession::request_standby(LeaseSession& source) {
 
 void LeaseSession::start_attach(bool is_standby) {
   const std::string request_id = fmt::format("{:x}", context_.random.draw());
+  is_attach_recoverable_ = is_database_restored();
   attach_request_ = {.volume_name = volume_.name,
                      .holder = fmt::format("host{}/{}", to_integer(get_host()), request_id),
                      .is_forced = !is_standby,
@@ -73,9 +74,9 @@ bool LeaseSession::may_be_fenced() const {
   ControlPlane& control_plane = environment_.control_plane;
   if (!report.attach_epoch) return control_plane.is_superseded(report.volume_id, lease_epoch_);
   // A restore loses a standby, and an attach that has reached no member.
-  const bool may_be_lost = has_migration_ || !has_taken_over_;
+  const bool may_be_lost = has_migration_ || !is_attach_recoverable_;
   return !has_application_ || control_plane.has_later_attach(report.volume_id, lease_epoch_) ||
-         (may_be_lost && context_.get_probe_count(Probe::kDatabaseRestored) > 0);
+         (may_be_lost && is_database_restored());
 }
 
 bool LeaseSession::move_application(LeaseSession& other) {
@@ -131,7 +132,7 @@ void LeaseSession::on_volume_change() {
   const VolumeState state = attached_->get_state();
   const wire::LeaseReport report = attached_->get_report();
   if (state == VolumeState::kAttached && report.attach_epoch) {
-    has_taken_over_ = true;
+    is_attach_recoverable_ |= !is_database_restored();
     volume_.history.record_takeover(lease_epoch_);
   }
   if (report.is_releasable) context_.record_probe(Probe::kReleased, get_host());

@@ -66,6 +66,9 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   void start_attach(bool is_standby);
   void submit_in_epoch(LeaseEpoch epoch, const RequestSpecification& specification,
                        OutcomeHandler on_outcome);
+  bool is_database_restored() const {
+    return context_.get_probe_count(Probe::kDatabaseRestored) > 0;
+  }
   bool may_be_fenced() const;
   ControlPlane::Caller get_caller() const;
   // Returns `handler` as a function that does nothing once this session is destroyed or finished.
@@ -83,7 +86,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   std::unique_ptr<runtime::LeaseTracker> tracker_;
   bool has_application_ = true;
   bool has_migration_ = false;
-  bool has_taken_over_ = false;
+  bool is_attach_recoverable_ = false;  // It took over before the restore, or began after it.
   std::uint64_t attach_attempt_count_ = 0;
   std::uint64_t failover_count_ = 0;
   bool is_detaching_ = false;

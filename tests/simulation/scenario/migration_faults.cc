@@ -19,7 +19,7 @@ void FaultInjector::migrate_volume() {
   TrackedVolume& volume = choose_volume();
   const std::vector<LeaseSession*> holders = cluster_.list_holders(volume);
   const auto source = std::ranges::find_if(holders, &LeaseSession::is_current);
-  // A second standby would replace the first.
+  // The application must not move to a session that an earlier migration is about to release.
   if (source == holders.end() || !migrated_volume_names_.insert(volume.name).second) return;
   std::deque<SimulatedClient>& clients = cluster_.get_clients();
   LeaseSession& destination = clients[random_.draw_below(clients.size())].create_session(volume);

@@ -56,6 +56,13 @@ TEST_F(AgentTest, CpusAndCoreCountExcludeEachOther) {
               ThrowsMessage<Error>(HasSubstr("core_count")));
 }
 
+TEST_F(AgentTest, OnlyTheSameStateDirectoryProvesThatItsPreviousAgentHasExited) {
+  const std::string lock_id = StateStore(directory_ / "state").get_lock_id();
+  std::filesystem::copy(directory_ / "state", directory_ / "copy");
+  EXPECT_EQ(StateStore(directory_ / "state").get_lock_id(), lock_id);
+  EXPECT_NE(StateStore(directory_ / "copy").get_lock_id(), lock_id);
+}
+
 TEST_F(AgentTest, UriEscapesThePath) {
   EXPECT_EQ(format_uri("/a b/é&%+.sock"), "nbd+unix:///?socket=/a%20b/%C3%A9%26%25%2B.sock");
 }

@@ -58,6 +58,8 @@ TEST_F(AttachmentsTest, StandbyNeedsAHolderAndGetsNoUsableGrant) {
   EXPECT_EQ(standby.stripes.front().member_signatures.front(), wire::Digest{});
   EXPECT_EQ(standby.stripes.front().signature, wire::Digest{});
   EXPECT_EQ(get_lease().epoch, source.lease_epoch);
+  EXPECT_ERROR(attach_volume({.volume_name = "a", .holder = "third", .is_standby = true}),
+               kConflict, "in standby on");
   EXPECT_TRUE(send_report(make_standby_report(standby, /*has_requests=*/true)).grants.empty());
 }
 

@@ -139,6 +139,23 @@ TEST_F(CapsTest, FrequentTakeoversGainNothing) {
   EXPECT_LE(count_busiest_second(), 1050);
 }
 
+TEST_F(CapsTest, FrequentHandoversGainNothing) {
+  const qos::Settings settings{.limit_iops = 1000};
+  attach_client(settings).get_volume().suspend();
+  attach_client(settings).get_volume().suspend();
+  for (std::uint32_t epoch = 3; epoch < 60; ++epoch) {
+    TestClient& client = clients_[epoch % 2];
+    submit_reads(client, 40);
+    wire::Lease lease = TestCluster::make_lease(kStripeCount, settings, LeaseEpoch{epoch});
+    lease.stripes.front().is_handover_requested = true;
+    client.get_volume().resume(lease);
+    ASSERT_TRUE(cluster_.loop.run_until(
+        [&] { return client.get_volume().get_state() == client::VolumeState::kStandby; }, 1s));
+  }
+  EXPECT_GE(count_busiest_second(), 900);
+  EXPECT_LE(count_busiest_second(), 1050);
+}
+
 TEST_F(CapsTest, AnUnpacedClientIsConfinedWithinASecondAndItsSuccessorIsNot) {
   const TimePoint start_time = cluster_.loop.get_time();
   submit_reads(attach_client({.limit_iops = 600}, {.skips_pacing = true}), 4000);
