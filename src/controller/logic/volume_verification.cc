@@ -42,6 +42,15 @@ std::vector<OrphanRecord> list_uncreated_members(const ClusterState& state,
   return members;
 }
 
+// Returns whether the member has less than it confirmed to a holder before the backup.
+bool is_rolled_back(const StripeRecord& stripe, const OrphanRecord* member) {
+  const wire::MemberProgress progress{get_member_id(member), member->entry.state.accepted_view_id,
+                                      member->entry.last_sequence};
+  return std::ranges::any_of(stripe.member_progress, [&](const wire::MemberProgress& recorded) {
+    return recorded.member_id == progress.member_id && progress < recorded;
+  });
+}
+
 // Returns those of `found` that could be in one stripe group with `chosen`.
 Orphans list_compatible(const ClusterState& state, Orphans found, const Orphans& chosen) {
   const auto get_domain = [&](const OrphanRecord* member) {
@@ -175,6 +184,8 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
         state.get_orphans().list_stripe_records(volume.volume_id, stripe_members.size());
     for (OrphanRecord& member : list_uncreated_members(state, stripe))
       found.push_back(&uncreated_members.emplace_back(std::move(member)));
+    std::erase_if(found,
+                  [&](const OrphanRecord* member) { return is_rolled_back(stripe, member); });
     resolve_swap(found, stripe);
     stripe_members.push_back(is_claimed ? list_claimed_members(found, stripe)
                                         : choose_members(state, found));

@@ -18,8 +18,10 @@ class RestoreTest : public PlannerTest {
   RestoreTest() {
     add_nodes(5);
     volume_id_ = create_small_volume("a").volume_id;
-    backup_ = state;
+    take_backup();
   }
+
+  void take_backup() { backup_ = state; }
 
   void restore_backup() {
     state = {};
@@ -124,6 +126,22 @@ TEST_F(RestoreTest, ReplicaThatIsLostAfterItsInventoryIsNotChosenOverTheWitness)
   wipe_node(0);
   nodes[0].stores[0].reconciled_revision = {};
   nodes[0].inventories = {{nodes[0].stores[0].store_id}};
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(1, 4));
+}
+
+// The next holder would report that replica as lost, which would leave one member.
+TEST_F(RestoreTest, ReplicaBehindItsRecordedProgressIsNotChosenOverTheWitness) {
+  wire::LeaseReport report = make_clean_report(reach_epoch(), 1);
+  const MemberId rolled_back_id{1};
+  report.stripes[0].member_progress.emplace().push_back(
+      {rolled_back_id, get_successor(get_first_of_epoch<ViewId>(kEpoch)), Sequence{20}});
+  detach_volume(report);
+  take_backup();
+  restore_backup();
+  add_member(0, kReplica, 1, 10, rolled_back_id);
+  add_member(1, kWitness, 0, 0);
+  add_member(4, kReplica, 1, 20);
   finish_restore();
   EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(1, 4));
 }
