@@ -200,7 +200,8 @@ def run_aggressor_agent(keel: Path, directory: Path, cpu_plan: CpuPlan) -> Itera
     """Yields the agent's control socket."""
     client_config = tomllib.loads((directory / "client.toml").read_text())
     config = {key: client_config[key] for key in ("controllers", "ca_file", "token")}
-    config |= {"name": "aggressor-host", "state_directory": "aggressor-agent"}
+    config |= {"name": "aggressor-host", "state_directory": "aggressor-agent",
+               "core_capacity_iops": 1_000_000_000}
     if cpu_plan.aggressor_agent:
         config["cpus"] = format_cpu_list(cpu_plan.aggressor_agent)
     config_path = directory / "aggressor-agent.toml"

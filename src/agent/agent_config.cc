@@ -31,6 +31,8 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   if (table.has_key("nbd_listen")) config.nbd_listen = table.get_endpoint("nbd_listen");
   config.cpus = table.get_cpu_list("cpus", config.cpus);
   config.core_count = table.get_integer("core_count", 1, kCoreCountMax, config.core_count);
+  if (table.has_key("core_capacity_iops"))
+    config.core_capacity_iops = table.get_integer("core_capacity_iops", 1, kCoreCapacityIopsMax);
   config.metrics_listen = metrics::read_metrics_endpoint(table);
 
   check_length(table, "name", config.name, kAgentNameBytesMax);

@@ -17,6 +17,7 @@ inline constexpr std::size_t kSocketPathBytesMax = 107;
 inline constexpr std::size_t kSocketDirectoryBytesMax = kSocketPathBytesMax - 22;
 
 inline constexpr std::size_t kCoreCountMax = 256;
+inline constexpr std::uint64_t kCoreCapacityIopsMax = 1'000'000'000;
 
 // The TOML keys have the names of the fields. Relative paths are relative to the file.
 //
@@ -37,7 +38,7 @@ struct AgentConfig {
 
   // Holds the list of attachments. It must survive a restart. Created if missing.
   std::filesystem::path state_directory;
-  // Holds one NBD socket for each volume. At most kSocketDirectoryBytesMax. Created if missing.
+  // Holds one socket for each volume. At most kSocketDirectoryBytesMax. Created if missing.
   std::filesystem::path socket_directory;
   // Where AgentClient connects. At most kSocketPathBytesMax.
   std::filesystem::path control_socket;
@@ -48,6 +49,8 @@ struct AgentConfig {
   // are not pinned and that block when idle.
   std::vector<unsigned> cpus;
   std::size_t core_count = 1;
+  // The reservations that admission books on one core. By default it is measured.
+  std::optional<std::uint64_t> core_capacity_iops;
 
   std::optional<Endpoint> metrics_listen;
 };
@@ -55,7 +58,7 @@ struct AgentConfig {
 // Throws Error with kInvalidArgument.
 AgentConfig load_agent_config(const std::filesystem::path& path);
 
-// Attaches volumes on request, and exports each over NBD on a Unix socket of its own.
+// Attaches volumes on request, and exports each on a Unix socket of its own.
 class AgentDaemon {
  public:
   // Returns when the control socket accepts requests. The attachments of the previous run are

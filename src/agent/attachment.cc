@@ -2,10 +2,13 @@
 
 namespace keel::agent {
 
-Attachment::Attachment(Core& core, const AttachmentRecord& record, ExportEnvironment& environment)
+Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
+                       ExportEnvironment& environment)
     : core_(core), record_(record) {
-  core_.run(
-      [&] { volume_ = std::make_unique<ExportedVolume>(core, record, environment, size_bytes_); });
+  core_.run([&] {
+    volume_ = std::make_unique<ExportedVolume>(core, std::move(booking), record, environment,
+                                               size_bytes_);
+  });
 }
 
 void Attachment::save_name(const StateStore& state_store, const std::string& volume_name) {

@@ -14,7 +14,8 @@ namespace keel::agent {
 // run it. The const methods may be called at any time, and the others by one thread at a time.
 class Attachment {
  public:
-  Attachment(Core& core, const AttachmentRecord& record, ExportEnvironment& environment);
+  Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
+             ExportEnvironment& environment);
   ~Attachment() { close(); }
 
   // Only its tenant, volume_id and protocol may be read while another thread changes the

@@ -15,8 +15,6 @@ namespace {
 
 constexpr auto kAttachTimeout = 60s;
 constexpr int kResumeDelayMillisecondsMax = 1000;
-// About the least that a saturated core serves. See journal/reservable-iops.md.
-constexpr std::uint64_t kCoreIops = 45'000;
 // Concurrent resumptions share the commits of etcd and of the file system.
 constexpr std::size_t kResumeThreadCount = 8;
 
@@ -112,15 +110,16 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
     : nbd_listen_(config.nbd_listen),
       state_store_(config.state_directory),
       cores_(start_cores(config)),
+      admission_(cores_.size(), config.core_capacity_iops),
       export_environment_{create_socket_directory(config.socket_directory)},
       control_client_({.controller_urls = config.controller_access.controller_urls,
                        .token = config.controller_access.token,
                        .ca_file = config.controller_access.ca_file}),
       lease_client_(control_client_,
                     fmt::format("agent@{}/{}", config.name, state_store_.get_agent_id())),
-      lease_manager_(control_client_),
-      core_balancer_(cores_.size()) {
-  for (const AttachmentRecord& record : state_store_.load_records()) add_attachment(record);
+      lease_manager_(control_client_) {
+  for (const AttachmentRecord& record : state_store_.load_records())
+    add_attachment(record, admission_.restore_volume(record.reservation_iops, record.protocol));
   background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     resume_all_attachments(stop_token);
     save_sizes(stop_token);
@@ -294,10 +293,14 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
         fmt::format("this agent has its maximum of {} volumes; detach one", kAttachmentCountMax));
   }
 
+  // Admission comes first, because a forced attach must not fence a holder and then be refused.
+  const auto volume = lease_client_.find_volume(volume_name);
+  CoreBooking booking =
+      admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol);
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
   if (!lock) lock.emplace(*this, lease.volume_id);
   close_attachment(lease.volume_id);  // Its pre-shared key stays valid.
-  std::shared_ptr<Attachment> attachment = export_lease(lease, options.protocol);
+  std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
     lock.emplace(*this, deleted_id);
@@ -322,13 +325,14 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment,
 }
 
 std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease,
-                                                            Protocol protocol) {
+                                                            CoreBooking booking) {
   const VolumeName volume_name{lease.volume_name, lease.tenant};
-  const AttachmentRecord record = make_record(volume_name, lease, protocol, state_store_);
+  const AttachmentRecord record =
+      make_record(volume_name, lease, booking->get_protocol(), state_store_);
   std::shared_ptr<Attachment> attachment;
   try {
     state_store_.save_record(record);
-    attachment = add_attachment(record);
+    attachment = add_attachment(record, std::move(booking));
   } catch (const Error&) {
     state_store_.remove_record(record.volume_id);
     lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
@@ -341,25 +345,19 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& l
   return attachment;
 }
 
-std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRecord& record) {
+std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRecord& record,
+                                                              CoreBooking booking) {
   const std::lock_guard lock(mutex_);
-  const std::size_t core_index = core_balancer_.select_core(record.reservation_iops);
-  auto attachment = std::make_shared<Attachment>(*cores_[core_index], record, export_environment_);
-  entries_[record.volume_id] = {attachment, core_index, record.get_name()};
-  core_balancer_.add_volume(core_index, record.reservation_iops);
-  if (const std::uint64_t iops = core_balancer_.get_reserved_iops(core_index); iops > kCoreIops) {
-    logging::log_warning(
-        "a core may be too slow for its volumes' reservations; give the agent more cores, or "
-        "attach volumes on other hosts",
-        {{"core_index", core_index}, {"reserved_iops", iops}});
-  }
+  Core& core = *cores_[booking->get_core_index()];
+  auto attachment =
+      std::make_shared<Attachment>(core, std::move(booking), record, export_environment_);
+  entries_[record.volume_id] = {attachment, record.get_name()};
   return attachment;
 }
 
 void AttachmentManager::remove_attachment(const Attachment& attachment) {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.extract(attachment.get_volume_id());
-  core_balancer_.remove_volume(entry.mapped().core_index, attachment.get_record().reservation_iops);
+  entries_.erase(attachment.get_volume_id());
 }
 
 void AttachmentManager::close_attachment(VolumeId volume_id) {

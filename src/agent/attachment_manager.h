@@ -12,7 +12,7 @@
 
 #include "agent/agent_daemon.h"
 #include "agent/attachment.h"
-#include "agent/core_balancer.h"
+#include "agent/core_admission.h"
 #include "agent/lease_client.h"
 #include "agent/tls/session.h"
 
@@ -56,8 +56,8 @@ class AttachmentManager {
   std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name,
                                                 const AttachOptions& options);
   bool has_current_lease(const Attachment& attachment, const AttachOptions& options) const;
-  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, Protocol protocol);
-  std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record);
+  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking);
+  std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record, CoreBooking booking);
   void remove_attachment(const Attachment& attachment);
   // Closes any attachment of the volume, whose lease must have ended, and keeps its files.
   void close_attachment(VolumeId volume_id);
@@ -76,6 +76,7 @@ class AttachmentManager {
   std::optional<Endpoint> nbd_listen_;
   StateStore state_store_;
   std::vector<std::unique_ptr<Core>> cores_;
+  CoreAdmission admission_;
   ExportEnvironment export_environment_;
   control::ControlClient control_client_;
   LeaseClient lease_client_;
@@ -83,7 +84,6 @@ class AttachmentManager {
 
   struct Entry {
     std::shared_ptr<Attachment> attachment;
-    std::size_t core_index = 0;
     VolumeName volume_name;
   };
 
@@ -91,7 +91,6 @@ class AttachmentManager {
   std::condition_variable_any condition_;
   std::set<LockKey> locked_keys_;
   std::map<VolumeId, Entry> entries_;
-  CoreBalancer core_balancer_;
 
   std::jthread background_thread_;
 };

@@ -17,10 +17,11 @@ constexpr Duration kFailoverLogInterval = 10s;
 
 }  // namespace
 
-ExportedVolume::ExportedVolume(Core& core, const AttachmentRecord& record,
+ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
                                ExportEnvironment& environment,
                                std::atomic<std::uint64_t>& size_bytes)
     : core_(core),
+      booking_(std::move(booking)),
       event_log_(environment.event_log),
       shared_size_bytes_(size_bytes),
       is_read_only_(record.is_read_only),
@@ -86,6 +87,7 @@ void ExportedVolume::handle_lease_change() {
   shared_size_bytes_ = info_.size_bytes = held_volume_->get_size_bytes();
   export_->set_qos(held_volume_->get_qos(), held_volume_->get_p99_budget());
   export_->on_volume_change();
+  booking_->set_reservation(held_volume_->get_qos().reservation_iops);
   const client::VolumeState state = held_volume_->get_state();
   if (state == client::VolumeState::kStandby) set_state(AttachmentState::kStandby);
   if (state == client::VolumeState::kAttaching) set_state(AttachmentState::kAttaching);
@@ -104,6 +106,7 @@ void ExportedVolume::log_failovers() {
 }
 
 void ExportedVolume::set_state(AttachmentState state) {
+  if (state == AttachmentState::kFenced) booking_->set_reservation(0);
   if (state == info_.state) return;
   if (std::exchange(info_.state, state) == AttachmentState::kAttaching) attach_promise_.set_value();
   if (state == AttachmentState::kAttaching)

@@ -7,6 +7,7 @@
 
 #include "agent/agent_client.h"
 #include "agent/core.h"
+#include "agent/core_admission.h"
 #include "agent/event_log.h"
 #include "agent/state_store.h"
 #include "agent/volume_sample.h"
@@ -29,8 +30,8 @@ struct ExportEnvironment {
 class ExportedVolume final : private nbd::Volume {
  public:
   // Throws Error if it cannot listen on its socket. It stores each new size in `size_bytes`.
-  ExportedVolume(Core& core, const AttachmentRecord& record, ExportEnvironment& environment,
-                 std::atomic<std::uint64_t>& size_bytes);
+  ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
+                 ExportEnvironment& environment, std::atomic<std::uint64_t>& size_bytes);
 
   // Call at most one of these, once.
   void hold_lease(runtime::LeaseManager& lease_manager, const wire::Lease& lease);
@@ -59,6 +60,7 @@ class ExportedVolume final : private nbd::Volume {
   void set_state(AttachmentState state);
 
   Core& core_;
+  CoreBooking booking_;
   EventLog& event_log_;
   std::atomic<std::uint64_t>& shared_size_bytes_;
   const bool is_read_only_;

@@ -114,6 +114,8 @@ std::string format_agent_config(const Layout& layout, const Service& agent) {
                     {"ca_file", format_credential_path(setup::kAuthorityFileName)},
                     {"token_file", setup::kHostTokenFileName},
                     {"nbd_listen", format_listen_address(agent.ports[0])},
+                    // One agent stands for all hosts, so only the nodes limit reservations.
+                    {"core_capacity_iops", 1'000'000'000},
                     {"state_directory", "state"},
                     {"socket_directory", layout.get_socket_directory().string()}};
   if (agent.polling_cpus.empty()) {

@@ -121,20 +121,36 @@ class Calibration final : private client::VolumeObserver {
     return {.per_request = block_cost - per_block, .per_block = per_block};
   }
 
- private:
-  void on_volume_change() override {}
-
-  // The median round is not affected by interrupts and migrations.
-  Duration measure_request(Operation operation, std::uint32_t block_count, std::uint32_t depth) {
-    std::array<Duration, kRoundCount> times;
-    for (Duration& time : times) time = run_round(operation, block_count, depth);
-    std::ranges::sort(times);
-    const std::uint32_t copy_count = operation == Operation::kWrite ? 2 : 1;
-    return std::max(times[kRoundCount / 2] / (kClientCount * depth * copy_count), Duration{1});
+  Duration measure_client_write() {
+    return measure_median(&RoundTimes::clients, Operation::kWrite, 1, kQueueDepth);
   }
 
-  // Sends `depth` requests to distinct offsets of each volume, and returns the shard's CPU time.
-  Duration run_round(Operation operation, std::uint32_t block_count, std::uint32_t depth) {
+ private:
+  struct RoundTimes {
+    Duration shard{};
+    Duration clients{};
+  };
+
+  void on_volume_change() override {}
+
+  Duration measure_request(Operation operation, std::uint32_t block_count, std::uint32_t depth) {
+    const std::uint32_t copy_count = operation == Operation::kWrite ? 2 : 1;
+    return std::max(measure_median(&RoundTimes::shard, operation, block_count, depth) / copy_count,
+                    Duration{1});
+  }
+
+  // The median round is not affected by interrupts and migrations.
+  Duration measure_median(Duration RoundTimes::*side, Operation operation,
+                          std::uint32_t block_count, std::uint32_t depth) {
+    std::array<Duration, kRoundCount> times;
+    for (Duration& time : times) time = run_round(operation, block_count, depth).*side;
+    std::ranges::sort(times);
+    return std::max(times[kRoundCount / 2] / (kClientCount * depth), Duration{1});
+  }
+
+  // Sends `depth` requests to distinct offsets of each volume, and returns the CPU times.
+  RoundTimes run_round(Operation operation, std::uint32_t block_count, std::uint32_t depth) {
+    const Duration start_time = get_thread_time();
     probes_.clear();
     const std::uint64_t choice_count = kVolumeChunkCount * kChunkBlockCount / block_count / depth;
     for (const auto& volume : volumes_) {
@@ -165,7 +181,7 @@ class Calibration final : private client::VolumeObserver {
           StatusCode::kInternal,
           fmt::format("a request of the CPU calibration failed with {}", to_string(*probe.code)));
     }
-    return shard_time;
+    return {.shard = shard_time, .clients = get_thread_time() - start_time - shard_time};
   }
 
   ScratchShard shard_;
@@ -184,5 +200,7 @@ media::CpuCosts measure_cpu_costs() {
   return {calibration.measure_operation(Operation::kRead),
           calibration.measure_operation(Operation::kWrite)};
 }
+
+Duration measure_client_write_cost() { return Calibration{}.measure_client_write(); }
 
 }  // namespace keel::node_daemon

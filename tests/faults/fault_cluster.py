@@ -118,7 +118,8 @@ class FaultCluster(DevCluster):
         client_config = tomllib.loads(self.config_path.read_text())
         access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
                          for key in ("controllers", "ca_file", "token"))
-        (directory / "agent.toml").write_text(f'{access}name = "agent-1"\nstate_directory = "."\n')
+        (directory / "agent.toml").write_text(
+            f'{access}name = "agent-1"\nstate_directory = "."\ncore_capacity_iops = 1_000_000\n')
         (self.directory / "client-1.toml").write_text(
             f'{access}agent_socket = "agent-1/agent.sock"\n')
         self.add_process(directory, [KEEL_BINARY, "agent", "run", "--config", "agent.toml"])

@@ -1,0 +1,39 @@
+"""An attach books the volume's reservation on a core of the agent."""
+
+import re
+
+from harness import wait_until
+
+
+def set_core_capacity(cluster, line):
+    """Restarts the agent with one core, and `line` instead of its core_capacity_iops."""
+    path = cluster.get_config_path("agent")
+    path.write_text(re.sub(r"core_(capacity_iops|count) = .*", "", path.read_text()))
+    cluster.reconfigure_process("agent", f"core_count = 1\n{line}")
+
+
+def test_refused_attach_gives_the_numbers_and_keeps_the_holder(cluster, run_on_second_host):
+    set_core_capacity(cluster, "core_capacity_iops = 800")
+    for name in "first", "second":
+        cluster.create_volume(name, "1MiB", reservation_iops=250)
+    cluster.attach_volume("first")
+    run_on_second_host("volume", "attach", "second")
+
+    message = cluster.run_keel("volume", "attach", "second", "--force", expected_exit_code=1).stderr
+    assert re.search("=250.* needs 500 .*core_capacity_iops=800.* 300 are free", message), message
+    assert "second-host" in cluster.query_json("volume", "show", "second")["holder"]
+    cluster.detach_volume("first")
+    cluster.attach_volume("second", "--force")
+    cluster.attach_volume("first", "--vhost")
+
+    set_core_capacity(cluster, "core_capacity_iops = 1")
+    wait_until(lambda: [entry["state"] for entry in cluster.list_attachments()] == ["attached"] * 2,
+               "the restarted agent has resumed both volumes")
+
+
+def test_measured_capacity_admits_a_premium_volume(start_cluster):
+    cluster = start_cluster(media="ram")
+    set_core_capacity(cluster, "")
+    cluster.create_volume("orders", "1MiB", tier="premium")
+    cluster.attach_volume("orders")
+    assert "measured the capacity of a core" in (cluster.directory / "agent/log").read_text()
