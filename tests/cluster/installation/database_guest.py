@@ -10,7 +10,9 @@ from harness import KEEL_BINARY, wait_until
 
 IMAGE_DIRECTORY = KEEL_BINARY.parents[1] / "database-guest"
 PACKAGES = "e2fsprogs,fio,linux-image-cloud-amd64,postgresql,qemu-guest-agent"
-MEMORY_SIZE = "512M"
+# With a multiple of 256 KiB, QEMU 7.2 loses writes of an emulated CPU in a live migration. See
+# journal/vhost.md.
+MEMORY_SIZE = f"{512 * 1024 + 8}K"
 
 
 def build_image():
@@ -40,12 +42,12 @@ class VirtualMachine(Guest):
         assert "return" in reply, reply
         return reply["return"]
 
-    def wait_for_migration_status(self, expected_status):
-        def has_status():
+    def wait_for_migration(self):
+        def is_complete():
             migration = self.call_monitor("query-migrate")
             assert migration.get("status") != "failed", migration
-            return migration.get("status") == expected_status
-        wait_until(has_status, f"the migration is {expected_status}")
+            return migration.get("status") == "completed"
+        wait_until(is_complete, "the migration is complete")
 
     def kill(self):
         self.process.kill()

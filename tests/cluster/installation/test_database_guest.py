@@ -1,15 +1,25 @@
-"""A QEMU guest on vhost-user-blk runs fio with verification and PostgreSQL through faults."""
+"""A QEMU guest on vhost-user-blk runs fio with verification and PostgreSQL through faults.
+
+KEEL_MIGRATION_COUNT sets the number of live migrations.
+"""
+
+import os
+import re
+import tempfile
+from pathlib import Path
 
 import pytest
 
-from database_guest import IMAGE_DIRECTORY, build_image, run_virtual_machine
-from guest import IMAGE_SIZE
+from database_guest import (
+    IMAGE_DIRECTORY, build_image, format_kernel_arguments, run_virtual_machine)
+from guest import IMAGE_SIZE, REPOSITORY
 from harness import MIB, run_command, wait_until
 
 # Emulation is slow, and the first test also downloads the guest's packages.
 pytestmark = pytest.mark.timeout(1200)
 
 VOLUME_NAMES = ("root", "scratch")
+MIGRATION_COUNT = int(os.environ.get("KEEL_MIGRATION_COUNT", 2))
 
 DEVICE_SCRIPT = """
     [[ $(ls /sys/block/vdb/mq | xargs) == '0 1' ]]
@@ -66,6 +76,16 @@ CHECK_SCRIPT = POSTGRES_ENVIRONMENT + """
     as_postgres pg_checksums --check
     [[ $(dmesg) != *'I/O error'* ]]"""
 
+# With these, libvirt's embedded driver needs no system service and changes no cgroup.
+LIBVIRT_SETTINGS = """
+    user = "root"
+    group = "root"
+    security_driver = "none"
+    stdio_handler = "file"
+    cgroup_controllers = []
+    namespaces = []
+    """
+
 
 @pytest.fixture
 def cluster(start_cluster):
@@ -100,26 +120,87 @@ def wait_for_writes(machine):
                "the guest writes to both disks")
 
 
-def test_guest_sees_no_error_in_faults_and_sees_growth(cluster, start_machine):
-    machine = start_machine([cluster.attach_volume(name, "--vhost") for name in VOLUME_NAMES])
+def migrate(source, destination, address):
+    destination.call_monitor("migrate-incoming", uri=address)
+    source.call_monitor("migrate-set-parameters", **{"max-bandwidth": 1 << 40})
+    source.call_monitor("migrate", uri=address)
+    for machine in source, destination:
+        machine.wait_for_migration()
+
+
+def test_guest_sees_no_error_in_faults_growth_and_migrations(
+        cluster, run_on_second_host, start_machine, exit_stack):
+    hosts = [cluster.run_keel, run_on_second_host]
+
+    def attach_volumes(run_keel, *flags):
+        return [run_keel("volume", "attach", name, "--vhost", *flags).stdout.strip()
+                for name in VOLUME_NAMES]
+
+    machine = start_machine(attach_volumes(hosts[0]))
     machine.run_script(DEVICE_SCRIPT)
     machine.run_script(SETUP_SCRIPT)
     workload_pids = [machine.start_script(script) for script in (PGBENCH_SCRIPT, FIO_SCRIPT)]
     wait_for_writes(machine)
 
-    for process in cluster.get_stripe_nodes("scratch")[0], "agent":
-        cluster.run_dev("kill", process)
-        if process != "agent":
-            wait_for_writes(machine)
-        cluster.run_dev("start", process)
-        wait_for_writes(machine)
+    node_name = cluster.get_stripe_nodes("scratch")[0]
+    cluster.run_dev("kill", node_name)
+    wait_for_writes(machine)
+    cluster.run_dev("start", node_name)
+    cluster.run_dev("kill", "agent")
+    cluster.run_dev("start", "agent")
+    wait_for_writes(machine)
 
     cluster.run_keel("volume", "resize", "scratch", "--size=64MiB")
     wait_until(lambda: int(machine.run_script("blockdev --getsize64 /dev/vdb")) == 64 * MIB,
                "the guest sees the new size")
     machine.run_script("dd if=/vmlinuz of=/dev/vdb bs=1M seek=63 count=1 oflag=direct")
 
+    socket_directory = exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
+    for index in range(MIGRATION_COUNT):
+        source = machine
+        machine = start_machine(attach_volumes(hosts[1], "--standby"), "-incoming", "defer")
+        migrate(source, machine, f"unix:{socket_directory}/{index}")
+        wait_for_writes(machine)
+        source.kill()
+        for name in VOLUME_NAMES:
+            hosts[0]("volume", "detach", name)
+        hosts.reverse()
+
     machine.run_script("touch /run/stop")
     for pid in workload_pids:
         machine.wait_for_script(pid)
     machine.run_script(CHECK_SCRIPT)
+
+
+def test_libvirt_boots_from_the_documented_disk(cluster, tmp_path, start_process):
+    elements, = re.findall(r"```xml\n(.*?)```", (REPOSITORY / "docs/clients.md").read_text(), re.S)
+    elements = re.sub(r"/run/keel/\w+\.vblk", cluster.attach_volume("root", "--vhost"), elements)
+    # The guest writes the boot sector, which ext4 leaves unused. Its panic then ends the domain.
+    kernel_arguments = format_kernel_arguments("echo booted | dd of=/dev/vda conv=fsync")
+    (tmp_path / "domain.xml").write_text(f"""
+        <domain type='qemu'>
+          <name>orders</name>
+          <memory unit='MiB'>512</memory>
+          <os>
+            <type arch='x86_64'>hvm</type>
+            <kernel>{IMAGE_DIRECTORY}/vmlinuz</kernel>
+            <initrd>{IMAGE_DIRECTORY}/initrd.img</initrd>
+            <cmdline>{kernel_arguments}</cmdline>
+          </os>
+          <on_reboot>destroy</on_reboot>
+          {elements}
+        </domain>""")
+    with tempfile.TemporaryDirectory(dir="/tmp") as root:
+        Path(root, "etc").mkdir()
+        Path(root, "etc/qemu.conf").write_text(LIBVIRT_SETTINGS)
+        libvirt = start_process("virt-qemu-run", "--root", root, tmp_path / "domain.xml")
+        log_path = Path(root, "log/qemu/orders.log")
+        # The process of libvirt 9.0 does not exit with its domain.
+        wait_until(lambda: log_path.exists() and "shutting down" in log_path.read_text(),
+                   "the domain has ended")
+        libvirt.kill()
+        libvirt.wait()
+
+    cluster.detach_volume("root")
+    result = run_command("qemu-io", "-f", "raw", "-c", "read -v 0 6", cluster.attach_volume("root"))
+    assert "booted" in result.stdout
