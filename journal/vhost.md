@@ -36,3 +36,21 @@ A read that overlaps a write in flight takes that write's data when it is acknow
 write's buffer, which the native API forbids to change. A guest may change it, and the read then returned bytes that no
 replica had. It now decrypts the ciphertext that was sent. The replicas were never at risk, because both get one ciphertext
 with one checksum.
+
+## A guest that crashed after a migration
+
+With 512 MiB of memory, the emulated guest's kernel crashed within its first four live migrations. The suspect was our dirty
+log, but the damaged data was the CPUs' timers, which no device writes. QEMU 7.2 misses an emulated CPU's writes when it
+synchronizes the dirty bitmap by whole words (fixed upstream by commit 03bfc2188f). A memory size that is no multiple of 64
+pages avoids that path. With 8 KiB more, 20 migrations passed.
+
+## The peer
+
+`qemu-storage-daemon` on a tmpfs file served 47,000 IOPS with `aio=io_uring`, which made the agent look six times as fast,
+and 36,000 with `aio=threads`. With `aio=native` it serves about 200,000, so `bench/vhost` uses that. With several threads,
+it also returned torn blocks for reads that overlapped writes.
+
+## Where the time goes
+
+With 4 KiB writes at depth 256, the agent's core spends 36% in the kernel, 28% in AES, and 3% following descriptors. The rate
+is that of a native client on one core. So 400,000 writes a second on one volume need several cores, which is not built.

@@ -1,0 +1,48 @@
+# What an agent admits, and its memory
+
+## Reservations
+
+A volume got half its reservation when its agent was short of cores, and the agent only logged a warning above 45,000
+IOPS a core ([reservable-iops.md](reservable-iops.md)). The reason for not refusing was that it would keep a database down.
+That holds for a restart, which is still never refused. A new attach can go to another host.
+
+| Capacity of a core | |
+|---|---|
+| The constant 45,000 | With 17 backlogged volumes on a busy machine, a core served as few as 43,000 NBD writes a second |
+| The rate seen under load (not built) | It is known only after the volumes are attached |
+| A calibration through both exports (not built) | It needs an NBD client in the agent, and the busy machine's spread is larger than its gain |
+| **A third of the rate that the node's calibration gives for the client's side of a write** | 5.2 to 5.7 µs a write, so 58,000 to 64,000 IOPS. NBD books twice its reservation |
+
+The factors 3 and 2 were guesses, which `bench/vhost --case booked` then tested: 16 backlogged volumes book the whole core,
+beside a rival of weight 1,000. Four runs on 6 CPUs of a guest whose other 26 were compiling:
+
+| | kIOPS in all | Lowest second ÷ reservation |
+|---|---|---|
+| NBD reads | 54, 83, 120, 89 | 1.31, 2.51, 3.83, 2.80 |
+| NBD writes | 43, 63, 66, 61 | 1.05, 2.02, 2.07, 1.81 |
+| vhost reads | 178, 200, 219, 116 | 2.52, 2.90, 3.33, 1.69 |
+| vhost writes | 100, 126, 135, 87 | 1.21, 1.68, 1.85, 1.20 |
+
+The worst runs leave no room to sell more. Open-loop volumes, whose requests arrive alone, were not measured.
+
+The calibration runs at the first attach, so it does not lengthen a restart. It counts the thread's CPU time, which load
+barely changes. Emulation and sanitizers do, so the result is at least 20,000. A development cluster's one agent stands for
+all hosts, and has no limit. Admission precedes the lease, because a forced attach must not fence a holder and then fail.
+
+## Memory
+
+Each NBD connection could hold 8 MiB, and the pools never shrink: 500 exports took 4 GiB and kept it.
+
+| Option | Why not |
+|---|---|
+| One limit for a core | Stalled volumes and clients that read no replies would stop all others |
+| An equal part for each export | With 500 exports, no part holds a request of 1 MiB |
+| Returning memory to the kernel | It lowers no peak, and unmapping stalls the core |
+| **1 MiB for each export, and 256 MiB of a core to borrow from** | |
+
+An export may borrow no more than is still free, as in a switch's shared buffer, so busy exports converge to equal amounts.
+That alone would starve a request that is larger than the remainder, so an export that has borrowed nothing goes first. The
+rejected options were not built. With 200 exports that each kept eight 1 MiB writes in flight through NBD, the agent's peak
+resident memory fell from 1,774 to 579 MiB (one run each).
+
+One coupling remains. If exports that make no progress hold all the shared memory, a neighbor's request above 1 MiB waits for them.
