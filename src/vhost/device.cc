@@ -64,7 +64,7 @@ std::optional<Message> Device::execute_message(Message& message) {
       break;
     case MessageType::kSetLogBase:
       memory_.set_dirty_log(
-          {message.take_descriptor(), message.get_object<FileRange>(), &context_.unmapper});
+          {message.take_descriptor(), message.get_object<FileRange>(), context_.unmapper});
       return make_message(message.type, std::uint64_t{0});
     case MessageType::kSetInflightFile:
       set_inflight_file(message);
@@ -140,7 +140,7 @@ void Device::set_memory_table(const Message& message) {
         sizeof(MemoryTableHeader) + regions.size() * sizeof(RegionDescription));
     regions.push_back(
         {description,
-         {file, {description.size_bytes, description.file_offset_bytes}, &context_.unmapper}});
+         {file, {description.size_bytes, description.file_offset_bytes}, context_.unmapper}});
   }
   memory_.set_regions(std::move(regions));
   for (Queue& queue : queues_) {
@@ -167,8 +167,7 @@ Message Device::get_config(const ConfigHeader& header) {
 void Device::set_inflight_file(Message& message) {
   check_input(!is_running(), "the inflight file cannot change while a queue is running");
   const FileRange range = message.get_object<InflightDescription>().range;
-  inflight_logs_ = {
-      message.take_descriptor(), {.size_bytes = range.size_bytes}, &context_.unmapper};
+  inflight_logs_ = {message.take_descriptor(), {.size_bytes = range.size_bytes}, context_.unmapper};
 }
 
 Queue& Device::get_queue(std::uint32_t index) {

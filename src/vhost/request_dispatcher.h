@@ -16,7 +16,7 @@ struct DeviceContext {
   QueuePoller& poller;
   TimerQueue& timers;
   nbd::MemoryBudget& memory_budget;
-  Unmapper& unmapper;
+  Unmapper* unmapper;  // See Mapping.
   nbd::Volume& volume;
   std::string serial_number;
   std::function<void()> request_slice;  // Called when the device has work.

@@ -31,7 +31,6 @@ struct Host {
   Host() { logging::configure_logging(logging::Format::kText, "error"); }
 
   reactor::Reactor reactor;
-  vhost::Unmapper unmapper;
   reactor::FileDescriptor event{eventfd(0, EFD_NONBLOCK)};
   reactor::FileDescriptor memory_file = vhost::create_memory_file("memory", kFileBytes);
   reactor::FileDescriptor log_file = vhost::create_memory_file("logs", kRegionBytes);
@@ -201,8 +200,7 @@ class Program {
   vhost::QueuePoller poller_{host_.reactor};
   nbd::MemoryVolume volume_{16 << 10};
   nbd::MemoryBudget budget_{kTransferBytesMax};
-  vhost::DeviceContext context_{poller_, timers_,  budget_, host_.unmapper,
-                                volume_, "serial", [] {}};
+  vhost::DeviceContext context_{poller_, timers_, budget_, nullptr, volume_, "serial", [] {}};
   std::optional<vhost::Device> device_;
   std::uint16_t available_index_ = 0;
   bool is_closed_ = false;
