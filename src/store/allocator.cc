@@ -195,6 +195,7 @@ void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitma
 
 // The step comes out of the writable space at once, so it must leave most of the headroom.
 void Allocator::request_larger_log() {
+  if (io_queue_.get_block_count() < requested_block_count_) return;  // Growth is behind already.
   requested_log_block_count_ = log_block_count_ + std::min(log_block_count_, get_headroom() / 8);
 }
 

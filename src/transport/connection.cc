@@ -18,9 +18,11 @@ constexpr std::size_t kReceiveBytesMax = 2 * kStepReceiveBytes;
 
 // A batch of this many frames is due, which keeps the peer supplied when frames are small.
 constexpr std::uint32_t kBatchFrameCountMax = 30;
-// Less urgent requests lower the priority of a connection's input after this time.
-constexpr Duration kInputPriorityLifetime = 10ms;
 constexpr Duration kProbeInterval = 1s;
+// While a ping in a datagram is unanswered, a retransmission is requested after doubling delays.
+// The request after the longest one is in the stream.
+constexpr Duration kPingRetryDelayMin = 500us;
+constexpr Duration kPingRetryDelayMax = 4ms;
 
 // Other frames are rare, and failure detection and failover wait for them.
 bool is_batchable(MessageType type) {
@@ -28,10 +30,11 @@ bool is_batchable(MessageType type) {
   return type == kRead || type == kAppend || type == kForward || type == kPullBlocks;
 }
 
-// These are frequent, and their prompt reply shows a loss.
+// These are frequent, and their prompt reply shows a loss. A shard that pauses for a moment gets
+// queries from hundreds of clients at once, which over TCP would prolong the pause many times.
 bool may_use_datagram(MessageType type) {
   using enum MessageType;
-  return type == kRead || type == kAppend || type == kRenew;
+  return type == kRead || type == kAppend || type == kRenew || type == kRetransmit || type == kPing;
 }
 
 }  // namespace
@@ -63,6 +66,7 @@ void Connection::disconnect() {
   route_.reset();
   receive_job_.unlink();
   send_job_.unlink();
+  ping_retry_timer_.cancel();
   unread_input_time_ = kNever;
   partial_frame_.clear();
   received_frame_count_ = missing_frame_index_ = 0;
@@ -81,19 +85,17 @@ bool Connection::is_waiting_for_core() const {
 // ---- Input ----
 
 void Connection::record_request_priority(Priority priority) {
-  const TimePoint now = scheduler_.get_time();
-  if (priority > input_priority_ && now < input_priority_end_) return;
-  input_priority_ = priority;
-  input_priority_end_ = now + kInputPriorityLifetime;
+  input_priority_.record(priority, scheduler_.get_time());
 }
 
 // A socket that the last step did not empty is due at once. A backlog then moves on to the tag
 // scheduler, instead of waiting in the sockets in arrival order. See journal/reservable-iops.md.
 void Connection::on_readable() {
   if (receive_job_.is_linked()) return;
-  const bool may_wait = input_priority_ == Priority::kBulk && unread_input_time_ == kNever;
+  const bool may_wait = input_priority_.get() == Priority::kBulk && unread_input_time_ == kNever;
   unread_input_time_ = std::min(unread_input_time_, scheduler_.get_time());
-  scheduler_.schedule(receive_job_, input_priority_, may_wait ? CoreScheduler::kBatchDelay : 0ns);
+  scheduler_.schedule(receive_job_, input_priority_.get(),
+                      may_wait ? CoreScheduler::kBatchDelay : 0ns);
 }
 
 Duration Connection::get_input_age() const {
@@ -107,7 +109,7 @@ Duration Connection::receive_stream() {
   const std::size_t partial_bytes = partial_frame_.size();
   io::TransferResult result = socket_->receive({receive_buffer_ + partial_bytes, byte_count_max});
   if (result.byte_count > 0) {
-    if (route_ && route_->get_port().is_shard()) suspend_datagrams();
+    if (is_shard()) suspend_datagrams();
     on_receive(/*is_datagram=*/false);
     std::ranges::copy(partial_frame_, receive_buffer_);
     Bytes input{receive_buffer_, partial_bytes + result.byte_count};
@@ -120,15 +122,14 @@ Duration Connection::receive_stream() {
 }
 
 void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) {
-  const bool is_shard = route_->get_port().is_shard();
   if (header.is_probe != 0) {
-    may_send_datagrams_ = !is_shard;
-    if (is_shard) route_->send_probe();
+    may_send_datagrams_ = !is_shard();
+    if (is_shard()) route_->send_probe();
   } else if (header.frame_index > received_frame_count_) {
     if (std::exchange(missing_frame_index_, received_frame_count_) != received_frame_count_)
       request_retransmission();
   } else if (header.frame_index == received_frame_count_ && is_receiving_) {
-    may_send_datagrams_ |= is_shard;
+    may_send_datagrams_ |= is_shard();
     on_receive(/*is_datagram=*/true);
     if (!handle_frames(payload) || !payload.empty()) disconnect();
   }
@@ -164,13 +165,25 @@ bool Connection::handle_frame(const wire::Frame& frame) {
       return false;
   }
   ++received_frame_count_;
-  if (frame.header.type != MessageType::kRetransmit) return on_frame(frame);
-  if (output_.has_unacknowledged_datagrams()) {
+  const bool is_ping = frame.header.type == MessageType::kPing;
+  const bool is_retransmit = frame.header.type == MessageType::kRetransmit;
+  if (is_ping) ping_retry_timer_.cancel();
+  if ((is_retransmit || (is_ping && is_shard())) && output_.has_unacknowledged_datagrams()) {
     batch_.due_bytes = output_.peek_stream().size();
-    batch_.priority = input_priority_;
+    batch_.priority = input_priority_.get();
     schedule_output();
   }
-  return true;
+  return is_retransmit || on_frame(frame);
+}
+
+void Connection::retry_ping() {
+  request_retransmission();
+  if (ping_retry_delay_ >= kPingRetryDelayMax || !may_send_datagrams_ || !output_.fits_datagram()) {
+    batch_.needs_stream = true;
+  } else {
+    scheduler_.get_timers().schedule(ping_retry_timer_,
+                                     scheduler_.get_time() + (ping_retry_delay_ *= 2));
+  }
 }
 
 // ---- Output ----
@@ -183,7 +196,11 @@ void Connection::send(const wire::FrameHeader& header, std::initializer_list<Byt
   batch_.start_time = std::min(batch_.start_time, now);
   batch_.slack_end = std::min({batch_.slack_end, now + header.slack_us * 1us, now + kSlackMax});
   batch_.priority = std::min(batch_.priority, priority);
-  batch_.needs_stream |= !may_use_datagram(header.type);
+  const bool is_own_ping = header.type == MessageType::kPing && !is_shard();
+  batch_.has_ping |= is_own_ping;
+  // A bulk ping measures the stream, and finds a connection that the shard no longer has.
+  batch_.needs_stream |=
+      !may_use_datagram(header.type) || (is_own_ping && priority == Priority::kBulk);
   if (priority != Priority::kBulk || !is_batchable(header.type))
     batch_.due_bytes = output_.get_unsent_bytes();
   schedule_output();
@@ -211,6 +228,10 @@ Duration Connection::send_output() {
   if (!may_send_datagrams_ || batch_.needs_stream || !output_.fits_datagram()) return send_stream();
   const auto [frame_index, frames] = output_.take_datagram();
   route_->send_frames(frame_index, frames);
+  if (batch_.has_ping) {
+    ping_retry_delay_ = kPingRetryDelayMin;
+    scheduler_.get_timers().schedule(ping_retry_timer_, scheduler_.get_time() + ping_retry_delay_);
+  }
   batch_ = {};
   on_datagram_sent();
   return get_send_cost(frames.size());
@@ -218,7 +239,7 @@ Duration Connection::send_output() {
 
 Duration Connection::send_stream() {
   const TimePoint now = scheduler_.get_time();
-  if (route_ && !route_->get_port().is_shard() && !may_send_datagrams_ && now >= next_probe_time_) {
+  if (route_ && !is_shard() && !may_send_datagrams_ && now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
     route_->send_probe();
   }

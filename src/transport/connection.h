@@ -52,7 +52,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
 
   // Has both sides repeat their unacknowledged datagrams in the stream.
   void request_retransmission() {
-    send({.type = wire::MessageType::kRetransmit}, {}, {}, input_priority_);
+    send({.type = wire::MessageType::kRetransmit}, {}, {}, input_priority_.get());
   }
   // Uses only the stream until the shard echoes another probe.
   void suspend_datagrams() { may_send_datagrams_ = false; }
@@ -78,12 +78,15 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
     qos::Priority priority = qos::Priority::kBulk;
     std::size_t due_bytes = 0;  // Unsent, up to the end of the last frame that must not wait.
     bool needs_stream = false;
+    bool has_ping = false;
   };
 
   void on_readable() final;
   void on_writable() final;
   void on_datagram(const wire::DatagramHeader& header, Bytes payload) final;
 
+  bool is_shard() const { return route_ && route_->get_port().is_shard(); }
+  void retry_ping();
   Duration receive_stream();
   // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
   bool handle_frames(Bytes& input);
@@ -104,8 +107,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   std::optional<DatagramPort::Route> route_;
 
   std::uint64_t received_frame_count_ = 0;
-  qos::Priority input_priority_ = qos::Priority::kBulk;
-  TimePoint input_priority_end_;
+  qos::RecentPriority input_priority_{10ms};
 
   OutputQueue output_;
   Batch batch_;
@@ -117,6 +119,8 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   std::vector<std::byte> partial_frame_;
   std::uint64_t missing_frame_index_ = 0;  // Of the last frame whose loss has been reported.
   TimePoint next_probe_time_;
+  Timer ping_retry_timer_{[this] { retry_ping(); }};
+  Duration ping_retry_delay_{};
 };
 
 }  // namespace keel::transport
