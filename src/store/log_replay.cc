@@ -81,13 +81,21 @@ class LogReplay {
       blocks.resize(std::min(kReadBlockCount, end - start));
       Transfer transfer;
       for (std::size_t index = 0; index < blocks.size(); ++index) {
-        store_.io_queue.add(transfer, IoKind::kMetadataRead,
-                            superblock_.get_log_address(start + index), blocks[index].bytes);
+        store_.io_queue.add(transfer, IoKind::kDataRead, superblock_.get_log_address(start + index),
+                            blocks[index].bytes);
       }
       store_.io_queue.flush();
       while (!transfer.is_done()) co_await store_.runner.wait();
-      for (std::size_t index = 0; index < blocks.size(); ++index)
-        add_block(blocks[index].bytes, start + index);
+      for (std::size_t index = 0; index < blocks.size(); ++index) {
+        const LogPosition position = start + index;
+        add_block(blocks[index].bytes, position);
+        if (position != superblock_.checkpoint_position + groups_.size()) continue;
+        // A read error must not pass for the end of the log. Beyond that end it loses nothing.
+        co_await store_.io_queue.transfer_blocks(store_.runner, IoKind::kMetadataRead,
+                                                 superblock_.get_log_address(position),
+                                                 blocks[index].bytes);
+        add_block(blocks[index].bytes, position);
+      }
     }
   }
 

@@ -205,6 +205,18 @@ TEST(StoreDamageTest, VerificationReplacesEveryCorruptPageThatIsInMemory) {
   EXPECT_EQ(describe_state(*driver), expected_state);
 }
 
+TEST(StoreDamageTest, UnreadableLogBlockFailsRecoveryUnlessItIsBeyondTheEnd) {
+  StoreDriver driver({kDeviceBytes, kDeviceBytes});
+  driver.wait_until_open();
+  driver.create_member(1);
+  driver.commit();
+  driver.get_image().mark_unreadable(kLogAddress + kTinyOptions.log_bytes / kBlockBytes - 1);
+  ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
+  EXPECT_NE(driver.get_store().find_member(MemberId{1}), nullptr);
+  driver.get_image().mark_unreadable(kLogAddress);
+  EXPECT_EQ(driver.reopen(), StoreStatus::kFailed);
+}
+
 TEST(StoreDamageTest, RepairReplacesAnUnreadableBlock) {
   StoreDriver driver({kDeviceBytes, kDeviceBytes});
   driver.wait_until_open();
