@@ -92,7 +92,10 @@ bool ProgressChecker::execute_request(TrackedVolume& volume, const RequestSpecif
 // knows of nothing to repair, only the next holder finds out.
 bool ProgressChecker::has_reported_state(TrackedVolume& volume) {
   const controller::VolumeRecord& record = cluster_.get_record(volume);
-  if (record.lease.holder_kind != controller::HolderKind::kClient) return true;
+  // Until its first report, a repair lease has the state of the detached volume.
+  if (record.lease.holder_kind == controller::HolderKind::kRepair)
+    return record.lease.report_number.has_value();
+  if (record.lease.holder_kind == controller::HolderKind::kNone) return true;
   const controller::Context logic = cluster_.get_control_plane().get_logic_context();
   return !controller::has_repair_work(logic, record) && find_or_attach_holder(volume) != nullptr;
 }
