@@ -78,3 +78,5 @@ because it needs a former member and a lost one at once; `EveryQuorumHasTheOnlyC
   its newer snapshots. Growth is now replayed from the audit logs. A size stored with each member and snapshot would not depend on them.
 - Every detached volume is leased once afterwards, to confirm that it is clean.
 - Tokens rely on the audit logs. Creations are not replayed: with one log missing, that could revive a revoked token.
+- The replay and the agent first went by names. A resize of a deleted volume then grew its namesake, and the agent lost an attachment
+  that the restore had renamed. A name is now resolved once, and the audit log has the volume's ID.

@@ -131,6 +131,33 @@ groups:
         annotations:
           summary: The controller cannot read its records in etcd
 
+      - alert: KeelEtcdMemberDown
+        expr: min by (member) (keel_etcd_member_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The etcd member {{ $labels.member }} is down"
+
+      - alert: KeelEtcdDatabaseLarge
+        expr: max by (member) (keel_etcd_database_bytes) > 1.5 * 2^30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The etcd member {{ $labels.member }} is near its default quota"
+
+      - alert: KeelEtcdNoSpace
+        expr: max(keel_etcd_no_space) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has the alarm NOSPACE
+
+      - alert: KeelControllerUnhealthy
+        expr: min by (controller) (keel_cluster_controller_healthy) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controller {{ $labels.controller }} has a problem"
+
       - alert: KeelCertificateExpiring
         expr: keel_controller_certificate_validity_seconds < 30 * 86400
         for: 5m

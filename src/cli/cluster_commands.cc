@@ -3,6 +3,7 @@
 #include "cli/arguments.h"
 #include "cli/clients.h"
 #include "cli/commands.h"
+#include "cli/health_wait.h"
 #include "cli/output.h"
 #include "config/units.h"
 
@@ -28,20 +29,12 @@ void add_restore_rows(const control::RestoreStatus& restore, std::vector<Row>& r
 }
 
 void wait_until_healthy(Duration timeout, Format format) {
-  control::ClusterStatus status;
-  const bool is_healthy =
-      poll_controllers(timeout, [&status](control::ControlClient& client) -> Pending {
-        status = client.get_cluster_status();
-        if (status.is_healthy) return std::nullopt;
-        return fmt::format("{} stripes degraded; {}; {}",
-                           format_count(status.degraded_stripe_count),
-                           format_recovery(status.recovery), status.problems.at(0));
-      });
+  const control::ClusterStatus status = wait_for_healthy_status(timeout);
   print_cluster_status(status, format);
-  if (is_healthy) return;
+  if (status.is_healthy) return;
   throw Error(StatusCode::kUnavailable,
               fmt::format("the cluster is not healthy after {}: {}",
-                          config::format_duration(timeout), fmt::join(status.problems, " ")));
+                          config::format_duration(timeout), fmt::join(status.problems, "; ")));
 }
 
 void print_recovery_settings(const control::RecoverySettings& settings, Format format) {
@@ -122,7 +115,7 @@ void add_cluster_commands(CLI::App& app) {
         print_cluster_status(connect_to_controllers().get_cluster_status(), format);
       });
   add_seconds_option(command, "--wait-healthy", *timeout,
-                     "Wait until every node is up and every volume is clean, or fail");
+                     "Wait until every daemon is up and every volume is clean, or fail");
 }
 
 }  // namespace keel::cli

@@ -38,11 +38,12 @@ struct AttachFlags {
   bool is_standby = false;
 };
 
-// `flags` must outlive `command`.
+// `flags` and `is_forced` must outlive `command`.
 void add_attach_flags(CLI::App& command, AttachFlags& flags);
+void add_detach_flag(CLI::App& command, bool& is_forced);
 // Both also take VOLUME@SNAPSHOT.
 void attach_volume(const std::string& name, const AttachFlags& flags, Format format);
-void detach_volume(const std::string& name, Format format);
+void detach_volume(const std::string& name, bool is_forced, Format format);
 // Prints where the volume's requests spend their time.
 void explain_volume(const std::string& name, Format format);
 // Prints what the stripes with one surviving replica may lack, and salvages them if allowed.

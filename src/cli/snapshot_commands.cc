@@ -103,9 +103,12 @@ void add_snapshot_commands(CLI::App& app) {
         attach_volume(to_string(name), *flags, format);
       });
   add_attach_flags(attach, *flags);
-  add_snapshot_command(
-      group, "detach", "Close a snapshot's NBD export",
-      [](const SnapshotName& name, Format format) { detach_volume(to_string(name), format); });
+  const auto is_forced = std::make_shared<bool>(false);
+  CLI::App& detach = add_snapshot_command(group, "detach", "Close a snapshot's export",
+                                          [is_forced](const SnapshotName& name, Format format) {
+                                            detach_volume(to_string(name), *is_forced, format);
+                                          });
+  add_detach_flag(detach, *is_forced);
   add_snapshot_command(group, "delete", "Delete a snapshot; its clones keep their data",
                        [](const SnapshotName& name, Format format) {
                          connect_to_controllers().delete_snapshot(name);

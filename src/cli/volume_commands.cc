@@ -82,8 +82,24 @@ void print_volume(const VolumeInfo& volume, Format format) {
   print_stripes(volume);
 }
 
-void list_volumes(Format format) {
-  const std::vector<VolumeInfo> volumes = connect_to_controllers().list_volumes();
+std::vector<VolumeInfo> list_volumes_of_all_tenants(control::ControlClient& client) {
+  std::vector<VolumeInfo> volumes;
+  for (const control::TenantInfo& tenant : client.list_tenants()) {
+    if (tenant.usage.volume_count == 0) continue;
+    try {
+      std::ranges::move(client.with_tenant(tenant.name).list_volumes(),
+                        std::back_inserter(volumes));
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kNotFound) throw;  // Otherwise it was just deleted.
+    }
+  }
+  return volumes;
+}
+
+void list_volumes(bool has_all_tenants, Format format) {
+  control::ControlClient client = connect_to_controllers();
+  const std::vector<VolumeInfo> volumes =
+      has_all_tenants ? list_volumes_of_all_tenants(client) : client.list_volumes();
   if (format == Format::kJson) return print_control_json(volumes);
   std::vector<Row> rows{{"NAME", "SIZE", "TIER", "RESERVED IOPS", "IOPS LIMIT", "BANDWIDTH LIMIT",
                          "STRIPES", "HEALTH", "ATTACHED TO"}};
@@ -92,7 +108,9 @@ void list_volumes(Format format) {
                     format_count(volume.qos.reservation_iops), format_count(volume.qos.limit_iops),
                     format_bandwidth(volume), format_count(volume.stripe_count),
                     std::string{to_string(volume.health)}, format_holder(volume)});
+    if (has_all_tenants) rows.back().insert(rows.back().begin(), volume.tenant);
   }
+  if (has_all_tenants) rows.front().insert(rows.front().begin(), "TENANT");
   print_table(rows);
 }
 
@@ -251,6 +269,36 @@ void add_salvage_command(CLI::App& group) {
                 "Without it, only print what may be missing");
 }
 
+void add_detach_command(CLI::App& group) {
+  const auto is_forced = std::make_shared<bool>(false);
+  CLI::App& command =
+      add_volume_command(group, "detach", "Close a volume's export and release its lease",
+                         [is_forced](const std::string& name, Format format) {
+                           detach_volume(name, *is_forced, format);
+                         });
+  add_detach_flag(command, *is_forced);
+}
+
+void add_rename_command(CLI::App& group) {
+  const auto new_name = std::make_shared<std::string>();
+  CLI::App& command = add_volume_command(
+      group, "rename", "Rename a volume, also while it is attached",
+      [new_name](const std::string& name, Format format) {
+        control::validate_name("new_name", *new_name);
+        print_volume(connect_to_controllers().update_volume({.name = name, .new_name = *new_name}),
+                     format);
+      });
+  command.add_option("NEW_NAME", *new_name, "A name that the tenant does not use")->required();
+}
+
+void add_list_command(CLI::App& group) {
+  const auto has_all_tenants = std::make_shared<bool>(false);
+  add_command(group, "list", "Print a tenant's volumes",
+              [has_all_tenants](Format format) { list_volumes(*has_all_tenants, format); })
+      .add_flag("--all-tenants", *has_all_tenants,
+                "Print those of every tenant, as an administrator");
+}
+
 void add_delete_command(CLI::App& group) {
   const auto deletes_snapshots = std::make_shared<bool>(false);
   add_volume_command(group, "delete", "Delete a detached volume and its data",
@@ -284,8 +332,12 @@ void attach_volume(const std::string& name, const AttachFlags& flags, Format for
   fmt::print("{}\n", attachment.uri);
 }
 
-void detach_volume(const std::string& name, Format format) {
-  connect_to_agent().detach_volume(name, /*force=*/true);
+void add_detach_flag(CLI::App& command, bool& is_forced) {
+  command.add_flag("--force", is_forced, "Disconnect its clients, whose I/O then fails");
+}
+
+void detach_volume(const std::string& name, bool is_forced, Format format) {
+  connect_to_agent().detach_volume(name, is_forced);
   if (format == Format::kJson) print_json({{"detached", name}});
 }
 
@@ -295,16 +347,16 @@ void add_volume_commands(CLI::App& app) {
   add_clone_command(group);
   add_update_command(group);
   add_resize_command(group);
+  add_rename_command(group);
   add_attach_command(group);
-  add_volume_command(group, "detach", "Close a volume's NBD export and release its lease",
-                     detach_volume);
+  add_detach_command(group);
   add_volume_command(group, "show", "Print a volume's settings, health and placement",
                      [](const std::string& name, Format format) {
                        print_volume(connect_to_controllers().get_volume(name), format);
                      });
   add_volume_command(group, "explain", "Print where a volume's requests spend their time",
                      explain_volume);
-  add_command(group, "list", "Print every volume", list_volumes);
+  add_list_command(group);
   add_salvage_command(group);
   add_delete_command(group);
   for (CLI::App* command : group.get_subcommands({})) add_tenant_option(*command);

@@ -74,12 +74,14 @@ struct RestoreStatus {
 };
 
 struct ClusterStatus {
-  // Every node that is not removed is up, there is at least one, none is draining or in
-  // maintenance, and every volume is clean.
+  // Every etcd member, controller and node is up, there is at least one node, none is draining or
+  // in maintenance, no store is full, and every volume is clean.
   bool is_healthy = false;
-  std::vector<std::string> problems;  // Why it is not healthy, as sentences. At most 20.
+  std::vector<std::string> problems;  // Why it is not healthy, as sentences. It may be incomplete.
   std::optional<std::string> leader;  // The controller that repairs.
   Revision revision{};
+  // Every node and controller has sent a heartbeat at this revision or later.
+  Revision heartbeat_revision{};
 
   std::uint64_t node_count = 0;  // Without removed nodes.
   std::uint64_t up_node_count = 0;

@@ -19,7 +19,7 @@ KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, stripe_count, request_id, origin);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
-                 limit_bytes_per_second, weight, reset_rates, request_id, volume_id);
+                 limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
@@ -95,12 +95,12 @@ KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, memb
 KEEL_JSON_FIELDS(RecoveryProgress, remaining_bytes, bytes_per_second, remaining_seconds);
 KEEL_JSON_FIELDS(RestoreStatus, phase, unreported_node_count, unverified_volume_count,
                  claimed_volume_count, orphan_member_count, orphan_bytes);
-KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, node_count, up_node_count,
-                 volume_count, attached_volume_count, stripe_count, unconfirmed_stripe_count,
-                 degraded_stripe_count, unavailable_stripe_count, replacement_count,
-                 moving_member_count, overloaded_shard_count, capacity_iops, overcommitted_iops,
-                 reserved_iops, reservable_iops, capacity_bytes, booked_bytes, used_bytes, recovery,
-                 restore);
+KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, heartbeat_revision,
+                 node_count, up_node_count, volume_count, attached_volume_count, stripe_count,
+                 unconfirmed_stripe_count, degraded_stripe_count, unavailable_stripe_count,
+                 replacement_count, moving_member_count, overloaded_shard_count, capacity_iops,
+                 overcommitted_iops, reserved_iops, reservable_iops, capacity_bytes, booked_bytes,
+                 used_bytes, recovery, restore);
 
 KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
                  limit_min_bytes_per_second);

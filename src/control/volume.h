@@ -80,6 +80,7 @@ struct UpdateVolumeRequest {
   // Selects the volume instead of `name`, which may pass to another volume before a retry.
   // ControlClient looks it up if absent.
   std::optional<VolumeId> volume_id;
+  std::optional<std::string> new_name;
 };
 
 // The settings of a volume that admission books.

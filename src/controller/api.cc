@@ -5,6 +5,7 @@
 
 #include "control/json.h"
 #include "control/protocol.h"
+#include "controller/control_plane_status.h"
 #include "controller/logic/attachments.h"
 #include "controller/logic/leases.h"
 #include "controller/logic/nodes.h"
@@ -63,14 +64,16 @@ std::vector<Route> Api::get_routes() {
       {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
       {kGet, kRecoveryPath, bind_reader(get_recovery_settings)},
       {kPost, kRecoveryPath, std::bind_front(&Api::update_recovery_settings, this)},
-      {kGet, kStatusPath, bind_reader(get_cluster_status), kListingCost / 4, admins_and_hosts},
+      {kGet, kStatusPath,
+       bind_reader(std::bind_front(get_status_with_control_plane, std::ref(database_))),
+       kListingCost / 4, admins_and_hosts},
   };
 }
 
 std::string Api::create_volume(const ApiRequest& request) {
   Creation creation{decode_identified_request<control::CreateVolumeRequest>(request),
                     request.tenant};
-  creation.check_access = [&](const Context& context) { scope_context(context, request); };
+  creation.check_access = [&](const Context& context) { return scope_context(context, request); };
   creations_.submit_input({&creation});
   if (creation.refusal) throw Error(*creation.refusal);
   return control::encode_json(creation.volume);

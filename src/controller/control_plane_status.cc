@@ -31,6 +31,8 @@ control::ClusterStatus get_status_with_control_plane(Database& database, const C
   const std::vector<std::string> problems = list_problems(database, context);
   status.problems.insert(status.problems.begin(), problems.begin(), problems.end());
   status.is_healthy = status.problems.empty();
+  for (const auto& [name, entry] : database.get_controllers().get_entries())
+    status.heartbeat_revision = std::min(status.heartbeat_revision, entry.revision);
   return status;
 }
 

@@ -63,6 +63,8 @@ void read_tiers(const config::Table& root, Policy& policy) {
 Policy read_policy(const config::Table& root) {
   Policy policy;
   read_tiers(root, policy);
+  policy.tenants_override_rates =
+      root.get_boolean("tenants_override_rates", policy.tenants_override_rates);
   policy.space_overcommit = root.get_number(
       "space_overcommit", 0.1, std::numeric_limits<double>::infinity(), policy.space_overcommit);
   policy.recovery.reservation_percent =

@@ -33,6 +33,7 @@ namespace keel::controller {
 //   compaction_interval = "1m"
 //   space_overcommit = 1.0                   # inf disables the check
 //   default_tier = "standard"
+//   tenants_override_rates = false
 //   node_timeout = "5s"
 //   replacement_timeout = "10m"
 //   holder_timeout = "30s"

@@ -12,7 +12,9 @@ Context scope_context(const Context& context, const ApiRequest& request) {
                 fmt::format("token \"{}\" is revoked", request.token.name));
   }
   context.state.get_tenant(request.tenant);
-  return context.with_tenant(request.tenant);
+  Context scoped = context.with_tenant(request.tenant);
+  scoped.may_override_rates = !request.token.tenant || context.policy.tenants_override_rates;
+  return scoped;
 }
 
 std::string RequestExecutor::execute_plan(const ApiRequest& request, const Database::Planner& plan,

@@ -251,3 +251,51 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: The controller's certificate expires within 30 days}
+
+  - interval: 1m
+    input_series:
+      - series: keel_etcd_member_up{member="m"}
+        values: 1x5 0x5
+    alert_rule_test:
+      - {alertname: KeelEtcdMemberDown, eval_time: 5m}
+      - alertname: KeelEtcdMemberDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, member: m}
+            exp_annotations: {summary: The etcd member m is down}
+
+  - interval: 1m
+    input_series:
+      - series: keel_etcd_database_bytes{member="m"}
+        values: 1e9x5 2e9x5
+    alert_rule_test:
+      - {alertname: KeelEtcdDatabaseLarge, eval_time: 5m}
+      - alertname: KeelEtcdDatabaseLarge
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, member: m}
+            exp_annotations: {summary: The etcd member m is near its default quota}
+
+  - interval: 1m
+    input_series:
+      - series: keel_etcd_no_space
+        values: 0x5 1x5
+    alert_rule_test:
+      - {alertname: KeelEtcdNoSpace, eval_time: 5m}
+      - alertname: KeelEtcdNoSpace
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: etcd has the alarm NOSPACE}
+
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_controller_healthy{controller="c"}
+        values: 1x5 0x5
+    alert_rule_test:
+      - {alertname: KeelControllerUnhealthy, eval_time: 5m}
+      - alertname: KeelControllerUnhealthy
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, controller: c}
+            exp_annotations: {summary: The controller c has a problem}

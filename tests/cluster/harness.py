@@ -98,7 +98,7 @@ class DevCluster:
 
     def detach_volume(self, name, *flags):
         """Also disconnects the volume's NBD clients."""
-        self.run_keel("volume", "detach", name, *flags)
+        self.run_keel("volume", "detach", name, "--force", *flags)
 
     def get_stripe_nodes(self, volume_name, stripe_index=0):
         """Returns the node names of the two replicas, the witness and any candidate."""
@@ -163,7 +163,7 @@ class DevCluster:
         """Completes the resync after any false failover, which a busy disk causes. Unlike periodic
         reports, a detach is synchronous, so the health cannot be out of date.
         """
-        (run_keel or self.run_keel)("volume", "detach", volume_name)
+        (run_keel or self.run_keel)("volume", "detach", volume_name, "--force")
 
         def is_clean_and_released():
             volume = self.query_json("volume", "show", volume_name)

@@ -113,6 +113,17 @@ def test_snapshots_and_clones_belong_to_their_tenant(cluster):
         disk.verify_volume()
 
 
+def test_only_an_administrator_lists_the_volumes_of_all_tenants(cluster):
+    for name in "listed-1", "listed-2":
+        tenant = create_tenant(cluster, name)
+        tenant.run_keel("volume", "create", "listed", "--size=1MiB")
+        assert "role admin" in tenant.get_error("volume", "list", "--all-tenants")
+    assert [volume["tenant"] for volume in cluster.query_json("volume", "list", "--all-tenants")
+            if volume["name"] == "listed"] == ["listed-1", "listed-2"]
+    table = cluster.run_keel("volume", "list", "--all-tenants").stdout
+    assert ["listed-2", "listed"] in [line.split()[:2] for line in table.splitlines()]
+
+
 def test_only_a_host_attaches(cluster):
     tenants = {name: create_tenant(cluster, name) for name in ("first", "second")}
     disks = {}
@@ -136,7 +147,7 @@ def test_volume_of_a_tenant_is_repaired(start_cluster):
     volume = create_tenant(cluster, "acme").query_json("volume", "create", "data", "--size=1MiB")
     disk = CheckedDisk(cluster.attach_volume("data", "--tenant=acme"))
     disk.fill_volume()
-    cluster.run_keel("volume", "detach", "data", "--tenant=acme")
+    cluster.detach_volume("data", "--tenant=acme")
     for member in volume["stripes"][0]["members"][:2]:
         cluster.wipe_node(member["node_name"])
         cluster.wait_until_healthy()

@@ -42,7 +42,7 @@ def test_detach_closes_connections_and_outlives_a_restart(cluster, uri):
     disk = CheckedDisk(uri)
     disk.fill_volume()
 
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
     with pytest.raises(nbd.Error):
         disk.read_range(0, BLOCK_BYTES)
     stop_agent(cluster)
@@ -128,7 +128,7 @@ def test_restart_does_not_take_back_a_volume_that_has_moved(
     for send_request in fenced_disk.read_range, fenced_disk.write_range:
         with pytest.raises(nbd.Error, match="Input/output error"):
             send_request(0, BLOCK_BYTES)
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
 
     assert get_volume(cluster).get("holder") == moved_volume.get("holder")
     assert get_volume(cluster)["lease_epoch"] == moved_volume["lease_epoch"]

@@ -30,7 +30,7 @@ def test_old_backup_loses_no_write_and_interrupts_no_holder(operator, tmp_path):
     cluster.run_dev("add-node")
     operator.create_disk("new")
     for name in "detached", "deleted":
-        cluster.run_keel("volume", "detach", name)
+        cluster.detach_volume(name)
     cluster.run_keel("volume", "delete", "deleted")
     disks["detached"].connect(cluster.attach_volume("detached"))
     cluster.run_keel("node", "drain", "node-0", "--wait=120")
@@ -54,7 +54,7 @@ def test_old_backup_loses_no_write_and_interrupts_no_holder(operator, tmp_path):
             assert after[name][key] == before[name][key]
         disks[name].write_random_blocks(100)
         disks[name].verify_volume()
-        cluster.run_keel("volume", "detach", name)
+        cluster.detach_volume(name)
     # Its members are not created again, so it does not read as zeros.
     assert after["deleted"]["health"] == "unavailable"
     cluster.run_keel("volume", "delete", "deleted")
@@ -87,7 +87,7 @@ def test_orphans_outlive_a_restore_until_they_are_discarded(operator, tmp_path):
     assert later_operator.restore_and_finish()["restore"]["orphan_member_count"] == 0
     operator.disks["new"].connect(cluster.attach_volume("new"))
     operator.disks["new"].verify_volume()
-    cluster.run_keel("volume", "detach", "new")
+    cluster.detach_volume("new")
 
     operator.restore_and_finish()
     assert operator.count_replica_bytes() > 0
@@ -99,7 +99,7 @@ def test_restore_after_an_outage_that_also_destroyed_a_node(operator):
     cluster = operator.cluster
     operator.create_disk("data")
     operator.run_controller("backup")
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
     disk = operator.disks["data"]
     disk.connect(uri := cluster.attach_volume("data"))
     # The stripes that have both nodes keep the next writes on one surviving member only.
@@ -156,7 +156,7 @@ def test_snapshots_and_clones_are_those_that_the_nodes_have(operator):
     assert names == ["kept", "restored-3", "last"]
     for name in names:
         cluster.run_keel("volume", "clone", f"data@{name}", name)
-    cluster.run_keel("volume", "detach", "clone")
+    cluster.detach_volume("clone")
     for name, expected_data in [*zip(names, contents[1:]), ("clone", contents[2])]:
         clone = CheckedDisk(cluster.attach_volume(name))
         clone.expected_data = expected_data

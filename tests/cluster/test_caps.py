@@ -58,7 +58,7 @@ def test_successive_holders_share_one_cap(cluster, run_on_second_host, is_detach
             readers.append(executor.submit(count_reads_until_failure, uri))
             time.sleep(0.05)
             if is_detaching or len(readers) == len(hosts):
-                run_keel("volume", "detach", "data")
+                run_keel("volume", "detach", "data", "--force")
     read_count = sum(reader.result() for reader in readers)
     cap_ratio = read_count / (time.monotonic() - start_time) / CAP_IOPS
     print(f"cap_ratio={cap_ratio:.3f}")

@@ -43,7 +43,8 @@ def test_volume_life_cycle(shared_cluster):
     refusal = shared_cluster.run_keel("volume", "delete", "orders", expected_exit_code=1)
     assert "detach" in refusal.stderr
 
-    assert shared_cluster.query_json("volume", "detach", "orders") == {"detached": "orders"}
+    assert shared_cluster.query_json("volume", "detach", "orders", "--force") == {
+        "detached": "orders"}
     assert shared_cluster.query_json("volume", "delete", "orders") == {"deleted": "orders"}
     assert "orders" not in list_volume_names(shared_cluster)
 
@@ -54,7 +55,7 @@ def test_recreated_volume_reads_zeros(shared_cluster):
         disk = CheckedDisk(shared_cluster.attach_volume("reused"))
         disk.verify_volume()
         disk.fill_volume()
-        shared_cluster.run_keel("volume", "detach", "reused")
+        shared_cluster.detach_volume("reused")
         shared_cluster.run_keel("volume", "delete", "reused")
 
 
@@ -73,7 +74,7 @@ def test_volume_name_is_only_text(shared_cluster, name):
     disk = CheckedDisk(run_volume_command("attach").strip())
     disk.fill_volume()
     disk.verify_volume()
-    run_volume_command("detach")
+    run_volume_command("detach", "--force")
     run_volume_command("delete")
     assert name not in list_volume_names(shared_cluster)
 

@@ -65,7 +65,7 @@ def test_new_volume_never_shows_the_data_of_a_deleted_one(start_cluster, media):
     deleted_disk = create_filled_volume(cluster, "16MiB", stripes=3)
     deleted_disk.verify_volume()
     wait_until(lambda: get_used_bytes() >= empty_bytes + 32 * MIB, "the nodes report the data")
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
     cluster.run_keel("volume", "delete", "data")
 
     # The first volume is created before the blocks are freed, and the second one reuses them.
@@ -186,7 +186,7 @@ def test_data_survives_a_rotation_of_the_cluster_key(cluster, tmp_path):
     shutil.copy(directory / "cluster.keys", keys_path)
     old_key, new_key = keys_path.read_text().split()
     assert cluster.query_json("cluster", "rotate-key")["remaining_volume_count"] == 0
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
 
     keys_path.write_text(old_key)
     cluster.reconfigure_process("controller-0")

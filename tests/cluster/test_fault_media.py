@@ -105,7 +105,7 @@ def test_scrub_repairs_blocks_that_nobody_reads(start_cluster, is_attached):
     cluster.reconfigure_process(victim, 'scrub_interval = "1s"')
     cluster.wait_until_healthy()
     if not is_attached:
-        cluster.run_keel("volume", "detach", "data")
+        cluster.detach_volume("data")
 
     corrupt_data_blocks(cluster, [victim, other_replica], [victim], 20)
     wait_for_repairs(cluster, victim, 20)
@@ -137,7 +137,7 @@ def test_corrupt_map_page_and_lost_disk_lose_only_the_blocks_of_that_page(start_
     disk = create_filled_volume(cluster, size="4MiB")
     victim, other_replica, _ = cluster.get_stripe_nodes("data")
     # Without a holder, nothing changes the map after the next checkpoint.
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
     wait_until(lambda: corrupt_map_leaf(cluster.get_store_path(victim)), "a leaf is on the device")
     cluster.run_dev("kill", victim)
     cluster.wipe_node(other_replica)
@@ -254,11 +254,14 @@ def test_full_store_fails_writes_until_space_is_freed(start_cluster, media, rele
     full_offset = write_until_full(disk)
     disk.verify_volume()
     neighbor.verify_volume()
+    wait_until(lambda: "nearly full" in cluster.run_keel("cluster", "status").stdout,
+               "the status reports a full store")
+    cluster.run_keel("cluster", "status", "--wait-healthy=0", expected_exit_code=1)
 
     if release == "trim":
         neighbor.wait_for_request(neighbor.handle.aio_trim(24 * MIB, 0))
     else:
-        cluster.run_keel("volume", "detach", "data")
+        cluster.detach_volume("data")
         cluster.run_keel("volume", "delete", "data")
 
     wait_until(lambda: try_write(disk, full_offset, 8 * MIB), "the freed space is usable")

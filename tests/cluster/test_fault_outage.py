@@ -1,5 +1,6 @@
 """What a volume does while the control plane, its holder or two of its three nodes are away."""
 
+import json
 import time
 
 import nbd
@@ -38,13 +39,21 @@ def test_control_plane_works_without_one_controller_and_one_etcd_member(start_cl
     cluster = start_cluster(media="ram", controllers=3)
     leader = wait_until(lambda: cluster.query_json("cluster", "status").get("leader"),
                         "a controller leads")
+    wait_until(lambda: cluster.run_etcdctl("get", f"/keel/controllers/{leader}"),
+               "the leader has sent a heartbeat")
     cluster.run_dev(fault, leader)
     cluster.run_dev(fault, "etcd-0")
-    cluster.wait_until_healthy()
+
+    def has_only_the_injected_problems():
+        output = cluster.run_keel(
+            "cluster", "status", "--wait-healthy=1", "--json", expected_exit_code=1).stdout
+        return output and [text.split(":")[0] for text in json.loads(output)["problems"]] == [
+            'etcd member "etcd-0" is down', f'controller "{leader}" is down']
+    wait_until(has_only_the_injected_problems, "everything else is healthy")
 
     disk = create_filled_volume(cluster)
     cluster.wipe_node(cluster.get_stripe_nodes("data")[0])
-    cluster.wait_until_healthy()
+    wait_until(has_only_the_injected_problems, "the volume is rebuilt")
     disk.verify_volume()
 
 

@@ -32,7 +32,7 @@ def test_silent_member_is_replaced_after_the_repair_delay(start_cluster, slot, i
     cluster = start_cluster(media="ram", repair_delay=2)
     disk = create_filled_volume(cluster)
     if not is_attached:
-        cluster.run_keel("volume", "detach", "data")
+        cluster.detach_volume("data")
     nodes = cluster.get_stripe_nodes("data")
 
     cluster.run_dev("kill", nodes[slot])

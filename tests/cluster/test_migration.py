@@ -46,7 +46,7 @@ def test_cancelled_migration_leaves_the_source_working(
         cluster, run_on_second_host, source, destination, has_switched):
     (destination if has_switched else source).write_random_blocks(10)
     destination.handle.shutdown()
-    run_on_second_host("volume", "detach", "data")
+    run_on_second_host("volume", "detach", "data", "--force")
     source.write_random_blocks(10)
     source.verify_volume()
     assert "standby_holder" not in get_volume(cluster)

@@ -109,7 +109,7 @@ def test_key_opens_only_its_own_export(shared_cluster, export, tmp_path):
 def test_detach_ends_connections_and_revokes_the_key(shared_cluster, tmp_path):
     export = TcpExport(shared_cluster, "revoked")
     disk, key = CheckedDisk(export.uri), export.read_key()
-    shared_cluster.run_keel("volume", "detach", "revoked")
+    shared_cluster.detach_volume("revoked")
     with pytest.raises(nbd.Error):
         disk.read_range(0, BLOCK_BYTES)
     for flags in [], ["--tcp"]:

@@ -14,7 +14,7 @@ def test_every_member_of_three_nodes_is_rebuilt_in_turn(start_cluster, is_attach
     cluster = start_cluster(nodes=3, media="ram")
     disk = create_filled_volume(cluster)
     if not is_attached:
-        cluster.run_keel("volume", "detach", "data")
+        cluster.detach_volume("data")
 
     for node_name in cluster.get_stripe_nodes("data"):
         cluster.wipe_node(node_name)
@@ -30,7 +30,7 @@ def test_volume_that_was_detached_while_degraded_is_resynced_and_released(start_
     stale_replica, current_replica, _ = cluster.get_stripe_nodes("data")
     cluster.run_dev("kill", stale_replica)
     disk.write_random_blocks(100)
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
 
     cluster.run_dev("start", stale_replica)
     cluster.wait_until_healthy()
@@ -45,7 +45,7 @@ def test_volume_that_was_detached_while_degraded_is_resynced_and_released(start_
 def test_next_leader_finishes_a_repair(start_cluster):
     cluster = start_cluster(controllers=3, nodes=3, media="ram")
     disk = create_filled_volume(cluster)
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
     wiped_replica, other_replica, _ = cluster.get_stripe_nodes("data")
 
     cluster.wipe_node(wiped_replica)

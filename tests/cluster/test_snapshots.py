@@ -35,7 +35,7 @@ def verify_contents(cluster, contents):
 
 def detach_all(cluster, names):
     for name in names:
-        cluster.run_keel("volume", "detach", name)
+        cluster.detach_volume(name)
 
 
 def take_snapshot(cluster, name, disk):
@@ -102,7 +102,7 @@ def test_holder_on_another_host_or_none_takes_the_snapshot(cluster, run_on_secon
     disk.fill_volume()
     contents = {"data@new": b"", "data@attached": take_snapshot(cluster, "data@attached", disk)}
     disk.write_random_blocks(10)
-    run_on_second_host("volume", "detach", "data")
+    run_on_second_host("volume", "detach", "data", "--force")
     contents["data@detached"] = take_snapshot(cluster, "data@detached", disk)
     verify_contents(cluster, contents)
 

@@ -19,7 +19,7 @@ def test_attach_needs_force_until_the_holder_detaches(cluster, run_on_second_hos
     assert "force" in refusal.stderr
     disk.write_random_blocks(10)
 
-    cluster.run_keel("volume", "detach", "data")
+    cluster.detach_volume("data")
     disk.connect(run_on_second_host("volume", "attach", "data").stdout.strip())
     disk.verify_volume()
 

@@ -6,6 +6,7 @@ import nbd
 import pytest
 
 from api_client import ApiClient, create_tenant
+from checked_disk import CheckedDisk
 from harness import MIB
 from restore_operator import Operator
 
@@ -79,3 +80,39 @@ def test_request_with_an_identifier_reaches_no_other_volume(shared_cluster):
             assert client.call_api("post", path, body | {"volume_id": volume_id})[0] == 404
     volume = cluster.query_json("volume", "show", "v")
     assert (volume["size_bytes"], volume["snapshot_count"]) == (4 * MIB, 0)
+
+
+def test_attached_volumes_swap_their_names(operator):
+    cluster, disks = operator.cluster, operator.disks
+    for name in "a", "b":
+        operator.create_disk(name)
+    uris = {name: cluster.attach_volume(name) for name in disks}
+    cluster.run_keel("snapshot", "create", "a@first")
+    snapshot_data = bytes(disks["a"].expected_data)
+    for old_name, new_name in ("a", "temporary"), ("b", "a"), ("temporary", "b"):
+        assert cluster.query_json("volume", "rename", old_name, new_name)["name"] == new_name
+
+    for restarted_process in "controller-0", "agent", None:
+        assert operator.get_volumes().keys() == {"a", "b"}
+        assert (cluster.attach_volume("a"), cluster.attach_volume("b")) == (uris["b"], uris["a"])
+        for name, disk in disks.items():
+            disk.connect(uris[name])
+            disk.write_random_blocks(20)
+            disk.verify_volume()
+        snapshot = CheckedDisk(cluster.attach_volume("b@first"))
+        snapshot.expected_data = snapshot_data
+        snapshot.verify_volume()
+        if restarted_process:
+            cluster.reconfigure_process(restarted_process)
+
+
+def test_rename_refuses_a_name_that_is_in_use(shared_cluster):
+    cluster, client = shared_cluster, ApiClient(shared_cluster)
+    for name in "source", "taken", "prefix@first":
+        cluster.create_volume(name, "1MiB")
+    cluster.run_keel("snapshot", "create", "source@first")
+    for new_name in "taken", "source@first", "prefix":
+        assert "already exists" in client.get_error("volume", "rename", "source", new_name)
+    assert "new_name" in client.get_error("volume", "rename", "source", "a\tb")
+    cluster.attach_volume("source@first")
+    assert "detach it first" in client.get_error("volume", "rename", "source", "free")

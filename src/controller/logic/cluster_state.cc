@@ -294,7 +294,11 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
 
 void ClusterState::apply_volume(std::string_view name, const VolumeRecord* record,
                                 Revision revision, std::optional<TimePoint> now) {
-  const auto entry = volumes_.find(name);
+  // A rename writes the new key first, so the deletion of the previous key finds no volume.
+  const VolumeRecord* current = record == nullptr ? nullptr : find_volume(record->volume_id);
+  const auto entry = current == nullptr
+                         ? volumes_.find(name)
+                         : volumes_.find(qualify_name(current->tenant, current->name));
   const auto previous = entry == volumes_.end() ? nullptr : entry->second;
   const auto next = record == nullptr ? nullptr : resolve_revisions(*record, revision);
   if (previous) {

@@ -27,6 +27,7 @@ struct Context {
   // Returns 64 random bits. Identifiers and volume keys come from it.
   std::function<std::uint64_t()> generate_random;
   std::string_view tenant = control::kDefaultTenant;  // The one whose volumes a request names.
+  bool may_override_rates = true;
 
   Context with_tenant(std::string_view name) const {
     Context context = *this;

@@ -21,6 +21,8 @@ inline std::vector<control::Tier> get_default_tiers() {
 struct Policy {
   std::vector<control::Tier> tiers = get_default_tiers();
   std::string default_tier = "standard";
+  // Otherwise a tenant only chooses among the tiers.
+  bool tenants_override_rates = false;
 
   // Admission books up to this multiple of a store's bytes. Infinity disables the check.
   double space_overcommit = 1;

@@ -66,10 +66,26 @@ void add_shard_problems(const ClusterState& state, const NodeRecord& node, Clust
   }
 }
 
+void add_full_stores(const NodeRecord& node, ClusterStatus& status) {
+  for (const StoreRecord& store : node.stores) {
+    const control::StoreHeartbeat& heartbeat = store.heartbeat;
+    // A shard refuses writes while a few MiB are still free.
+    const std::uint64_t free_bytes_min =
+        std::max<std::uint64_t>(heartbeat.capacity_bytes / 20, 8 << 20);
+    if (heartbeat.used_bytes + free_bytes_min <= heartbeat.capacity_bytes) continue;
+    add_problem(status, fmt::format("the store at {} of node \"{}\" is nearly full",
+                                    to_string(heartbeat.endpoint), node.name));
+  }
+}
+
 void count_nodes(const Context& context, ClusterStatus& status) {
   for (const auto& [name, node] : context.state.get_nodes()) {
     if (node.record.state == NodeState::kRemoved) continue;
     ++status.node_count;
+    status.heartbeat_revision =
+        std::min(status.heartbeat_revision,
+                 context.state.get_key_revision(std::string{kNodeKeyPrefix} + name));
+    add_full_stores(node.record, status);
     // Without this, a drain would look healthy before and between its batches of replacements.
     if (node.record.state == NodeState::kDraining && context.state.count_members(node.record) > 0)
       add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
@@ -230,6 +246,7 @@ ClusterStatus get_cluster_status(const Context& context) {
   const ClusterState& state = context.state;
   const VolumeTotals& totals = state.get_volume_totals();
   ClusterStatus status{.revision = state.get_revision(),
+                       .heartbeat_revision = state.get_revision(),
                        .volume_count = totals.volume_count,
                        .attached_volume_count = totals.attached_count,
                        .stripe_count = totals.stripe_count,

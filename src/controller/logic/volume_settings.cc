@@ -70,4 +70,11 @@ qos::Settings apply_overrides(qos::Settings qos, const control::RateOverrides& o
   return qos;
 }
 
+void check_override_permission(const Context& context) {
+  if (context.may_override_rates) return;
+  throw Error(StatusCode::kPermissionDenied,
+              "only an administrator changes the reservation, limits or weight of a volume; choose "
+              "a tier instead");
+}
+
 }  // namespace keel::controller

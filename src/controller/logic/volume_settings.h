@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/volume.h"
-#include "controller/logic/policy.h"
+#include "controller/logic/context.h"
 
 // The rules for a volume's size and rates. Each function throws Error with kInvalidArgument.
 
@@ -17,5 +17,8 @@ const control::Tier& get_tier(const Policy& policy, const std::string& name);
 // Returns the validated rates. A limit below the tier's reservation lowers the reservation, unless
 // that is overridden too.
 qos::Settings apply_overrides(qos::Settings qos, const control::RateOverrides& overrides);
+
+// Throws Error with kPermissionDenied instead, unless the caller may set and remove overrides.
+void check_override_permission(const Context& context);
 
 }  // namespace keel::controller

@@ -7,6 +7,7 @@
 #include "controller/logic/placement.h"
 #include "controller/logic/replacement.h"
 #include "controller/logic/tenants.h"
+#include "controller/logic/volume_rename.h"
 #include "controller/logic/volume_settings.h"
 #include "controller/logic/volumes.h"
 #include "keel/status.h"
@@ -41,7 +42,8 @@ void update_overrides(const UpdateVolumeRequest& request, control::RateOverrides
   update_override(kWeight, request.weight, overrides.weight);
 }
 
-void apply_request(const Policy& policy, const UpdateVolumeRequest& request, VolumeRecord& volume) {
+void apply_request(const Context& context, const UpdateVolumeRequest& request,
+                   VolumeRecord& volume) {
   if (request.size_bytes) {
     validate_size(*request.size_bytes);
     const std::uint64_t granted_bytes = volume.get_granted_allocation().size_bytes;
@@ -54,8 +56,10 @@ void apply_request(const Policy& policy, const UpdateVolumeRequest& request, Vol
     }
     volume.size_bytes = *request.size_bytes;
   }
-  if (request.tier) volume.tier = get_tier(policy, *request.tier);
+  if (request.tier) volume.tier = get_tier(context.policy, *request.tier);
+  const control::RateOverrides previous_overrides = volume.overrides;
   update_overrides(request, volume.overrides);
+  if (volume.overrides != previous_overrides) check_override_permission(context);
   volume.qos = apply_overrides(volume.tier.qos, volume.overrides);
 }
 
@@ -87,7 +91,7 @@ Transaction plan_update(const Context& context, const UpdateVolumeRequest& reque
 
   VolumeRecord volume = previous;
   append_request_id(volume.update_request_ids, *request.request_id);
-  apply_request(context.policy, request, volume);
+  apply_request(context, request, volume);
 
   const Allocation booked = volume.get_booked_allocation();
   const bool is_increase = get_minimum(booked, previous.get_booked_allocation()) != booked;
@@ -98,7 +102,11 @@ Transaction plan_update(const Context& context, const UpdateVolumeRequest& reque
     volume.interim_allocation = volume.has_destination() ? std::optional{interim} : std::nullopt;
   }
   volume.reissue_grants();
-  return {state.make_write(std::move(volume)), state.make_admission_write()};
+  Transaction transaction = request.new_name && request.new_name != volume.name
+                                ? plan_rename(context, volume, *request.new_name)
+                                : Transaction{state.make_write(std::move(volume))};
+  transaction.push_back(state.make_admission_write());
+  return transaction;
 }
 
 }  // namespace keel::controller

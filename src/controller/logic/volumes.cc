@@ -46,6 +46,7 @@ VolumeRecord build_empty_volume(const Context& context,
                       .create_request_id = request.request_id.value(),
                       .overrides = {request.reservation_iops, request.limit_iops,
                                     request.limit_bytes_per_second, request.weight}};
+  if (volume.overrides != control::RateOverrides{}) check_override_permission(context);
   volume.tier = get_tier(context.policy, request.tier.value_or(context.policy.default_tier));
   volume.qos = apply_overrides(volume.tier.qos, volume.overrides);
   const std::uint32_t stripe_count =
@@ -66,8 +67,7 @@ VolumeRecord build_clone(const Context& context, control::CreateVolumeRequest re
     throw Error(StatusCode::kInvalidArgument,
                 "a clone has its parent's stripes; omit stripe_count");
   }
-  if (!request.tier) {
-    request.tier = parent.tier.name;
+  if (!request.tier && context.may_override_rates) {
     const auto inherit_override = [](auto& value, const auto& parent_value) {
       if (!value) value = parent_value;
     };
@@ -76,6 +76,7 @@ VolumeRecord build_clone(const Context& context, control::CreateVolumeRequest re
     inherit_override(request.limit_bytes_per_second, parent.overrides.limit_bytes_per_second);
     inherit_override(request.weight, parent.overrides.weight);
   }
+  if (!request.tier) request.tier = parent.tier.name;
   check_family_size(context.state, parent);
   VolumeRecord clone = build_empty_volume(context, request);
   check_replicated(context.state, snapshot);
@@ -124,11 +125,11 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
   std::map<std::string, control::TenantUsage> increases;  // By tenant.
   std::optional<Placer> placer;
   for (Creation* creation : creations) {
-    const Context tenant_context = context.with_tenant(creation->tenant);
     const std::string name = qualify_name(creation->tenant, creation->request.name);
     if (creation->refusal || names.contains(name)) continue;
     try {
-      if (creation->check_access) creation->check_access(context);
+      const Context tenant_context = creation->check_access ? creation->check_access(context)
+                                                            : context.with_tenant(creation->tenant);
       if (const VolumeRecord* volume = find_created_volume(tenant_context, creation->request)) {
         creation->volume = describe_volume(context, *volume);
         continue;

@@ -16,7 +16,8 @@ inline constexpr std::size_t kVolumeCountMax = 250'000;
 struct Creation {
   control::CreateVolumeRequest request;  // Must have a request_id.
   std::string tenant = control::kDefaultTenant;
-  std::function<void(const Context&)> check_access;  // May be empty. Throws Error to refuse.
+  // Returns the context with the caller's permissions, or throws Error to refuse. May be empty.
+  std::function<Context(const Context&)> check_access;
   // Once the plan is empty, one of these is the answer.
   std::optional<Error> refusal;
   control::VolumeInfo volume;
