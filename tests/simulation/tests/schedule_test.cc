@@ -308,10 +308,38 @@ TEST_F(ScheduleTest, ReplacedMemberRenewsNoReadLeaseDuringAnUnansweredSwap) {
   partition(h1_.get_host(), w_.get_host());
   partition(h1_.get_host(), c_.get_host());
   partition(h2_.get_host(), a_.get_host());
+  h1_.set_paused(true);  // It stays in its view.
   write(attach(h2_), kX);
+  h1_.set_paused(false);
   const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
   cluster_.run_for(1s);
   EXPECT_FALSE(outcome->has_value());
+}
+
+// H2 reaches two members of stripe 0, and one of a stripe through which H1 could renew its lease.
+TEST_F(ScheduleTest, NoStripeTakesWritesBeforeEveryStripeHasPromised) {
+  TrackedVolume& volume = cluster_.create_volume({.stripe_count = 4}, {64, 1, 64, context_.random});
+  const auto start_holder = [&](SimulatedClient& client) -> LeaseSession& {
+    LeaseSession& session = client.create_session(volume);
+    session.request_lease();
+    wait_until([&] { return session.is_holding(); });
+    return session;
+  };
+  write(start_holder(h1_), kX);
+  std::vector<HostId> unreachable_hosts = cluster_.list_hosts();
+  std::erase(unreachable_hosts, kControllerHost);
+  for (const std::uint32_t slot : {0, 1}) {
+    const StoreId store_id = cluster_.get_record(volume).stripes.front().members[slot].store_id;
+    std::erase(unreachable_hosts, cluster_.get_store_node(store_id).get_host());
+  }
+  for (const HostId host : unreachable_hosts) partition(h2_.get_host(), host);
+  LeaseSession& second = start_holder(h2_);
+  read(second, kX);
+  const PendingOutcome outcome = start_request(second, Operation::kWrite, kX);
+  cluster_.run_for(5s);
+  EXPECT_FALSE(outcome->has_value());
+  for (const HostId host : unreachable_hosts) heal(h2_.get_host(), host);
+  EXPECT_EQ(wait_for_outcome(outcome).code, StatusCode::kOk);
 }
 
 TEST_F(ScheduleTest, PromiseSurvivesARestart) {
