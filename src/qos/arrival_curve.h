@@ -33,10 +33,8 @@ class ArrivalCurve {
 
   // Charges `block_count` blocks of a request, and returns whether they conform.
   bool record_request(std::uint32_t block_count, bool is_small, TimePoint now) {
-    const bool is_conforming = get_conforming_time(is_small) <= now;
-    if (is_small) small_requests_.charge(block_count, now);
-    all_requests_.charge(block_count, now);
-    return is_conforming;
+    const bool fits_all_requests = all_requests_.charge(block_count, now);
+    return is_small ? small_requests_.charge(block_count, now) : fits_all_requests;
   }
 
  private:
@@ -44,16 +42,20 @@ class ArrivalCurve {
   static constexpr double kRateMargin = 1.03;
   // A larger burst than the reservation of this time is not well-behaved.
   static constexpr Duration kBurstTimeMax = 1s;
-  static constexpr Duration kDebtMax = 200ms;
+  // The margin repays this within the second after which a volume is well-behaved again.
+  static constexpr Duration kDebtMax = 30ms;
 
   struct TokenBucket {
     void configure(double blocks_per_second, std::uint32_t burst_block_count) {
       tag.set_rate(blocks_per_second);
       burst_time = std::min(tag.get_duration(burst_block_count), kBurstTimeMax);
     }
-    void charge(std::uint32_t block_count, TimePoint now) {
+    // Returns whether the bucket held the blocks, apart from those of one small request.
+    bool charge(std::uint32_t block_count, TimePoint now) {
       tag.charge(block_count, now - burst_time);
+      const Duration debt = tag.get_time() - now;
       tag.cancel_debt_after(now + kDebtMax);
+      return tag.has_rate() && debt <= tag.get_duration(std::min(block_count, kSmallBlockCountMax));
     }
 
     RateTag tag;

@@ -58,5 +58,17 @@ TEST(ArrivalCurveTest, LargeRequestsLoseOnlyTheirOwnConformance) {
   EXPECT_TRUE(curve.record_request(1, true, kStart));
 }
 
+TEST(ArrivalCurveTest, RequestAboveTheBurstNeverConforms) {
+  EXPECT_FALSE(make_curve({.reservation_iops = 250}).record_request(8192, false, kStart));
+}
+
+TEST(ArrivalCurveTest, VolumeAtItsReservationConformsOneSecondAfterAnExcess) {
+  ArrivalCurve curve = make_curve({.reservation_iops = 1000});
+  for (int index = 0; index < 100'000; ++index) curve.record_request(1, true, kStart);
+  TimePoint now = kStart;
+  for (; now < kStart + 1100ms; now += 1ms) curve.record_request(1, true, now);
+  EXPECT_TRUE(curve.record_request(1, true, now));
+}
+
 }  // namespace
 }  // namespace keel::qos

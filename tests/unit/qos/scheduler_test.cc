@@ -334,5 +334,44 @@ TEST_F(SchedulerTest, NextDispatchTimeIsExactUnderRandomOperations) {
   }
 }
 
+class ConformingRequestTest : public SchedulerTest {
+ protected:
+  TestRequest& enqueue_conforming(Flow& flow, Duration p99_budget) {
+    TestRequest& request = requests_.emplace_back();
+    request.flow = &flow;
+    request.cost = 5us;
+    request.priority = get_tier_priority(p99_budget);
+    scheduler_.enqueue(flow, request, now_);
+    return request;
+  }
+  Flow& add_reserved_flow() { return add_flow(make_shard_policy({.reservation_iops = 1000}, 1)); }
+};
+
+TEST_F(ConformingRequestTest, TighterTierGoesFirstAndItsFlowsTakeTurns) {
+  Flow& bursty = add_reserved_flow();
+  enqueue_request(bursty);
+  const TestRequest& standard = enqueue_conforming(add_reserved_flow(), 5ms);
+  now_ += 10ms;
+  const TestRequest& first = enqueue_conforming(bursty, 1ms);
+  const TestRequest& second = enqueue_conforming(bursty, 1ms);
+  const TestRequest& lone = enqueue_conforming(add_reserved_flow(), 1ms);
+  for (const TestRequest* expected : {&first, &lone, &second, &standard})
+    EXPECT_EQ(scheduler_.dispatch_conforming(now_), expected);
+  EXPECT_EQ(scheduler_.dispatch_conforming(now_), nullptr);
+}
+
+TEST_F(ConformingRequestTest, EndlessConformingBacklogLeavesOthersTheirBaseShare) {
+  Flow& skewed = add_reserved_flow();
+  Flow& backlogged = add_reserved_flow();
+  for (int index = 0; index < 200'000; ++index) enqueue_conforming(skewed, 1ms);
+  for (int index = 0; index < 2000; ++index) enqueue_request(backlogged);
+  int served_count = 0;
+  for (const TimePoint end = now_ + 1s; now_ < end; now_ += 5us) {
+    if (scheduler_.dispatch_conforming(now_) == nullptr)
+      served_count += dispatch_request()->flow == &backlogged ? 1 : 0;
+  }
+  EXPECT_GE(served_count, 1000);
+}
+
 }  // namespace
 }  // namespace keel::qos
