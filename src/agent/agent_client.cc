@@ -28,8 +28,11 @@ AttachmentState parse_state(std::string_view name) {
 
 http::Response send_request(const std::filesystem::path& control_socket,
                             const http::Request& request) try {
-  return http::ClientConnection{{.socket_path = control_socket, .timeout = kReplyTimeout}}
-      .send_request(request);
+  // A listing waits for neither a controller nor a node.
+  constexpr Duration kListingTimeout = 10s;
+  const Duration timeout = request.method == "GET" ? kListingTimeout : Duration{kReplyTimeout};
+  return http::ClientConnection{{.socket_path = control_socket, .timeout = timeout}}.send_request(
+      request);
 } catch (const Error& error) {
   throw Error(StatusCode::kUnavailable,
               fmt::format("no agent answers on {} ({}); start it with `keel agent run`, and check "

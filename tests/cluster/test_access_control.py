@@ -201,15 +201,15 @@ def post_concurrently(client, path, bodies):
         return collections.Counter(executor.map(post_body, range(len(bodies))))
 
 
-@pytest.mark.parametrize("quota", [{"volumes": 5}, {"size": "11MiB"}, {"reservation_iops": 59}],
+@pytest.mark.parametrize("quota", [{"volumes": 5}, {"size": "11MiB"}, {"reservation_iops": 1499}],
                          ids=lambda quota: next(iter(quota)))
 def test_quota_holds_for_concurrent_creations(cluster, request, quota):
     tenant = create_tenant(cluster, request.node.name, **quota)
-    bodies = [{"name": str(index), "size_bytes": 2 * MIB, "reservation_iops": 10}
+    bodies = [{"name": str(index), "size_bytes": 2 * MIB, "tier": "standard"}
               for index in range(30)]
     assert post_concurrently(tenant, "/v1/volumes", bodies) == {200: 5, 422: 25}
     assert tenant.query_json("tenant", "show")["usage"] == {
-        "volume_count": 5, "size_bytes": 10 * MIB, "reservation_iops": 50, "snapshot_count": 0}
+        "volume_count": 5, "size_bytes": 10 * MIB, "reservation_iops": 1250, "snapshot_count": 0}
 
 
 def test_quota_holds_for_concurrent_growth(cluster):
