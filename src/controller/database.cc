@@ -155,9 +155,9 @@ void Database::execute_poll(const Planner& plan, const Reader& read) {
 
 void Database::read_cached_state(const std::function<void(const ClusterState&)>& read) {
   std::shared_lock lock(mutex_);
-  if (state_.get_revision() != Revision{}) return read(state_);
-  lock.unlock();
-  execute_request({}, [&](const Context& context) { read(context.state); });
+  // Few threads authenticate all requests, so a timeout for each call would add up in their queue.
+  wait_for_revision(lock, Revision{1}, start_time_ + kRequestTimeout - BootClock::now());
+  read(state_);
 }
 
 bool Database::execute_step(const Planner& plan) {
@@ -196,8 +196,14 @@ void Database::catch_up_with_head() {
 
 void Database::wait_for_revision(Revision revision) {
   std::shared_lock lock(mutex_);
+  wait_for_revision(lock, revision, kCacheTimeout);
+}
+
+void Database::wait_for_revision(std::shared_lock<StateMutex>& lock, Revision revision,
+                                 Duration timeout) {
   const auto is_reached = [&] { return state_.get_revision() >= revision; };
-  if (state_changed_.wait_for(lock, follower_.get_stop_token(), kCacheTimeout, is_reached)) return;
+  if (is_reached()) return;
+  if (state_changed_.wait_for(lock, follower_.get_stop_token(), timeout, is_reached)) return;
   throw Error(StatusCode::kUnavailable,
               fmt::format("the controller's cache is at revision {}, behind etcd's {}{}",
                           to_integer(state_.get_revision()), to_integer(revision),

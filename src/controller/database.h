@@ -56,6 +56,7 @@ class Database {
 
   void read_recent_state(const Reader& read) { execute_poll({}, read); }
   // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
+  // It waits for the first load only just after the start, and later throws at once.
   void read_cached_state(const std::function<void(const ClusterState&)>& read);
 
   // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
@@ -84,6 +85,7 @@ class Database {
   void synchronize_cache() { head_reads_.submit_input({}); }
   void catch_up_with_head();
   void wait_for_revision(Revision revision);
+  void wait_for_revision(std::shared_lock<StateMutex>& lock, Revision revision, Duration timeout);
   // Both return false if a condition failed, and otherwise wait until the cache has the writes.
   bool commit_transaction(const Transaction& transaction);
   bool commit_with_head(std::vector<EtcdWrite> writes);
@@ -109,6 +111,7 @@ class Database {
   // Separate, because a node counts as down if its heartbeats wait behind the reports of a failure.
   Batcher<std::vector<EtcdWrite>, bool> node_commits_;
 
+  const TimePoint start_time_ = BootClock::now();
   StateMutex mutex_;
   std::condition_variable_any state_changed_;
   ClusterState state_;

@@ -6,6 +6,7 @@ import socket
 import struct
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 from checked_disk import BLOCK_BYTES, create_filled_volume
 from harness import TIMEOUT_SECONDS
@@ -53,8 +54,12 @@ def test_record_of_an_unknown_version_stops_the_controller_but_no_io(cluster):
     # In CBOR, the array's first element is one byte if it is below 24, and otherwise follows a 24.
     put_record(cluster, key, record[:1] + bytes([24, UNKNOWN_VERSION]) + record[2:])
     cluster.reconfigure_process("controller-0")
-    error = cluster.run_keel("volume", "list", expected_exit_code=1).stderr
-    assert f"format version {UNKNOWN_VERSION}" in error and "Keel that wrote it" in error
+    # The requests outnumber the threads that authenticate them.
+    with ThreadPoolExecutor(16) as executor:
+        errors = executor.map(
+            lambda _: cluster.run_keel("volume", "list", expected_exit_code=1).stderr, range(16))
+    for error in errors:
+        assert f"format version {UNKNOWN_VERSION}" in error and "Keel that wrote it" in error
     disk.verify_volume()
 
     put_record(cluster, key, record)
