@@ -20,7 +20,7 @@ struct DatagramHeader {
 };
 static_assert(Packed<DatagramHeader> && sizeof(DatagramHeader) == 32);
 
-// Holds a request of 16 KiB.
-inline constexpr std::size_t kDatagramBytesMax = 17 << 10;
+// Holds a request of 8 KiB, and fits an MTU of 9,000. With more IP fragments, TCP is cheaper.
+inline constexpr std::size_t kDatagramBytesMax = 8900;
 
 }  // namespace keel::wire
