@@ -63,9 +63,12 @@ void Request::grant_priority() {
   const bool is_conforming = header_.priority != qos::Priority::kBulk &&
                              get_member().volume->arrival_curve.record_request(
                                  block_count, /*is_small=*/false, get_context().timers.get_time());
-  const bool must_wait =
-      is_ordered_change(header_.type) && get_member().queued_bulk_change_count > 0;
-  if (is_conforming && !must_wait) priority = header_.priority;
+  const bool is_change = is_ordered_change(header_.type);
+  const bool follows_bulk_change = is_change && get_member().queued_bulk_change_count > 0;
+  // The bursts of many volumes could otherwise use up the space that is kept for small writes.
+  const bool is_throttled = is_change && block_count > qos::ArrivalCurve::kSmallBlockCountMax &&
+                            get_context().store.get_write_delay() > Duration{};
+  if (is_conforming && !follows_bulk_change && !is_throttled) priority = header_.priority;
   session_->connection->record_request_priority(priority);
 }
 
