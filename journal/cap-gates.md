@@ -68,3 +68,11 @@ in the agent, between the gate and the socket, in two ways. `nbd_caps_test.cc` r
 The last case is a real miss of the promise. It needs a stall of the nodes or the agent, and then another of the
 agent within about 1 ms. Several in a row would explain the measured 1.134, which was not reproduced. A gate at
 the socket would close both cases.
+
+## A stall earns no burst
+
+The two bursts of a descheduled agent came from the gate refilling while its earlier replies were still unsent.
+A second gate at the socket would need each reply's size and the caps in every front end. Instead the core's
+scheduler counts the time for which it was descheduled, for more than 14 ms, with jobs waiting. The completion
+gate leaves that time out. The simulated case went from 1.069 to at most 1.05. It was not measured again on a
+starved machine.

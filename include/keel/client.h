@@ -50,7 +50,8 @@ struct AttachOptions {
   std::chrono::milliseconds timeout = std::chrono::seconds{30};
   // submit() returns kBusy when this many requests are incomplete (1 to 1,048,576),
   std::uint32_t request_count_max = 4096;
-  // or when the volume's caps would hold a new request for longer than this.
+  // or when the volume's caps would hold a new request for longer than this. Above its reservation,
+  // it also does so when the cluster would take more than about 15 ms for the volume's backlog.
   std::chrono::milliseconds queue_deadline = std::chrono::seconds{1};
 };
 
