@@ -155,8 +155,11 @@ std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
   std::vector<const VolumeRecord*> volumes;
   for (const auto& [name, volume] : state.get_volumes()) {
     const LeaseRecord& lease = volume->lease;
-    if ((lease.holder_kind == HolderKind::kClient && is_holder_on_host(lease.holder, host)) ||
-        (lease.standby && is_holder_on_host(lease.standby->holder, host))) {
+    const bool has_attachment =
+        lease.holder_kind == HolderKind::kClient
+            ? is_holder_on_host(lease.holder, host)
+            : !lease.has_attachment_ended && is_holder_on_host(lease.former_holder, host);
+    if (has_attachment || (lease.standby && is_holder_on_host(lease.standby->holder, host))) {
       volumes.push_back(volume.get());
     }
   }

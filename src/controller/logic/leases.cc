@@ -371,6 +371,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
   LeaseRecord& lease = volume.lease;
   lease.epoch = get_next_epoch(volume);
   lease.is_takeover |= lease.holder_kind != HolderKind::kNone;
+  if (lease.holder_kind == HolderKind::kClient) lease.former_holder = lease.holder;
   lease.holder_kind = holder_kind;
   lease.holder = holder;
   lease.report_number.reset();
@@ -385,6 +386,8 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
 }
 
 void end_lease(VolumeRecord& volume, bool is_releasable) {
+  if (volume.lease.holder_kind == HolderKind::kClient)
+    volume.lease.former_holder = volume.lease.holder;
   volume.lease.holder_kind = HolderKind::kNone;
   volume.lease.holder.clear();
   volume.lease.unconfirmed_update_revision.reset();

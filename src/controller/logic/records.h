@@ -116,6 +116,9 @@ struct LeaseRecord {
   SnapshotId claimed_snapshot_id{};
   bool has_attachment_ended = false;
   std::optional<StandbyRecord> standby{};
+  // Of the last client lease that ended. Its attachment outlives that lease unless it has ended
+  // too.
+  std::string former_holder{};
 
   bool is_handover_requested() const { return standby && standby->has_requests; }
   LeaseEpoch get_last_epoch() const { return std::max(epoch, epoch_floor); }

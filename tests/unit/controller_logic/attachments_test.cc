@@ -85,6 +85,16 @@ TEST_F(AttachmentsTest, DelayedReportDoesNotResumeADetachedAttachment) {
   EXPECT_EQ(get_lease().holder_kind, HolderKind::kNone);
 }
 
+TEST_F(AttachmentsTest, ReleaseFindsASourceWhoseLeaseARepairHasTaken) {
+  attach_volume(control::AttachRequest{"a", "agent@source/1"});
+  attach_standby();
+  VolumeRecord volume = state.get_volume("a");
+  start_lease(volume, HolderKind::kRepair, "leader");
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  execute_plan([&](const Context& context) { return plan_release(context.state, "source"); });
+  EXPECT_EQ(get_lease().holder, "agent@destination/1");
+}
+
 TEST_F(AttachmentsTest, ReleaseEndsOnlyTheAttachmentsOfOneHostAndKeepsTheWait) {
   const auto release = [&](const char* host) {
     execute_plan([&](const Context& context) { return plan_release(context.state, host); });
