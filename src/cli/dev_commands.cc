@@ -74,7 +74,7 @@ void add_up_command(CLI::App& group) {
   command
       .add_option("--device-profile", options->device_profile,
                   "Injected latency and bandwidth (default: none)")
-      ->check(CLI::IsMember({"none", "nvme"}));
+      ->check(CLI::IsMember({"none", "nvme", "flash"}));
   add_integer_option(command, "--agent-cores", options->agent_core_count, 1, dev::kCoreCountMax,
                      "Cores of the agent (default: from the CPUs that the nodes leave)");
   command

@@ -52,7 +52,7 @@ struct Settings {
   std::string qos_algorithm = "keel";
 
   // These may change while every process is stopped.
-  std::string device_profile = "none";  // Or "nvme".
+  std::string device_profile = "none";  // Or "nvme" or "flash".
   std::vector<unsigned> cpus;
   bool has_explicit_cpus = false;  // Otherwise `cpus` are those of the latest `keel dev up`.
   unsigned agent_core_count = 0;   // Zero follows the CPUs.

@@ -10,6 +10,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <utility>
 
 #include "base/buffer_pool.h"
 #include "config/files.h"
@@ -44,6 +45,24 @@ struct Probe final : io::DeviceRequest {
   MutableBytes segment;
   bool is_outstanding = false;
   bool has_failed = false;
+};
+
+// Completes requests in the next poll, without transferring bytes.
+class NullDevice final : public io::Device {
+ public:
+  void submit(io::DeviceRequest& request) override { requests_.push_back(&request); }
+  bool poll(TimePoint /*now*/) override {
+    const auto requests = std::exchange(requests_, {});
+    for (io::DeviceRequest* request : requests) request->on_completion(true);
+    return !requests.empty();
+  }
+  TimePoint get_next_deadline() const override { return requests_.empty() ? kNever : kImmediately; }
+  std::uint64_t get_size_bytes() const override { return kScratchBytes; }
+  std::uint64_t get_size_limit_bytes() const override { return kScratchBytes; }
+  void request_size(std::uint64_t /*size_bytes*/) override {}
+
+ private:
+  std::vector<io::DeviceRequest*> requests_;
 };
 
 // Runs closed-loop workloads at random offsets.
@@ -200,6 +219,17 @@ MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction
           .write_per_block = write.per_block,
           .idle_latency = std::max(read.idle_latency, write.idle_latency),
           .has_shared_sync = true};
+}
+
+MediaCosts measure_profile(const DeviceProfile& profile) {
+  const auto device = apply_profile(std::make_unique<NullDevice>(), profile);
+  TimePoint now{1s};
+  return measure_device(*device, true, [&] {
+    if (const TimePoint deadline = device->get_next_deadline(); deadline != kNever)
+      now = std::max(now, deadline);
+    device->poll(now);
+    return now;
+  });
 }
 
 MediaCosts calibrate_disk(std::span<const DeviceOptions> shards, std::size_t shard_count,

@@ -17,6 +17,9 @@ using PollFunction = std::function<TimePoint()>;
 MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction& poll,
                           const std::function<void()>& on_phase = {});
 
+// Runs measure_device on a device with `profile`, on simulated time.
+MediaCosts measure_profile(const DeviceProfile& profile);
+
 // Returns the costs of the whole disk that `shards` are on, with `shard_count` shards active,
 // without changing their contents. Block devices are measured with reads, and must not be open. For
 // files, the result comes from `cache_path`, or is measured on scratch files and saved there.

@@ -23,15 +23,23 @@ class DeviceTimeline {
   explicit DeviceTimeline(const DeviceProfile& profile)
       : profile_(profile),
         nanoseconds_per_byte_(1e9 / profile.bytes_per_second),
-        channel_free_times_({}, std::vector<TimePoint>(profile.channel_count)) {}
+        channel_free_times_({}, std::vector<TimePoint>(profile.channel_count)) {
+    if (profile.flash) flash_.emplace(*profile.flash);
+  }
 
   TimePoint book_request(const io::DeviceRequest& request, TimePoint now) {
+    const std::uint64_t length_bytes = get_length_bytes(request);
     const TimePoint start_time = std::max(now, channel_free_times_.top());
-    const Duration transfer_time{
-        static_cast<Duration::rep>(get_length_bytes(request) * nanoseconds_per_byte_)};
+    const Duration transfer_time{static_cast<Duration::rep>(length_bytes * nanoseconds_per_byte_)};
     bus_free_time_ = std::max(start_time, bus_free_time_) + transfer_time;
     const Duration latency = request.is_write ? profile_.write_latency : profile_.read_latency;
-    const TimePoint finish_time = std::max(start_time + latency, bus_free_time_);
+    TimePoint ready_time = start_time;
+    if (flash_) {
+      ready_time = request.is_write ? flash_->book_write(length_bytes, start_time)
+                                    : flash_->get_read_start_time(request.offset_bytes,
+                                                                  length_bytes, start_time);
+    }
+    const TimePoint finish_time = std::max(ready_time + latency, bus_free_time_);
     channel_free_times_.pop();
     channel_free_times_.push(finish_time);
     return finish_time;
@@ -42,6 +50,7 @@ class DeviceTimeline {
   double nanoseconds_per_byte_;
   MinHeap<TimePoint> channel_free_times_;
   TimePoint bus_free_time_;
+  std::optional<FlashArray> flash_;
 };
 
 class ProfiledDevice final : public io::Device {

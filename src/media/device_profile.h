@@ -2,19 +2,23 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/time.h"
 #include "io/device.h"
+#include "media/flash_array.h"
 
 namespace keel::media {
 
 // The injected behavior of a device: a request occupies one of `channel_count` channels for its
-// latency, and all requests share the bandwidth.
+// latency, and all requests share the bandwidth. With `flash`, it first waits for its dies or for
+// the write buffer.
 struct DeviceProfile {
   Duration read_latency{};
   Duration write_latency{};
   std::uint32_t channel_count = 0;
   std::uint64_t bytes_per_second = 0;
+  std::optional<FlashProfile> flash{};
 
   bool operator==(const DeviceProfile&) const = default;
 };

@@ -45,9 +45,12 @@ std::uint64_t read_size(const config::Table& table, std::string_view key, std::u
 }
 
 std::optional<media::DeviceProfile> read_profile(const config::Table& root) {
+  enum class Kind : std::uint8_t { kNone, kNvme, kFlash };
   const bool has_custom_values = root.has_key("profile");
-  if (!root.get_choice<bool>("device_profile", {{"none", false}, {"nvme", true}},
-                             has_custom_values)) {
+  const Kind kind = root.get_choice<Kind>(
+      "device_profile", {{"none", Kind::kNone}, {"nvme", Kind::kNvme}, {"flash", Kind::kFlash}},
+      has_custom_values ? Kind::kNvme : Kind::kNone);
+  if (kind == Kind::kNone) {
     if (has_custom_values) root.reject_value("device_profile", "\"none\" excludes [profile]");
     return std::nullopt;
   }
@@ -59,6 +62,11 @@ std::optional<media::DeviceProfile> read_profile(const config::Table& root) {
   profile.bytes_per_second =
       require_range(table, "bandwidth", table.get_bandwidth("bandwidth", profile.bytes_per_second),
                     kBandwidthMin, kTebibyte, config::format_size);
+  if (kind == Kind::kFlash) {
+    media::FlashProfile& flash = profile.flash.emplace();
+    if (table.has_key("slowdown_delay"))
+      flash.slowdown_delay = read_duration(table, "slowdown_delay", 0s, 24h, 0s);
+  }
   return profile;
 }
 

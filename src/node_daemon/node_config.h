@@ -31,7 +31,7 @@ struct ShardConfig {
 //   controllers = ["http://127.0.0.1:7400"]  # with token_file and ca_file, as in ClientConfig
 //   token_file = "node.token"
 //   media = "file"                           # or "ram", whose paths must be on tmpfs
-//   device_profile = "none"                  # or "nvme"
+//   device_profile = "none"                  # or "nvme" or "flash"
 //   spin = true                              # false: pinned shards too block when idle
 //   capacity_iops = 150000                   # of each shard; default: from the cost model
 //   capacity_iops_min = 0                    # admission may book this much of a slower shard

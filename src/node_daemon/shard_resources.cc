@@ -61,7 +61,10 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
   std::vector layers{disk_costs};
   std::uint64_t iops_min = node.capacity_iops ? 0 : node.capacity_iops_min;
   if (node.device_profile) {
-    layers.push_back(media::compute_profile_costs(*node.device_profile));
+    // The costs of flash depend on its history, so the shard finds them as it does on a real disk.
+    layers.push_back(node.device_profile->flash
+                         ? media::measure_profile(*node.device_profile)
+                         : media::compute_profile_costs(*node.device_profile));
     iops_min = std::min(iops_min,
                         media::build_cost_model({}, {&layers.back(), 1}, {}).get_capacity_iops());
   }
