@@ -86,12 +86,9 @@ TEST(EngineTest, AnswersBusyOnceTheCapWouldHoldARequestPastTheDeadline) {
   EXPECT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
 }
 
-TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
+// Returns how many of 20 reads the idle replica serves. `write_count` varies the random latencies.
+std::uint64_t count_reads_of_idle_replica(int write_count) {
   TestCluster cluster;
-  // An outlier stops the writer for up to 2 ms, during which no replica is saturated.
-  cluster.network.set_options({.latency = {.outlier_probability = 0}});
-  for (const std::uint32_t index : {0, 2})
-    cluster.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
   TestClient reader{cluster, TestCluster::make_lease(1)};  // Replicas on nodes 0 and 1.
   reader.run(Operation::kWrite, 0, kBlockBytes, 1);
 
@@ -103,14 +100,25 @@ TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
   capability.stripe_count = 1;
   lease.stripes[0].member_signatures.fill(wire::sign_capability(kNodeKey, capability));
   TestClient writer{cluster, lease};
+  for (int index = 0; index < write_count; ++index)
+    writer.run(Operation::kWrite, 0, kBlockBytes, 1);
   for (std::uint64_t block = 0; block < 4000; ++block) {
-    ASSERT_TRUE(writer.submit(Operation::kWrite, block * kBlockBytes, kBlockBytes).is_ok());
+    EXPECT_TRUE(writer.submit(Operation::kWrite, block * kBlockBytes, kBlockBytes).is_ok());
   }
   cluster.loop.run_for(2ms);
 
   for (int index = 0; index < 20; ++index) reader.run(Operation::kRead, 0, kBlockBytes);
-  ASSERT_FALSE(writer.requests.back().code.has_value());
-  EXPECT_GE(cluster.get_node(1).shard->get_statistics().read_count, 17);
+  EXPECT_FALSE(writer.requests.back().code.has_value());
+  return cluster.get_node(1).shard->get_statistics().read_count;
+}
+
+// A latency outlier stops the writer for up to 2 ms, during which no replica is saturated, so one
+// run is too small a sample.
+TEST(EngineTest, ReadsAvoidAReplicaThatAnotherVolumeSaturates) {
+  constexpr int kRunCount = 32;
+  std::uint64_t read_count = 0;
+  for (int run = 0; run < kRunCount; ++run) read_count += count_reads_of_idle_replica(20 * run);
+  EXPECT_GE(read_count, 17 * kRunCount);
 }
 
 TEST(EngineTest, ARejoinCopiesOnlyTheBlocksThatChanged) {

@@ -32,9 +32,11 @@ double measure_conforming_share(const Settings& settings, double rate_iops) {
 
 TEST(ArrivalCurveTest, PoissonLoadConformsWithinTheReservationAndNotAboveIt) {
   for (const std::uint64_t iops : {250, 8000}) {
-    EXPECT_GT(measure_conforming_share({.reservation_iops = iops}, 1.0 * iops), 0.999);
+    EXPECT_GT(measure_conforming_share({.reservation_iops = iops}, 1.0 * iops), 0.9995);
     EXPECT_LT(measure_conforming_share({.reservation_iops = iops}, 1.5 * iops), 0.02);
   }
+  // Only the initial burst conforms.
+  EXPECT_LT(measure_conforming_share({.reservation_iops = 250}, 750), 0.005);
 }
 
 TEST(ArrivalCurveTest, NothingConformsWithoutAReservationOrUnderAWeakerAlgorithm) {

@@ -58,13 +58,17 @@ void expect_same_or_lost_block(const BlockInfo& block, const BlockInfo& expected
   }
 }
 
-void expect_same_or_lost_blocks(StoreDriver& original, const DiskImage& image) {
+// Also expects that every other block is as in `original`.
+unsigned count_lost_blocks(StoreDriver& original, const DiskImage& image) {
   StoreDriver driver(image);
   driver.wait_until_open();
+  unsigned lost_count = 0;
   for (std::uint64_t index = 0; index < 1200; ++index) {
-    expect_same_or_lost_block(driver.read_block(driver.get_member(1), index),
-                              original.read_block(original.get_member(1), index));
+    const BlockInfo block = driver.read_block(driver.get_member(1), index);
+    expect_same_or_lost_block(block, original.read_block(original.get_member(1), index));
+    lost_count += block.state == BlockState::kLost ? 1 : 0;
   }
+  return lost_count;
 }
 
 TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
@@ -74,6 +78,7 @@ TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
   unsigned damaged_count = 0;
   unsigned corrupt_data_count = 0;
   unsigned corrupt_map_count = 0;
+  unsigned corrupt_leaf_count = 0;
   for (const std::uint64_t address : image.list_written_blocks()) {
     DiskImage flipped_image = image;
     flipped_image.flip_bit(address, 8 * 50);
@@ -85,7 +90,10 @@ TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
       continue;
     }
     if (state.find("kind=3") != std::string::npos) {
-      expect_same_or_lost_blocks(*original, flipped_image);
+      // The member's state and its tail precede the layers.
+      EXPECT_THAT(state,
+                  testing::StartsWith(expected_state.substr(0, expected_state.find(" layer"))));
+      corrupt_leaf_count += count_lost_blocks(*original, flipped_image) <= kLeafEntryCount ? 1 : 0;
       ++corrupt_map_count;
       continue;
     }
@@ -97,6 +105,7 @@ TEST(StoreDamageTest, BitFlipInAnyBlockIsHarmlessOrDetected) {
     EXPECT_EQ(state, expected_state) << "address=" << address;
   }
   EXPECT_EQ(corrupt_map_count, simulation::list_map_pages(image).size());
+  EXPECT_EQ(corrupt_leaf_count, 3) << "each leaf of the checkpoint must lose only its own blocks";
   EXPECT_GT(damaged_count + corrupt_map_count, 8);
   EXPECT_EQ(corrupt_data_count, 24);
 }
