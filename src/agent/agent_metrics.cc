@@ -21,7 +21,7 @@ void add_operation_metrics(MetricSet& metrics, const Labels& labels, std::uint64
 
 void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
   const Labels labels{{"tenant", volume.info.tenant}, {"volume", volume.info.volume_name}};
-  const VolumeStatistics& statistics = volume.statistics;
+  const client::HolderStatistics& statistics = volume.statistics;
   const auto& [total, latest] = volume.activity;
   add_operation_metrics(metrics, add_label(labels, "operation", "read"), statistics.read_count,
                         statistics.read_bytes, latest.read_p99_us);
@@ -37,6 +37,8 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
                       total.slow_request_count, labels);
   metrics.add_counter("keel_volume_failovers_total", "Stripes that left a failed node.",
                       statistics.failover_count, labels);
+  metrics.add_counter("keel_volume_hedged_reads_total", "Late reads sent to both replicas.",
+                      statistics.hedged_read_count, labels);
   metrics.add_gauge("keel_volume_pending_requests", "Incomplete requests.",
                     statistics.pending_request_count, labels);
   metrics.add_gauge("keel_volume_reservation_iops", "The IOPS floor.", volume.qos.reservation_iops,

@@ -9,7 +9,7 @@ namespace keel::agent {
 struct VolumeSample {
   AttachmentInfo info;
   qos::Settings qos;
-  VolumeStatistics statistics;
+  client::HolderStatistics statistics;
   runtime::ActivityHistory activity;
 };
 

@@ -55,6 +55,11 @@ enum class VolumeState : std::uint8_t {
   kFenced,    // Final. No request is incomplete.
 };
 
+// Adds the totals that the library's binary interface does not have.
+struct HolderStatistics : VolumeStatistics {
+  std::uint64_t hedged_read_count = 0;  // Late reads that were also sent to the other replica.
+};
+
 class VolumeObserver {
  public:
   virtual ~VolumeObserver() = default;
@@ -84,7 +89,7 @@ class AttachedVolume {
   // It rises once the grants of all stripes have a larger size.
   virtual std::uint64_t get_size_bytes() const = 0;
   virtual Duration get_p99_budget() const = 0;
-  virtual VolumeStatistics get_statistics() const = 0;
+  virtual HolderStatistics get_statistics() const = 0;
 
   // What to tell the controller, and its possible answers. Grants may be any subset of the
   // stripes; outdated ones are ignored.

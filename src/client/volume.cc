@@ -97,10 +97,13 @@ void LeasedVolume::start_detach(Duration timeout) {
   on_stripe_change();
 }
 
-VolumeStatistics LeasedVolume::get_statistics() const {
-  VolumeStatistics statistics = accounting_.get_totals();
+HolderStatistics LeasedVolume::get_statistics() const {
+  HolderStatistics statistics{accounting_.get_totals()};
   statistics.pending_request_count = pipeline_.get_request_count();
-  for (const Holder& holder : holders_) statistics.failover_count += holder.get_failover_count();
+  for (const Holder& holder : holders_) {
+    statistics.failover_count += holder.get_failover_count();
+    statistics.hedged_read_count += holder.get_hedged_read_count();
+  }
   return statistics;
 }
 

@@ -19,7 +19,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeState get_state() const override { return state_; }
   std::uint64_t get_size_bytes() const override { return pipeline_.get_size_bytes(); }
   Duration get_p99_budget() const override { return accounting_.get_p99_budget(); }
-  VolumeStatistics get_statistics() const override;
+  HolderStatistics get_statistics() const override;
   wire::LeaseReport get_report() const override { return report_; }
   void update_grants(std::span<const wire::StripeGrant> grants) override;
   void fence() override;

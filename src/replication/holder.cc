@@ -37,7 +37,7 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       group_(context.connection_pool, *this, timer_, counters, grant),
       repair_(group_),
       recovery_(group_, repair_),
-      reads_(group_, repair_, read_lease),
+      reads_(group_, repair_, read_lease, context.hedge_budget),
       writes_(group_, recovery_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
@@ -52,6 +52,7 @@ void Holder::submit(StripeOperation& operation) {
   } else {
     reads_.enqueue(operation);
   }
+  if (operation.is_conforming()) context_.hedge_budget.record_conforming_request();
   activity_time_ = group_.get_time();
   needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left();
   link_once(context_.runnable, *this);
@@ -150,6 +151,7 @@ void Holder::step() {
     if (repair_.step()) reads_.retry_corrupt();
   }
   if (is_serving()) {
+    reads_.hedge_late_reads();
     // After an idle period, a view is still accepted while its channels open again.
     const std::optional<Pair> pair = recovery_.step();
     if (pair && group_.is_usable(*pair)) propose_view(*pair);

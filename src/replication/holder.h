@@ -19,6 +19,7 @@ struct HolderContext {
   BufferPool& buffer_pool;
   // Holders that may have something to send. The core calls Holder::run on each, and unlinks it.
   IntrusiveList<Holder, Holder> runnable;
+  HedgeBudget hedge_budget{};
 };
 
 class HolderObserver {
@@ -50,6 +51,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void update_grant(const wire::StripeGrant& grant);
   const wire::StripeReport& get_report() const { return report_; }
   std::uint64_t get_failover_count() const { return failover_count_; }
+  std::uint64_t get_hedged_read_count() const { return reads_.get_hedge_count(); }
   // When I/O resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
   // Returns that of the more congested path to the pair. See transport::CongestionDetector.

@@ -39,6 +39,7 @@ class MemberLink final : private transport::ChannelObserver {
   bool is_healthy(TimePoint now) const {
     return is_alive(now) && channel.get_health() != transport::Health::kHungMedia;
   }
+  bool is_late() const { return channel.get_lateness() != transport::Lateness::kNone; }
   bool is_slow() const { return channel.get_health() == transport::Health::kSlow; }
   // The member is slow, or was so recently that it will probably be slow again.
   bool is_often_slow(TimePoint now) const;

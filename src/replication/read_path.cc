@@ -40,6 +40,21 @@ std::uint32_t get_load(const MemberLink& link) {
   return link.channel.get_shard_backlog() + link.channel.get_used_credit();
 }
 
+// A small difference must not send the reads of all clients to one replica.
+bool has_slower_media(const MemberLink& link, const MemberLink& other) {
+  return link.channel.get_media_time() > 3 * other.channel.get_media_time() + 200us;
+}
+
+bool is_better_for(const StripeOperation& operation, const MemberLink& link,
+                   const MemberLink& other) {
+  if (link.is_late() != other.is_late()) return other.is_late();
+  if (operation.is_conforming()) {
+    if (has_slower_media(link, other)) return false;
+    if (has_slower_media(other, link)) return true;
+  }
+  return get_load(link) < get_load(other);
+}
+
 }  // namespace
 
 bool ReadPath::start_next() {
@@ -52,28 +67,49 @@ bool ReadPath::start_next() {
   StripeOperation& operation = take_front(queued_);
   if (free_ids_.empty()) {
     free_ids_.push_back(in_flight_.size());
-    in_flight_.push_back(nullptr);
+    in_flight_.emplace_back();
   }
+  const std::uint32_t request_id = free_ids_.back();
+  free_ids_.pop_back();
+  in_flight_[request_id].operation = &operation;
+  operation.send_time = group_.get_time();
+  send_read(*replica, request_id);
+  return true;
+}
+
+// A hedge keeps the send_time of its read, which extends the lease by less than it could.
+void ReadPath::hedge_late_reads() {
+  const bool is_first_late = group_.get_link(0).is_late();
+  if (is_first_late == group_.get_link(1).is_late()) return;
+  MemberLink& replica = group_.get_link(is_first_late ? 1 : 0);
+  for (std::uint32_t request_id = 0; request_id < in_flight_.size(); ++request_id) {
+    const auto& [operation, unanswered_slots] = in_flight_[request_id];
+    if (operation != nullptr && operation->is_conforming() && !unanswered_slots[replica.slot] &&
+        can_serve(replica, *operation) && budget_.take_requests(1)) {
+      ++hedge_count_;
+      send_read(replica, request_id);
+    }
+  }
+}
+
+void ReadPath::send_read(MemberLink& replica, std::uint32_t request_id) {
+  in_flight_[request_id].unanswered_slots.set(replica.slot);
+  StripeOperation& operation = *in_flight_[request_id].operation;
   wire::FrameHeader header{.flags = operation.take_cap_flags(),
-                           .request_id = free_ids_.back(),
+                           .request_id = request_id,
                            .priority = operation.priority,
                            .slack_us = operation.slack_us,
-                           .lease_end_ns = get_lease_end_ns(*replica).value_or(0)};
-  free_ids_.pop_back();
-  in_flight_[header.request_id] = &operation;
-  operation.send_time = group_.get_time();
-
+                           .lease_end_ns = get_lease_end_ns(replica).value_or(0)};
   if (operation.kind == StripeOperation::Kind::kList) {
     header.type = wire::MessageType::kList;
-    group_.send(*replica, header, {get_object_bytes(make_list_request(operation))});
+    group_.send(replica, header, {get_object_bytes(make_list_request(operation))});
   } else {
     const store::Extent& range = operation.write.extent;
     header.type = wire::MessageType::kRead;
     header.credit = operation.kind == StripeOperation::Kind::kRead ? range.block_count : 0;
-    group_.send(*replica, header,
+    group_.send(replica, header,
                 {get_object_bytes(wire::ReadRequest{range.first_block, header.credit})});
   }
-  return true;
 }
 
 // All members are asked, so that a read waits only for the first two.
@@ -98,7 +134,7 @@ void ReadPath::renew_ended_lease() {
 void ReadPath::renew_lease_early(const MemberLink& read_replica) {
   for (const std::uint32_t slot : group_.pair.get_slots()) {
     if (slot == read_replica.slot) continue;
-    const bool is_late = group_.get_link(slot).is_renewing;
+    const bool is_late = group_.get_link(slot).is_renewing || group_.get_link(slot).is_late();
     group_.renew(group_.get_link(is_late ? group_.pair.excluded_slot : slot));
   }
 }
@@ -116,36 +152,44 @@ void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
   lease_.renew(std::clamp(get_renewal_time(wire::kWitnessSlot), earlier, later));  // The median.
 }
 
-// Returns the less loaded replica, and alternates between equal ones.
+bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
+  return group_.pair.contains(replica.slot) &&
+         (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 && replica.channel.has_credit() &&
+         get_lease_end_ns(replica);
+}
+
+// Equal replicas alternate.
 MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
   preferred_slot_ ^= 1;
   MemberLink* best = nullptr;
   for (const std::uint32_t slot : {preferred_slot_, preferred_slot_ ^ 1}) {
     MemberLink& link = group_.get_link(slot);
-    if (group_.pair.contains(slot) && (operation.corrupt_slot_mask_ >> slot & 1) == 0 &&
-        link.channel.has_credit() && get_lease_end_ns(link) &&
-        (best == nullptr || get_load(link) < get_load(*best))) {
+    if (can_serve(link, operation) && (best == nullptr || is_better_for(operation, link, *best)))
       best = &link;
-    }
   }
   return best;
 }
 
 bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
-  if (link.slot == wire::kWitnessSlot || header.request_id >= in_flight_.size() ||
-      in_flight_[header.request_id] == nullptr) {
-    return false;
-  }
-  StripeOperation& operation = *in_flight_[header.request_id];
+  if (link.slot >= wire::kWitnessSlot || header.request_id >= in_flight_.size()) return false;
+  SentRead& read = in_flight_[header.request_id];
+  if (!read.unanswered_slots[link.slot]) return false;
+  if (read.operation != nullptr && !handle_first_reply(*read.operation, link, frame)) return false;
+  read.operation = nullptr;
+  if (read.unanswered_slots.reset(link.slot).none()) free_ids_.push_back(header.request_id);
+  return true;
+}
+
+bool ReadPath::handle_first_reply(StripeOperation& operation, MemberLink& link,
+                                  const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
   const bool is_corrupt = header.result == wire::Result::kCorrupt;
   const bool has_lease_ended = header.result == wire::Result::kLeaseEnded;
   if (!is_corrupt && !has_lease_ended &&
       (header.result != wire::Result::kOk || !deliver_result(operation, frame))) {
     return false;
   }
-  in_flight_[header.request_id] = nullptr;
-  free_ids_.push_back(header.request_id);
   if (has_lease_ended) {
     queued_.push_front(operation);
     group_.step_at(group_.get_time());
@@ -161,6 +205,8 @@ bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
     extend_lease(link, operation.send_time);
     operation.corrupt_slot_mask_ = 0;
     operation.shard_times = header.shard_times;
+    if (operation.is_conforming() && header.data_block_count > 0)
+      link.channel.record_media_time(header.shard_times.media_us * 1us);
     complete_read(operation, StatusCode::kOk, header.phase);
   }
   return true;
@@ -187,8 +233,8 @@ void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& l
 }
 
 void ReadPath::retry_in_flight() {
-  for (StripeOperation* const operation : in_flight_) {
-    if (operation != nullptr) queued_.push_front(*operation);
+  for (const SentRead& read : in_flight_) {
+    if (read.operation != nullptr) queued_.push_front(*read.operation);
   }
   in_flight_.clear();
   free_ids_.clear();

@@ -31,6 +31,8 @@ class StripeOperation : public ListNode<StripeOperation> {
   // `code` is kOk, kNoSpace or kCorrupt. `phase` is that in which the shard served the operation.
   virtual void on_completion(StatusCode code, qos::Phase phase) = 0;
 
+  bool is_conforming() const { return priority != qos::Priority::kBulk; }
+
   Kind kind = Kind::kRead;
   qos::Priority priority = qos::Priority::kBulk;
   std::uint16_t slack_us = 0;  // See wire::FrameHeader.

@@ -204,7 +204,7 @@ Status HeldVolume::submit(Request& request) { return holder_->get_volume().submi
 
 VolumeState HeldVolume::get_state() const { return holder_->get_volume().get_state(); }
 
-VolumeStatistics HeldVolume::get_statistics() const {
+client::HolderStatistics HeldVolume::get_statistics() const {
   return holder_->get_volume().get_statistics();
 }
 

@@ -73,7 +73,7 @@ class HeldVolume {
   // See client::AttachedVolume.
   Status submit(Request& request);
   client::VolumeState get_state() const;
-  VolumeStatistics get_statistics() const;
+  client::HolderStatistics get_statistics() const;
   const ActivityHistory& get_activity_history() const;
   wire::LeaseReport get_report() const;
 

@@ -63,6 +63,19 @@ Health Channel::get_health() const {
   return is_refused_ ? Health::kGone : connection_->get_health();
 }
 
+Lateness Channel::get_lateness() const {
+  return connection_ == nullptr ? Lateness::kNone : connection_->get_lateness();
+}
+
+Duration Channel::get_media_time() const {
+  if (connection_ == nullptr) return {};
+  return connection_->get_media_time().get_duration(pool_.get_timers().get_time());
+}
+
+void Channel::record_media_time(Duration sample) {
+  connection_->get_media_time().record_sample(sample, pool_.get_timers().get_time());
+}
+
 std::uint32_t Channel::get_shard_backlog() const {
   return connection_ == nullptr ? 0 : connection_->get_backlog();
 }
@@ -129,7 +142,7 @@ void Channel::move_if_drained() {
   if (used_credit_ > 0 || !is_draining()) return;
   Channel& next = successor_->channel;
   // The observer is not told of a move, so the health must stay the same.
-  if (next.get_health() == get_health()) {
+  if (next.get_health() == get_health() && next.get_lateness() == get_lateness()) {
     next.connection_->get_congestion_detector().adopt_base_round_trip(
         connection_->get_congestion_detector());
     std::swap(connection_, next.connection_);

@@ -7,6 +7,7 @@
 #include "base/intrusive_list.h"
 #include "base/timer_queue.h"
 #include "transport/connection.h"
+#include "transport/lateness_detector.h"
 #include "transport/traffic_class.h"
 #include "wire/messages.h"
 
@@ -32,7 +33,8 @@ class ChannelObserver {
   virtual void on_reply(const wire::Frame& frame) = 0;
   // The channel was open and is not any more. Its unanswered requests will never be answered.
   virtual void on_reset() = 0;
-  // The channel's Health may have changed.
+  // The channel's Health may have changed, a stall has ended, or its Lateness has risen while it
+  // has unanswered requests.
   virtual void on_health_change() = 0;
 };
 
@@ -58,6 +60,10 @@ class Channel : public ListNode<Channel> {
 
   bool is_open() const { return is_open_; }
   Health get_health() const;
+  Lateness get_lateness() const;
+  // See MediaTimeEstimate. Recording requires is_open().
+  Duration get_media_time() const;
+  void record_media_time(Duration sample);
   std::uint32_t get_used_credit() const { return used_credit_; }
   // Returns the blocks that have recently waited in the shard's scheduler, for all its clients.
   std::uint32_t get_shard_backlog() const;

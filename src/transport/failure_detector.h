@@ -70,6 +70,10 @@ class FailureDetector {
   bool has_timed_out() const {
     return silence_ >= get_ping_delay() + ping_timeout_.get_duration() + 2 * round_trip_;
   }
+  // Returns how long a ping may take before writes avoid the shard.
+  Duration get_ping_allowance() const {
+    return ping_timeout_.get_duration() / kPingAllowanceDivisor + 2 * round_trip_;
+  }
   // Whether the shard keeps stalling for less than the timeout.
   bool is_stalling() const { return is_stalling_; }
   // Whether probes must find out if the stalls persist. One stall is not enough.
@@ -77,6 +81,7 @@ class FailureDetector {
 
  private:
   static constexpr int kPingDelayDivisor = 8;
+  static constexpr int kPingAllowanceDivisor = 20;
   // A connection that has become fast again is not pinged, so no sample would lower the estimate.
   static constexpr Duration kRoundTripLifetime = 10s;
   // A silence is a stall once it exceeds the best round trips by this many ping delays.

@@ -23,6 +23,9 @@ constexpr Duration kPriorityRequestLifetime = 500ms;
 constexpr Duration kSharedProbeInterval = 4ms;
 constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
 
+// After this many timeouts in a row, datagrams seem not to arrive at all.
+constexpr unsigned kDatagramTimeoutCountMax = 6;
+
 }  // namespace
 
 ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
@@ -75,7 +78,10 @@ void ShardConnection::record_request(std::uint32_t credit) {
 
 void ShardConnection::record_reply(std::uint32_t credit) {
   unanswered_credit_ -= credit;
-  if (unanswered_credit_ == 0) loss_timer_.cancel();
+  if (unanswered_credit_ > 0) return;
+  has_unanswered_datagram_ = false;
+  lateness_detector_.stop_waiting();
+  if (lateness_detector_.get_deadline() == kNever) lateness_timer_.cancel();
 }
 
 void ShardConnection::record_bulk_request(std::uint32_t block_count) {
@@ -86,6 +92,7 @@ void ShardConnection::record_bulk_request(std::uint32_t block_count) {
 void ShardConnection::record_priority_request(VolumeId volume_id) {
   priority_volume_id_ = volume_id;
   priority_request_time_ = pool_.get_timers().get_time();
+  expect_prompt_reply();
 }
 
 bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
@@ -94,31 +101,35 @@ bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
 }
 
 void ShardConnection::on_datagram_sent() {
-  if (loss_timer_.is_linked()) return;
-  loss_deadline_ = pool_.get_timers().get_time() + loss_timeout_.get_duration();
-  pool_.get_timers().schedule(loss_timer_, loss_deadline_);
+  has_unanswered_datagram_ = true;
+  expect_prompt_reply();
 }
 
-// The request that follows an expiry is in the stream, so the shard then sends no datagrams either.
-void ShardConnection::check_loss() {
+void ShardConnection::expect_prompt_reply() {
+  lateness_detector_.start_waiting(pool_.get_timers().get_time());
+  pool_.get_timers().schedule(lateness_timer_, lateness_detector_.get_deadline());
+}
+
+void ShardConnection::check_lateness() {
   TimerQueue& timers = pool_.get_timers();
-  if (has_unread_datagrams())
-    loss_deadline_ = std::max(loss_deadline_, timers.get_time() + qos::CoreScheduler::kStepCost);
-  if (timers.get_time() < loss_deadline_) return timers.schedule(loss_timer_, loss_deadline_);
-  record_loss();
-  request_retransmission();
-}
-
-void ShardConnection::record_loss() {
-  loss_timer_.cancel();
-  loss_timeout_.record_expiry();
-  if (loss_timeout_.is_path_broken()) suspend_datagrams();
+  const TimePoint now = timers.get_time();
+  if (has_unread_datagrams() || is_waiting_for_core())
+    return timers.schedule(lateness_timer_, now + qos::CoreScheduler::kStepCost);
+  const bool has_risen = lateness_detector_.check(now, detector_.get_ping_allowance());
+  timers.schedule(lateness_timer_, lateness_detector_.get_deadline());
+  if (!has_risen) return;
+  if (!ping_time_) send_ping(qos::Priority::kHighest);
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    const Channel& channel = *next++;
+    if (channel.get_used_credit() > 0) channel.observer_.on_health_change();
+  }
 }
 
 void ShardConnection::on_receive(bool is_datagram) {
-  if (is_datagram) {
-    loss_timeout_.record_datagram();
-    loss_deadline_ = pool_.get_timers().get_time() + loss_timeout_.get_duration();
+  if (is_datagram) datagram_timeout_count_ = 0;
+  if (lateness_detector_.record_receive(pool_.get_timers().get_time()) == Lateness::kStalled) {
+    has_ping_stalled_ = true;
+    notify_channels();
   }
   if (const Duration silence = detector_.record_receive(); silence > Duration::zero()) {
     pool_.get_ping_timeout().record_silence(silence, counted_round_, pool_.get_connection_count(),
@@ -173,6 +184,8 @@ bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
   congestion_detector_.record_round_trip(now - *ping_time_, socket_time, now);
   ping_time_.reset();
   connect_backoff_.reset();
+  // Only another sample tells a stall from a network that has become slow.
+  if (std::exchange(has_ping_stalled_, false)) send_ping();
   return true;
 }
 
@@ -181,7 +194,8 @@ void ShardConnection::on_disconnect() {
   ping_time_.reset();
   check_timer_.cancel();
   probe_timer_.cancel();
-  loss_timer_.cancel();
+  lateness_timer_.cancel();
+  lateness_detector_ = {};
   health_ = Health::kSilent;
   pool_.schedule_retry(connect_timer_, connect_backoff_);
   TimerQueue& timers = pool_.get_timers();
@@ -218,17 +232,17 @@ void ShardConnection::check_liveness() {
   }
   if (detector_.get_silence() >= kDisconnectSilence) return disconnect();
   timers.schedule(check_timer_, now + detector_.get_check_interval());
-  if (needs_ping && is_established_ && !ping_time_) {
-    if (loss_timer_.is_linked()) record_loss();
-    send_ping();
-  }
+  if (needs_ping && is_established_ && !ping_time_) send_ping();
   if (detector_.has_timed_out()) set_health(Health::kSilent);
 }
 
-// A ping and its reply are in the stream, so they also repeat any lost datagrams.
-void ShardConnection::send_ping() {
+void ShardConnection::send_ping(qos::Priority priority) {
+  if (std::exchange(has_unanswered_datagram_, false) &&
+      ++datagram_timeout_count_ >= kDatagramTimeoutCountMax) {
+    suspend_datagrams();
+  }
   ping_time_ = pool_.get_timers().get_time();
-  send({.type = wire::MessageType::kPing});
+  send({.type = wire::MessageType::kPing}, {}, {}, priority);
   start_checks();
 }
 
@@ -236,6 +250,10 @@ void ShardConnection::set_health(Health health) {
   if (health == health_) return;
   health_ = health;
   start_checks();
+  notify_channels();
+}
+
+void ShardConnection::notify_channels() {
   for (auto next = channels_.begin(); next != channels_.end();)
     next++->observer_.on_health_change();
 }

@@ -7,7 +7,8 @@
 #include "transport/channel.h"
 #include "transport/congestion_detector.h"
 #include "transport/failure_detector.h"
-#include "transport/loss_timeout.h"
+#include "transport/lateness_detector.h"
+#include "transport/media_time_estimate.h"
 
 namespace keel::transport {
 
@@ -28,7 +29,9 @@ class ShardConnection final : public Connection {
   void remove_channel(Channel& channel);
 
   Health get_health() const { return health_; }
+  Lateness get_lateness() const { return lateness_detector_.get_lateness(); }
   std::uint32_t get_backlog() const;
+  MediaTimeEstimate& get_media_time() { return media_time_; }
   CongestionDetector& get_congestion_detector() { return congestion_detector_; }
   bool is_established() const { return is_established_; }
   const wire::Challenge& get_challenge() const { return challenge_; }
@@ -58,10 +61,11 @@ class ShardConnection final : public Connection {
   void connect();
   void start_checks();
   void check_liveness();
-  void check_loss();
-  void record_loss();
-  void send_ping();
+  void expect_prompt_reply();
+  void check_lateness();
+  void send_ping(qos::Priority priority = qos::Priority::kBulk);
   void set_health(Health health);
+  void notify_channels();
 
   ConnectionPool& pool_;
   const ConnectionKey key_;
@@ -84,9 +88,12 @@ class ShardConnection final : public Connection {
   std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
   Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};
-  LossTimeout loss_timeout_;
-  Timer loss_timer_{[this] { check_loss(); }};
-  TimePoint loss_deadline_;
+  MediaTimeEstimate media_time_;
+  LatenessDetector lateness_detector_;
+  bool has_ping_stalled_ = false;
+  bool has_unanswered_datagram_ = false;
+  unsigned datagram_timeout_count_ = 0;  // Since the last datagram arrived.
+  Timer lateness_timer_{[this] { check_lateness(); }};
   Timer connect_timer_;
   Timer check_timer_;
   Timer probe_timer_;

@@ -1,0 +1,132 @@
+// How conforming requests avoid a replica that is late, long before it counts as failed.
+
+#include <gtest/gtest.h>
+
+#include "replication/hedge_budget.h"
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+class LateReplicaTest : public testing::Test {
+ protected:
+  LateReplicaTest() {
+    cluster_.network.set_options({.latency = {.outlier_probability = 0}});
+    for (std::uint32_t index = 0; index < 3; ++index) set_device_latency(index, 80us);
+    run_requests(Operation::kWrite, 1);
+    run_requests(Operation::kRead, 100);
+  }
+
+  void set_device_latency(std::uint32_t node_index, Duration latency) {
+    cluster_.get_node(node_index).device.set_options({.latency = {latency, latency, 0}});
+  }
+  void set_paused(std::uint32_t node_index, bool is_paused) {
+    cluster_.get_node(node_index).process.set_paused(is_paused);
+  }
+  client::HolderStatistics get_statistics() { return client_.get_volume().get_statistics(); }
+  node::ShardStatistics get_shard_statistics(std::uint32_t node_index) {
+    return cluster_.get_node(node_index).shard->get_statistics();
+  }
+
+  // Runs `count` requests of block 0 within the reservation. Returns the longest latency.
+  Duration run_requests(Operation operation, int count) {
+    Duration latency_max{};
+    for (int index = 0; index < count; ++index) {
+      const TimePoint start_time = cluster_.loop.get_time();
+      const int fill = operation == Operation::kWrite ? ++fill_ : 0;
+      const TestRequest& request = client_.run(operation, 0, kBlockBytes, fill);
+      EXPECT_TRUE(is_filled(request.bytes, fill_));
+      latency_max = std::max(latency_max, request.completion_time - start_time);
+      client_.requests.clear();
+      cluster_.loop.run_for(200us);
+    }
+    return latency_max;
+  }
+
+  TestCluster cluster_;
+  // Block 0 has its replicas on nodes 0 and 1. Node 0 also has a replica of the idle stripe 2.
+  TestClient client_{cluster_, TestCluster::make_lease(3, {.reservation_iops = 8000})};
+  int fill_ = 0;
+};
+
+TEST_F(LateReplicaTest, ReadsAvoidAPausedReplicaAfterOneHedge) {
+  set_paused(0, true);
+  EXPECT_LT(run_requests(Operation::kRead, 50), 1ms);
+  EXPECT_EQ(get_statistics().hedged_read_count, 1);
+
+  set_paused(0, false);
+  const std::uint64_t read_count = get_shard_statistics(0).read_count;
+  run_requests(Operation::kRead, 100);
+  EXPECT_GT(get_shard_statistics(0).read_count, read_count + 40);
+  EXPECT_EQ(get_statistics().failover_count, 0);
+}
+
+TEST_F(LateReplicaTest, RepeatedStallsDoNotDelayTheHedge) {
+  for (int round = 0; round < 30; ++round) {
+    set_paused(0, true);
+    ASSERT_LT(run_requests(Operation::kRead, 12), 1ms) << round;
+    set_paused(0, false);
+    cluster_.loop.run_for(95ms);
+  }
+}
+
+TEST_F(LateReplicaTest, SecondReplyToAHedgedReadCompletesNoOtherRead) {
+  ASSERT_EQ(client_.run(Operation::kWrite, kBlockBytes, kBlockBytes, 99).code, StatusCode::kOk);
+  cluster_.network.set_options({.latency = {.outlier_probability = 0.01, .outlier_maximum = 5ms}});
+  for (int index = 0; index < 5000; ++index) {
+    const bool is_first_block = index % 3 == 0;
+    const TestRequest& read =
+        client_.run(Operation::kRead, is_first_block ? 0 : kBlockBytes, kBlockBytes);
+    ASSERT_TRUE(is_filled(read.bytes, is_first_block ? fill_ : 99)) << index;
+  }
+  EXPECT_GT(get_statistics().hedged_read_count, 20);
+  EXPECT_EQ(get_statistics().failover_count, 0);
+}
+
+TEST_F(LateReplicaTest, PausedClientHedgesNothing) {
+  for (Duration delay = 0us; delay < 300us; delay += 10us) {
+    ASSERT_TRUE(client_.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+    cluster_.loop.run_for(delay);
+    client_.get_process().set_paused(true);
+    cluster_.loop.run_for(500us + 30 * delay);
+    client_.get_process().set_paused(false);
+    client_.wait_for_requests();
+  }
+  EXPECT_EQ(get_statistics().hedged_read_count, 0);
+}
+
+TEST_F(LateReplicaTest, SlowNetworkCausesFewExtraPackets) {
+  constexpr int kReadCount = 5000;
+  cluster_.network.set_options({.latency = {1ms, 2ms, 0}, .split_probability = 0});
+  const std::uint64_t packet_count = cluster_.network.get_packet_count();
+  run_requests(Operation::kRead, kReadCount);
+  EXPECT_LT(get_statistics().hedged_read_count, kReadCount / 50);
+  EXPECT_LT(cluster_.network.get_packet_count() - packet_count, 2 * kReadCount * 1.03);
+}
+
+TEST_F(LateReplicaTest, DeviceThatIsTenTimesSlowerLosesItsReadsUntilItRecovers) {
+  set_device_latency(0, 800us);
+  std::uint64_t read_count = get_shard_statistics(0).read_count;
+  run_requests(Operation::kRead, 5000);
+  EXPECT_LT(get_shard_statistics(0).read_count - read_count, 25);
+
+  set_device_latency(0, 80us);
+  cluster_.loop.run_for(1s);
+  read_count = get_shard_statistics(0).read_count;
+  run_requests(Operation::kRead, 100);
+  EXPECT_GT(get_shard_statistics(0).read_count - read_count, 40);
+}
+
+TEST(HedgeBudgetTest, AllowsABurstAndThenTwoPercent) {
+  replication::HedgeBudget budget;
+  ASSERT_TRUE(budget.take_requests(replication::HedgeBudget::kBurstRequestCount));
+  int hedge_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    budget.record_conforming_request();
+    hedge_count += budget.take_requests(1) ? 1 : 0;
+  }
+  EXPECT_EQ(hedge_count, 20);
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test
