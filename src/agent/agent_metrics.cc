@@ -39,6 +39,8 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
                       statistics.failover_count, labels);
   metrics.add_counter("keel_volume_hedged_reads_total", "Late reads sent to both replicas.",
                       statistics.hedged_read_count, labels);
+  metrics.add_counter("keel_volume_bypasses_total", "Stripes that briefly left a stalled node.",
+                      statistics.bypass_count, labels);
   metrics.add_gauge("keel_volume_pending_requests", "Incomplete requests.",
                     statistics.pending_request_count, labels);
   metrics.add_gauge("keel_volume_reservation_iops", "The IOPS floor.", volume.qos.reservation_iops,

@@ -58,6 +58,8 @@ enum class VolumeState : std::uint8_t {
 // Adds the totals that the library's binary interface does not have.
 struct HolderStatistics : VolumeStatistics {
   std::uint64_t hedged_read_count = 0;  // Late reads that were also sent to the other replica.
+  std::uint64_t bypass_count = 0;  // How often a witness has taken the writes of a stalled replica.
+  bool is_report_delayed = false;  // Not a total: get_report() does not show a current bypass.
 };
 
 class VolumeObserver {

@@ -46,7 +46,7 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
       continue;
     }
     // The new holder has the old one's address, to which the pieces refer.
-    earlier_failover_count_ += holders_[index].get_failover_count();
+    holders_[index].add_counters(earlier_counters_);
     std::destroy_at(&holders_[index]);
     std::construct_at(&holders_[index], context_.holders, holder_observer,
                       pipeline_.service_counters, read_lease_, grant);
@@ -100,10 +100,12 @@ void LeasedVolume::start_detach(Duration timeout) {
 HolderStatistics LeasedVolume::get_statistics() const {
   HolderStatistics statistics{accounting_.get_totals()};
   statistics.pending_request_count = pipeline_.get_request_count();
-  for (const Holder& holder : holders_) {
-    statistics.failover_count += holder.get_failover_count();
-    statistics.hedged_read_count += holder.get_hedged_read_count();
-  }
+  replication::HolderCounters counters = earlier_counters_;
+  for (const Holder& holder : holders_) holder.add_counters(counters);
+  statistics.failover_count = counters.failover_count;
+  statistics.hedged_read_count = counters.hedged_read_count;
+  statistics.bypass_count = counters.bypass_count;
+  statistics.is_report_delayed = std::ranges::any_of(holders_, &Holder::is_report_delayed);
   return statistics;
 }
 

@@ -59,8 +59,8 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   bool is_fenced_ = false;
   bool is_handover_requested_ = false;
   std::optional<wire::Suspension> suspension_;
-  std::uint64_t earlier_failover_count_ = 0;  // Under the attachment's earlier leases.
-  TimePoint exclusive_time_ = kNever;         // From then on, no previous holder reads.
+  replication::HolderCounters earlier_counters_;  // Under the attachment's earlier leases.
+  TimePoint exclusive_time_ = kNever;             // From then on, no previous holder reads.
   Revision settings_revision_{};
   SnapshotId last_snapshot_id_{};
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.

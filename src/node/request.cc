@@ -53,7 +53,7 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   is_view_change = header_.type == MessageType::kStage || header_.type == MessageType::kAccept;
   enqueue_time_ = get_context().timers.get_time();
   get_member().queued_requests.push_back(*this);
-  if (header_.type == MessageType::kRead || header_.type == MessageType::kAppend) grant_priority();
+  if (header_.type == MessageType::kRead || is_replicated || is_view_change) grant_priority();
   if (priority == qos::Priority::kBulk && is_ordered_change(header_.type))
     ++get_member().queued_bulk_change_count;
   get_context().dispatcher.enqueue(flow, *this);

@@ -37,8 +37,9 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       group_(context.connection_pool, *this, timer_, counters, grant),
       repair_(group_),
       recovery_(group_, repair_),
+      bypass_(group_, context.buffer_pool, context.hedge_budget),
       reads_(group_, repair_, read_lease, context.hedge_budget),
-      writes_(group_, recovery_),
+      writes_(group_, recovery_, bypass_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
       takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
@@ -62,12 +63,19 @@ void Holder::run() {
   if (is_stopped_ || is_fenced()) return;
   if (std::exchange(needs_step_, false)) step();
   if (is_view_broken_) return;
+  if (const auto slot = group_.find_stalled_replica()) bypass_replica(*slot);
   if (view_change_) return view_change_->send_requests();
   // Reads and writes take turns at the credit that they share.
   for (bool has_started = true; has_started;) {
     has_started = reads_.start_next();
     has_started |= !reads_.has_barrier() && writes_.start_next();
   }
+}
+
+void Holder::add_counters(HolderCounters& sum) const {
+  sum.failover_count += failover_count_;
+  sum.hedged_read_count += reads_.get_hedge_count();
+  sum.bypass_count += bypass_.get_start_count();
 }
 
 double Holder::get_congestion() const {
@@ -91,6 +99,7 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
     group_.is_swap_requested = false;
     if (group_.pair.is_joint) abandon_joint_view();
     repair_.abandon_attempt();
+    bypass_.stop();
     if (!view_change_) recovery_.restart();
     // The controller replaces any member of a read-only stripe, also one of the pair.
     for (std::uint32_t slot = 0; grant.capability.is_read_only != 0 && slot < wire::kMemberCount;
@@ -123,6 +132,8 @@ void Holder::stop() {
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
     report_.member_progress->push_back(group_.get_link(slot).get_progress(group_.settled_through));
   is_stopped_ = true;
+  if (std::exchange(report_delay_end_, {})) update_report();
+  bypass_.stop();
   timer_.cancel();
   view_change_.reset();
   reads_.clear();
@@ -153,7 +164,8 @@ void Holder::step() {
   if (is_serving()) {
     reads_.hedge_late_reads();
     // After an idle period, a view is still accepted while its channels open again.
-    const std::optional<Pair> pair = recovery_.step();
+    const std::optional<Pair> pair =
+        bypass_.is_active() ? bypass_.choose_return_pair() : recovery_.step();
     if (pair && group_.is_usable(*pair)) propose_view(*pair);
   }
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
@@ -200,6 +212,10 @@ void Holder::step_takeover() {
 }
 
 void Holder::check_view() {
+  if (bypass_.has_failed()) {
+    bypass_.stop();
+    record_failover();
+  }
   for (const std::uint32_t slot : group_.pair.get_slots()) {
     is_view_broken_ |= group_.get_link(slot).is_lost;
   }
@@ -209,10 +225,7 @@ void Holder::check_view() {
   const PairDefects defects = group_.count_defects(group_.pair);
   const PairDefects best_defects = group_.count_defects(*best);
   if (is_view_broken_ || justifies_failover(defects, best_defects)) {
-    if (has_served_) {
-      ++failover_count_;
-      recovery_.handle_failover();
-    }
+    if (has_served_) record_failover();
     propose_view(*best);
   } else if (view_change_ && best_defects.unhealthy_count == 0 &&
              best_defects.stale_count < defects.stale_count) {
@@ -223,11 +236,31 @@ void Holder::check_view() {
   }
 }
 
+void Holder::bypass_replica(std::uint32_t slot) {
+  const Pair pair = group_.make_pair(slot);
+  if (view_change_) {
+    // The replica may stall again while it returns.
+    if (bypass_.find_missed_writes(slot) && group_.is_usable(pair)) propose_view(pair);
+    return;
+  }
+  const qos::Priority priority = writes_.get_waiting_priority();
+  if (priority == qos::Priority::kBulk || !bypass_.try_start(slot, priority)) return;
+  if (report_.is_clean && !report_delay_end_)
+    report_delay_end_ = group_.get_time() + Bypass::kDurationMax;
+  propose_view(pair);
+}
+
+void Holder::record_failover() {
+  ++failover_count_;
+  recovery_.handle_failover();
+  report_delay_end_.reset();
+}
+
 void Holder::propose_view(Pair pair) {
   is_view_broken_ = false;
   recovery_.restart();
   reads_.retry_in_flight();
-  view_change_.emplace(group_, writes_, recovery_, pair);
+  view_change_.emplace(group_, writes_, recovery_, bypass_, pair);
 }
 
 // The links change slots, so the replies of this view must not count any more.
@@ -252,13 +285,15 @@ void Holder::enter_accepted_view(TimePoint proposal_time) {
     group_.get_link(slot).is_current = group_.pair.contains(slot);
   }
   if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
+  bypass_.handle_accepted_view();
   writes_.acknowledge(qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
 }
 
 void Holder::check_idle() {
   const TimePoint idle_time = activity_time_ + kIdleTimeout;
-  const bool is_idle = is_serving() && reads_.is_idle() && writes_.is_idle();
+  const bool is_idle =
+      is_serving() && !bypass_.is_active() && reads_.is_idle() && writes_.is_idle();
   if (is_flush_requested_) {
     if (!is_flushed_ && is_idle && flush_members()) {
       is_flushed_ = true;
@@ -302,6 +337,9 @@ void Holder::update_report() {
     if (link.is_lost) report.lost_member_ids.push_back(link.member_id);
     if (slot < wire::kMemberCount) report.is_clean &= !link.is_lost && !link.has_corrupt_blocks;
   }
+  if (report.is_clean) report_delay_end_.reset();
+  if (report_delay_end_ && group_.get_time() < *report_delay_end_)
+    return group_.step_at(*report_delay_end_);
   if (report == report_) return;
   report_ = std::move(report);
   observer_.on_stripe_change();

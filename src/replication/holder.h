@@ -22,6 +22,12 @@ struct HolderContext {
   HedgeBudget hedge_budget{};
 };
 
+struct HolderCounters {
+  std::uint64_t failover_count = 0;
+  std::uint64_t hedged_read_count = 0;
+  std::uint64_t bypass_count = 0;
+};
+
 class HolderObserver {
  public:
   virtual ~HolderObserver() = default;
@@ -50,8 +56,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
 
   void update_grant(const wire::StripeGrant& grant);
   const wire::StripeReport& get_report() const { return report_; }
-  std::uint64_t get_failover_count() const { return failover_count_; }
-  std::uint64_t get_hedged_read_count() const { return reads_.get_hedge_count(); }
+  bool is_report_delayed() const { return report_delay_end_.has_value(); }
+  void add_counters(HolderCounters& sum) const;
   // When I/O resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
   // Returns that of the more congested path to the pair. See transport::CongestionDetector.
@@ -91,6 +97,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void inspect_members();
   void step_takeover();
   void check_view();
+  void bypass_replica(std::uint32_t slot);
+  void record_failover();
   void propose_view(Pair pair);
   void abandon_joint_view();
   void check_idle();
@@ -110,6 +118,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   StripeGroup group_;
   BlockRepair repair_;
   Recovery recovery_;
+  Bypass bypass_;
   ReadPath reads_;
   WritePath writes_;
   SnapshotTaker snapshots_;
@@ -132,6 +141,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   Duration rejoin_timeout_;
   std::uint64_t failover_count_ = 0;
   wire::StripeReport report_;
+  // Since a bypass, report_ stays as it was until the stripe is clean again, or until this time.
+  std::optional<TimePoint> report_delay_end_;
 };
 
 }  // namespace keel::replication

@@ -78,6 +78,14 @@ std::optional<Pair> StripeGroup::choose_pair() const {
   return best;
 }
 
+std::optional<std::uint32_t> StripeGroup::find_stalled_replica() const {
+  if (!pair.is_clean()) return std::nullopt;
+  for (const std::uint32_t slot : {0, 1}) {
+    if (links_[slot]->channel.get_lateness() == transport::Lateness::kStalled) return slot;
+  }
+  return std::nullopt;
+}
+
 bool StripeGroup::is_usable(Pair option) const {
   return std::ranges::all_of(
       option.get_slots(), [&](std::uint32_t slot) { return links_[slot]->is_usable(get_time()); });
@@ -105,13 +113,17 @@ void StripeGroup::penalize(MemberLink& link) {
   step_at(get_time());
 }
 
-void StripeGroup::send(MemberLink& link, wire::FrameHeader header,
-                       std::initializer_list<Bytes> body, Bytes data) {
+wire::FrameHeader StripeGroup::complete_header(wire::FrameHeader header) const {
   header.view_id = view_id;
   header.settled_through = settled_through;
   header.delta_base = delta_base;
   header.counters = counters_;
-  link.channel.send(header, body, data);
+  return header;
+}
+
+void StripeGroup::send(MemberLink& link, wire::FrameHeader header,
+                       std::initializer_list<Bytes> body, Bytes data) {
+  link.channel.send(complete_header(header), body, data);
 }
 
 void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const store::Write& write,

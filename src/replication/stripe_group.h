@@ -80,13 +80,16 @@ class StripeGroup {
   Pair make_pair(std::uint32_t excluded_slot) const;
   // Returns the usable pair with the fewest defects.
   std::optional<Pair> choose_pair() const;
+  // Returns the slot of a stalled replica, if the pair is clean.
+  std::optional<std::uint32_t> find_stalled_replica() const;
   bool is_usable(Pair option) const;
   PairDefects count_defects(Pair option) const;
 
   // Makes `link` unusable for a while, after a reply that a working member does not give.
   void penalize(MemberLink& link);
 
-  // Fills in the state below.
+  // These fill in the state below.
+  wire::FrameHeader complete_header(wire::FrameHeader header) const;
   void send(MemberLink& link, wire::FrameHeader header, std::initializer_list<Bytes> body = {},
             Bytes data = {});
   void send_write(MemberLink& link, wire::FrameHeader header, const store::Write& write,

@@ -7,33 +7,51 @@ namespace keel::replication {
 using wire::MessageType;
 using wire::Result;
 
-ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, Pair pair)
-    : group_(group), writes_(writes), recovery_(recovery), start_time_(group.get_time()) {
+ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery,
+                       const Bypass& bypass, Pair pair)
+    : group_(group),
+      writes_(writes),
+      recovery_(recovery),
+      start_time_(group.get_time()),
+      priority_(bypass.get_priority()) {
   group.view_id = get_successor(group.view_id);
   group.pair = pair;
   writes.begin_view();
-  for (MemberProgress& member : members_) member.next_write = writes.get_unsettled().begin();
+  for (const std::uint32_t slot : pair.get_slots()) {
+    members_[slot].missed_writes = bypass.find_missed_writes(slot);
+    members_[slot].next_write = writes.get_unsettled().begin();
+  }
 }
 
 void ViewChange::send_requests() {
   for (const std::uint32_t slot : group_.pair.get_slots()) {
-    MemberProgress& member = members_[slot];
     MemberLink& link = group_.get_link(slot);
-    if (member.step != Step::kStaging) continue;
-    const auto end = writes_.get_unsettled().end();
-    for (; member.next_write != end && link.channel.has_credit(); ++member.next_write) {
-      group_.send_write(link, {.type = MessageType::kStage}, member.next_write->write);
-      ++member.staged_write_count;
-    }
-    if (member.next_write == end) send_accept(link, Step::kAccepting);
+    if (members_[slot].step == Step::kStaging && stage_writes(link))
+      send_accept(link, Step::kAccepting);
   }
+}
+
+bool ViewChange::stage_writes(MemberLink& link) {
+  MemberProgress& member = members_[link.slot];
+  while (member.is_replaying() || member.next_write != writes_.get_unsettled().end()) {
+    if (!link.channel.has_credit()) return false;
+    const store::Write& write = member.is_replaying()
+                                    ? (*member.missed_writes)[member.staged_write_count]
+                                    : member.next_write++->write;
+    group_.send_write(link, {.type = MessageType::kStage, .priority = priority_}, write);
+    ++member.staged_write_count;
+  }
+  return true;
 }
 
 void ViewChange::send_accept(MemberLink& link, Step step) {
   MemberProgress& member = members_[link.slot];
   member.step = step;
-  group_.send(link, {.type = MessageType::kAccept},
-              {get_object_bytes(wire::AcceptRequest{member.staged_write_count})});
+  wire::FrameHeader header =
+      group_.complete_header({.type = MessageType::kAccept, .priority = priority_});
+  // The member checks that it has everything before the staged writes.
+  if (member.missed_writes) header.settled_through = header.delta_base;
+  link.channel.send(header, {get_object_bytes(wire::AcceptRequest{member.staged_write_count})});
 }
 
 bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {

@@ -10,11 +10,15 @@ namespace keel::replication {
 
 // Has both members of a proposed pair replace their tails with the holder's unsettled writes. A
 // member that is behind first syncs from the other one.
+//
+// The tail of a bypassed replica also has the writes that it missed. It then differs from the other
+// member only in not knowing that those are settled, which the next header tells it.
 class ViewChange {
  public:
   // Proposes `pair` under the group's next view_id. The unsettled writes must not change until the
   // view is accepted or abandoned.
-  ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, Pair pair);
+  ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, const Bypass& bypass,
+             Pair pair);
 
   // Sends what the members' credit allows.
   void send_requests();
@@ -38,10 +42,17 @@ class ViewChange {
 
   struct MemberProgress {
     Step step = Step::kStaging;
+    std::shared_ptr<const Bypass::MissedWrites> missed_writes;  // Null unless it is bypassed.
     OperationList::const_iterator next_write;
     std::uint64_t staged_write_count = 0;
+
+    bool is_replaying() const {
+      return missed_writes && staged_write_count < missed_writes->size();
+    }
   };
 
+  // Returns whether all writes are staged.
+  bool stage_writes(MemberLink& link);
   void send_accept(MemberLink& link, Step step);
   // Members sync one at a time. Returns false if the source is behind too.
   bool start_next_sync();
@@ -50,6 +61,7 @@ class ViewChange {
   WritePath& writes_;
   Recovery& recovery_;
   const TimePoint start_time_;
+  const qos::Priority priority_;
   Sequence delta_base_{};
   std::array<MemberProgress, wire::kSlotCount> members_;
 };

@@ -13,9 +13,10 @@ constexpr Duration kTrimReclaimTimeout = 1500ms;
 
 }  // namespace
 
-WritePath::WritePath(StripeGroup& group, Recovery& recovery)
+WritePath::WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass)
     : group_(group),
       recovery_(recovery),
+      bypass_(bypass),
       last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {}
 
 void WritePath::adopt(std::vector<store::Write> writes) {
@@ -34,6 +35,11 @@ bool WritePath::has_sequences_left() const {
   return (to_integer(last_assigned_) & kEpochCounterMax) != kEpochCounterMax;
 }
 
+qos::Priority WritePath::get_waiting_priority() const {
+  if (is_idle()) return qos::Priority::kBulk;
+  return (queued_.empty() ? unsettled_ : queued_).back().priority;
+}
+
 bool WritePath::start_next() {
   if (queued_.empty() || !has_sequences_left()) return false;
   StripeOperation& operation = queued_.front();
@@ -44,6 +50,7 @@ bool WritePath::start_next() {
     return false;
   }
   if (!has_window(extent)) return false;
+  if (!operation.is_conforming() && !bypass_.admits_bulk_writes()) return false;
   const auto slots = group_.pair.get_slots();
   for (const std::uint32_t slot : slots) {
     MemberLink& link = group_.get_link(slot);
@@ -157,6 +164,7 @@ void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_time
     --unsettled_write_count_;
     unsettled_block_count_ -= operation.write.extent.get_data_block_count();
     group_.settled_through = operation.write.extent.sequence;
+    bypass_.record_settled_write(operation.write);
     has_trimmed |= operation.write.extent.kind == store::ExtentKind::kTrim;
     if (operation.write.extent.kind == store::ExtentKind::kSnapshot) {
       snapshots_through_ = group_.settled_through;

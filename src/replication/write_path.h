@@ -4,6 +4,7 @@
 #include <list>
 #include <vector>
 
+#include "replication/bypass.h"
 #include "replication/recovery.h"
 #include "replication/stripe_group.h"
 #include "replication/stripe_operation.h"
@@ -14,7 +15,7 @@ namespace keel::replication {
 // pair, and acknowledges in sequence order. Only a view change withdraws a sequence.
 class WritePath {
  public:
-  WritePath(StripeGroup& group, Recovery& recovery);
+  WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass);
 
   // Starts with the unsettled writes of earlier holders.
   void adopt(std::vector<store::Write> writes);
@@ -24,6 +25,8 @@ class WritePath {
   bool has_queued() const { return !queued_.empty(); }
   bool is_idle() const { return queued_.empty() && unsettled_.empty(); }
   bool has_sequences_left() const;
+  // Returns the priority of the newest incomplete write, or kBulk if there is none.
+  qos::Priority get_waiting_priority() const;
   const OperationList& get_unsettled() const { return unsettled_; }
 
   // Sends or fails the first queued write if it can, and returns whether it did. Requires an
@@ -55,6 +58,7 @@ class WritePath {
 
   StripeGroup& group_;
   Recovery& recovery_;
+  Bypass& bypass_;
   OperationList queued_;
   OperationList unsettled_;
   std::uint32_t unsettled_write_count_ = 0;

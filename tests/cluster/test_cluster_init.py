@@ -45,7 +45,9 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     run_client("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
     wait_until(lambda: len(json.loads(run_client("node", "list", "--json"))) == 3, "nodes are up")
     wait_until(Path(socket_directory, "agent.sock").exists, "the agent listens")
-    volume = json.loads(run_client("volume", "create", "data", "--size=1MiB", "--json"))
+    # Without a reservation, a write waits for the failover.
+    volume = json.loads(
+        run_client("volume", "create", "data", "--size=1MiB", "--reservation-iops=0", "--json"))
     disk = CheckedDisk(run_client("volume", "attach", "data", machine=f"{prefix}.1").strip())
     disk.fill_volume()
     targets = json.loads((tmp_path / "keel-targets.json").read_text())[0]["targets"]

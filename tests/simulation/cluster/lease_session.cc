@@ -99,6 +99,7 @@ void LeaseSession::submit_probing_read() {
 
 bool LeaseSession::is_clean() const {
   return attached_ && attached_->get_state() == VolumeState::kAttached &&
+         !attached_->get_statistics().is_report_delayed &&
          std::ranges::all_of(attached_->get_report().stripes, &wire::StripeReport::is_clean);
 }
 
@@ -140,10 +141,7 @@ void LeaseSession::on_volume_change() {
     context_.record_probe(Probe::kFenced, get_host());
     if (!may_be_fenced()) context_.report_violation("wrong fencing: no other client has attached");
   }
-  const std::uint64_t failover_count = attached_->get_statistics().failover_count;
-  for (; failover_count_ < failover_count; ++failover_count_) {
-    context_.record_probe(Probe::kFailover, get_host());
-  }
+  record_statistics_probes();
   std::string stripes;
   for (const wire::StripeReport& stripe : report.stripes) {
     if (stripe.swap_membership_version) context_.record_probe(Probe::kSwapRequested, get_host());
@@ -158,6 +156,17 @@ void LeaseSession::on_volume_change() {
   context_.trace("{} epoch {}: {};{}", volume_.name, to_integer(report.lease_epoch),
                  kStateNames.at(to_integer(state)), stripes);
   request_report();
+}
+
+void LeaseSession::record_statistics_probes() {
+  const client::HolderStatistics totals = attached_->get_statistics();
+  const client::HolderStatistics previous = std::exchange(statistics_, totals);
+  const auto record_probes = [this](Probe probe, std::uint64_t count) {
+    for (; count > 0; --count) context_.record_probe(probe, get_host());
+  };
+  record_probes(Probe::kFailover, totals.failover_count - previous.failover_count);
+  record_probes(Probe::kHedgedRead, totals.hedged_read_count - previous.hedged_read_count);
+  record_probes(Probe::kBypass, totals.bypass_count - previous.bypass_count);
 }
 
 void LeaseSession::request_report() {
@@ -196,6 +205,7 @@ void LeaseSession::repeat_calls() {
 }
 
 void LeaseSession::check_outcome(const RequestSpecification& specification, StatusCode code) {
+  record_statistics_probes();
   const bool is_mutation =
       specification.operation == Operation::kWrite || specification.operation == Operation::kTrim;
   if (code == StatusCode::kOk) {

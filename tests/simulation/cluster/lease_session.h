@@ -76,6 +76,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   auto bind_weakly(Handler handler);
   void call_controller();
   void repeat_calls();
+  void record_statistics_probes();
   void check_outcome(const RequestSpecification& specification, StatusCode code);
 
   const ClientEnvironment& environment_;
@@ -88,7 +89,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   bool has_migration_ = false;
   bool is_attach_recoverable_ = false;  // It took over before the restore, or began after it.
   std::uint64_t attach_attempt_count_ = 0;
-  std::uint64_t failover_count_ = 0;
+  client::HolderStatistics statistics_;  // As far as probes have been recorded.
   bool is_detaching_ = false;
   bool is_finished_ = false;
   std::list<std::optional<CheckedRequest>> requests_;

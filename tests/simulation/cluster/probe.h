@@ -60,6 +60,8 @@ namespace keel::simulation {
   /* Holders */                                                                    \
   X(kMemberReportedLost, "holder reported a lost member")                          \
   X(kFailover, "failover")                                                         \
+  X(kHedgedRead, "hedged read")                                                    \
+  X(kBypass, "bypass of a stalled replica")                                        \
   X(kFenced, "holder fenced")                                                      \
   X(kReleased, "lease released without a wait for the next holder")                \
   X(kWriteAcknowledged, "write or trim acknowledged")                              \

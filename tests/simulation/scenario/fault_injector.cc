@@ -7,18 +7,22 @@
 namespace keel::simulation {
 namespace {
 
-constexpr std::array kTriggerProbes{
-    Probe::kPromiseRaised,  Probe::kTakeoverWithTail, Probe::kTailRead,
-    Probe::kWitnessAppend,  Probe::kWriteStaged,      Probe::kViewAccepted,
-    Probe::kTailDropped,    Probe::kReplicaListed,    Probe::kWitnessListed,
-    Probe::kReplicaMerge,   Probe::kSyncCompleted,    Probe::kDeltaDropped,
-    Probe::kBlockRepaired,  Probe::kStoreOpening,     Probe::kShardStarted,
-    Probe::kAttached,       Probe::kCandidateChosen,  Probe::kSwapRequested,
-    Probe::kSwapApplied,    Probe::kFailover,         Probe::kMemberCreated,
-    Probe::kReleased,       Probe::kRepairLease,      Probe::kVolumeGrown,
-    Probe::kBlocksImported, Probe::kReplicaMarker,    Probe::kWitnessMarker,
-    Probe::kSnapshotCopied, Probe::kCloneForked,      Probe::kResumed,
-    Probe::kHandover};
+constexpr std::array kTriggerProbes{Probe::kPromiseRaised,   Probe::kTakeoverWithTail,
+                                    Probe::kTailRead,        Probe::kWitnessAppend,
+                                    Probe::kWriteStaged,     Probe::kViewAccepted,
+                                    Probe::kTailDropped,     Probe::kReplicaListed,
+                                    Probe::kWitnessListed,   Probe::kReplicaMerge,
+                                    Probe::kSyncCompleted,   Probe::kDeltaDropped,
+                                    Probe::kBlockRepaired,   Probe::kStoreOpening,
+                                    Probe::kShardStarted,    Probe::kAttached,
+                                    Probe::kCandidateChosen, Probe::kSwapRequested,
+                                    Probe::kSwapApplied,     Probe::kFailover,
+                                    Probe::kMemberCreated,   Probe::kReleased,
+                                    Probe::kRepairLease,     Probe::kVolumeGrown,
+                                    Probe::kBlocksImported,  Probe::kReplicaMarker,
+                                    Probe::kWitnessMarker,   Probe::kSnapshotCopied,
+                                    Probe::kCloneForked,     Probe::kResumed,
+                                    Probe::kHandover,        Probe::kBypass};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 
@@ -53,7 +57,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::move_member,        &Self::change_rates,
                               &Self::maintain_node,      &Self::copy_node,
                               &Self::unmount_disk,       &Self::silence_holder,
-                              &Self::migrate_volume}) {
+                              &Self::migrate_volume,     &Self::stall_node}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }

@@ -45,6 +45,7 @@ class FaultInjector {
   void schedule_attach(TrackedVolume& volume);
   void attach(TrackedVolume& volume, SimulatedClient& client);
   void detach_current_holder(TrackedVolume& volume);
+  void pause_node_for(SimulatedNode& node, Duration duration);
   void pause_client_for(SimulatedClient& client, Duration duration);
   void crash_client_process(SimulatedClient& client, CrashKind kind);
   void degrade_device(SimulatedNode& node, const DeviceOptions& options);
@@ -53,6 +54,7 @@ class FaultInjector {
   void bounce_node();
   void cut_all_power();
   void pause_node();
+  void stall_node();
   void isolate_host();
   void partition_link();
   void reset_connections();

@@ -39,13 +39,28 @@ void FaultInjector::cut_all_power() {
 }
 
 void FaultInjector::pause_node() {
-  SimulatedNode& node = choose_node();
+  const Duration duration = draw_fault_duration();
+  pause_node_for(choose_node(), duration);
+}
+
+// A series of pauses below the ping timeout, each with requests that it delays.
+void FaultInjector::stall_node() {
+  if (is_stopped_) return;
+  const Duration duration = random_.draw_duration({}, scenario_.cluster.client.engine.ping_timeout);
+  pause_node_for(choose_node(), duration);
+  workload_.submit_burst();
+  if (random_.draw_chance(0.7))
+    context_.loop.schedule(duration + draw_short_delay(), [this] { stall_node(); });
+}
+
+void FaultInjector::pause_node_for(SimulatedNode& node, Duration duration) {
   context_.trace("{}: paused", node.get_options().name);
   node.set_paused(true);
-  schedule_undo([this, &node] {
+  const auto resume_node = [this, &node] {
     context_.trace("{}: resumed", node.get_options().name);
     node.set_paused(false);
-  });
+  };
+  schedule_undo(resume_node, duration);
 }
 
 void FaultInjector::isolate_host() {

@@ -33,8 +33,9 @@ SimulatedNode& find_spare_node(Cluster& cluster, std::initializer_list<Simulated
 ScriptFixture::ScriptFixture(Duration heartbeat_interval)
     : context_(1, make_trace_sink()),
       cluster_(context_, make_options(heartbeat_interval)),
-      volume_(cluster_.create_volume({.size_bytes = kAdded * kBlockBytes, .stripe_count = 1},
-                                     {kAdded + 1, 1, kAdded + 1, context_.random})),
+      volume_(cluster_.create_volume(
+          {.size_bytes = kAdded * kBlockBytes, .reservation_iops = 0, .stripe_count = 1},
+          {kAdded + 1, 1, kAdded + 1, context_.random})),
       a_(cluster_.get_store_node(get_stripe().members[0].store_id)),
       b_(cluster_.get_store_node(get_stripe().members[1].store_id)),
       w_(cluster_.get_store_node(get_stripe().members[wire::kWitnessSlot].store_id)),

@@ -11,7 +11,7 @@ namespace keel::simulation {
 
 // One stripe with the replicas A and B and the witness W, a spare node C, and the hosts of three
 // holders. The checks of a random run apply too: a test fails if one of them does. The helpers
-// throw if they time out.
+// throw if they time out. The volume has no reservation, so no bypass changes a schedule.
 class ScriptFixture : public testing::Test {
  protected:
   using PendingOutcome = std::shared_ptr<std::optional<RequestOutcome>>;

@@ -43,6 +43,13 @@ class LateReplicaTest : public testing::Test {
     return latency_max;
   }
 
+  // Expects that node 0 has the last write of block 0, without the other replica and the witness.
+  void expect_last_write_on_first_replica() {
+    client_.wait_until_clean();
+    set_paused(1, true);
+    EXPECT_LT(run_requests(Operation::kRead, 2), 2ms);
+  }
+
   TestCluster cluster_;
   // Block 0 has its replicas on nodes 0 and 1. Node 0 also has a replica of the idle stripe 2.
   TestClient client_{cluster_, TestCluster::make_lease(3, {.reservation_iops = 8000})};
@@ -115,6 +122,91 @@ TEST_F(LateReplicaTest, DeviceThatIsTenTimesSlowerLosesItsReadsUntilItRecovers) 
   read_count = get_shard_statistics(0).read_count;
   run_requests(Operation::kRead, 100);
   EXPECT_GT(get_shard_statistics(0).read_count - read_count, 40);
+}
+
+TEST_F(LateReplicaTest, WritesBypassAStallWithoutASyncOrAReport) {
+  const std::uint64_t report_number = client_.get_volume().get_report().report_number;
+  for (int round = 1; round <= 30; ++round) {
+    set_paused(0, true);
+    ASSERT_LT(run_requests(Operation::kWrite, 1), 4ms) << round;
+    ASSERT_LT(run_requests(Operation::kWrite, 10), 1ms) << round;
+    set_paused(0, false);
+    ASSERT_LT(run_requests(Operation::kRead, 200), 2ms) << round;
+    ASSERT_EQ(get_statistics().bypass_count, round);
+  }
+  EXPECT_EQ(get_statistics().failover_count, 0);
+  EXPECT_EQ(get_shard_statistics(0).sync_listing_count, 0);
+  EXPECT_EQ(client_.get_volume().get_report().report_number, report_number);
+  expect_last_write_on_first_replica();
+}
+
+TEST_F(LateReplicaTest, ReplicaThatStallsAgainWhileItReturnsIsBypassedAgain) {
+  for (Duration running_time = 10us; running_time < 500us; running_time += 20us) {
+    set_paused(0, true);
+    ASSERT_LT(run_requests(Operation::kWrite, 3), 8ms);
+    set_paused(0, false);
+    cluster_.loop.run_for(running_time);
+    set_paused(0, true);
+    ASSERT_LT(run_requests(Operation::kWrite, 3), 8ms) << running_time / 1us;
+    set_paused(0, false);
+    run_requests(Operation::kRead, 200);
+  }
+  EXPECT_EQ(get_statistics().failover_count, 0);
+  expect_last_write_on_first_replica();
+}
+
+TEST_F(LateReplicaTest, BypassOfASilentReplicaBecomesAFailoverThatNoWriteWaitsFor) {
+  cluster_.network.block_link(simulation::HostId{0}, kClientHost);
+  EXPECT_LT(run_requests(Operation::kWrite, 200), 4ms);
+  EXPECT_EQ(get_statistics().failover_count, 2);
+  EXPECT_FALSE(client_.get_volume().get_report().stripes[0].is_clean);
+  cluster_.network.unblock_link(simulation::HostId{0}, kClientHost);
+  expect_last_write_on_first_replica();
+}
+
+TEST_F(LateReplicaTest, TooManyMissedBlocksAreSyncedInstead) {
+  set_paused(0, true);
+  for (int index = 0; index < 20; ++index) client_.run(Operation::kWrite, 0, kChunkBytes, ++fill_);
+  EXPECT_EQ(get_statistics().failover_count, 1);
+  set_paused(0, false);
+  expect_last_write_on_first_replica();
+  EXPECT_GT(get_shard_statistics(0).sync_listing_count, 0);
+}
+
+TEST_F(LateReplicaTest, BulkWritesWaitForABypassedReplicaAndCauseNoSync) {
+  set_paused(0, true);
+  run_requests(Operation::kWrite, 1);
+  // These reads of stripe 1 use up the volume's conforming burst.
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(client_.submit(Operation::kRead, kChunkBytes, kChunkBytes).is_ok());
+  for (std::uint64_t index = 1; index <= 40; ++index)
+    ASSERT_TRUE(client_.submit(Operation::kWrite, 3 * index * kChunkBytes, kChunkBytes).is_ok());
+  cluster_.loop.run_for(30ms);
+  set_paused(0, false);
+  client_.wait_for_requests();
+  EXPECT_EQ(get_statistics().failover_count, 0);
+}
+
+TEST_F(LateReplicaTest, DetachDuringABypassReportsADegradedStripe) {
+  set_paused(0, true);
+  run_requests(Operation::kWrite, 1);
+  client_.get_volume().start_detach(1ms);
+  cluster_.loop.run_for(2ms);
+  ASSERT_EQ(client_.get_volume().get_state(), client::VolumeState::kDetached);
+  EXPECT_FALSE(client_.get_volume().get_report().stripes[0].is_clean);
+}
+
+TEST_F(LateReplicaTest, NothingIsBypassedOrHedgedWhileBothReplicasStall) {
+  for (const std::uint32_t index : {0, 1}) set_paused(index, true);
+  ASSERT_TRUE(client_.submit(Operation::kWrite, 0, kBlockBytes).is_ok());
+  cluster_.loop.run_for(1ms);
+  ASSERT_TRUE(client_.submit(Operation::kRead, kBlockBytes, kBlockBytes).is_ok());
+  cluster_.loop.run_for(20ms);
+  EXPECT_EQ(get_statistics().bypass_count + get_statistics().hedged_read_count, 0);
+
+  set_paused(1, false);
+  cluster_.loop.run_for(2ms);
+  for (const TestRequest& request : client_.requests) EXPECT_EQ(request.code, StatusCode::kOk);
 }
 
 TEST(HedgeBudgetTest, AllowsABurstAndThenTwoPercent) {
