@@ -21,7 +21,6 @@ constexpr std::uint32_t kBatchFrameCountMax = 30;
 constexpr Duration kProbeInterval = 1s;
 // While a ping in a datagram is unanswered, a retransmission is requested after doubling delays.
 // The request after the longest one is in the stream.
-constexpr Duration kPingRetryDelayMin = 500us;
 constexpr Duration kPingRetryDelayMax = 4ms;
 
 // Other frames are rare, and failure detection and failover wait for them.
@@ -229,7 +228,7 @@ Duration Connection::send_output() {
   const auto [frame_index, frames] = output_.take_datagram();
   route_->send_frames(frame_index, frames);
   if (batch_.has_ping) {
-    ping_retry_delay_ = kPingRetryDelayMin;
+    ping_retry_delay_ = std::min(get_reply_timeout(), kPingRetryDelayMax);
     scheduler_.get_timers().schedule(ping_retry_timer_, scheduler_.get_time() + ping_retry_delay_);
   }
   batch_ = {};

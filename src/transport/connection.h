@@ -65,6 +65,8 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
 
   virtual void on_receive(bool /*is_datagram*/) {}
   virtual void on_datagram_sent() {}
+  // Returns how long a reply takes at most, as a rule.
+  virtual Duration get_reply_timeout() const { return Duration::max(); }
   // Returns false if the frame violates the protocol, which disconnects.
   virtual bool on_frame(const wire::Frame& frame) = 0;
   // May destroy the connection.

@@ -21,6 +21,7 @@ enum class Lateness : std::uint8_t {
 class LatenessDetector {
  public:
   Lateness get_lateness() const { return lateness_; }
+  Duration get_timeout() const { return timeout_; }
   // Returns when check() is due, or kNever.
   TimePoint get_deadline() const { return deadline_; }
 

@@ -53,6 +53,7 @@ class ShardConnection final : public Connection {
  private:
   void on_receive(bool is_datagram) override;
   void on_datagram_sent() override;
+  Duration get_reply_timeout() const override { return lateness_detector_.get_timeout(); }
   bool on_frame(const wire::Frame& frame) override;
   void on_disconnect() override;
 
