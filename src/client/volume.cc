@@ -192,9 +192,9 @@ void LeasedVolume::step_lease() {
   if (exclusive_time_ == kNever && std::ranges::all_of(holders_, &Holder::has_promises))
     set_exclusive_time(now + read_lease_.get_takeover_delay());
   if (exclusive_time_ > now) context_.timers.schedule(timer_, exclusive_time_);
-  if (state_ == VolumeState::kAttaching && std::ranges::all_of(holders_, &Holder::has_taken_over)) {
-    pipeline_.discard_bursts();
-    state_ = VolumeState::kAttached;
+  if (state_ == VolumeState::kAttaching) {
+    pipeline_.discard_bursts();  // Some stripes serve before the last one has taken over.
+    if (std::ranges::all_of(holders_, &Holder::has_taken_over)) state_ = VolumeState::kAttached;
   }
   if (!is_handover_requested_) return;
   pipeline_.is_idle() ? stop_lease(/*is_standby=*/true) : pipeline_.set_idle_timer(timer_);
