@@ -43,7 +43,11 @@ on the holder's copies, and it may drop them at any time.
 - **These view changes have the priority of the waiting write,** because all I/O of the stripe waits for them.
 
 Five scripted schedules failed at first. They cut off a replica and expected the holder to stay in its
-view for some milliseconds. Their volume now has no reservation.
+view for some milliseconds. Their volume now has no reservation. The simulator's checker also compared the
+replicas during a bypass, because the delayed report said that they were clean.
+
+20,000 seeds have about 32,000 hedges and 8,500 bypasses. Each bug in `late_replicas.toml` fails one of the
+first 230.
 
 ## Measured
 
