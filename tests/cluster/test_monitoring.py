@@ -96,7 +96,7 @@ def test_metrics_are_valid_documented_and_bounded(start_cluster):
         return len(re.findall(r"^keel_(?!controller_request_errors)", text, re.M))
     growth = {name: count_series(text) - count_series(scrapes[name])
               for name, text in scrape_daemons(cluster).items()}
-    assert (growth["controller-0"], growth["node-0"], growth["agent"]) == (0, 0, 5 * 18)
+    assert (growth["controller-0"], growth["node-0"], growth["agent"]) == (0, 0, 5 * 20)
 
 
 def test_prometheus_counts_the_io_and_alerts_on_a_fault(start_cluster, start_process, tmp_path):

@@ -28,7 +28,7 @@ struct FakeVolume final : client::AttachedVolume {
   VolumeState get_state() const override { return state; }
   std::uint64_t get_size_bytes() const override { return 0; }
   Duration get_p99_budget() const override { return {}; }
-  VolumeStatistics get_statistics() const override { return {}; }
+  client::HolderStatistics get_statistics() const override { return {}; }
   wire::LeaseReport get_report() const override { return report; }
   void update_grants(std::span<const wire::StripeGrant> grants) override {
     grant_count += grants.size();
