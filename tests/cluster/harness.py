@@ -159,6 +159,16 @@ class DevCluster:
     def wait_until_healthy(self):
         self.run_keel("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
 
+    def wait_until_healthy_except(self, *process_names):
+        """Waits until the only problems are that these controllers or etcd members are down."""
+        def has_no_other_problem():
+            # During an election of etcd, the command prints no status.
+            output = self.run_keel(
+                "cluster", "status", "--wait-healthy=1", "--json", expected_exit_code=1).stdout
+            return output and all(any(f'"{name}" is down' in problem for name in process_names)
+                                  for problem in json.loads(output)["problems"])
+        wait_until(has_no_other_problem, f"the cluster is healthy except for {process_names}")
+
     def detach_and_wait_until_clean(self, volume_name, run_keel=None):
         """Completes the resync after any false failover, which a busy disk causes. Unlike periodic
         reports, a detach is synchronous, so the health cannot be out of date.

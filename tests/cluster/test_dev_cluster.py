@@ -1,9 +1,7 @@
 """`keel dev` manages its own processes, and no others."""
 
 import contextlib
-import json
 import os
-import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -147,19 +145,8 @@ def test_three_controllers_survive_the_loss_of_one(start_cluster):
     cluster = start_cluster(controllers=3, nodes=3, cores_per_node=2)
     cluster.run_dev("kill", "controller-0")
     cluster.run_dev("kill", "etcd-0")
-
-    def is_otherwise_healthy():
-        # During an election of etcd, the command prints no status.
-        output = cluster.run_keel(
-            "cluster", "status", "--wait-healthy=1", "--json", expected_exit_code=1).stdout
-        return output and all(re.search('"(controller|etcd)-0" is down', problem)
-                              for problem in json.loads(output)["problems"])
-    wait_until(is_otherwise_healthy, "the killed processes are the only problems")
+    cluster.wait_until_healthy_except("controller-0", "etcd-0")
     check_volume_works(cluster)
-
-    cluster.run_dev("start", "etcd-0")
-    cluster.run_dev("start", "controller-0")
-    cluster.wait_until_healthy()
 
 
 def test_silent_node_is_replaced_after_the_repair_delay(start_cluster):

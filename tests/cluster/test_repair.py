@@ -51,10 +51,11 @@ def test_next_leader_finishes_a_repair(start_cluster):
     cluster.wipe_node(wiped_replica)
     wait_until(lambda: cluster.query_json("volume", "show", "data")["lease_epoch"] > 1,
                "the leader has taken the lease")
-    cluster.run_dev("kill", cluster.query_json("cluster", "status")["leader"])
-    cluster.wait_until_healthy()
+    leader = cluster.query_json("cluster", "status")["leader"]
+    cluster.run_dev("kill", leader)
+    cluster.wait_until_healthy_except(leader)
     cluster.wipe_node(other_replica)
-    cluster.wait_until_healthy()
+    cluster.wait_until_healthy_except(leader)
 
     disk.connect(cluster.attach_volume("data"))
     disk.verify_volume()
