@@ -66,6 +66,7 @@ void IoQueue::complete(Request& request, bool is_success) {
                      request.block_count)});
   }
   Transfer& transfer = request.transfer;
+  transfer.has_failed_request_ |= !is_success;
   add_load(request, -1);
   request_pool_.destroy(request);
   has_completion_ = true;

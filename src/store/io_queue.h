@@ -19,6 +19,7 @@ class Transfer {
 
   bool is_done() const { return request_count_ == 0; }
   std::uint32_t get_request_count() const { return request_count_; }
+  bool has_failed_request() const { return has_failed_request_; }
 
  private:
   friend class IoQueue;
@@ -27,6 +28,7 @@ class Transfer {
   virtual void on_done() {}
 
   std::uint32_t request_count_ = 0;
+  bool has_failed_request_ = false;
 };
 
 enum class IoKind : std::uint8_t {

@@ -226,6 +226,20 @@ TEST(StoreDamageTest, UnreadableLogBlockFailsRecoveryUnlessItIsBeyondTheEnd) {
   EXPECT_EQ(driver.reopen(), StoreStatus::kFailed);
 }
 
+TEST(StoreDamageTest, UnreadableLogBlockDoesNotHideCorruptionOfAnEarlierDurableBlock) {
+  StoreDriver driver({kDeviceBytes, kDeviceBytes});
+  driver.wait_until_open();
+  for (std::uint64_t member_id = 1; member_id <= 3; ++member_id) {
+    driver.create_member(member_id);
+    driver.commit();
+  }
+  // Only the third block, which shares a read request with the second, proves the first durable.
+  driver.get_image().flip_bit(kLogAddress, 8 * 50);
+  driver.get_image().mark_unreadable(kLogAddress + 1);
+  EXPECT_EQ(driver.reopen(), StoreStatus::kDamaged);
+  EXPECT_THAT(driver.get_store().get_error(), testing::HasSubstr("durable up to position=2"));
+}
+
 TEST(StoreDamageTest, RepairReplacesAnUnreadableBlock) {
   StoreDriver driver({kDeviceBytes, kDeviceBytes});
   driver.wait_until_open();
