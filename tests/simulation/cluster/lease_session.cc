@@ -92,9 +92,8 @@ bool LeaseSession::move_application(LeaseSession& other) {
   return true;
 }
 
-// The read is concurrent with the application's requests, so it has no position among them.
 void LeaseSession::submit_probing_read() {
-  if (attached_) submit_in_epoch(LeaseEpoch{}, {Operation::kRead, {0, 1}}, [](const auto&) {});
+  if (attached_) submit({Operation::kRead, {0, 1}}, [](const auto&) {});
 }
 
 bool LeaseSession::is_clean() const {
@@ -104,11 +103,9 @@ bool LeaseSession::is_clean() const {
 }
 
 void LeaseSession::submit(const RequestSpecification& specification, OutcomeHandler on_outcome) {
-  submit_in_epoch(lease_epoch_, specification, std::move(on_outcome));
-}
-
-void LeaseSession::submit_in_epoch(LeaseEpoch epoch, const RequestSpecification& specification,
-                                   OutcomeHandler on_outcome) {
+  // Submission order holds within one attachment. A read on the other attachment of a migration is
+  // concurrent with the application's pending requests, so it has no position among them.
+  const LeaseEpoch epoch = has_application_ ? lease_epoch_ : LeaseEpoch{};
   const auto entry = requests_.emplace(requests_.end());
   CheckedRequest& request = entry->emplace(
       context_, volume_, epoch, specification,

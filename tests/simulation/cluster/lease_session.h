@@ -64,8 +64,6 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   void on_volume_change() override;
 
   void start_attach(bool is_standby);
-  void submit_in_epoch(LeaseEpoch epoch, const RequestSpecification& specification,
-                       OutcomeHandler on_outcome);
   bool is_database_restored() const {
     return context_.get_probe_count(Probe::kDatabaseRestored) > 0;
   }

@@ -118,6 +118,17 @@ TEST_F(MigrationTest, LeaseFollowsTheRequestsWithoutAWait) {
   EXPECT_EQ(read(first_, kX), x2);
 }
 
+TEST_F(MigrationTest, ReadOnSourceIsConcurrentWithPendingWriteOnDestination) {
+  ASSERT_TRUE(first_.move_application(destination_));
+  partition(h2_.get_host(), kControllerHost);
+  const PendingOutcome pending_write = start_request(destination_, Operation::kWrite, kX);
+  EXPECT_EQ(read(first_, kX), x1_);
+  ASSERT_FALSE(pending_write->has_value());
+  heal(h2_.get_host(), kControllerHost);
+  ASSERT_EQ(wait_for_outcome(pending_write).code, StatusCode::kOk);
+  EXPECT_EQ(read(first_, kX), wait_for_outcome(pending_write).content_id);
+}
+
 TEST_F(MigrationTest, SourceTakesTheLeaseBackFromASilentDestination) {
   probe_destination();
   h2_.pause_with_clock();
