@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
-from deployment import SETTINGS
+from deployment import SETTINGS, wait_for_stores
 from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
 from test_monitoring import read_url
 
@@ -43,7 +43,7 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
         return run_keel(*arguments, config_path=tmp_path / machine / "client.toml").stdout
 
     run_client("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
-    wait_until(lambda: len(json.loads(run_client("node", "list", "--json"))) == 3, "nodes are up")
+    wait_for_stores(tmp_path / "client.toml", node_count=3)
     wait_until(Path(socket_directory, "agent.sock").exists, "the agent listens")
     # Without a reservation, a write waits for the failover.
     volume = json.loads(

@@ -21,7 +21,6 @@ def wait_for_problem(deployment, text):
 def start_with_volume(deployment, settings):
     deployment.write_files(settings)
     deployment.start_cluster()
-    wait_until(lambda: deployment.get_status()["up_node_count"] == 3, "the nodes are up")
     deployment.run_keel("volume", "create", "before", "--size=1MiB")
 
 
