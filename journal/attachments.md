@@ -72,3 +72,10 @@ counted its grants as received. The simulator has no such thread, and passed.
 The simulator's first runs showed repairs without end. They had a `holder_timeout` of 400 ms, below the
 interval between reports, so healthy holders were suspended again and again. The timeout must be several
 report intervals. Before resumption, the same setting would have failed their I/O.
+
+Six of a million seeds reported a wrong fencing. In each, a delayed attach with `is_standby` committed after
+a third client's forced attach. That client handed its lease over, and a restore fenced it, as it fences any
+standby. The checker allowed this only for the source that the scenario had intended. It now allows it for
+exactly the attachments that a committed transaction put in standby, so no longer for a source that kept its
+lease. Resuming instead would be unsafe: the members' highest promise names the destination, and cannot
+distinguish a handover from a forced attach.

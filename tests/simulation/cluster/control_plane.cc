@@ -176,6 +176,8 @@ void ControlPlane::observe_change(const controller::VolumeRecord& before,
     if (cause == Probe::kAttached) issued_attach_epochs_[after.volume_id] = after.lease.epoch;
     context_.record_probe(cause, kControllerHost);
   }
+  if (after.lease.standby)
+    standby_attach_epochs_[after.volume_id].insert(after.lease.standby->attach_epoch);
   if (after.get_granted_allocation().size_bytes > before.get_granted_allocation().size_bytes)
     context_.record_probe(Probe::kVolumeGrown, kControllerHost);
   if (before.interim_allocation && after.get_granted_allocation() == before.get_booked_allocation())

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "control/lease.h"
 #include "controller/logic/repair_planner.h"
@@ -68,6 +69,10 @@ class ControlPlane {
   bool has_later_attach(VolumeId volume_id, LeaseEpoch epoch) {
     return epoch < issued_attach_epochs_[volume_id];
   }
+  // Returns whether any committed transaction has put the attachment in standby.
+  bool was_in_standby(VolumeId volume_id, LeaseEpoch attach_epoch) {
+    return standby_attach_epochs_[volume_id].contains(attach_epoch);
+  }
   // Replaces the database, as `keel controller restore` does. Replies in flight still arrive.
   void restore_backup(const Backup& backup);
 
@@ -101,6 +106,7 @@ class ControlPlane {
   Records records_;
   std::map<VolumeId, LeaseEpoch> issued_epochs_;
   std::map<VolumeId, LeaseEpoch> issued_attach_epochs_;
+  std::map<VolumeId, std::set<LeaseEpoch>> standby_attach_epochs_;
   ControlFaults faults_;
   bool is_available_ = true;
 };

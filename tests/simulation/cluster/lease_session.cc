@@ -25,10 +25,9 @@ auto LeaseSession::bind_weakly(Handler handler) {
 
 void LeaseSession::request_lease() { start_attach(/*is_standby=*/false); }
 
-void LeaseSession::request_standby(LeaseSession& source) {
+void LeaseSession::request_standby(const LeaseSession& source) {
   lease_epoch_ = source.lease_epoch_;
   has_application_ = false;
-  has_migration_ = source.has_migration_ = true;
   start_attach(/*is_standby=*/true);
 }
 
@@ -74,7 +73,8 @@ bool LeaseSession::may_be_fenced() const {
   ControlPlane& control_plane = environment_.control_plane;
   if (!report.attach_epoch) return control_plane.is_superseded(report.volume_id, lease_epoch_);
   // A restore loses a standby, and an attach that has reached no member.
-  const bool may_be_lost = has_migration_ || !is_attach_recoverable_;
+  const bool may_be_lost = control_plane.was_in_standby(report.volume_id, *report.attach_epoch) ||
+                           !is_attach_recoverable_;
   return !has_application_ || control_plane.has_later_attach(report.volume_id, lease_epoch_) ||
          (may_be_lost && is_database_restored());
 }

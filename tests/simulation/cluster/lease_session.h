@@ -31,7 +31,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
 
   // Call exactly one of these. The first takes the lease by force.
   void request_lease();
-  void request_standby(LeaseSession& source);
+  void request_standby(const LeaseSession& source);
   void start_holding(const wire::Lease& lease);
 
   HostId get_host() const { return environment_.host; }
@@ -84,7 +84,6 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   LeaseEpoch lease_epoch_{};
   std::unique_ptr<runtime::LeaseTracker> tracker_;
   bool has_application_ = true;
-  bool has_migration_ = false;
   bool is_attach_recoverable_ = false;  // It took over before the restore, or began after it.
   std::uint64_t attach_attempt_count_ = 0;
   client::HolderStatistics statistics_;  // As far as probes have been recorded.

@@ -149,6 +149,26 @@ TEST_F(MigrationTest, DestinationWaitsForASilentSourceUntilItsLeasesAreReleased)
   EXPECT_EQ(wait_for_outcome(outcome).code, StatusCode::kOk);
 }
 
+// H3's request is meant for a migration from H1, but H2's attach commits first.
+TEST_F(AttachmentTest, RestoreFencesASourceThatADelayedStandbyRequestPutInStandby) {
+  partition(h3_.get_host(), kControllerHost);
+  LeaseSession& destination = h3_.create_session(volume_);
+  destination.request_standby(first_);
+  LeaseSession& source = attach(h2_);
+  wait_until([&] { return source.is_clean(); });
+  heal(h3_.get_host(), kControllerHost);
+  wait_until([&] { return destination.find_attached_volume() != nullptr; });
+  destination.submit_probing_read();
+  wait_until([&] { return destination.get_request_count() == 0; });
+  ASSERT_EQ(source.find_attached_volume()->get_state(), VolumeState::kStandby);
+
+  h2_.set_paused(true);
+  restore_backup();
+  h2_.set_paused(false);
+  EXPECT_EQ(wait_for_outcome(start_request(source, Operation::kWrite, kX)).code,
+            StatusCode::kFenced);
+}
+
 // H1 reaches only A, and H2 hands the lease to H3 before its own wait has ended.
 TEST_F(AttachmentTest, EarlyHandoverDoesNotSpareTheDestinationItsWait) {
   h1_.pause_with_clock();
