@@ -7,6 +7,8 @@ constexpr unsigned kTimersPerPollMax = 32;
 // After this much more urgent work, the job with the earliest deadline gets a step whatever its
 // priority. Checkpoints and handshakes are bulk, and conforming requests depend on them.
 constexpr Duration kPreemptionCostMax = 4 * CoreScheduler::kStepCost;
+// A lower tier waits this long for a tighter one before they take turns.
+constexpr Duration kTierDelayMax = 100us;
 // A shorter stall and the completion gate's burst together stay within 5% of a second.
 constexpr Duration kStallTimeMin = 14ms;
 
@@ -48,20 +50,35 @@ bool CoreScheduler::poll(TimePoint now) {
   return run_jobs() || has_run_timers;
 }
 
+// On a nearly saturated core, the tightest tier would take all the time with unbatched requests. So
+// a lower tier that has waited takes every other step, which costs the tighter one a bounded delay.
 Job& CoreScheduler::select_job() {
-  auto selected = jobs_.begin();
-  if (selected->key_.priority == jobs_.rbegin()->key_.priority) preemption_cost_ = {};
-  if (preemption_cost_ < kPreemptionCostMax) return *selected;
+  Job& first = *jobs_.begin();
+  const bool may_yield = !std::exchange(has_yielded_, false);
+  if (first.key_.priority == jobs_.rbegin()->key_.priority) {
+    preemption_cost_ = {};
+    return first;
+  }
+  if (preemption_cost_ >= kPreemptionCostMax) {
+    preemption_cost_ = {};
+    return find_earliest_job(/*includes_bulk=*/true);
+  }
+  Job& earliest = find_earliest_job(/*includes_bulk=*/false);
+  has_yielded_ = may_yield && earliest.key_.deadline + kTierDelayMax < first.key_.deadline;
+  return has_yielded_ ? earliest : first;
+}
 
-  preemption_cost_ = {};
+Job& CoreScheduler::find_earliest_job(bool includes_bulk) {
   const auto is_before = [](Priority priority, const Job& job) {
     return priority < job.key_.priority;
   };
-  for (auto first = selected; first != jobs_.end();
-       first = jobs_.upper_bound(first->key_.priority, is_before)) {
-    if (first->key_.deadline < selected->key_.deadline) selected = first;
+  auto earliest = jobs_.begin();
+  for (auto next = earliest;
+       next != jobs_.end() && (includes_bulk || next->key_.priority != Priority::kBulk);
+       next = jobs_.upper_bound(next->key_.priority, is_before)) {
+    if (next->key_.deadline < earliest->key_.deadline) earliest = next;
   }
-  return *selected;
+  return *earliest;
 }
 
 }  // namespace keel::qos

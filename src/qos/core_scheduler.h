@@ -76,6 +76,7 @@ class CoreScheduler final : public io::Poller {
   static constexpr unsigned kLongStepScale = 4;
 
   Job& select_job();
+  Job& find_earliest_job(bool includes_bulk);
 
   TimerQueue timers_;
   boost::intrusive::multiset<Job, boost::intrusive::constant_time_size<false>> jobs_;
@@ -83,6 +84,7 @@ class CoreScheduler final : public io::Poller {
   TimePoint short_steps_end_;
   Duration stall_time_{};
   bool has_postponed_jobs_ = false;  // In the last poll.
+  bool has_yielded_ = false;         // To a lower tier, in the last step.
   bool is_poll_ended_ = false;
 };
 

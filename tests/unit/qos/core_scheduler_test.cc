@@ -38,14 +38,22 @@ class CoreSchedulerTest : public testing::Test {
   std::string trace_;
 };
 
-TEST_F(CoreSchedulerTest, TighterTierGoesBeforeAnOverdueJobOfALowerOne) {
+TEST_F(CoreSchedulerTest, JobsRunByPriorityAndThenByDeadline) {
   start_job('b', Priority::kBulk);
   start_job('s', kStandard);
-  scheduler_.run_timers(TimePoint{1s});
+  scheduler_.run_timers(TimePoint{50us});
   start_job('q', kPremium, 1us);
   start_job('p', kPremium);
   EXPECT_EQ(run_polls(4), "pqsb");
   EXPECT_EQ(scheduler_.get_next_deadline(), kNever);
+}
+
+TEST_F(CoreSchedulerTest, OverdueBurstOfALowerTierGetsOnlyEveryOtherStep) {
+  for (int index = 0; index < 100; ++index) start_job('s', kStandard);
+  scheduler_.run_timers(TimePoint{1s});
+  start_job('p', kPremium);
+  start_job('q', kPremium);
+  EXPECT_EQ(run_polls(4), "spsq");
 }
 
 TEST_F(CoreSchedulerTest, DelayHoldsAJobOnlyWhileTheCoreHasOtherWork) {
