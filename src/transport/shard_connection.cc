@@ -23,6 +23,10 @@ constexpr Duration kPriorityRequestLifetime = 500ms;
 constexpr Duration kSharedProbeInterval = 4ms;
 constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
 
+// After a short pause, a shard owes a reply to each of its clients. If they all took that delay for
+// a stall, their view changes would overload the other shards too.
+constexpr Duration kPingAllowancePerClient = 60us;
+
 // After this many timeouts in a row, datagrams seem not to arrive at all.
 constexpr unsigned kDatagramTimeoutCountMax = 6;
 
@@ -115,7 +119,9 @@ void ShardConnection::check_lateness() {
   const TimePoint now = timers.get_time();
   if (has_unread_datagrams() || is_waiting_for_core())
     return timers.schedule(lateness_timer_, now + qos::CoreScheduler::kStepCost);
-  const bool has_risen = lateness_detector_.check(now, detector_.get_ping_allowance());
+  const Duration allowance = detector_.get_ping_allowance() +
+                             probe_interval_ / kSharedProbeInterval * kPingAllowancePerClient;
+  const bool has_risen = lateness_detector_.check(now, allowance);
   timers.schedule(lateness_timer_, lateness_detector_.get_deadline());
   if (!has_risen) return;
   if (!ping_time_) send_ping(qos::Priority::kHighest);
