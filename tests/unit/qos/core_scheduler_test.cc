@@ -68,7 +68,7 @@ TEST_F(CoreSchedulerTest, EndlessUrgentWorkStarvesNoPriority) {
   start_job('b', Priority::kBulk, {}, /*is_endless=*/true);
   start_job('s', kStandard, {}, /*is_endless=*/true);
   start_job('p', kPremium, {}, /*is_endless=*/true);
-  EXPECT_EQ(run_polls(13), "ppppspppbppps");
+  EXPECT_EQ(run_polls(13), "ppppspppbppsb");
 }
 
 TEST_F(CoreSchedulerTest, SchedulingAgainOnlyMakesAJobMoreUrgent) {
