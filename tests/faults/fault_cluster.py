@@ -13,7 +13,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_command
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_command, run_keel
 
 FIRST_GROUP_ID = 60_000
 
@@ -123,6 +123,16 @@ class FaultCluster(DevCluster):
         (self.directory / "client-1.toml").write_text(
             f'{access}agent_socket = "agent-1/agent.sock"\n')
         self.add_process(directory, [KEEL_BINARY, "agent", "run", "--config", "agent.toml"])
+
+    def wait_until_healthy(self):
+        """Asks as a host without an agent. The recorder stays connected to a previous holder, and
+        that host reports its fenced exports as a problem.
+        """
+        config_path = self.directory / "client-without-agent.toml"
+        config_path.write_text(re.sub(
+            r"agent_socket = .*", 'agent_socket = "absent.sock"', self.config_path.read_text()))
+        run_keel("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10,
+                 config_path=config_path)
 
     def copy_node(self, node):
         """Returns a process with a copy of a stopped node's directory, and other ports."""
