@@ -33,3 +33,6 @@ reading it. Only a reply provokes a reset, and a stalled volume sends none.
 The new connection waits until each earlier one has ended, has sent 16 MiB more, or has had no backlog for
 500 ms. An earlier connection without a recent backlog answers at once. The rejected options were not
 built. `test_dead_client.py` covers a missing lease and a low cap on both transports.
+
+**What remains.** The 500 ms are an assumption about the network. If a slow link delays a dead client's data for longer
+while the volume is stalled, its writes can still follow its successor's.

@@ -67,6 +67,13 @@ The 23.7 ms came before the pause, while the generator itself was late. Before t
 On simulated time, the first read after a pause takes under 1 ms and the first write under 4 ms, also
 at the thirtieth stall in a row.
 
+## Many clients
+
+With 300 clients, a short pause of one shard made all of them bypass it at once. Their view changes overloaded the
+other shards, and stalls reached 66 to 108 ms. A shard that resumes owes each client a reply, so the time before a
+bypass now grows by 60 µs for each of its connections. Hedged reads do not wait for that. The price is that writes wait
+about 18 ms longer for a silent shard with 300 clients.
+
 ## What remains
 
 - A node that stops for 5 ms in every 100 ms still delays the writes of the first 2.5 ms of each stall,
