@@ -111,7 +111,10 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
   }));
 
   const Orphans others = list_compatible(state, found, chosen);
-  if (is_current(chosen.back()) && others.size() == 1) chosen.push_back(others.front());
+  // A write in only one tail may be acknowledged, if the other disk was rolled back.
+  const bool has_all_writes = is_current(chosen.back()) && chosen.back()->entry.last_sequence ==
+                                                               chosen.front()->entry.last_sequence;
+  if (has_all_writes && others.size() == 1) chosen.push_back(others.front());
   return chosen;
 }
 

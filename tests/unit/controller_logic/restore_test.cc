@@ -117,6 +117,17 @@ TEST_F(RestoreTest, EveryQuorumHasTheOnlyCurrentMember) {
   }
 }
 
+// Write 11 may be acknowledged, and a takeover from the witness and node 0 would lose it.
+TEST_F(RestoreTest, EveryQuorumHasTheLongestTail) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kWitness, 0, 0);
+  add_member(4, kReplica, 1, 10);
+  nodes[4].inventories[0].entries[0].last_sequence = Sequence{11};
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 4));
+}
+
 TEST_F(RestoreTest, ReplicaThatIsLostAfterItsInventoryIsNotChosenOverTheWitness) {
   restore_backup();
   add_member(0, kReplica, 1, 10);
