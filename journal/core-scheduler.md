@@ -23,7 +23,7 @@ recent requests gave a worse p99.
 - Small requests have a bucket of their own. Otherwise a scan would take the priority of the same volume's commits.
 - Requests are charged even when they do not conform. Otherwise an aggressor would always have a reservation's worth
   of urgent requests.
-- The debt is at most 30 ms, which the 3% margin repays in one second. 200 ms took several seconds.
+- The debt is at most 30 ms, which the 3% margin repays in one second. 200 ms would take several seconds.
 - A request must fit the remaining burst. Otherwise one token admits 1 MiB of urgent work.
 
 ## What it costs
