@@ -96,13 +96,17 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
     return member->entry.state.accepted_view_id == newest.accepted_view_id &&
            member->entry.last_sequence >= newest.settled_through;
   };
+  // A store may have been lost since its inventory.
+  const auto has_store = [&](const OrphanRecord* member) {
+    return state.get_store(member->store_id).is_current;
+  };
 
   const Orphans partners = list_compatible(state, found, chosen);
   if (partners.empty()) return chosen;
   chosen.push_back(std::ranges::max(partners, {}, [&](const OrphanRecord* member) {
     const node::InventoryEntry& entry = member->entry;
-    return std::tuple{is_current(member),
-                      state.get_store(member->store_id).is_current,  // It may be lost by now.
+    return std::tuple{has_store(member),
+                      is_current(member),
                       !entry.is_witness(),
                       entry.last_sequence >= newest.delta_base,
                       entry.state.accepted_view_id,
@@ -111,10 +115,12 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
   }));
 
   const Orphans others = list_compatible(state, found, chosen);
-  // A write in only one tail may be acknowledged, if the other disk was rolled back.
-  const bool has_all_writes = is_current(chosen.back()) && chosen.back()->entry.last_sequence ==
-                                                               chosen.front()->entry.last_sequence;
-  if (has_all_writes && others.size() == 1) chosen.push_back(others.front());
+  // A write in only one tail may be acknowledged, if the other disk was rolled back unnoticed.
+  const bool may_lack_writes =
+      std::ranges::all_of(chosen, has_store) &&
+      chosen.back()->entry.last_sequence < chosen.front()->entry.last_sequence;
+  if (is_current(chosen.back()) && !may_lack_writes && others.size() == 1)
+    chosen.push_back(others.front());
   return chosen;
 }
 

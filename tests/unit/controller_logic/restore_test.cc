@@ -73,6 +73,13 @@ class RestoreTest : public PlannerTest {
     execute_plan([&](const Context& context) { return plan_reports(context, {&report, 1}); });
   }
 
+  void lose_store_after_inventory(std::size_t node_index) {
+    advance_time(1s);
+    wipe_node(node_index);
+    nodes[node_index].stores[0].reconciled_revision = {};
+    nodes[node_index].inventories = {{nodes[node_index].stores[0].store_id}};
+  }
+
   void finish_restore() {
     advance_time(1s);
     execute_plan(plan_restore_confirmation);
@@ -133,10 +140,18 @@ TEST_F(RestoreTest, ReplicaThatIsLostAfterItsInventoryIsNotChosenOverTheWitness)
   add_member(0, kReplica, 1, 10);
   add_member(1, kWitness, 2, 10);
   add_member(4, kReplica, 3, 20);
-  advance_time(1s);
-  wipe_node(0);
-  nodes[0].stores[0].reconciled_revision = {};
-  nodes[0].inventories = {{nodes[0].stores[0].store_id}};
+  lose_store_after_inventory(0);
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(1, 4));
+}
+
+TEST_F(RestoreTest, CurrentReplicaOnALostStoreDoesNotDisplaceAStaleWitness) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kWitness, 0, 0);
+  add_member(4, kReplica, 1, 10);
+  nodes[4].inventories[0].entries[0].last_sequence = Sequence{11};
+  lose_store_after_inventory(0);
   finish_restore();
   EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(1, 4));
 }
