@@ -52,3 +52,10 @@ Two episodes passed at 14b41bd at first, so they proved nothing:
 - No snapshot is taken between a client's death and its successor's first reads. Writes that the volume has accepted
   still complete then, and nothing orders them with a snapshot.
 - The recorder uses no TLS, vhost-user or native client.
+
+## An open failure
+
+`damage_map_pages` has failed once, at b4bf170. In the final reads without one node at a time, a snapshot or clone
+could not be read for 180 s while node 1 was stopped. No read was wrong. The likely cause is that node 0 still had
+damaged pages that nobody had read, so that the stop was a second fault. That is not confirmed. A scrub of node 0
+before those reads would tell.
