@@ -7,10 +7,17 @@ function(keel_add_subdirectories root)
   endforeach()
 endfunction()
 
-# Defines the static library keel_<name> from the .cc files of the current directory. The
-# remaining arguments are the targets that it depends on.
+# Defines the static library keel_<name> from the .cc files of the current directory, and of its
+# subdirectories that have no CMakeLists.txt. The remaining arguments are the targets that it
+# depends on.
 function(keel_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc */*.cc)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source PARENT_PATH directory)
+    if(NOT directory STREQUAL CMAKE_CURRENT_SOURCE_DIR AND EXISTS ${directory}/CMakeLists.txt)
+      list(REMOVE_ITEM sources ${source})
+    endif()
+  endforeach()
   if(sources)
     add_library(keel_${name} STATIC ${sources})
     set(scope PUBLIC)

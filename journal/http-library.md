@@ -7,7 +7,7 @@ idle connections blocked a metrics port, 70 delayed an attach by 10 s, and 1,100
 stopped a controller. The controller had already replaced the library's thread pool, streams and TLS,
 passed state between its hooks in `thread_local` variables, and started 512 threads.
 
-`src/http` now serves every port with Boost.Beast. All six tests of `test_input_limits.py` fail on 0.1.0.
+`src/control_plane/http` now serves every port with Boost.Beast. All six tests of `test_input_limits.py` fail on 0.1.0.
 
 ## Decisions
 

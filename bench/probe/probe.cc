@@ -11,13 +11,13 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "base/assert.h"
-#include "base/checksum.h"
-#include "base/geometry.h"
-#include "client/block_cipher.h"
-#include "reactor/socket_setup.h"
-#include "reactor/thread.h"
-#include "transport/connection.h"
+#include "common/base/assert.h"
+#include "common/base/checksum.h"
+#include "common/base/geometry.h"
+#include "common/reactor/socket_setup.h"
+#include "common/reactor/thread.h"
+#include "data_plane/client/block_cipher.h"
+#include "data_plane/transport/connection.h"
 
 namespace keel {
 namespace {

@@ -1,1 +1,2 @@
-keel_add_library(node keel_replication keel_store absl::btree)
+keel_add_library(node keel_client keel_config keel_api keel_media keel_shard keel_store keel_wire
+                 keel_metrics)

@@ -145,7 +145,7 @@ def test_described_routes_are_the_served_routes(client):
     described, served = (
         {(method, path) for path, methods in paths.items() for method in methods}
         for paths in (client.document["paths"], client.call_operation("list_routes")))
-    assert described == served, "update src/control/operations.cc"
+    assert described == served, "update src/control_plane/api/operations.cc"
 
 
 def test_every_operation_has_a_valid_response(client):

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "control/heartbeat.h"
-#include "wire/lease.h"
+#include "control_plane/api/heartbeat.h"
+#include "data_plane/wire/lease.h"
 
 namespace keel::test {
 
@@ -11,7 +11,7 @@ inline constexpr std::uint64_t kGiB = std::uint64_t{1} << 30;
 
 // Returns the heartbeat of "node-<node_index>", with one store of 200,000 IOPS and 1 TiB. Nothing
 // connects to its endpoint unless a controller holds a volume for repair.
-inline control::Heartbeat make_heartbeat(unsigned node_index) {
+inline api::Heartbeat make_heartbeat(unsigned node_index) {
   return {.node_name = fmt::format("node-{}", node_index),
           .instance_id = 1,
           .stores = {{.store_id = StoreId{node_index + 1},

@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "http/pooled_server.h"
-#include "reactor/socket_setup.h"
+#include "common/reactor/socket_setup.h"
+#include "control_plane/http/pooled_server.h"
 
 namespace keel::test {
 

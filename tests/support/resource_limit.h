@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::test {
 

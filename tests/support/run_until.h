@@ -3,7 +3,7 @@
 #include <functional>
 #include <stdexcept>
 
-#include "reactor/reactor.h"
+#include "common/reactor/reactor.h"
 
 namespace keel::test {
 

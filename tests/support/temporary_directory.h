@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::test {
 

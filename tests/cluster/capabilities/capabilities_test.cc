@@ -5,11 +5,11 @@
 
 #include <thread>
 
-#include "agent/tls/channel.h"
-#include "base/checksum.h"
-#include "control/control_client.h"
-#include "reactor/socket_setup.h"
-#include "wire/messages.h"
+#include "common/base/checksum.h"
+#include "common/reactor/socket_setup.h"
+#include "control_plane/api/control_client.h"
+#include "data_plane/wire/messages.h"
+#include "front_ends/agent/tls/channel.h"
 
 namespace keel {
 namespace {
@@ -87,7 +87,7 @@ class CapabilityTest : public testing::Test {
     return control.attach_volume({.volume_name = volume_name, .holder = "test"});
   }
 
-  control::ControlClient control{control::make_client_options(config::load_client_config())};
+  api::ControlClient control{api::make_client_options(config::load_client_config())};
   const std::string name = security::generate_random_hex(8);
   const wire::Lease lease = attach_new_volume(name);
   const LeaseEpoch epoch = lease.lease_epoch;

@@ -2,11 +2,11 @@
 
 #include <absl/algorithm/container.h>
 
-#include "base/geometry.h"
-#include "controller/logic/leases.h"
-#include "controller/logic/nodes.h"
-#include "controller/logic/status.h"
-#include "controller/logic/volumes.h"
+#include "common/base/geometry.h"
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
 
 namespace keel::fleet {
@@ -49,7 +49,7 @@ void Fleet::stop_nodes(std::uint32_t first_index, std::uint32_t node_count) {
 bool Fleet::create_volumes(std::uint32_t volume_count) {
   try {
     while (volume_count-- > 0) {
-      const control::CreateVolumeRequest request = make_volume_request(state_.get_volumes().size());
+      const api::CreateVolumeRequest request = make_volume_request(state_.get_volumes().size());
       commit_transaction(plan_create(get_context(), request));
       commit_transaction(plan_attach(
           get_context(), {.volume_name = request.name, .holder = "host", .request_id = "1"}));
@@ -78,16 +78,16 @@ CopySummary Fleet::run_until_settled(double written_fraction) {
   return summary;
 }
 
-control::ClusterStatus Fleet::get_status() { return get_cluster_status(get_context()); }
+api::ClusterStatus Fleet::get_status() { return get_cluster_status(get_context()); }
 
 Balance Fleet::measure_balance() {
   std::vector<double> iops;
   std::vector<double> bytes;
-  for (const control::NodeInfo& node : list_nodes(get_context())) {
+  for (const api::NodeInfo& node : list_nodes(get_context())) {
     if (!node.is_up) continue;
     iops.emplace_back();
     bytes.emplace_back();
-    for (const control::StoreInfo& store : node.stores) {
+    for (const api::StoreInfo& store : node.stores) {
       iops.back() += store.booked_iops;
       bytes.back() += store.booked_bytes;
     }
@@ -141,7 +141,7 @@ bool Fleet::advance_copies(double written_fraction, CopySummary& summary) {
     for (const StripeRecord& stripe : state_.find_volume(volume_id)->stripes)
       for (const StoreId store_id : list_copying_stores(stripe)) ++copy_counts[store_id];
 
-  const node::RecoveryBudget budget =
+  const RecoveryBudget budget =
       build_heartbeat_reply(get_context(), nodes_.back()).stores.front().recovery_budget;
   const double step_bytes = kStepDuration / 1.0s * budget.limit_iops * kBlockBytes;
   for (const VolumeId volume_id : volume_ids) {
@@ -172,13 +172,13 @@ bool Fleet::advance_copies(double written_fraction, CopySummary& summary) {
 void Fleet::report_swaps(const VolumeRecord& volume,
                          const std::vector<std::size_t>& stripe_indexes) {
   const std::uint64_t report_number = volume.lease.report_number.value_or(0);
-  const control::HolderReport clean{
+  const api::HolderReport clean{
       {volume.volume_id,
        volume.lease.epoch,
        report_number + 2,
        false,
        {volume.stripes.size(), {.is_clean = true, .is_available = true}}}};
-  control::HolderReport swap = clean;
+  api::HolderReport swap = clean;
   swap.report.report_number = report_number + 1;
   for (const std::size_t index : stripe_indexes)
     swap.report.stripes[index].swap_membership_version = volume.stripes[index].membership_version;

@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "controller/logic/repair_planner.h"
+#include "control_plane/controller/logic/repair/repair_planner.h"
 #include "fleet/model/fleet_options.h"
 
 namespace keel::fleet {
@@ -43,7 +43,7 @@ class Fleet {
   // Runs until no member has to move or to be replaced. `written_fraction` of each stripe has data.
   CopySummary run_until_settled(double written_fraction);
 
-  control::ClusterStatus get_status();
+  api::ClusterStatus get_status();
   Balance measure_balance();
   // Counts the stripes that do not have members in three failure domains on running nodes.
   std::uint64_t count_exposed_stripes();
@@ -68,7 +68,7 @@ class Fleet {
   TimePoint now_{1h};
   controller::ClusterState state_;
   controller::RepairPlanner planner_{"leader"};
-  std::vector<control::Heartbeat> nodes_;
+  std::vector<api::Heartbeat> nodes_;
   std::set<std::uint32_t> stopped_node_indexes_;
   absl::flat_hash_map<MemberId, double> copied_bytes_;  // By candidate.
 };

@@ -7,8 +7,8 @@
 
 namespace keel::fleet {
 
-control::Heartbeat make_heartbeat(const FleetOptions& options, std::uint32_t node_index) {
-  control::Heartbeat heartbeat{
+api::Heartbeat make_heartbeat(const FleetOptions& options, std::uint32_t node_index) {
+  api::Heartbeat heartbeat{
       .node_name = fmt::format("node-{}", node_index),
       .failure_domain = fmt::format("rack-{}", node_index / options.rack_node_count),
       .instance_id = 1};
@@ -22,7 +22,7 @@ control::Heartbeat make_heartbeat(const FleetOptions& options, std::uint32_t nod
   return heartbeat;
 }
 
-control::CreateVolumeRequest make_volume_request(std::uint32_t volume_index) {
+api::CreateVolumeRequest make_volume_request(std::uint32_t volume_index) {
   std::mt19937_64 random{volume_index};
   const double size_gib = 50 * std::pow(2048.0 / 50, std::uniform_real_distribution{}(random));
   const std::uint64_t percentile = random() % 100;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/heartbeat.h"
-#include "control/volume.h"
+#include "control_plane/api/heartbeat.h"
+#include "control_plane/api/volume.h"
 
 namespace keel::fleet {
 
@@ -18,9 +18,9 @@ struct FleetOptions {
 inline constexpr double kSpaceOvercommit = 4;
 
 // Nothing listens on the endpoints.
-control::Heartbeat make_heartbeat(const FleetOptions& options, std::uint32_t node_index);
+api::Heartbeat make_heartbeat(const FleetOptions& options, std::uint32_t node_index);
 
 // Sizes are log-uniform from 50 GiB to 2 TiB. Of 100 volumes, 13 are performance and 2 premium.
-control::CreateVolumeRequest make_volume_request(std::uint32_t volume_index);
+api::CreateVolumeRequest make_volume_request(std::uint32_t volume_index);
 
 }  // namespace keel::fleet

@@ -7,9 +7,9 @@
 #include <mutex>
 #include <thread>
 
-#include "base/geometry.h"
-#include "config/client_config.h"
-#include "control/control_client.h"
+#include "common/base/geometry.h"
+#include "common/config/client_config.h"
+#include "control_plane/api/control_client.h"
 #include "fleet/tool/commands.h"
 #include "support/control_messages.h"
 
@@ -22,7 +22,7 @@ constexpr std::uint32_t kSampleCount = 200;
 constexpr std::uint32_t kHostVolumeCount = 200;
 constexpr std::uint32_t kReportRoundCount = 4;
 
-control::ControlClientOptions load_client_options(const std::string& caller) {
+api::ControlClientOptions load_client_options(const std::string& caller) {
   const config::ClientConfig config = config::load_client_config();
   return {.controller_urls = config.controller_urls,
           .token = config.token,
@@ -32,9 +32,9 @@ control::ControlClientOptions load_client_options(const std::string& caller) {
 }
 
 // Each thread stands for one host or tenant.
-control::ControlClient& get_client() {
+api::ControlClient& get_client() {
   static std::atomic<std::uint32_t> client_count = 0;
-  thread_local control::ControlClient client{
+  thread_local api::ControlClient client{
       load_client_options(fmt::format("caller-{}", ++client_count))};
   return client;
 }
@@ -86,8 +86,7 @@ class ControlLoad {
     const auto attach_volume = [&](std::uint32_t index) {
       index %= leases_.size();
       const wire::Lease lease = get_client().attach_volume({get_volume_name(index), "host", true});
-      leases_[index] = {test::make_clean_report(lease, 0),
-                        control::get_grants_revision(lease.stripes)};
+      leases_[index] = {test::make_clean_report(lease, 0), api::get_grants_revision(lease.stripes)};
     };
     if (name == "create") {
       measure_calls(volume_count, kCallerThreadCount, [&](std::uint32_t index) {
@@ -108,7 +107,7 @@ class ControlLoad {
     } else if (name == "attach_alone") {
       measure_calls(kSampleCount, 1, attach_volume);
     } else if (name == "attach_beside_flood") {
-      control::ControlClient flood_client{load_client_options("flood")};
+      api::ControlClient flood_client{load_client_options("flood")};
       std::vector<std::jthread> flood;
       while (flood.size() < kCallerThreadCount)
         flood.emplace_back(list_until_cancelled, std::ref(flood_client));
@@ -128,7 +127,7 @@ class ControlLoad {
   // In each round, all stripes of each host fail over, or all are clean again.
   void report_changes(std::uint32_t call_index) const {
     const std::uint32_t round = call_index / get_host_count();
-    std::vector<control::HolderReport> reports;
+    std::vector<api::HolderReport> reports;
     for (std::size_t index = call_index % get_host_count(); index < leases_.size();
          index += get_host_count()) {
       wire::LeaseReport& report = reports.emplace_back(leases_[index]).report;
@@ -138,7 +137,7 @@ class ControlLoad {
     get_client().report_leases(reports);
   }
 
-  static void list_until_cancelled(control::ControlClient& client) {
+  static void list_until_cancelled(api::ControlClient& client) {
     try {
       while (true) client.list_volume_page("");
     } catch (const Error&) {
@@ -147,7 +146,7 @@ class ControlLoad {
   }
 
   void send_heartbeats(const std::stop_token& stop, std::uint32_t thread_index) {
-    std::vector<control::Heartbeat> nodes;
+    std::vector<api::Heartbeat> nodes;
     for (std::uint32_t index = thread_index; index < options_.node_count;
          index += kHeartbeatThreadCount)
       nodes.push_back(make_heartbeat(options_, index));
@@ -157,10 +156,10 @@ class ControlLoad {
     for (std::size_t count = 0; !stop.stop_requested(); ++count) {
       std::this_thread::sleep_until(send_time);
       send_time = std::max(send_time + interval, std::chrono::steady_clock::now());
-      control::Heartbeat& node = nodes[count % nodes.size()];
+      api::Heartbeat& node = nodes[count % nodes.size()];
       ++node.heartbeat_number;
       try {
-        const control::HeartbeatReply reply = node_client_.send_heartbeat(node);
+        const api::HeartbeatReply reply = node_client_.send_heartbeat(node);
         for (std::size_t index = 0; index < node.stores.size(); ++index)
           if (const auto& members = reply.stores[index].members)
             node.stores[index].reconciled_revision = members->revision;
@@ -171,8 +170,8 @@ class ControlLoad {
   }
 
   const FleetOptions options_;
-  std::vector<control::HolderReport> leases_;  // Of the 30% of the volumes that get attached.
-  control::ControlClient node_client_{load_client_options("nodes")};
+  std::vector<api::HolderReport> leases_;  // Of the 30% of the volumes that get attached.
+  api::ControlClient node_client_{load_client_options("nodes")};
   std::vector<std::jthread> threads_;
 };
 

@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "controller/logic/volumes.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
 #include "fleet/model/fleet.h"
 #include "fleet/tool/commands.h"
 
@@ -8,7 +8,7 @@ namespace keel::fleet {
 namespace {
 
 void print_state(std::string_view event, Fleet& fleet) {
-  const control::ClusterStatus status = fleet.get_status();
+  const api::ClusterStatus status = fleet.get_status();
   const auto [iops, bytes] = fleet.measure_balance();
   fmt::print(
       "{}: {} nodes, {} volumes, {} stripes ({} exposed); a node's booked IOPS are {:.3f} to "
@@ -34,7 +34,7 @@ void simulate_events(const FleetOptions& options) {
   fleet.create_volumes(options.volume_count - added_volume_count);
   print_state("start", fleet);
   // The stores are then as good as full.
-  const control::ClusterStatus status = fleet.get_status();
+  const api::ClusterStatus status = fleet.get_status();
   const double written_fraction = std::min(1.0, 1.0 * status.capacity_bytes / status.booked_bytes);
 
   fleet.add_nodes(added_node_count);
@@ -52,7 +52,7 @@ void simulate_sale(const FleetOptions& options) {
   fleet.add_nodes(options.node_count);
   const std::uint64_t reservable_iops = fleet.get_status().reservable_iops;
   fleet.create_volumes(controller::kVolumeCountMax);
-  const control::ClusterStatus status = fleet.get_status();
+  const api::ClusterStatus status = fleet.get_status();
   fmt::print(
       "first refusal: {} IOPS are reserved, {:.3f} of the empty fleet's reservable IOPS and {:.3f} "
       "of the present\n",

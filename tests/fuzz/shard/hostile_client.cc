@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "base/assert.h"
-#include "base/checksum.h"
+#include "common/base/assert.h"
+#include "common/base/checksum.h"
 #include "fuzz/support/mutating_proxy.h"
 
 namespace keel::fuzz {
@@ -51,7 +51,7 @@ HostileClient::HostileClient(TestCluster& cluster, FrameHost& host, std::uint32_
   const std::uint32_t write_count = 2 + 2 * node_index;
   for (std::uint32_t index = 0; index < write_count; ++index) {
     Message message{{.type = MessageType::kAppend, .view_id = view_id_}};
-    const auto kind = index == 3 ? store::ExtentKind::kTrim : store::ExtentKind::kData;
+    const auto kind = index == 3 ? ExtentKind::kTrim : ExtentKind::kData;
     append_write({get_successor(last_sequence_), 3 * index, 2, kind}, message);
     send_message(message);
   }
@@ -166,7 +166,7 @@ void HostileClient::take_body(Input& input, Message& message) {
     }
     case MessageType::kPullBlocks: {
       message.append(
-          wire::PullBlocksRequest{input.take_near(Sequence{}), input.take_near(store::kLiveLayer)});
+          wire::PullBlocksRequest{input.take_near(Sequence{}), input.take_near(kLiveLayer)});
       std::uint64_t block = take_block(input);
       const std::uint64_t stride = input.take_near<std::uint64_t>(1);
       for (auto count = input.take_below(kChunkBlockCount + 2); count > 0; --count) {
@@ -181,15 +181,15 @@ void HostileClient::take_body(Input& input, Message& message) {
 }
 
 void HostileClient::take_write(Input& input, Message& message) {
-  store::Extent extent{input.take_near(get_successor(last_sequence_)), take_block(input),
-                       take_block_count(input)};
-  if (input.take_below(4) == 3) extent.kind = store::ExtentKind::kTrim;
+  Extent extent{input.take_near(get_successor(last_sequence_)), take_block(input),
+                take_block_count(input)};
+  if (input.take_below(4) == 3) extent.kind = ExtentKind::kTrim;
   if (input.take_below(8) == 7)
-    extent = store::make_snapshot_marker(SnapshotId{input.take_below(4)}, extent.sequence);
+    extent = make_snapshot_marker(SnapshotId{input.take_below(4)}, extent.sequence);
   append_write(extent, message);
 }
 
-void HostileClient::append_write(const store::Extent& extent, Message& message) {
+void HostileClient::append_write(const Extent& extent, Message& message) {
   message.append(wire::WriteRequest{extent, std::exchange(last_sequence_, extent.sequence)});
   const std::array<std::byte, kBlockBytes> block{};
   const std::uint32_t block_count = std::min(extent.get_data_block_count(), kChunkBlockCount);

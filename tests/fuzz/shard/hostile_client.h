@@ -3,10 +3,10 @@
 #include <optional>
 #include <vector>
 
+#include "data_plane/wire/messages.h"
 #include "fuzz/support/frame_host.h"
 #include "fuzz/support/input.h"
 #include "unit/data_plane/test_cluster.h"
-#include "wire/messages.h"
 
 namespace keel::fuzz {
 
@@ -39,7 +39,7 @@ class HostileClient {
   void record_reply(const wire::Frame& frame);
   wire::OpenRequest make_open_request(std::uint32_t stripe_index, LeaseEpoch lease_epoch) const;
   void send_message(const Message& message);
-  void append_write(const store::Extent& extent, Message& message);
+  void append_write(const Extent& extent, Message& message);
   wire::FrameHeader take_header(Input& input, wire::MessageType type);
   void take_body(Input& input, Message& message);
   void take_write(Input& input, Message& message);

@@ -118,7 +118,7 @@ class Program {
   }
 
   void delete_hostile_members(std::uint32_t node_index) {
-    const store::MemberRecord neighbor{.member_id = MemberId{kFirstNeighborMemberId + node_index}};
+    const MemberRecord neighbor{.member_id = MemberId{kFirstNeighborMemberId + node_index}};
     cluster_.get_node(node_index).shard->reconcile_members({Revision{15}, {neighbor}});
   }
 
@@ -144,9 +144,9 @@ class Program {
     read.block_indexes = {0, 1};
     member->read(read);
     KEEL_ASSERT(cluster_.loop.run_until([&] { return read.is_complete; }, 10s));
-    KEEL_ASSERT(read.blocks[0].state == store::BlockState::kData);
+    KEEL_ASSERT(read.blocks[0].state == BlockState::kData);
     KEEL_ASSERT(get_successor(read.blocks[0].sequence) == last_sequence);
-    KEEL_ASSERT(read.blocks[1].state == store::BlockState::kData);
+    KEEL_ASSERT(read.blocks[1].state == BlockState::kData);
     KEEL_ASSERT(read.blocks[1].sequence == last_sequence);
   }
 

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "base/assert.h"
-#include "base/checksum.h"
+#include "common/base/assert.h"
+#include "common/base/checksum.h"
 #include "fuzz/support/input.h"
 #include "unit/store/image_editor.h"
 #include "unit/store/store_driver.h"

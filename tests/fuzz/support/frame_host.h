@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "data_plane/transport/connection.h"
 #include "simulation/world/simulated_network.h"
-#include "transport/connection.h"
 
 namespace keel::fuzz {
 

@@ -6,9 +6,9 @@
 #include <cstdint>
 #include <cstring>
 
-#include "base/bytes.h"
-#include "base/geometry.h"
-#include "base/ids.h"
+#include "common/base/bytes.h"
+#include "common/base/geometry.h"
+#include "common/base/ids.h"
 
 namespace keel::fuzz {
 

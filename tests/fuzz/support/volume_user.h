@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/assert.h"
-#include "client/engine.h"
+#include "common/base/assert.h"
+#include "data_plane/client/engine.h"
 #include "unit/data_plane/test_cluster.h"
 
 namespace keel::fuzz {

@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "base/assert.h"
-#include "base/endpoint.h"
-#include "config/units.h"
+#include "common/base/assert.h"
+#include "common/base/endpoint.h"
+#include "common/config/units.h"
 #include "keel/status.h"
 
 namespace keel {

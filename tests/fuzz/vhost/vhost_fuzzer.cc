@@ -3,10 +3,10 @@
 
 #include <sys/eventfd.h>
 
+#include "common/logging/log.h"
+#include "front_ends/vhost/device.h"
 #include "fuzz/support/input.h"
-#include "logging/log.h"
 #include "unit/nbd/memory_volume.h"
-#include "vhost/device.h"
 
 namespace keel::fuzz {
 namespace {

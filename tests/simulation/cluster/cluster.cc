@@ -4,9 +4,9 @@
 #include <limits>
 #include <utility>
 
-#include "controller/logic/nodes.h"
-#include "controller/logic/volume_update.h"
-#include "controller/logic/volumes.h"
+#include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/volumes/volume_update.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
 
 namespace keel::simulation {
 namespace {
@@ -64,7 +64,7 @@ std::vector<HostId> Cluster::list_hosts() const {
   return hosts;
 }
 
-TrackedVolume& Cluster::create_volume(control::CreateVolumeRequest request, RegisterLayout layout) {
+TrackedVolume& Cluster::create_volume(api::CreateVolumeRequest request, RegisterLayout layout) {
   request.name = fmt::format("volume{}", volumes_.size());
   request.request_id = request.name;
   if (request.size_bytes == 0) request.size_bytes = layout.get_volume_bytes();
@@ -87,7 +87,7 @@ TrackedVolume& Cluster::add_reader(const TrackedVolume& parent, std::string_view
                                parent.layout);
 }
 
-void Cluster::update_volume(const TrackedVolume& volume, control::UpdateVolumeRequest request) {
+void Cluster::update_volume(const TrackedVolume& volume, api::UpdateVolumeRequest request) {
   request.name = volume.name;
   request.request_id = std::to_string(context_.random.draw());
   try {
@@ -121,7 +121,7 @@ std::vector<LeaseSession*> Cluster::list_holders(const TrackedVolume& volume) co
   return holders;
 }
 
-void Cluster::set_node_state(const SimulatedNode& node, control::NodeState state) {
+void Cluster::set_node_state(const SimulatedNode& node, api::NodeState state) {
   const std::string& name = node.get_options().name;
   context_.trace("{}: {}", name, to_string(state));
   control_plane_.execute(

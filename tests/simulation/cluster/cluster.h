@@ -37,19 +37,19 @@ class Cluster {
   std::vector<HostId> list_hosts() const;
 
   // The size defaults to that of `layout`.
-  TrackedVolume& create_volume(control::CreateVolumeRequest request, RegisterLayout layout);
+  TrackedVolume& create_volume(api::CreateVolumeRequest request, RegisterLayout layout);
   // Returns the volume through which a session attaches a snapshot. It has a record only while it
   // is attached, and get_volumes() omits it.
   TrackedVolume& add_reader(const TrackedVolume& parent, std::string_view snapshot_name);
   // Does nothing if the controller refuses.
-  void update_volume(const TrackedVolume& volume, control::UpdateVolumeRequest request);
+  void update_volume(const TrackedVolume& volume, api::UpdateVolumeRequest request);
   const controller::VolumeRecord& get_record(const TrackedVolume& volume) const;
   // Returns the node that has or had `store_id`.
   SimulatedNode& get_store_node(StoreId store_id);
   // Returns the clients' sessions of `volume` that hold a lease, current or not.
   std::vector<LeaseSession*> list_holders(const TrackedVolume& volume) const;
 
-  void set_node_state(const SimulatedNode& node, control::NodeState state);
+  void set_node_state(const SimulatedNode& node, api::NodeState state);
   // A controller that goes down loses its repair leases.
   void set_controller_available(bool is_available);
 

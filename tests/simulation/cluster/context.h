@@ -7,7 +7,7 @@
 #include <string>
 #include <utility>
 
-#include "base/ids.h"
+#include "common/base/ids.h"
 #include "simulation/cluster/probe.h"
 #include "simulation/world/simulated_network.h"
 

@@ -2,10 +2,10 @@
 
 #include <utility>
 
-#include "controller/logic/leases.h"
-#include "controller/logic/nodes.h"
-#include "controller/logic/restore.h"
-#include "controller/logic/volume_verification.h"
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/restore/volume_verification.h"
 #include "keel/status.h"
 
 namespace keel::simulation {
@@ -46,15 +46,15 @@ void ControlPlane::start_call(const Caller& caller, Planner plan, Builder build,
   transmit(caller.host, kControllerHost, [this, call = std::move(call)] { serve_call(call); });
 }
 
-void ControlPlane::send_heartbeat(const Caller& caller, const control::Heartbeat& heartbeat,
-                                  ReplyHandler<control::HeartbeatReply> on_reply) {
+void ControlPlane::send_heartbeat(const Caller& caller, const api::Heartbeat& heartbeat,
+                                  ReplyHandler<api::HeartbeatReply> on_reply) {
   start_call(
       caller, [=](const auto& logic) { return controller::plan_heartbeat(logic, heartbeat); },
       [=](const auto& logic) { return controller::build_heartbeat_reply(logic, heartbeat); },
       std::move(on_reply));
 }
 
-void ControlPlane::attach(const Caller& caller, const control::AttachRequest& request,
+void ControlPlane::attach(const Caller& caller, const api::AttachRequest& request,
                           ReplyHandler<wire::Lease> on_reply) {
   start_call(
       caller,
@@ -68,8 +68,8 @@ void ControlPlane::attach(const Caller& caller, const control::AttachRequest& re
       std::move(on_reply));
 }
 
-void ControlPlane::report(const Caller& caller, const control::HolderReport& report,
-                          ReplyHandler<control::LeaseUpdate> on_reply) {
+void ControlPlane::report(const Caller& caller, const api::HolderReport& report,
+                          ReplyHandler<api::LeaseUpdate> on_reply) {
   start_call(
       caller,
       [=](const auto& logic) {
@@ -112,7 +112,7 @@ void ControlPlane::restore_backup(const Backup& backup) {
   context_.record_probe(Probe::kDatabaseRestored, kControllerHost);
   const Revision base_revision = get_successor(state_.get_revision());
   records_ = {{std::string{controller::kRestoreKey},
-               controller::RestoreRecord{base_revision, control::RestorePhase::kCollecting}}};
+               controller::RestoreRecord{base_revision, api::RestorePhase::kCollecting}}};
   for (const auto& [key, record] : backup.records) {
     controller::Record restored = controller::prepare_restored_record(record, backup.revision);
     if (!std::holds_alternative<std::monostate>(restored)) records_[key] = std::move(restored);

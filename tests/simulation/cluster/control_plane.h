@@ -6,8 +6,8 @@
 #include <optional>
 #include <set>
 
-#include "control/lease.h"
-#include "controller/logic/repair_planner.h"
+#include "control_plane/api/lease.h"
+#include "control_plane/controller/logic/repair/repair_planner.h"
 #include "simulation/cluster/context.h"
 
 namespace keel::simulation {
@@ -42,12 +42,12 @@ class ControlPlane {
   controller::Context get_logic_context() const;
   HostId get_store_host(StoreId store_id) const;
 
-  void send_heartbeat(const Caller& caller, const control::Heartbeat& heartbeat,
-                      ReplyHandler<control::HeartbeatReply> on_reply);
-  void attach(const Caller& caller, const control::AttachRequest& request,
+  void send_heartbeat(const Caller& caller, const api::Heartbeat& heartbeat,
+                      ReplyHandler<api::HeartbeatReply> on_reply);
+  void attach(const Caller& caller, const api::AttachRequest& request,
               ReplyHandler<wire::Lease> on_reply);
-  void report(const Caller& caller, const control::HolderReport& report,
-              ReplyHandler<control::LeaseUpdate> on_reply);
+  void report(const Caller& caller, const api::HolderReport& report,
+              ReplyHandler<api::LeaseUpdate> on_reply);
   void detach(const Caller& caller, const wire::LeaseReport& report, ReplyHandler<bool> on_reply);
 
   // Carries out an operator's request at once. Throws Error if it is refused.

@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
-#include "replication/member.h"
+#include "data_plane/replication/member.h"
 
 namespace keel::simulation {
-
-using store::BlockState;
 
 constexpr std::uint32_t kBlockRegisterCount = RegisterLayout::kBlockRegisterCount;
 constexpr ContentId kGarbage{UINT64_MAX};  // No write has it.
@@ -175,7 +173,7 @@ bool DiskChecker::has_copy(const SimulatedNode& node, RecoveredStore& store,
   const VolumeId volume_id = cluster_.get_record(block.volume).volume_id;
   const BlockAddress address = locate_block(block.volume, block.registers.first);
   for (store::MemberStore* const member : store.get_store().list_members()) {
-    const store::MemberRecord& record = member->get_record();
+    const MemberRecord& record = member->get_record();
     if (record.volume_id != volume_id || record.stripe_index != address.stripe_index) continue;
     const std::vector<BlockCopy> versions = store.read_versions(*member, address.stripe_block);
     if (versions.empty()) return has_bit_rot;

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "client/block_cipher.h"
+#include "data_plane/client/block_cipher.h"
 #include "simulation/cluster/cluster.h"
 #include "simulation/cluster/recovered_store.h"
 

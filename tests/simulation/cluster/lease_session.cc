@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "controller/logic/attachments.h"
+#include "control_plane/controller/logic/leases/attachments.h"
 
 namespace keel::simulation {
 namespace {
@@ -47,7 +47,7 @@ void LeaseSession::start_holding(const wire::Lease& lease) {
   context_.trace("{} epoch {}: {} host {}", volume_.name, to_integer(lease.lease_epoch),
                  lease.is_standby ? "standby on" : "held by", to_integer(get_host()));
   if (!lease.is_standby) lease_epoch_ = lease.lease_epoch;
-  tracker_ = std::make_unique<runtime::LeaseTracker>(lease);
+  tracker_ = std::make_unique<leases::LeaseTracker>(lease);
   attached_ = environment_.engine.attach(lease, environment_.volume_options, *this);
   if (attach_attempt_count_ == 0) repeat_calls();
 }
@@ -188,7 +188,7 @@ void LeaseSession::call_controller() {
                          bind_weakly([this](bool /*reply*/) { is_finished_ = true; }));
   } else {
     control_plane.report(get_caller(), tracker_->build_report(*attached_),
-                         bind_weakly([this](const control::LeaseUpdate& update) {
+                         bind_weakly([this](const api::LeaseUpdate& update) {
                            tracker_->apply_update(update, *attached_);
                          }));
   }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/lease_tracker.h"
+#include "control_plane/leases/lease_tracker.h"
 #include "simulation/cluster/checked_request.h"
 #include "simulation/cluster/control_plane.h"
 
@@ -22,7 +22,7 @@ struct ClientEnvironment {
 };
 
 // One attachment or repair, from the request to the release. It does the job of
-// runtime::HeldVolume.
+// leases::HeldVolume.
 class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
                            private client::VolumeObserver {
  public:
@@ -80,9 +80,9 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   const ClientEnvironment& environment_;
   Context& context_;
   TrackedVolume& volume_;
-  control::AttachRequest attach_request_;
+  api::AttachRequest attach_request_;
   LeaseEpoch lease_epoch_{};
-  std::unique_ptr<runtime::LeaseTracker> tracker_;
+  std::unique_ptr<leases::LeaseTracker> tracker_;
   bool has_application_ = true;
   bool is_attach_recoverable_ = false;  // It took over before the restore, or began after it.
   std::uint64_t attach_attempt_count_ = 0;

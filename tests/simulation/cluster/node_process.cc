@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "data_plane/shard/inventory.h"
 #include "simulation/cluster/observed_store.h"
 
 namespace keel::simulation {
@@ -118,11 +119,11 @@ void NodeProcess::send_heartbeat() {
       .capacity_bytes = usage.capacity_block_count * kBlockBytes,
       .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
       .reconciled_revision = store_->get_reconciled_revision(),
-      .statistics = shard_ ? shard_->get_statistics() : node::ShardStatistics{},
+      .statistics = shard_ ? shard_->get_statistics() : ShardStatistics{},
   }};
   heartbeat_.inventories.clear();
   if (needs_inventory_)
-    heartbeat_.inventories = {{store_->get_store_id(), node::list_inventory(*store_)}};
+    heartbeat_.inventories = {{store_->get_store_id(), shard::list_inventory(*store_)}};
   heartbeat_.offline_shards.clear();
   if (is_unmounted_) {
     heartbeat_.offline_shards = {{.endpoint = heartbeat_.stores[0].endpoint}};
@@ -131,8 +132,7 @@ void NodeProcess::send_heartbeat() {
   // The daemon gives up on a call before it makes the next one.
   control_plane_.send_heartbeat(
       {host_, process_.get_poster()}, heartbeat_,
-      [this, generation,
-       number = heartbeat_.heartbeat_number](const control::HeartbeatReply& reply) {
+      [this, generation, number = heartbeat_.heartbeat_number](const api::HeartbeatReply& reply) {
         if (reply.may_format_blank)
           context_.report_violation(
               fmt::format("store lost: {} may format its mount point", options_.name));
@@ -141,7 +141,7 @@ void NodeProcess::send_heartbeat() {
       });
 }
 
-void NodeProcess::apply_directive(const control::StoreDirective& directive,
+void NodeProcess::apply_directive(const api::StoreDirective& directive,
                                   std::uint64_t reported_generation) {
   if (store_->get_status() != StoreStatus::kReady || store_->get_store_id() != directive.store_id) {
     return;
@@ -156,12 +156,12 @@ void NodeProcess::apply_directive(const control::StoreDirective& directive,
     heartbeat_time_ = kImmediately;
   if (!shard_ && !directive.may_start_serving) return;
   if (!shard_) {
-    node::ShardOptions shard_options = options_.shard;
+    shard::ShardOptions shard_options = options_.shard;
     shard_options.node_key = directive.node_key;
     shard_options.recovery_budget = directive.recovery_budget;
     context_.random.fill_bytes(std::as_writable_bytes(std::span{shard_options.random_seed}));
-    shard_ = node::create_shard(interface_.listen(port_), interface_, *store_, buffer_pool_,
-                                shard_options);
+    shard_ = shard::create_shard(interface_.listen(port_), interface_, *store_, buffer_pool_,
+                                 shard_options);
     context_.trace("{}: serving with generation {}", options_.name, reported_generation);
     context_.record_probe(Probe::kShardStarted, host_);
     observer_.on_serving(directive.store_id);

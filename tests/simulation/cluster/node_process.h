@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "node/shard.h"
+#include "data_plane/shard/shard.h"
 #include "simulation/cluster/control_plane.h"
 #include "simulation/world/simulated_device.h"
 
@@ -13,13 +13,13 @@ struct NodeOptions {
   std::string name;
   std::string failure_domain;
   store::StoreOptions store;
-  node::ShardOptions shard;
+  shard::ShardOptions shard;
   DeviceOptions device;
   Duration heartbeat_interval = 200ms;
 };
 
 // One run of a node with one shard, from its start to its crash. Its life cycle is that of
-// node_daemon::ShardRunner: the shard serves once the controller has accepted the generation found
+// node::ShardRunner: the shard serves once the controller has accepted the generation found
 // on the device and then the issued one, and a damaged or refused store is formatted.
 class NodeProcess final : private io::Poller {
  public:
@@ -54,7 +54,7 @@ class NodeProcess final : private io::Poller {
   void format_store();
   void poll_heartbeat(TimePoint now);
   void send_heartbeat();
-  void apply_directive(const control::StoreDirective& directive, std::uint64_t reported_generation);
+  void apply_directive(const api::StoreDirective& directive, std::uint64_t reported_generation);
 
   Context& context_;
   ControlPlane& control_plane_;
@@ -68,9 +68,9 @@ class NodeProcess final : private io::Poller {
   BufferPool buffer_pool_;
   std::unique_ptr<SimulatedDevice> device_;
   std::unique_ptr<store::Store> store_;
-  std::unique_ptr<node::Shard> shard_;
+  std::unique_ptr<shard::Shard> shard_;
 
-  control::Heartbeat heartbeat_;
+  api::Heartbeat heartbeat_;
   TimePoint heartbeat_time_ = kImmediately;
   std::optional<store::CommitIndex> generation_commit_index_;
   std::uint64_t next_generation_ = 0;

@@ -7,22 +7,20 @@
 namespace keel::simulation {
 namespace {
 
-using store::Write;
-
 class ObservedMember final : public store::MemberStore {
  public:
   ObservedMember(Context& context, HostId host, store::MemberStore& member)
       : context_(context), host_(host), member_(member) {}
 
-  const store::MemberRecord& get_record() const override { return member_.get_record(); }
-  const store::MemberState& get_state() const override { return member_.get_state(); }
+  const MemberRecord& get_record() const override { return member_.get_record(); }
+  const MemberState& get_state() const override { return member_.get_state(); }
   std::uint64_t get_allocated_block_count() const override {
     return member_.get_allocated_block_count();
   }
   std::uint64_t take_dirtied_page_count() override { return member_.take_dirtied_page_count(); }
   Duration get_write_delay() const override { return member_.get_write_delay(); }
   std::size_t get_tail_size() const override { return member_.get_tail_size(); }
-  const store::Extent& get_tail_extent(std::size_t index) const override {
+  const Extent& get_tail_extent(std::size_t index) const override {
     return member_.get_tail_extent(index);
   }
   std::uint32_t get_tail_block_count() const override { return member_.get_tail_block_count(); }
@@ -36,7 +34,7 @@ class ObservedMember final : public store::MemberStore {
   }
 
   bool append(Write write) override {
-    if (write.extent.kind == store::ExtentKind::kSnapshot)
+    if (write.extent.kind == ExtentKind::kSnapshot)
       context_.record_probe(is_witness() ? Probe::kWitnessMarker : Probe::kReplicaMarker, host_);
     return apply_write(&MemberStore::append, std::move(write), "append",
                        is_witness() ? Probe::kWitnessAppend : Probe::kReplicaAppend);
@@ -52,13 +50,12 @@ class ObservedMember final : public store::MemberStore {
     const auto repair_layer = [layer](MemberStore& member, Write copy) {
       return member.repair(std::move(copy), layer);
     };
-    return apply_write(
-        repair_layer, std::move(write), "repair",
-        layer == store::kLiveLayer ? Probe::kBlockRepaired : Probe::kSnapshotRepaired);
+    return apply_write(repair_layer, std::move(write), "repair",
+                       layer == kLiveLayer ? Probe::kBlockRepaired : Probe::kSnapshotRepaired);
   }
 
   std::size_t get_snapshot_count() const override { return member_.get_snapshot_count(); }
-  store::SnapshotSummary describe_snapshot(std::size_t index) const override {
+  SnapshotSummary describe_snapshot(std::size_t index) const override {
     return member_.describe_snapshot(index);
   }
   std::size_t find_layer_index(Sequence layer) const override {
@@ -66,9 +63,9 @@ class ObservedMember final : public store::MemberStore {
   }
 
   bool has_repairs(Sequence layer) const override { return member_.has_repairs(layer); }
-  const store::SnapshotRetention& get_retention() const override { return member_.get_retention(); }
+  const SnapshotRetention& get_retention() const override { return member_.get_retention(); }
 
-  void set_retention(const store::SnapshotRetention& retention) override {
+  void set_retention(const SnapshotRetention& retention) override {
     const std::size_t previous_count = get_snapshot_count();
     member_.set_retention(retention);
     if (get_snapshot_count() < previous_count)
@@ -81,7 +78,7 @@ class ObservedMember final : public store::MemberStore {
     if (get_state().settled_through != previous) record_event(Probe::kCloneForked, "fork");
   }
 
-  void advance_to_snapshot(const store::Extent& marker) override {
+  void advance_to_snapshot(const Extent& marker) override {
     member_.advance_to_snapshot(marker);
     record_event(Probe::kSnapshotCopied, "advance to", &marker);
   }
@@ -131,24 +128,24 @@ class ObservedMember final : public store::MemberStore {
     member_.list(operation);
   }
 
-  void record_event(Probe probe, std::string_view action, const store::Extent* extent = nullptr) {
+  void record_event(Probe probe, std::string_view action, const Extent* extent = nullptr) {
     trace_event(action, extent);
     context_.record_probe(probe, host_);
   }
 
  private:
-  bool is_witness() const { return get_record().role == store::MemberRole::kWitness; }
+  bool is_witness() const { return get_record().role == MemberRole::kWitness; }
 
   template <typename Mutation>
   bool apply_write(Mutation mutate, Write write, std::string_view action, Probe probe) {
-    const store::Extent extent = write.extent;
+    const Extent extent = write.extent;
     const bool is_applied =
         context_.full_host != host_ && std::invoke(mutate, member_, std::move(write));
     record_event(is_applied ? probe : Probe::kStoreFull, is_applied ? action : "no space", &extent);
     return is_applied;
   }
 
-  void trace_event(std::string_view action, const store::Extent* extent = nullptr) const {
+  void trace_event(std::string_view action, const Extent* extent = nullptr) const {
     if (!context_.is_tracing()) return;
     const std::string subject =
         extent == nullptr
@@ -156,7 +153,7 @@ class ObservedMember final : public store::MemberStore {
             : fmt::format(" {} {} blocks {}+{}", show_id(extent->sequence),
                           std::array{"data", "trim", "snapshot"}[to_integer(extent->kind)],
                           extent->first_block, extent->block_count);
-    const store::MemberState& state = get_state();
+    const MemberState& state = get_state();
     context_.trace(
         "node{} {} {}: {}{}; promised={} accepted={} settled={} delta_base={} tail_size={}",
         to_integer(host_), is_witness() ? "witness" : "replica",
@@ -183,7 +180,7 @@ store::MemberStore* ObservedStore::find_member(MemberId member_id) {
   return member == nullptr ? nullptr : &observe_member(*member);
 }
 
-store::MemberStore& ObservedStore::create_member(const store::MemberRecord& record) {
+store::MemberStore& ObservedStore::create_member(const MemberRecord& record) {
   auto& member = static_cast<ObservedMember&>(observe_member(store_->create_member(record)));
   member.record_event(Probe::kMemberCreated, "create");
   return member;

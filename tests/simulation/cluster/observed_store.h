@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
+#include "data_plane/store/store.h"
 #include "simulation/cluster/context.h"
-#include "store/store.h"
 
 namespace keel::simulation {
 
@@ -50,7 +50,7 @@ class ObservedStore final : public store::Store {
 
   std::vector<store::MemberStore*> list_members() override;
   store::MemberStore* find_member(MemberId member_id) override;
-  store::MemberStore& create_member(const store::MemberRecord& record) override;
+  store::MemberStore& create_member(const MemberRecord& record) override;
   void delete_member(MemberId member_id) override;
   void import_blocks(store::ImportOperation& operation) override;
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::simulation {
 namespace {
@@ -13,8 +13,8 @@ struct BlockingRead final : store::ReadOperation {
 
   BlockCopy copy_block(std::size_t index, bool is_in_tail) const {
     BlockCopy copy{blocks[index].sequence, blocks[index].state, is_in_tail};
-    if (copy.state == store::BlockState::kLost) copy.state = store::BlockState::kCorrupt;
-    if (copy.state == store::BlockState::kData) {
+    if (copy.state == BlockState::kLost) copy.state = BlockState::kCorrupt;
+    if (copy.state == BlockState::kData) {
       std::ranges::copy(data.get_block(index), copy.ciphertext.begin());
     }
     return copy;
@@ -58,9 +58,9 @@ std::vector<BlockCopy> RecoveredStore::read_versions(store::MemberStore& member,
   if (!wait_for_read()) return {};
   std::vector<BlockCopy> versions{read.copy_block(0, false)};
   for (std::size_t index = 0; index < member.get_tail_size(); ++index) {
-    const store::Extent extent = member.get_tail_extent(index);
+    const Extent extent = member.get_tail_extent(index);
     if (stripe_block < extent.first_block || stripe_block >= extent.get_end_block()) continue;
-    if (extent.kind == store::ExtentKind::kTrim) {
+    if (extent.kind == ExtentKind::kTrim) {
       versions.push_back({.sequence = extent.sequence, .is_in_tail = true});
     } else {
       member.read_tail(index, read);

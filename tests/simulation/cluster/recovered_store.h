@@ -5,15 +5,15 @@
 #include <optional>
 #include <vector>
 
+#include "data_plane/store/store.h"
 #include "simulation/world/simulated_device.h"
-#include "store/store.h"
 
 namespace keel::simulation {
 
 // One version of a block on a member.
 struct BlockCopy {
   Sequence sequence{};
-  store::BlockState state = store::BlockState::kZero;
+  BlockState state = BlockState::kZero;
   bool is_in_tail = false;
   std::array<std::byte, kBlockBytes> ciphertext{};  // Zeros unless the state is kData.
 };

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::simulation {
 

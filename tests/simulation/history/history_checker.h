@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "common/base/ids.h"
 #include "simulation/history/register_layout.h"
 
 namespace keel::simulation {

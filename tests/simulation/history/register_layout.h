@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/geometry.h"
+#include "common/base/bytes.h"
+#include "common/base/geometry.h"
 #include "simulation/world/random.h"
 
 namespace keel::simulation {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/logic/placement.h"
+#include "control_plane/controller/logic/placement/placement.h"
 #include "simulation/scenario/fault_injector.h"
 
 namespace keel::simulation {
@@ -170,11 +170,11 @@ void FaultInjector::drain_node() {
       std::exchange(is_draining_, true))
     return;
   SimulatedNode& node = choose_node();
-  cluster_.set_node_state(node, control::NodeState::kDraining);
+  cluster_.set_node_state(node, api::NodeState::kDraining);
   if (random_.draw_chance(0.3)) return;  // The drain must then finish.
   schedule_undo([this, &node] {
     is_draining_ = false;
-    cluster_.set_node_state(node, control::NodeState::kActive);
+    cluster_.set_node_state(node, api::NodeState::kActive);
   });
 }
 
@@ -182,7 +182,7 @@ void FaultInjector::drain_node() {
 void FaultInjector::maintain_node() {
   SimulatedNode& node = choose_node();
   try {
-    cluster_.set_node_state(node, control::NodeState::kMaintenance);
+    cluster_.set_node_state(node, api::NodeState::kMaintenance);
   } catch (const Error& refusal) {
     return context_.trace("{}", refusal.what());
   }
@@ -195,7 +195,7 @@ void FaultInjector::maintain_node() {
     }
     schedule_undo([this, &node] {
       --maintenance_count_;
-      cluster_.set_node_state(node, control::NodeState::kActive);
+      cluster_.set_node_state(node, api::NodeState::kActive);
     });
   });
 }
@@ -229,12 +229,12 @@ void FaultInjector::change_rates() {
 
 void FaultInjector::grow_volume() {
   const TrackedVolume& volume = choose_volume();
-  const std::uint64_t final_sector_count = volume.layout.get_volume_bytes() / control::kSectorBytes;
+  const std::uint64_t final_sector_count = volume.layout.get_volume_bytes() / api::kSectorBytes;
   const std::uint64_t sector_count = random_.draw_between(
-      cluster_.get_record(volume).size_bytes / control::kSectorBytes, final_sector_count);
+      cluster_.get_record(volume).size_bytes / api::kSectorBytes, final_sector_count);
   cluster_.update_volume(
-      volume, {.size_bytes =
-                   random_.draw_from({sector_count, final_sector_count}) * control::kSectorBytes});
+      volume,
+      {.size_bytes = random_.draw_from({sector_count, final_sector_count}) * api::kSectorBytes});
 }
 
 void FaultInjector::stop_controller() {

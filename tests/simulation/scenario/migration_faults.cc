@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/logic/attachments.h"
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "simulation/scenario/fault_injector.h"
 
 namespace keel::simulation {

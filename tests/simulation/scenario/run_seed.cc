@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "controller/logic/restore.h"
+#include "control_plane/controller/logic/restore/restore.h"
 #include "simulation/cluster/booking_checker.h"
 #include "simulation/scenario/fault_injector.h"
 #include "simulation/scenario/progress_checker.h"

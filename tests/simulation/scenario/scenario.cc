@@ -44,7 +44,7 @@ void draw_clients(Random& random, ClientOptions& client) {
 
 VolumeScenario draw_volume(Random& random, std::uint32_t window_count,
                            std::uint32_t window_block_count) {
-  control::CreateVolumeRequest request{
+  api::CreateVolumeRequest request{
       .reservation_iops = random.draw_from({0, 300}),
       .limit_iops = random.draw_from({3000, 1'000'000, 1'000'000}),
       .limit_bytes_per_second = std::uint64_t{1} << random.draw_from({26, 34, 34}),
@@ -54,8 +54,8 @@ VolumeScenario draw_volume(Random& random, std::uint32_t window_count,
       {window_count * window_block_count, 3000, 1 << 20, kStripeBlockCountMax});
   // Such a volume grows during the run.
   if (random.draw_chance(0.15)) {
-    request.size_bytes = random.draw_between(1, block_count * kBlockBytes / control::kSectorBytes) *
-                         control::kSectorBytes;
+    request.size_bytes =
+        random.draw_between(1, block_count * kBlockBytes / api::kSectorBytes) * api::kSectorBytes;
   }
   return {request, RegisterLayout{block_count, window_count, window_block_count, random}};
 }

@@ -7,7 +7,7 @@
 namespace keel::simulation {
 
 struct VolumeScenario {
-  control::CreateVolumeRequest request;
+  api::CreateVolumeRequest request;
   RegisterLayout layout;
 };
 

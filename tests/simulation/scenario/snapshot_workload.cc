@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/logic/snapshots.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 
 namespace keel::simulation {
 namespace {

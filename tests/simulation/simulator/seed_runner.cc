@@ -14,7 +14,7 @@
 #include <memory>
 #include <span>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 #include "simulation/scenario/run_seed.h"
 
 namespace keel::simulation {

@@ -1,7 +1,7 @@
 // An attachment outlives repairs and restores, and shares its lease with a standby.
 
-#include "controller/logic/attachments.h"
-#include "controller/logic/restore.h"
+#include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/restore/restore.h"
 #include "simulation/tests/script_fixture.h"
 
 namespace keel::simulation {
@@ -15,7 +15,7 @@ class AttachmentTest : public ScriptFixture {
   const controller::LeaseRecord& get_lease() const { return cluster_.get_record(volume_).lease; }
 
   void drain_replica() {
-    cluster_.set_node_state(b_, control::NodeState::kDraining);
+    cluster_.set_node_state(b_, api::NodeState::kDraining);
     wait_for_probe(Probe::kSwapApplied, c_.get_host());
     wait_until([&] { return get_lease().holder_kind == HolderKind::kNone; });
   }
@@ -38,7 +38,7 @@ class AttachmentTest : public ScriptFixture {
 
 TEST_F(AttachmentTest, RepairLeavesTheLeaseWithAHolderThatTheShardsHear) {
   partition(h1_.get_host(), kControllerHost);
-  cluster_.set_node_state(b_, control::NodeState::kDraining);
+  cluster_.set_node_state(b_, api::NodeState::kDraining);
   for (int index = 0; index < 10; ++index) {
     cluster_.run_for(20s);
     ASSERT_EQ(get_lease().epoch, first_.get_epoch());

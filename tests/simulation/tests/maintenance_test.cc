@@ -15,7 +15,7 @@ class MaintenanceTest : public ScriptFixture {
   }
 
   void start_maintenance_of_b() {
-    cluster_.set_node_state(b_, control::NodeState::kMaintenance);
+    cluster_.set_node_state(b_, api::NodeState::kMaintenance);
     wait_until([&] { return get_stripe().excluded_slot == 1 && get_stripe().is_available; });
   }
   Duration time_write_without_b() {

@@ -1,4 +1,4 @@
-#include "controller/logic/restore.h"
+#include "control_plane/controller/logic/restore/restore.h"
 #include "simulation/cluster/booking_checker.h"
 #include "simulation/tests/script_fixture.h"
 
@@ -49,7 +49,7 @@ TEST_F(ResizeTest, VolumeGrowsAfterAClaimThatPrecededTheHeartbeatOfANewStore) {
   const controller::ClusterState& state = control_plane.get_state();
   const ControlPlane::Backup backup = control_plane.take_backup();
   const StoreId lost_store_id = get_stripe().members[1].store_id;
-  cluster_.set_node_state(c_, control::NodeState::kDraining);
+  cluster_.set_node_state(c_, api::NodeState::kDraining);
   b_.crash(CrashKind::kKill);
   b_.wipe_disk();
   b_.start();

@@ -1,4 +1,4 @@
-#include "controller/logic/salvage.h"
+#include "control_plane/controller/logic/repair/salvage.h"
 
 #include "simulation/tests/script_fixture.h"
 

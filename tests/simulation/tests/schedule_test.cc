@@ -1,6 +1,6 @@
 // Schedules that each break a protocol without one particular rule.
 
-#include "replication/member.h"
+#include "data_plane/replication/member.h"
 #include "simulation/tests/script_fixture.h"
 
 namespace keel::simulation {
@@ -53,7 +53,7 @@ class ScheduleTest : public ScriptFixture {
 
   // C replaces the member on `node`, and neither H1 nor `node` hears of it.
   void apply_swap_without_answer(SimulatedNode& node) {
-    cluster_.set_node_state(node, control::NodeState::kDraining);
+    cluster_.set_node_state(node, api::NodeState::kDraining);
     wait_for_probe(Probe::kSwapRequested, h1_.get_host());
     context_.network.block_link(kControllerHost, h1_.get_host());
     partition(kControllerHost, node.get_host());
@@ -68,7 +68,7 @@ class ScheduleTest : public ScriptFixture {
     }
   }
 
-  static const store::MemberState& get_state(const SimulatedNode& node) {
+  static const MemberState& get_state(const SimulatedNode& node) {
     return get_member(node).get_state();
   }
 
@@ -230,7 +230,7 @@ TEST_F(ScheduleTest, ReplicaLeavesAndRejoinsDuringAnUnansweredSwapOfTheWitness) 
 }
 
 TEST_F(ScheduleTest, DrainedReplicaLeavesThePairBeforeTheSwap) {
-  cluster_.set_node_state(b_, control::NodeState::kDraining);
+  cluster_.set_node_state(b_, api::NodeState::kDraining);
   wait_for_probe(Probe::kSwapRequested, h1_.get_host());
   EXPECT_EQ(get_state(w_).accepted_view_id, get_state(a_).accepted_view_id);
   EXPECT_LT(get_state(b_).accepted_view_id, get_state(a_).accepted_view_id);
@@ -383,7 +383,7 @@ TEST_F(ScheduleTest, DrainedReplicaThatIsBrieflySilentStillRepairsABlock) {
   cluster_.run_for(2s);
   corrupt_data_blocks(a_);
   isolate(b_);
-  cluster_.set_node_state(b_, control::NodeState::kDraining);
+  cluster_.set_node_state(b_, api::NodeState::kDraining);
   const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
   cluster_.run_for(3s);
   reconnect(b_);

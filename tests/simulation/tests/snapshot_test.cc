@@ -1,7 +1,7 @@
 // Schedules with snapshots and clones.
 
-#include "controller/logic/nodes.h"
-#include "controller/logic/snapshots.h"
+#include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 #include "simulation/tests/script_fixture.h"
 
 namespace keel::simulation {
@@ -47,7 +47,7 @@ class SnapshotScheduleTest : public ScriptFixture {
 
   // Afterwards only B and the witness have the snapshot, and its version of block X.
   void take_snapshot_during_maintenance() {
-    cluster_.set_node_state(a_, control::NodeState::kMaintenance);
+    cluster_.set_node_state(a_, api::NodeState::kMaintenance);
     wait_until([&] { return get_stripe().excluded_slot == 0 && get_stripe().is_available; });
     x1_ = write(first_, kX);
     request_snapshot();
@@ -122,11 +122,11 @@ TEST_F(SnapshotScheduleTest, SnapshotOfAnIdleVolumeIsReadAfterItsOnlyReplicaFall
 TEST_F(SnapshotScheduleTest, CloneAvoidsAnEmptiedStoreThatADelayedHeartbeatLists) {
   request_snapshot();
   wait_for_snapshot();
-  cluster_.set_node_state(w_, control::NodeState::kMaintenance);
+  cluster_.set_node_state(w_, api::NodeState::kMaintenance);
   ControlPlane& control_plane = cluster_.get_control_plane();
   const controller::NodeRecord& node =
       control_plane.get_state().get_node(c_.get_options().name).record;
-  control::Heartbeat delayed_heartbeat;
+  api::Heartbeat delayed_heartbeat;
   delayed_heartbeat.node_name = node.name;
   delayed_heartbeat.instance_id = node.instance_id;
   delayed_heartbeat.heartbeat_number = node.heartbeat_number;
@@ -151,7 +151,7 @@ TEST_F(SnapshotScheduleTest, DrainCopiesASharedBlockOnceAfterTheSnapshotIsDelete
     return controller::plan_snapshot_deletion(logic, cluster_.get_record(volume_).volume_id,
                                               SnapshotId{1});
   });
-  cluster_.set_node_state(a_, control::NodeState::kDraining);
+  cluster_.set_node_state(a_, api::NodeState::kDraining);
   wait_until([&] { return a_.find_serving_store()->list_members().empty(); });
   EXPECT_EQ(context_.get_probe_count(Probe::kReplicaMerge), 2)
       << "expected blocks X and Y once each";
@@ -171,7 +171,7 @@ TEST_F(SnapshotScheduleTest, SnapshotIsReadWithoutItsWitnessAfterAReplicaOfItsVo
   partition(w_.get_host(), h3_.get_host());
   LeaseSession& reader = attach_snapshot();
   a_.crash(CrashKind::kKill);
-  cluster_.set_node_state(a_, control::NodeState::kDraining);
+  cluster_.set_node_state(a_, api::NodeState::kDraining);
   wait_until([&] { return &cluster_.get_store_node(get_stripe().members[0].store_id) == &c_; });
   w_.crash(CrashKind::kKill);
   EXPECT_EQ(read(reader, kX), x1_);

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "base/buffer_pool.h"
+#include "common/base/buffer_pool.h"
 #include "simulation/world/event_loop.h"
 #include "simulation/world/simulated_device.h"
 #include "simulation/world/simulated_network.h"

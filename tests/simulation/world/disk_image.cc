@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 #include "simulation/world/random.h"
 
 namespace keel::simulation {

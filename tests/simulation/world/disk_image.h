@@ -7,8 +7,8 @@
 #include <set>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/geometry.h"
+#include "common/base/bytes.h"
+#include "common/base/geometry.h"
 
 namespace keel::simulation {
 

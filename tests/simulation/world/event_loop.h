@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "io/poller.h"
+#include "common/io/poller.h"
 #include "simulation/world/random.h"
 
 namespace keel::simulation {

@@ -3,8 +3,8 @@
 #include <bit>
 #include <bitset>
 
-#include "base/checksum.h"
-#include "store/codec.h"
+#include "common/base/checksum.h"
+#include "data_plane/store/codec.h"
 
 namespace keel::simulation {
 

@@ -5,8 +5,8 @@
 #include <cstring>
 #include <initializer_list>
 
-#include "base/bytes.h"
-#include "base/time.h"
+#include "common/base/bytes.h"
+#include "common/base/time.h"
 
 namespace keel::simulation {
 

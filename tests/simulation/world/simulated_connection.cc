@@ -4,7 +4,7 @@
 #include <cstring>
 #include <utility>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::simulation {
 

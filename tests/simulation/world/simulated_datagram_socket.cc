@@ -1,6 +1,6 @@
 #include "simulation/world/simulated_datagram_socket.h"
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::simulation {
 

@@ -4,7 +4,7 @@
 #include <array>
 #include <cstring>
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::simulation {
 namespace {

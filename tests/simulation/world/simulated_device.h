@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "io/device.h"
+#include "common/io/device.h"
 #include "simulation/world/disk_image.h"
 #include "simulation/world/random.h"
 

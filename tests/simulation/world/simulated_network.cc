@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/ids.h"
+#include "common/base/ids.h"
 #include "simulation/world/simulated_connection.h"
 #include "simulation/world/simulated_datagram_socket.h"
 

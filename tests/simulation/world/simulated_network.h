@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "io/network.h"
+#include "common/io/network.h"
 #include "simulation/world/event_loop.h"
 
 namespace keel::simulation {

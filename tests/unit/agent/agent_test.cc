@@ -3,10 +3,10 @@
 
 #include <fstream>
 
-#include "agent/agent_client.h"
-#include "agent/agent_daemon.h"
-#include "agent/export_address.h"
-#include "agent/state_store.h"
+#include "front_ends/agent/agent_client.h"
+#include "front_ends/agent/agent_daemon.h"
+#include "front_ends/agent/export_address.h"
+#include "front_ends/agent/state_store.h"
 #include "keel/status.h"
 
 namespace keel::agent {

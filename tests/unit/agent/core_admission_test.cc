@@ -1,4 +1,4 @@
-#include "agent/core_admission.h"
+#include "front_ends/agent/core_admission.h"
 
 #include <gtest/gtest.h>
 

@@ -3,12 +3,12 @@
 #include <string_view>
 #include <vector>
 
-#include "base/buffer_pool.h"
-#include "base/checksum.h"
-#include "base/endpoint.h"
-#include "base/geometry.h"
-#include "base/object_pool.h"
-#include "base/timer_queue.h"
+#include "common/base/buffer_pool.h"
+#include "common/base/checksum.h"
+#include "common/base/endpoint.h"
+#include "common/base/geometry.h"
+#include "common/base/object_pool.h"
+#include "common/base/timer_queue.h"
 #include "keel/status.h"
 
 namespace keel {

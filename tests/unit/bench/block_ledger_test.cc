@@ -1,4 +1,4 @@
-#include "bench/load/block_ledger.h"
+#include "tools/bench/load/block_ledger.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/geometry.h"
+#include "common/base/geometry.h"
 
 namespace keel::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench/load/generator.h"
+#include "tools/bench/load/generator.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "bench/report/windows.h"
-#include "bench/scenario/volume_plan.h"
+#include "tools/bench/report/windows.h"
+#include "tools/bench/scenario/volume_plan.h"
 
 namespace keel::bench {
 namespace {

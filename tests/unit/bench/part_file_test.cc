@@ -1,4 +1,4 @@
-#include "bench/report/part_file.h"
+#include "tools/bench/report/part_file.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -8,7 +8,7 @@
 #include <deque>
 #include <random>
 
-#include "bench/report/report_format.h"
+#include "tools/bench/report/report_format.h"
 
 namespace keel::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench/report/report.h"
+#include "tools/bench/report/report.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
-#include "bench/report/report_format.h"
+#include "tools/bench/report/report_format.h"
 
 namespace keel::bench {
 namespace {

@@ -1,9 +1,9 @@
-#include "bench/scenario/scenario.h"
+#include "tools/bench/scenario/scenario.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "bench/scenario/volume_plan.h"
+#include "tools/bench/scenario/volume_plan.h"
 
 namespace keel::bench {
 namespace {

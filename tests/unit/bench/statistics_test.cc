@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <vector>
 
-#include "bench/load/histogram.h"
-#include "bench/load/sliding_window.h"
-#include "bench/load/zipf.h"
+#include "tools/bench/load/histogram.h"
+#include "tools/bench/load/sliding_window.h"
+#include "tools/bench/load/zipf.h"
 
 namespace keel::bench {
 namespace {

@@ -1,8 +1,8 @@
-#include "config/files.h"
+#include "common/config/files.h"
 
 #include <gmock/gmock.h>
 
-#include "config/client_config.h"
+#include "common/config/client_config.h"
 #include "keel/status.h"
 #include "support/temporary_directory.h"
 

@@ -1,4 +1,4 @@
-#include "config/units.h"
+#include "common/config/units.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
-#include "controller/body_limits.h"
+#include "control_plane/controller/server/body_limits.h"
 
-#include "control/heartbeat.h"
-#include "control/json.h"
-#include "control/lease.h"
+#include "control_plane/api/heartbeat.h"
+#include "control_plane/api/json.h"
+#include "control_plane/api/lease.h"
 #include "support/error_matchers.h"
 
 namespace keel::controller {
@@ -16,12 +16,12 @@ std::string repeat_to_size_limit(const std::string& text) {
 
 // Default values have the shortest text, and so give the most values for each byte.
 TEST(BodyLimitsTest, ValidReportsReachTheSizeLimitBeforeTheValueLimits) {
-  std::vector<control::HolderReport> reports(10);
-  for (control::HolderReport& report : reports) report.report.stripes.resize(32);
-  EXPECT_NO_THROW(check_json_value_count(repeat_to_size_limit(control::encode_json(reports))));
-  control::Heartbeat heartbeat;
+  std::vector<api::HolderReport> reports(10);
+  for (api::HolderReport& report : reports) report.report.stripes.resize(32);
+  EXPECT_NO_THROW(check_json_value_count(repeat_to_size_limit(api::encode_json(reports))));
+  api::Heartbeat heartbeat;
   heartbeat.inventories.emplace_back().entries.resize(100);
-  EXPECT_NO_THROW(check_json_value_count(repeat_to_size_limit(control::encode_json(heartbeat))));
+  EXPECT_NO_THROW(check_json_value_count(repeat_to_size_limit(api::encode_json(heartbeat))));
 }
 
 TEST(BodyLimitsTest, OnlyLargeBodiesAreRefusedAboveTheTotal) {

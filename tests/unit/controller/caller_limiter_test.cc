@@ -1,13 +1,13 @@
-#include "controller/caller_limiter.h"
+#include "control_plane/controller/server/caller_limiter.h"
 
 #include <gtest/gtest.h>
 
 #include <future>
 #include <latch>
 
-#include "control/control_client.h"
-#include "control/protocol.h"
-#include "controller/http_server.h"
+#include "control_plane/api/control_client.h"
+#include "control_plane/api/protocol.h"
+#include "control_plane/controller/server/http_server.h"
 #include "support/error_matchers.h"
 
 namespace keel::controller {
@@ -48,13 +48,11 @@ TEST(CallerLimiterTest, ServerRefusesOnlyTheBusyCallerWhichThenRetries) {
   };
   const HttpServer server{
       {parse_endpoint("127.0.0.1:0"),
-       [](std::string_view, TokenSource) {
-         return control::TokenInfo{.roles = {control::Role::kAdmin}};
-       }},
-      {{Route::Method::kGet, control::kNodesPath, wait_for_release, CallerLimiter::kTotalCost},
-       {Route::Method::kGet, control::kStatusPath, [](const ApiRequest&) { return "{}"; }}}};
+       [](std::string_view, TokenSource) { return api::TokenInfo{.roles = {api::Role::kAdmin}}; }},
+      {{Route::Method::kGet, api::kNodesPath, wait_for_release, CallerLimiter::kTotalCost},
+       {Route::Method::kGet, api::kStatusPath, [](const ApiRequest&) { return "{}"; }}}};
   const auto connect = [&](const char* caller, Duration retry_timeout) {
-    return control::ControlClient{{{server.get_url()}, "token", 1h, retry_timeout, {}, caller}};
+    return api::ControlClient{{{server.get_url()}, "token", 1h, retry_timeout, {}, caller}};
   };
   auto slow_call = std::async(std::launch::async, [&] { connect("busy", 0s).list_nodes(); });
   started.wait();

@@ -1,7 +1,7 @@
 #include <cmath>
 
-#include "config/files.h"
-#include "controller/controller_daemon.h"
+#include "common/config/files.h"
+#include "control_plane/controller/controller_daemon.h"
 #include "support/error_matchers.h"
 #include "support/temporary_directory.h"
 

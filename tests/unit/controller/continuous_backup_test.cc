@@ -1,9 +1,9 @@
-#include "controller/continuous_backup.h"
+#include "control_plane/controller/backup/continuous_backup.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "config/files.h"
+#include "common/config/files.h"
 #include "keel/status.h"
 #include "support/temporary_directory.h"
 

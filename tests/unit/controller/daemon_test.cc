@@ -3,12 +3,12 @@
 #include <future>
 #include <thread>
 
-#include "config/files.h"
-#include "control/control_client.h"
-#include "control/http_client.h"
-#include "controller/controller_daemon.h"
-#include "controller/etcd_client.h"
-#include "controller/record_codec.h"
+#include "common/config/files.h"
+#include "control_plane/api/control_client.h"
+#include "control_plane/api/http_client.h"
+#include "control_plane/controller/controller_daemon.h"
+#include "control_plane/controller/database/etcd_client.h"
+#include "control_plane/controller/database/record_codec.h"
 #include "support/control_messages.h"
 #include "support/error_matchers.h"
 #include "unit/controller/etcd_server.h"
@@ -16,7 +16,7 @@
 namespace keel::controller {
 namespace {
 
-using control::ControlClient;
+using api::ControlClient;
 using test::kGiB;
 using test::make_clean_report;
 using testing::HasSubstr;
@@ -49,7 +49,7 @@ class DaemonTest : public testing::Test {
   ControlClient& get_client() { return controllers.back().client; }
 
   void send_heartbeats() {
-    for (control::Heartbeat& heartbeat : nodes) {
+    for (api::Heartbeat& heartbeat : nodes) {
       ++heartbeat.heartbeat_number;
       get_client().send_heartbeat(heartbeat);
     }
@@ -68,9 +68,8 @@ class DaemonTest : public testing::Test {
       threads.emplace_back(operation, std::ref(controllers[index / 2].client), index);
   }
 
-  control::HttpResponse send_http(const control::HttpRequest& request,
-                                  const std::string& token = "token") {
-    return control::HttpClient({{controllers.back().daemon.get_url()}, token, {}, 10s})
+  api::HttpResponse send_http(const api::HttpRequest& request, const std::string& token = "token") {
+    return api::HttpClient({{controllers.back().daemon.get_url()}, token, {}, 10s})
         .send_request(request);
   }
 
@@ -86,7 +85,7 @@ class DaemonTest : public testing::Test {
                           .backup_directory = directory.get_path() / "backup",
                           .cluster_secret = {1}};
   std::deque<Controller> controllers;
-  std::vector<control::Heartbeat> nodes;
+  std::vector<api::Heartbeat> nodes;
 };
 
 TEST_F(DaemonTest, NamesStayTextThroughAVolumesLife) {
@@ -113,11 +112,11 @@ TEST_F(DaemonTest, NamesStayTextThroughAVolumesLife) {
 TEST_F(DaemonTest, RequestsWithLostRepliesRepeatAtAnotherController) {
   ControlClient& first = get_client();
   ControlClient& second = start_controller();
-  const control::CreateVolumeRequest creation{.name = "a", .size_bytes = kGiB, .request_id = "1"};
+  const api::CreateVolumeRequest creation{.name = "a", .size_bytes = kGiB, .request_id = "1"};
   const VolumeId volume_id = first.create_volume(creation).volume_id;
   EXPECT_EQ(second.create_volume(creation).volume_id, volume_id);
 
-  const control::AttachRequest attach{.volume_name = "a", .holder = "host", .request_id = "2"};
+  const api::AttachRequest attach{.volume_name = "a", .holder = "host", .request_id = "2"};
   const wire::Lease lease = first.attach_volume(attach);
   EXPECT_EQ(second.attach_volume(attach).stripes, lease.stripes);
   EXPECT_FALSE(second.report_leases({{make_clean_report(lease, 1)}}).at(0).is_fenced);
@@ -139,7 +138,7 @@ TEST_F(DaemonTest, RacingControllersNeverOverbook) {
   });
   EXPECT_GT(created_count, 25);
   EXPECT_EQ(get_client().list_volumes().size(), created_count);
-  for (const control::NodeInfo& node : get_client().list_nodes())
+  for (const api::NodeInfo& node : get_client().list_nodes())
     EXPECT_LE(node.stores.at(0).booked_iops, 200'000);
 }
 
@@ -187,7 +186,7 @@ TEST_F(DaemonTest, ConcurrentWritesAreAllRecorded) {
   }
   threads.clear();
   std::uint64_t generation_sum = 0;
-  for (const control::NodeInfo& node : start_controller().list_nodes())
+  for (const api::NodeInfo& node : start_controller().list_nodes())
     generation_sum += node.stores.at(0).heartbeat.generation;
   EXPECT_EQ(generation_sum, 4 + 20 * kHeartbeatCount);
 }
@@ -203,7 +202,7 @@ TEST_F(DaemonTest, LeasesAndGenerationsSurviveARestartOfEverything) {
   ControlClient& client = start_controller();
   EXPECT_EQ(send_http({"GET", "/v1/status"}).status, 503);
   etcd.start_process();
-  const control::LeaseUpdate update = client.report_leases({{make_clean_report(lease, 1)}}).at(0);
+  const api::LeaseUpdate update = client.report_leases({{make_clean_report(lease, 1)}}).at(0);
   EXPECT_EQ(update.grants, lease.stripes);
   EXPECT_FALSE(client.get_cluster_status().is_healthy);
 
@@ -267,11 +266,11 @@ TEST_F(DaemonTest, SuccessorLeadsAndCompacts) {
     return testing::Value([&] { etcd_client.read_range("key", "", 0, revision); },
                           test::throws_error(StatusCode::kUnavailable, "has been compacted"));
   });
-  EXPECT_EQ(get_client().drain_node("node-0").state, control::NodeState::kDraining);
+  EXPECT_EQ(get_client().drain_node("node-0").state, api::NodeState::kDraining);
 }
 
 TEST_F(DaemonTest, BadRequestsGetJsonErrors) {
-  const std::vector<std::tuple<control::HttpRequest, int, std::string>> cases = {
+  const std::vector<std::tuple<api::HttpRequest, int, std::string>> cases = {
       {{"POST", "/v1/volumes", "{"}, 400, "malformed JSON"},
       {{"POST", "/v1/volumes", std::string(100'000, '[')}, 400, "malformed JSON"},
       {{"POST", "/v1/volumes", R"({"name": "a"})"}, 400, "size_bytes=0"},
@@ -283,7 +282,7 @@ TEST_F(DaemonTest, BadRequestsGetJsonErrors) {
       {{"DELETE", "/v1/volume"}, 400, "volume_id"},
       {{"GET", "/v2/status"}, 404, "the API has no GET /v2/status"}};
   for (const auto& [request, status, text] : cases) {
-    const control::HttpResponse response = send_http(request);
+    const api::HttpResponse response = send_http(request);
     EXPECT_EQ(response.status, status) << text;
     EXPECT_THAT(response.body, HasSubstr(text));
   }
@@ -295,8 +294,7 @@ TEST_F(DaemonTest, BadRequestsGetJsonErrors) {
 TEST_F(DaemonTest, MoreClientsThanThreadsAreServed) {
   std::deque<ControlClient> clients;
   while (clients.size() < 200) {
-    clients.emplace_back(
-        control::ControlClientOptions{{controllers.back().daemon.get_url()}, "token"});
+    clients.emplace_back(api::ControlClientOptions{{controllers.back().daemon.get_url()}, "token"});
     EXPECT_EQ(clients.back().list_tiers().size(), 3);
   }
 }
@@ -318,7 +316,7 @@ TEST_F(DaemonTest, LongPollAtAnotherControllerEndsWithASnapshotRequest) {
   auto creation = std::async(std::launch::async, [&] {
     return get_client().create_snapshot({"a", "first"});
   });
-  EXPECT_EQ(poll.wait_for(control::kWatchDuration - 1s), std::future_status::ready);
+  EXPECT_EQ(poll.wait_for(api::kWatchDuration - 1s), std::future_status::ready);
   EXPECT_THAT(holder.watch_leases("host", {}).volume_ids, testing::ElementsAre(lease.volume_id));
   wire::LeaseReport report = make_clean_report(lease, 1);
   report.stripes[0].snapshot.snapshot_id = SnapshotId{1};

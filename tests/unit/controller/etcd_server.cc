@@ -3,9 +3,9 @@
 #include <csignal>
 #include <thread>
 
-#include "controller/etcd_client.h"
+#include "common/reactor/thread.h"
+#include "control_plane/controller/database/etcd_client.h"
 #include "keel/status.h"
-#include "reactor/thread.h"
 
 namespace keel::controller {
 

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
-#include "dev/ports.h"
-#include "dev/process.h"
 #include "support/temporary_directory.h"
+#include "tools/dev/ports.h"
+#include "tools/dev/process.h"
 
 namespace keel::controller {
 

@@ -1,25 +1,25 @@
-#include "controller/http_server.h"
+#include "control_plane/controller/server/http_server.h"
 
 #include <absl/strings/str_split.h>
 
 #include <future>
 #include <latch>
 
-#include "config/files.h"
-#include "control/http_client.h"
-#include "controller/audit_log.h"
-#include "setup/credentials.h"
+#include "common/config/files.h"
+#include "control_plane/api/http_client.h"
+#include "control_plane/controller/server/audit_log.h"
 #include "support/error_matchers.h"
 #include "support/temporary_directory.h"
+#include "tools/setup/credentials.h"
 
 namespace keel::controller {
 namespace {
 
 using testing::HasSubstr;
 
-control::TokenInfo authenticate_token(std::string_view token, TokenSource) {
-  if (token == "tenant") return {.roles = {control::Role::kTenant}, .tenant = "acme"};
-  return {.roles = {control::Role::kAdmin}};
+api::TokenInfo authenticate_token(std::string_view token, TokenSource) {
+  if (token == "tenant") return {.roles = {api::Role::kTenant}, .tenant = "acme"};
+  return {.roles = {api::Role::kAdmin}};
 }
 
 class HttpServerTest : public testing::Test {
@@ -33,10 +33,9 @@ class HttpServerTest : public testing::Test {
     server.emplace(options, std::vector{echo, report});
   }
 
-  control::HttpResponse send_body(const std::string& token, std::string body,
-                                  const char* path = "/echo") {
-    return control::HttpClient{
-        {{server->get_url()}, token, directory / setup::kAuthorityFileName, 60s}}
+  api::HttpResponse send_body(const std::string& token, std::string body,
+                              const char* path = "/echo") {
+    return api::HttpClient{{{server->get_url()}, token, directory / setup::kAuthorityFileName, 60s}}
         .send_request({"POST", path, std::move(body)});
   }
 
@@ -76,7 +75,7 @@ TEST_F(HttpServerTest, BlockedReportsAndUnknownTokensDoNotDelayAnotherRoute) {
       {{Route::Method::kPost, "/report", [&](const auto&) { return block_thread(); }, kExemptCost},
        {Route::Method::kPost, "/heartbeat", [](const auto&) { return "{}"; }, kExemptCost}}};
   const auto post_request = [&](const char* token, const char* path) {
-    return control::HttpClient{{{plaintext_server.get_url()}, token, {}, 60s}}
+    return api::HttpClient{{{plaintext_server.get_url()}, token, {}, 60s}}
         .send_request({"POST", path})
         .status;
   };

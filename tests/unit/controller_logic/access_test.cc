@@ -1,9 +1,9 @@
 #include <deque>
 
-#include "controller/logic/tenants.h"
-#include "controller/logic/tokens.h"
-#include "controller/logic/volume_keys.h"
-#include "controller/logic/volume_update.h"
+#include "control_plane/controller/logic/access/tenants.h"
+#include "control_plane/controller/logic/access/tokens.h"
+#include "control_plane/controller/logic/access/volume_keys.h"
+#include "control_plane/controller/logic/volumes/volume_update.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
@@ -28,7 +28,7 @@ class AccessTest : public LogicTest {
     return plan_update(get_acme_context(),
                        {.name = name, .size_bytes = size_bytes, .request_id = "resize"});
   }
-  void set_quota(const control::Quota& quota) {
+  void set_quota(const api::Quota& quota) {
     ASSERT_TRUE(commit_transaction(plan_tenant_update(get_context(), {"acme", quota, "update"})));
   }
 
@@ -41,7 +41,7 @@ class AccessTest : public LogicTest {
     });
   }
 
-  const control::TokenInfo token{"name", {1}, {control::Role::kTenant}, "acme"};
+  const api::TokenInfo token{"name", {1}, {api::Role::kTenant}, "acme"};
 };
 
 TEST_F(AccessTest, OnlyOneOfTwoConcurrentIncreasesCommits) {
@@ -65,7 +65,7 @@ TEST_F(AccessTest, BatchCountsItsOwnCreationsByTenant) {
   std::deque<Creation> creations;
   std::vector<Creation*> batch;
   for (const auto& [name, size_bytes] : {std::pair{"a", 2 * kGiB}, {"b", 2 * kGiB}, {"c", kGiB}}) {
-    for (const char* tenant : {"acme", control::kDefaultTenant}) {
+    for (const char* tenant : {"acme", api::kDefaultTenant}) {
       creations.push_back({{.name = name, .size_bytes = size_bytes, .request_id = name}, tenant});
       batch.push_back(&creations.back());
     }
@@ -93,8 +93,8 @@ TEST_F(AccessTest, DeletedTenantGetsNoPlannedVolumeOrToken) {
 }
 
 TEST_F(AccessTest, TenantTokenHasItsTenantAndNoOtherRole) {
-  control::TokenInfo invalid_token = token;
-  invalid_token.roles.push_back(control::Role::kHost);
+  api::TokenInfo invalid_token = token;
+  invalid_token.roles.push_back(api::Role::kHost);
   EXPECT_ERROR(plan_token_creation(get_context(), {}, invalid_token), kInvalidArgument, "excludes");
   invalid_token.tenant.reset();
   EXPECT_ERROR(plan_token_creation(get_context(), {}, invalid_token), kInvalidArgument,

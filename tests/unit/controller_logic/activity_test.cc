@@ -1,12 +1,12 @@
-#include "controller/logic/activity_table.h"
+#include "control_plane/controller/logic/monitoring/activity_table.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
 namespace {
 
-using control::Bottleneck;
+using api::Bottleneck;
 
-client::VolumeActivity make_activity(std::uint64_t iops, std::uint64_t p99_us) {
+VolumeActivity make_activity(std::uint64_t iops, std::uint64_t p99_us) {
   return {.duration_us = 2'000'000, .request_count = 2 * iops, .read_p99_us = p99_us};
 }
 
@@ -21,12 +21,12 @@ class ActivityTest : public LogicTest {
   }
 
   void send_activity(ActivityTable& receiver, const std::string& name,
-                     const client::VolumeActivity& activity) {
-    const control::HolderReport report{.report = make_clean_report(leases[name], 1),
-                                       .activity = activity};
+                     const VolumeActivity& activity) {
+    const api::HolderReport report{.report = make_clean_report(leases[name], 1),
+                                   .activity = activity};
     receiver.record_reports(get_context(), {&report, 1});
   }
-  control::ActivityInfo describe_a(const ActivityTable& source) {
+  api::ActivityInfo describe_a(const ActivityTable& source) {
     return source.describe_volume(get_context(), state.get_volume("a"));
   }
 
@@ -60,25 +60,25 @@ TEST_F(ActivityTest, TheAnswersOfTwoControllersMergeIntoTheNewestAndTheWorst) {
   send_activity(table, "b", make_activity(150, 500));
   now += 1s;
   send_activity(other_table, "a", make_activity(200, 300));
-  std::vector<control::ActivityInfo> volumes =
-      control::merge_activity(
+  std::vector<api::ActivityInfo> volumes =
+      api::merge_activity(
           {table.describe_cluster(get_context()), other_table.describe_cluster(get_context())})
           .volumes;
-  keep_highest(volumes, control::ActivityOrder::kIops, 5);
+  keep_highest(volumes, api::ActivityOrder::kIops, 5);
   ASSERT_EQ(volumes.size(), 2);
   EXPECT_EQ(volumes[0].current.value().iops, 200);
   EXPECT_EQ(volumes[0].worst.value().read_p99_us, 9000);
-  keep_highest(volumes, control::ActivityOrder::kP99, 1);
-  EXPECT_THAT(volumes, testing::ElementsAre(testing::Field(&control::ActivityInfo::name, "b")));
+  keep_highest(volumes, api::ActivityOrder::kP99, 1);
+  EXPECT_THAT(volumes, testing::ElementsAre(testing::Field(&api::ActivityInfo::name, "b")));
 }
 
 TEST(BottleneckTest, NamesTheLargestPart) {
-  const auto find = [](const client::StageTimes& times, std::uint64_t bytes = 0) {
-    return control::summarize_interval({.duration_us = 1'000'000,
-                                        .request_count = 1,
-                                        .transferred_bytes = bytes,
-                                        .times = times},
-                                       {.limit_iops = 2, .limit_bytes_per_second = 1000})
+  const auto find = [](const StageTimes& times, std::uint64_t bytes = 0) {
+    return api::summarize_interval({.duration_us = 1'000'000,
+                                    .request_count = 1,
+                                    .transferred_bytes = bytes,
+                                    .times = times},
+                                   {.limit_iops = 2, .limit_bytes_per_second = 1000})
         .bottleneck;
   };
   EXPECT_EQ(find({.own_cap_us = 9, .media_us = 8}), Bottleneck::kIopsCap);
@@ -89,7 +89,7 @@ TEST(BottleneckTest, NamesTheLargestPart) {
             Bottleneck::kClientQueue);
   EXPECT_EQ(find({.client_queue_us = 90, .shard_queue_us = 9, .media_us = 8}),
             Bottleneck::kShardQueue);
-  EXPECT_EQ(control::summarize_interval({.pending_request_count = 1}, {}).bottleneck,
+  EXPECT_EQ(api::summarize_interval({.pending_request_count = 1}, {}).bottleneck,
             Bottleneck::kStalled);
 }
 

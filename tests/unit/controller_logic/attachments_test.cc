@@ -1,4 +1,4 @@
-#include "controller/logic/attachments.h"
+#include "control_plane/controller/logic/leases/attachments.h"
 
 #include "unit/controller_logic/logic_fixture.h"
 
@@ -86,7 +86,7 @@ TEST_F(AttachmentsTest, DelayedReportDoesNotResumeADetachedAttachment) {
 }
 
 TEST_F(AttachmentsTest, ReleaseFindsASourceWhoseLeaseARepairHasTaken) {
-  attach_volume(control::AttachRequest{"a", "agent@source/1"});
+  attach_volume(api::AttachRequest{"a", "agent@source/1"});
   attach_standby();
   VolumeRecord volume = state.get_volume("a");
   start_lease(volume, HolderKind::kRepair, "leader");
@@ -99,7 +99,7 @@ TEST_F(AttachmentsTest, ReleaseEndsOnlyTheAttachmentsOfOneHostAndKeepsTheWait) {
   const auto release = [&](const char* host) {
     execute_plan([&](const Context& context) { return plan_release(context.state, host); });
   };
-  const wire::Lease source = attach_volume(control::AttachRequest{"a", "agent@source/1"});
+  const wire::Lease source = attach_volume(api::AttachRequest{"a", "agent@source/1"});
   attach_standby();
   release("sour");
   EXPECT_EQ(get_lease().holder, "agent@source/1");

@@ -75,7 +75,7 @@ TEST_F(LeasesTest, DigestChangesOnlyWhenItsHolderMustReport) {
     return previous != digest;
   };
   create_small_volume("b", 2);
-  attach_volume(control::AttachRequest{.volume_name = "b", .holder = "other"});
+  attach_volume(api::AttachRequest{.volume_name = "b", .holder = "other"});
   EXPECT_FALSE(has_changed());
 
   add_candidate();
@@ -107,7 +107,7 @@ TEST_F(LeasesTest, ForceFencesThePreviousHolder) {
 }
 
 TEST_F(LeasesTest, RepeatedAttachReturnsItsLeaseButNeverTakesItBack) {
-  const control::AttachRequest request{
+  const api::AttachRequest request{
       .volume_name = "a", .holder = "host", .is_forced = true, .request_id = "1"};
   const wire::Lease lease = attach_volume(request);
   const wire::Lease repeated = attach_volume(request);
@@ -119,7 +119,7 @@ TEST_F(LeasesTest, RepeatedAttachReturnsItsLeaseButNeverTakesItBack) {
 
 TEST_F(LeasesTest, RestartedHolderReattachesOnlyIfTheVolumeHasNotMoved) {
   const wire::Lease first = attach_volume();
-  control::AttachRequest request{"a", "host", false, first.lease_epoch, first.volume_id};
+  api::AttachRequest request{"a", "host", false, first.lease_epoch, first.volume_id};
   const wire::Lease second = attach_volume(request);
   EXPECT_GT(second.lease_epoch, first.lease_epoch);
   EXPECT_TRUE(second.is_takeover);
@@ -137,8 +137,8 @@ TEST_F(LeasesTest, StaleStateNeverFences) {
   create_small_volume("b");
   const ClusterState before_attach = state;
   const wire::Lease lease = attach_volume("b");
-  const control::HolderReport report{make_clean_report(lease, 1),
-                                     control::get_grants_revision(lease.stripes)};
+  const api::HolderReport report{make_clean_report(lease, 1),
+                                 api::get_grants_revision(lease.stripes)};
   EXPECT_FALSE(build_lease_update(get_context(before_creation), report).is_fenced);
   EXPECT_FALSE(build_lease_update(get_context(before_attach), report).is_fenced);
   EXPECT_FALSE(build_lease_update(get_context(before_attach), {report.report}).is_fenced);
@@ -159,7 +159,7 @@ TEST_F(LeasesTest, RepeatedAndDelayedReportsWriteNothing) {
 TEST_F(LeasesTest, UpdatesCarryOnlyChangedGrants) {
   const wire::Lease lease = attach_volume();
   const wire::LeaseReport report = make_clean_report(lease, 1);
-  Revision revision = control::get_grants_revision(lease.stripes);
+  Revision revision = api::get_grants_revision(lease.stripes);
   advance_time(2s);
   EXPECT_TRUE(send_report(report, revision).grants.empty());
 
@@ -168,10 +168,10 @@ TEST_F(LeasesTest, UpdatesCarryOnlyChangedGrants) {
   ASSERT_EQ(grants.size(), 1);
   EXPECT_TRUE(grants[0].capability.has_candidate());
   EXPECT_EQ(grants[0].capability.replaced_slot, wire::kWitnessSlot);
-  revision = control::get_grants_revision(grants, revision);
+  revision = api::get_grants_revision(grants, revision);
 
   const Member member = get_stripe().members[0];
-  control::StoreHeartbeat& store = nodes[get_node_index(member.store_id)].stores[0];
+  api::StoreHeartbeat& store = nodes[get_node_index(member.store_id)].stores[0];
   store.endpoint.port = 9;
   store.statistics.corrupt_member_ids = {member.member_id};
   advance_time(1s);
@@ -200,7 +200,7 @@ TEST_F(LeasesTest, SwapAppliesOnceAndRaisesTheVersion) {
 TEST_F(LeasesTest, DelayedSwapCannotApplyAfterATakeover) {
   const wire::Lease lease = attach_volume();
   add_candidate();
-  const control::HolderReport report{make_swap_report(lease, 1)};
+  const api::HolderReport report{make_swap_report(lease, 1)};
   const Transaction delayed_swap = plan_reports(get_context(), {&report, 1});
   force_attach();
   EXPECT_FALSE(commit_transaction(delayed_swap));
@@ -219,7 +219,7 @@ TEST_F(LeasesTest, CandidateOnAWipedStoreIsNotSwappedIn) {
 }
 
 TEST_F(LeasesTest, LargeBatchTakesSeveralTransactions) {
-  std::vector<control::HolderReport> reports;
+  std::vector<api::HolderReport> reports;
   reports.reserve(120);
   for (int index = 0; index < 120; ++index)
     reports.push_back(

@@ -20,8 +20,8 @@ void LogicTest::add_nodes(unsigned node_count) {
   }
 }
 
-control::HeartbeatReply LogicTest::send_heartbeat(std::size_t node_index) {
-  control::Heartbeat& heartbeat = nodes.at(node_index);
+api::HeartbeatReply LogicTest::send_heartbeat(std::size_t node_index) {
+  api::Heartbeat& heartbeat = nodes.at(node_index);
   ++heartbeat.heartbeat_number;
   execute_plan([&](const Context& context) { return plan_heartbeat(context, heartbeat); });
   return build_heartbeat_reply(get_context(), heartbeat);
@@ -51,19 +51,19 @@ std::size_t LogicTest::get_node_index(StoreId store_id) const {
   return std::stoul(state.get_store(store_id).node_name.substr(std::size("node")));
 }
 
-void LogicTest::set_node_state(std::size_t node_index, control::NodeState node_state) {
+void LogicTest::set_node_state(std::size_t node_index, api::NodeState node_state) {
   execute_plan([&](const Context& context) {
     return plan_node_state(context, nodes.at(node_index).node_name, node_state);
   });
 }
 
-const VolumeRecord& LogicTest::create_volume(control::CreateVolumeRequest request) {
+const VolumeRecord& LogicTest::create_volume(api::CreateVolumeRequest request) {
   if (!request.request_id) request.request_id = std::to_string(random());
   execute_plan([&](const Context& context) { return plan_create(context, request); });
   return state.get_volume(request.name);
 }
 
-std::string LogicTest::fill_cluster(control::CreateVolumeRequest request) {
+std::string LogicTest::fill_cluster(api::CreateVolumeRequest request) {
   try {
     for (;; request.name += "x") create_volume(request);
   } catch (const Error& error) {
@@ -72,15 +72,14 @@ std::string LogicTest::fill_cluster(control::CreateVolumeRequest request) {
   }
 }
 
-wire::Lease LogicTest::attach_volume(control::AttachRequest request) {
+wire::Lease LogicTest::attach_volume(api::AttachRequest request) {
   if (!request.request_id) request.request_id = std::to_string(random());
   execute_plan([&](const Context& context) { return plan_attach(context, request); });
   return build_attach_reply(get_context(), state.get_volume(request.volume_name));
 }
 
-control::LeaseUpdate LogicTest::send_report(const wire::LeaseReport& report,
-                                            Revision grants_revision) {
-  const control::HolderReport holder_report{report, grants_revision};
+api::LeaseUpdate LogicTest::send_report(const wire::LeaseReport& report, Revision grants_revision) {
+  const api::HolderReport holder_report{report, grants_revision};
   execute_plan([&](const Context& context) { return plan_reports(context, {&holder_report, 1}); });
   return build_lease_update(get_context(), holder_report);
 }

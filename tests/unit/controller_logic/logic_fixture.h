@@ -5,10 +5,10 @@
 #include <random>
 #include <set>
 
-#include "controller/logic/leases.h"
-#include "controller/logic/nodes.h"
-#include "controller/logic/status.h"
-#include "controller/logic/volumes.h"
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
 #include "support/control_messages.h"
 #include "support/error_matchers.h"
 
@@ -30,32 +30,32 @@ class LogicTest : public testing::Test {
   void execute_plan(const std::function<Transaction(const Context&)>& plan);
 
   void add_nodes(unsigned node_count);
-  control::HeartbeatReply send_heartbeat(std::size_t node_index);
+  api::HeartbeatReply send_heartbeat(std::size_t node_index);
   void restart_node(std::size_t node_index);
   void wipe_node(std::size_t node_index);
   // Lets time pass in steps of at most 1 s, each with a heartbeat of every node that is not silent.
   void advance_time(Duration duration);
   std::size_t get_node_index(StoreId store_id) const;
-  void set_node_state(std::size_t node_index, control::NodeState node_state);
+  void set_node_state(std::size_t node_index, api::NodeState node_state);
 
-  const VolumeRecord& create_volume(control::CreateVolumeRequest request);
+  const VolumeRecord& create_volume(api::CreateVolumeRequest request);
   const VolumeRecord& create_small_volume(const std::string& name, std::uint32_t stripe_count = 1) {
     return create_volume({.name = name, .size_bytes = kGiB, .stripe_count = stripe_count});
   }
   // Creates volumes until admission refuses one, and returns the refusal.
-  std::string fill_cluster(control::CreateVolumeRequest request);
+  std::string fill_cluster(api::CreateVolumeRequest request);
   const StripeRecord& get_stripe(const std::string& name = "a") const {
     return state.get_volume(name).stripes.front();
   }
 
-  wire::Lease attach_volume(control::AttachRequest request);
+  wire::Lease attach_volume(api::AttachRequest request);
   wire::Lease attach_volume(const std::string& name = "a") {
     return attach_volume({.volume_name = name, .holder = "host"});
   }
-  control::LeaseUpdate send_report(const wire::LeaseReport& report, Revision grants_revision = {});
+  api::LeaseUpdate send_report(const wire::LeaseReport& report, Revision grants_revision = {});
   void detach_volume(const wire::LeaseReport& report);
 
-  control::ClusterStatus get_status() { return get_cluster_status(get_context()); }
+  api::ClusterStatus get_status() { return get_cluster_status(get_context()); }
   void expect_three_domains(const VolumeRecord& volume) const;
 
   Policy policy;
@@ -65,7 +65,7 @@ class LogicTest : public testing::Test {
   ClusterState state;
   TimePoint now{1h};
   std::mt19937_64 random{1};
-  std::vector<control::Heartbeat> nodes;
+  std::vector<api::Heartbeat> nodes;
   std::set<std::size_t> silent_nodes;
 };
 

@@ -3,7 +3,7 @@
 namespace keel::controller {
 namespace {
 
-using enum control::NodeState;
+using enum api::NodeState;
 
 class MaintenanceTest : public PlannerTest {
  protected:
@@ -32,7 +32,7 @@ TEST_F(MaintenanceTest, NodeCanStopOnceTheHolderHasLeftItOut) {
     return send_report(make_clean_report(lease, 0), revision).grants.at(0);
   };
   set_node_state(get_slot_node(1), kMaintenance);
-  const wire::StripeGrant grant = get_new_grant(control::get_grants_revision(lease.stripes));
+  const wire::StripeGrant grant = get_new_grant(api::get_grants_revision(lease.stripes));
   EXPECT_EQ(grant.avoided_slot, 1);
   EXPECT_EQ(count_dependent_stripes(1), 1);
   report_pair(lease, 0);

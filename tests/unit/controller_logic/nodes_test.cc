@@ -1,11 +1,11 @@
-#include "controller/logic/election.h"
+#include "control_plane/controller/logic/state/election.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
 namespace {
 
-using control::NodeState;
-using control::OfflineCause;
+using api::NodeState;
+using api::OfflineCause;
 
 class NodesTest : public LogicTest {
  protected:
@@ -15,11 +15,11 @@ class NodesTest : public LogicTest {
     create_small_volume("a");
   }
 
-  control::StoreHeartbeat& get_store() { return nodes[0].stores[0]; }
+  api::StoreHeartbeat& get_store() { return nodes[0].stores[0]; }
 
   // Restarts the node with its only shard offline.
   void set_offline(std::size_t node_index, OfflineCause cause) {
-    control::Heartbeat& node = nodes[node_index];
+    api::Heartbeat& node = nodes[node_index];
     node.offline_shards = {{0, cause, node.stores[0].endpoint, "the reason"}};
     node.stores.clear();
     restart_node(node_index);
@@ -36,8 +36,8 @@ class NodesTest : public LogicTest {
   }
 
   // Sends a heartbeat, and makes the issued generation durable as a shard does.
-  control::StoreDirective exchange_generation(std::size_t node_index) {
-    control::StoreDirective directive = send_heartbeat(node_index).stores[0];
+  api::StoreDirective exchange_generation(std::size_t node_index) {
+    api::StoreDirective directive = send_heartbeat(node_index).stores[0];
     std::uint64_t& generation = nodes[node_index].stores[0].generation;
     generation = std::max(generation, directive.next_generation);
     return directive;
@@ -69,7 +69,7 @@ TEST_F(NodesTest, RolledBackStoreIsRefusedWithoutAWrite) {
   const Revision revision = state.get_revision();
   get_store().generation = 4;
   ++nodes[0].instance_id;
-  const control::StoreDirective directive = send_heartbeat(0).stores[0];
+  const api::StoreDirective directive = send_heartbeat(0).stores[0];
   EXPECT_TRUE(directive.is_refused);
   EXPECT_THAT(directive.refusal_reason, testing::HasSubstr("recorded generation=5"));
   EXPECT_FALSE(directive.members);
@@ -115,7 +115,7 @@ TEST_F(NodesTest, CopyAtAnotherAddressNeverDisplacesTheOriginal) {
 }
 
 TEST_F(NodesTest, BlankShardIsFormattedOnlyIfNoStoreHasVanished) {
-  const control::OfflineShard added{1, OfflineCause::kBlank};
+  const api::OfflineShard added{1, OfflineCause::kBlank};
   nodes[1].offline_shards = {added};
   EXPECT_TRUE(send_heartbeat(1).may_format_blank);
 
@@ -158,7 +158,7 @@ TEST_F(NodesTest, QuarantinedStoreOfAnUnknownNodeIsKept) {
 }
 
 TEST_F(NodesTest, DelayedHeartbeatChangesNothing) {
-  const control::Heartbeat delayed = nodes[0];
+  const api::Heartbeat delayed = nodes[0];
   ++get_store().generation;
   send_heartbeat(0);
   EXPECT_TRUE(plan_heartbeat(get_context(), delayed).empty());
@@ -166,7 +166,7 @@ TEST_F(NodesTest, DelayedHeartbeatChangesNothing) {
 }
 
 TEST_F(NodesTest, StoreReturnsAfterItsNodeRanWithAnEmptyDevice) {
-  const control::StoreHeartbeat original = get_store();
+  const api::StoreHeartbeat original = get_store();
   wipe_node(0);
   EXPECT_EQ(get_status().degraded_stripe_count, 1);
   get_store() = original;

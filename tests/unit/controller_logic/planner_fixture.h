@@ -1,7 +1,7 @@
 #pragma once
 
-#include "controller/logic/placement.h"
-#include "controller/logic/repair_planner.h"
+#include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/repair_planner.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
@@ -27,7 +27,7 @@ class PlannerTest : public LogicTest {
       if (grant.capability.has_candidate())
         report.stripes[grant.capability.stripe_index].swap_membership_version =
             grant.membership_version;
-    const Revision grants_revision = control::get_grants_revision(lease.stripes);
+    const Revision grants_revision = api::get_grants_revision(lease.stripes);
     send_report(report, grants_revision);
     send_report(make_clean_report(lease, ++report_number), grants_revision);
   }

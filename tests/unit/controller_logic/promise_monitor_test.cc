@@ -1,17 +1,17 @@
-#include "controller/logic/promise_monitor.h"
+#include "control_plane/controller/logic/monitoring/promise_monitor.h"
 
 #include <gmock/gmock.h>
 
 namespace keel::controller {
 namespace {
 
-using enum control::Promise;
+using enum api::Promise;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
 // Returns a second of 4 KiB requests that each took `latency_us`.
-client::VolumeActivity make_second(std::uint64_t iops, std::uint64_t latency_us,
-                                   std::uint64_t slow_request_count = 0) {
+VolumeActivity make_second(std::uint64_t iops, std::uint64_t latency_us,
+                           std::uint64_t slow_request_count = 0) {
   return {.duration_us = 1'000'000,
           .request_count = iops,
           .transferred_bytes = iops * 4096,
@@ -22,8 +22,8 @@ client::VolumeActivity make_second(std::uint64_t iops, std::uint64_t latency_us,
 class PromiseMonitorTest : public testing::Test {
  protected:
   // The volume has a reservation of 2,000 IOPS, a cap of 16,000, and a budget of 2 ms.
-  std::vector<control::Promise> repeat_interval(const client::VolumeActivity& activity,
-                                                unsigned interval_count = 60) {
+  std::vector<api::Promise> repeat_interval(const VolumeActivity& activity,
+                                            unsigned interval_count = 60) {
     while (interval_count-- > 0)
       monitor_.record_interval(activity, {2'000, 16'000, 500 << 20}, 2'000, now_ += 1s);
     return monitor_.list_missed_promises();
@@ -39,7 +39,7 @@ TEST_F(PromiseMonitorTest, CapIsMissedAboveFivePercentAndNotByOneInterval) {
   EXPECT_THAT(repeat_interval(make_second(17'000, 100), 1), IsEmpty());
   EXPECT_THAT(repeat_interval(make_second(17'000, 100), 2), ElementsAre(kCap));
   EXPECT_THAT(repeat_interval(make_second(16'000, 100)), IsEmpty());
-  client::VolumeActivity large_requests = make_second(600, 100);
+  VolumeActivity large_requests = make_second(600, 100);
   large_requests.transferred_bytes = 600 << 20;
   EXPECT_THAT(repeat_interval(large_requests), ElementsAre(kCap));
 }
@@ -57,7 +57,7 @@ TEST_F(PromiseMonitorTest, LatencyIsMissedAboveOnePercentOfAWellBehavedLoad) {
 }
 
 TEST_F(PromiseMonitorTest, AvailabilityIsMissedFromTheThirdStalledSecondUntilACompletion) {
-  const client::VolumeActivity stalled{.duration_us = 1'000'000, .pending_request_count = 1};
+  const VolumeActivity stalled{.duration_us = 1'000'000, .pending_request_count = 1};
   EXPECT_THAT(repeat_interval(stalled, 2), IsEmpty());
   EXPECT_THAT(repeat_interval(stalled, 1), ElementsAre(kAvailability));
   EXPECT_THAT(repeat_interval(make_second(1, 300), 1), IsEmpty());

@@ -1,4 +1,4 @@
-#include "controller/logic/replacement.h"
+#include "control_plane/controller/logic/repair/replacement.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -13,16 +13,16 @@ class RebalancerTest : public PlannerTest {
     const VolumeRecord& volume =
         create_volume({name, kGiB, "standard", reservation_iops, 1'000'000, 8 * kGiB, 1, 16});
     for (const auto& [member_id, member] : get_store(0).members)
-      if (member.volume_id == volume.volume_id && member.role == store::MemberRole::kReplica)
+      if (member.volume_id == volume.volume_id && member.role == MemberRole::kReplica)
         hot_stripe_indexes[name] = member.stripe_index;
   }
 
   void update_demands() {
-    for (control::Heartbeat& node : nodes) node.stores[0].demand = {};
+    for (api::Heartbeat& node : nodes) node.stores[0].demand = {};
     for (const auto& [name, stripe_index] : hot_stripe_indexes) {
       const VolumeRecord& volume = state.get_volume(name);
       for (const Member& member : std::span{volume.stripes[stripe_index].members}.first(2)) {
-        node::ReservedDemand& demand = nodes[get_node_index(member.store_id)].stores[0].demand;
+        ReservedDemand& demand = nodes[get_node_index(member.store_id)].stores[0].demand;
         demand.demand_iops += volume.qos.reservation_iops;
         demand.served_iops = std::min(demand.demand_iops, kCapacityIops);
         demand.unmet_iops = demand.demand_iops - demand.served_iops;
@@ -104,7 +104,7 @@ TEST_F(RebalancerTest, MemberThatWouldOverloadAnyDestinationStays) {
   add_nodes(4);
   create_skewed_volume("a", 90'000);
   update_demands();
-  for (control::Heartbeat& node : nodes) node.stores[0].demand.demand_iops += 130'000;
+  for (api::Heartbeat& node : nodes) node.stores[0].demand.demand_iops += 130'000;
   nodes[0].stores[0].demand.unmet_iops = 20'000;
   nodes[0].stores[0].demand.served_iops = kCapacityIops;
   run_planner(1min);
@@ -121,7 +121,7 @@ TEST_F(RebalancerTest, NewNodeReceivesItsShareOnce) {
   add_nodes(1);
   const std::size_t move_count = run_cluster(6min);
   EXPECT_EQ(move_count, get_store(4).members.size());
-  const control::ClusterStatus status = get_status();
+  const api::ClusterStatus status = get_status();
   EXPECT_NEAR(5.0 * get_store(4).booking.get_bytes() / status.booked_bytes, 1, 0.1);
   EXPECT_NEAR(2.5 * get_store(4).booking.get_base_iops() / status.reserved_iops, 1, 0.1);
   EXPECT_EQ(run_cluster(11min), 0);

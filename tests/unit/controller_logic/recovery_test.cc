@@ -1,4 +1,4 @@
-#include "controller/logic/recovery.h"
+#include "control_plane/controller/logic/repair/recovery.h"
 
 #include "unit/controller_logic/logic_fixture.h"
 
@@ -11,7 +11,7 @@ class RecoverySettingsTest : public LogicTest {
  protected:
   RecoverySettingsTest() { add_nodes(3); }
 
-  void update_settings(const control::UpdateRecoveryRequest& request) {
+  void update_settings(const api::UpdateRecoveryRequest& request) {
     execute_plan([&](const Context& context) { return plan_recovery_update(context, request); });
   }
   void reserve_iops(std::uint64_t iops) {
@@ -29,7 +29,7 @@ TEST_F(RecoverySettingsTest, AnUpdateReachesTheNextHeartbeatAndOutlivesOtherAdmi
   update_settings({.reservation_percent = 20});
   update_settings({.limit_percent = 40});
   reserve_iops(1000);
-  const node::RecoveryBudget budget = send_heartbeat(0).stores[0].recovery_budget;
+  const RecoveryBudget budget = send_heartbeat(0).stores[0].recovery_budget;
   EXPECT_EQ(budget.reservation_iops, 40'000);
   EXPECT_EQ(budget.limit_iops, 80'000);
 }

@@ -1,10 +1,10 @@
-#include "controller/logic/capacity.h"
+#include "control_plane/controller/logic/placement/capacity.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
 namespace {
 
-using control::NodeState;
+using api::NodeState;
 
 class RepairTest : public PlannerTest {
  protected:
@@ -31,11 +31,10 @@ TEST_F(RepairTest, WipedNodeOfThreeIsRebuiltOntoItsNewStore) {
   const auto members = send_heartbeat(0).stores[0].members;
   ASSERT_TRUE(members);
   ASSERT_EQ(members->records.size(), 6);
-  for (const store::MemberRecord& record : members->records) {
+  for (const MemberRecord& record : members->records) {
     const Candidate& candidate =
         state.get_volume("a").stripes[record.stripe_index].candidate.value();
-    EXPECT_EQ(record.role == store::MemberRole::kWitness,
-              candidate.replaced_slot == wire::kWitnessSlot);
+    EXPECT_EQ(record.role == MemberRole::kWitness, candidate.replaced_slot == wire::kWitnessSlot);
   }
   repair_until([&] { return get_status().is_healthy; });
 }

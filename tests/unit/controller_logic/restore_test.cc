@@ -1,12 +1,12 @@
-#include "controller/logic/restore.h"
+#include "control_plane/controller/logic/restore/restore.h"
 
-#include "controller/logic/volume_verification.h"
+#include "control_plane/controller/logic/restore/volume_verification.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
 namespace {
 
-using enum store::MemberRole;
+using enum MemberRole;
 using testing::UnorderedElementsAre;
 
 constexpr Revision kBaseRevision{1'000'000};
@@ -32,16 +32,16 @@ class RestoreTest : public PlannerTest {
     for (const auto& [name, node] : backup_.get_nodes()) load(state.make_write(node.record));
     for (const auto& [name, volume] : backup_.get_volumes()) load(state.make_write(*volume));
     state.load_record(std::string{kRestoreKey}, kBaseRevision,
-                      RestoreRecord{kBaseRevision, control::RestorePhase::kCollecting});
+                      RestoreRecord{kBaseRevision, api::RestorePhase::kCollecting});
     state.finish_snapshot(get_successor(kBaseRevision), now);
-    for (control::Heartbeat& node : nodes) {
+    for (api::Heartbeat& node : nodes) {
       node.stores[0].reconciled_revision = Revision{500};
       node.inventories = {{node.stores[0].store_id}};
     }
   }
 
   // The member's identifier is `node_index` + 100, unless one is given.
-  void add_member(std::size_t node_index, store::MemberRole role, std::uint64_t view_number,
+  void add_member(std::size_t node_index, MemberRole role, std::uint64_t view_number,
                   std::uint64_t sequence, std::optional<MemberId> member_id = {}) {
     const ViewId view_id{to_integer(get_first_of_epoch<ViewId>(kEpoch)) + view_number};
     nodes[node_index].inventories[0].entries.push_back(
@@ -68,7 +68,7 @@ class RestoreTest : public PlannerTest {
   }
 
   void send_claim(const wire::Lease& lease, std::optional<std::uint64_t> swap_version = {}) {
-    control::HolderReport report{.report = make_clean_report(lease, 1), .claim = lease};
+    api::HolderReport report{.report = make_clean_report(lease, 1), .claim = lease};
     report.report.stripes[0].swap_membership_version = swap_version;
     execute_plan([&](const Context& context) { return plan_reports(context, {&report, 1}); });
   }
@@ -188,7 +188,7 @@ TEST_F(RestoreTest, VolumeWithoutMembersIsEmptyOnlyIfNoStoreCanHaveDeletedThem) 
   EXPECT_THAT(list_member_nodes(), testing::IsEmpty());
 
   restore_backup();
-  for (control::Heartbeat& node : nodes) node.stores[0].reconciled_revision = Revision{1};
+  for (api::Heartbeat& node : nodes) node.stores[0].reconciled_revision = Revision{1};
   finish_restore();
   EXPECT_THAT(list_member_nodes(), testing::SizeIs(3));
 }
@@ -202,13 +202,13 @@ TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
   advance_time(policy.node_timeout);
   EXPECT_ERROR(finish_restore(), kConflict, "node-4");
 
-  const control::StoreDirective directive = send_heartbeat(4).stores[0];
+  const api::StoreDirective directive = send_heartbeat(4).stores[0];
   EXPECT_TRUE(directive.needs_inventory && !directive.members);
   nodes[4].inventories = inventories;
   nodes[4].inventories[0].entries[0].record.volume_id = VolumeId{1};
   send_heartbeat(4);
   finish_restore();
-  const node::MemberList list = send_heartbeat(4).stores[0].members.value();
+  const MemberList list = send_heartbeat(4).stores[0].members.value();
   ASSERT_EQ(list.records.size(), 1);
   EXPECT_EQ(list.records[0].member_id, MemberId{104});
   for (const std::size_t node_index : {0, 1, 2, 3})
@@ -234,7 +234,7 @@ TEST_F(RestoreTest, ClaimedLeaseContinuesAndNoEpochIsIssuedTwice) {
 
 TEST_F(RestoreTest, SwapThatTheLostDatabaseAppliedWithoutAnAnswerIsKept) {
   reach_epoch();
-  set_node_state(get_node_index(get_stripe().members[0].store_id), control::NodeState::kDraining);
+  set_node_state(get_node_index(get_stripe().members[0].store_id), api::NodeState::kDraining);
   run_planner();
   const Member candidate = get_stripe().candidate.value().member;
   const wire::Lease lease = build_lease(get_context(), state.get_volume("a"));
@@ -254,7 +254,7 @@ TEST_F(RestoreTest, HolderThatIsStillAttachingIsFencedBeforeARestartedStoreServe
   restore_backup();
   send_claim(lease);
   EXPECT_TRUE(send_report(make_clean_report(lease, 1)).is_fenced);
-  const control::StoreDirective directive = send_heartbeat(0).stores[0];
+  const api::StoreDirective directive = send_heartbeat(0).stores[0];
   nodes[0].stores[0].generation = directive.next_generation;
   EXPECT_FALSE(send_heartbeat(0).stores[0].may_start_serving);
   finish_restore();

@@ -1,8 +1,8 @@
-#include "controller/logic/snapshots.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 
-#include "base/geometry.h"
-#include "controller/logic/tenants.h"
-#include "controller/logic/volume_update.h"
+#include "common/base/geometry.h"
+#include "control_plane/controller/logic/access/tenants.h"
+#include "control_plane/controller/logic/volumes/volume_update.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -42,7 +42,7 @@ class SnapshotTest : public PlannerTest {
     send_report(make_snapshot_report(added_block_count));
   }
 
-  control::SnapshotInfo get_info(const std::string& name) {
+  api::SnapshotInfo get_info(const std::string& name) {
     return describe_snapshot(state, get_snapshot(get_context(), {"a", name}));
   }
 
@@ -53,7 +53,7 @@ class SnapshotTest : public PlannerTest {
     ASSERT_TRUE(commit_transaction(plan_deletion(name)));
   }
 
-  const VolumeRecord& create_clone(control::CreateVolumeRequest request = {.name = "clone"}) {
+  const VolumeRecord& create_clone(api::CreateVolumeRequest request = {.name = "clone"}) {
     request.origin = "a@first";
     return create_volume(request);
   }
@@ -122,7 +122,7 @@ TEST_F(SnapshotTest, SilentHolderKeepsItsLeaseAndLosesTheSnapshot) {
   const std::uint64_t booked_bytes = get_status().booked_bytes;
   policy.is_rebalancing = false;
   request_snapshot("first");
-  run_planner(control::kSnapshotTimeout - 1s);
+  run_planner(api::kSnapshotTimeout - 1s);
   EXPECT_TRUE(get_info("first").is_pending);
   run_planner(1s);
   EXPECT_ERROR(request_snapshot("first"), kConflict, "within 30 s");
@@ -192,11 +192,11 @@ TEST_F(SnapshotTest, HeartbeatsTellEachMemberWhichSnapshotsToKeep) {
   nodes[node_index].stores[0].reconciled_revision =
       send_heartbeat(node_index).stores[0].members.value().revision;
   delete_snapshot("first");
-  const node::MemberList list = send_heartbeat(node_index).stores[0].members.value();
+  const MemberList list = send_heartbeat(node_index).stores[0].members.value();
   EXPECT_TRUE(list.deleted_member_ids);
   EXPECT_THAT(list.retentions,
               testing::Contains(testing::FieldsAre(
-                  witness.member_id, store::SnapshotRetention{SnapshotId{2}, {SnapshotId{2}}})));
+                  witness.member_id, SnapshotRetention{SnapshotId{2}, {SnapshotId{2}}})));
 }
 
 TEST_F(SnapshotTest, NamesAreUnambiguousAndCountsAreLimited) {
@@ -207,7 +207,7 @@ TEST_F(SnapshotTest, NamesAreUnambiguousAndCountsAreLimited) {
   EXPECT_ERROR(create_small_volume("a@first"), kConflict, "name of a snapshot");
   request_snapshot("c", "a@b");
 
-  for (std::uint32_t index = 1; index < store::kSnapshotCountMax; ++index)
+  for (std::uint32_t index = 1; index < kSnapshotCountMax; ++index)
     take_snapshot(std::to_string(index));
   EXPECT_ERROR(request_snapshot("last"), kInsufficientCapacity, "maximum of 256");
 }
@@ -215,7 +215,7 @@ TEST_F(SnapshotTest, NamesAreUnambiguousAndCountsAreLimited) {
 TEST_F(SnapshotTest, TenantHasAQuotaAndSeesOnlyItsOwnSnapshots) {
   take_snapshot("first");
   commit_transaction(
-      plan_tenant_update(get_context(), {control::kDefaultTenant, {.snapshot_count = 1}, "id"}));
+      plan_tenant_update(get_context(), {api::kDefaultTenant, {.snapshot_count = 1}, "id"}));
   EXPECT_ERROR(request_snapshot("second"), kInsufficientCapacity, "quota");
 
   commit_transaction(plan_tenant_creation(get_context(), {"other", {}, "id"}));
@@ -246,7 +246,7 @@ TEST_F(SnapshotTest, CloneStartsBesideItsParentAndOutlivesIt) {
   EXPECT_EQ(clone.volume_key, lease.volume_key);
   EXPECT_GT(clone.lease_epoch, lease.lease_epoch);
   EXPECT_FALSE(clone.is_takeover || clone.is_read_only());
-  EXPECT_EQ(clone.stripes.at(1).capability.origin, (store::Origin{lease.volume_id, Sequence{2}}));
+  EXPECT_EQ(clone.stripes.at(1).capability.origin, (Origin{lease.volume_id, Sequence{2}}));
 }
 
 TEST_F(SnapshotTest, CloneKeepsItsParentsWitnessUnlessThatIsDown) {
@@ -308,7 +308,7 @@ TEST_F(SnapshotTest, CloneIsRefusedUntilALostReplicaIsReplaced) {
 TEST_F(SnapshotTest, CloneMovesIfItsParentsStoresLackTheIops) {
   take_snapshot("first");
   add_nodes(5);
-  control::CreateVolumeRequest request{.name = "clone", .tier = "premium"};
+  api::CreateVolumeRequest request{.name = "clone", .tier = "premium"};
   while (!create_clone(request).interim_allocation) request.name += "x";
   EXPECT_EQ(state.get_volume(request.name).get_granted_qos().reservation_iops, 0);
   repair_until([&] { return !state.get_volume(request.name).interim_allocation; });
@@ -321,7 +321,7 @@ TEST_F(SnapshotTest, FamilyStaysTogetherThroughDrainsAndRebuilds) {
   for (const std::uint32_t slot : {2, 0, 1}) {
     const StoreId store_id = get_stripe().members[slot].store_id;
     const std::size_t node_index = get_node_index(store_id);
-    slot == 0 ? wipe_node(node_index) : set_node_state(node_index, control::NodeState::kDraining);
+    slot == 0 ? wipe_node(node_index) : set_node_state(node_index, api::NodeState::kDraining);
     repair_until([&] { return state.get_store(store_id).members.empty(); });
     for (const std::size_t stripe_index : {0, 1}) EXPECT_EQ(count_replica_stores(stripe_index), 2);
   }
@@ -339,8 +339,8 @@ TEST_F(SnapshotTest, RebalancerRelievesTheStoresOfAFamilyWithOneMoreCopy) {
 
 TEST_F(SnapshotTest, ReaderIsHiddenAndEndsWithItsLease) {
   for (const char* name : {"first", "second", "third"}) take_snapshot(name);
-  const control::ClusterStatus status = get_status();
-  const control::AttachRequest request{
+  const api::ClusterStatus status = get_status();
+  const api::AttachRequest request{
       .volume_name = "a@second", .holder = "backup", .request_id = "id"};
   const wire::Lease reader = attach_volume(request);
   EXPECT_TRUE(reader.is_read_only());
@@ -366,7 +366,7 @@ TEST_F(SnapshotTest, ReaderFollowsItsParentThroughADrain) {
   take_snapshot("first");
   attach_volume("a@first");
   const StoreId store_id = get_stripe().members[0].store_id;
-  set_node_state(get_node_index(store_id), control::NodeState::kDraining);
+  set_node_state(get_node_index(store_id), api::NodeState::kDraining);
   for (int round = 0; round < 4; ++round) {
     run_planner(1s);
     for (const char* name : {"a@first", "a"})
@@ -380,7 +380,7 @@ TEST_F(SnapshotTest, ReaderOfASilentHolderDoesNotBlockADrain) {
   take_snapshot("first");
   attach_volume("a@first");
   const StoreId store_id = get_stripe().members[0].store_id;
-  set_node_state(get_node_index(store_id), control::NodeState::kDraining);
+  set_node_state(get_node_index(store_id), api::NodeState::kDraining);
   repair_until([&] { return state.get_store(store_id).members.empty(); });
   EXPECT_EQ(get_info("first").holder, "host");
 }

@@ -1,24 +1,24 @@
-#include "controller/logic/volume_update.h"
+#include "control_plane/controller/logic/volumes/volume_update.h"
 
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
 namespace {
 
-using control::Allocation;
-using control::Rate;
+using api::Allocation;
+using api::Rate;
 
 class VolumeUpdateTest : public PlannerTest {
  protected:
   void SetUp() override { add_nodes(3); }
 
-  control::VolumeInfo update_volume(control::UpdateVolumeRequest request) {
+  api::VolumeInfo update_volume(api::UpdateVolumeRequest request) {
     request.name = get_info().name;
     if (!request.request_id) request.request_id = std::to_string(random());
     execute_plan([&](const Context& context) { return plan_update(context, request); });
     return get_info();
   }
-  control::VolumeInfo get_info() { return describe_volume(get_context(), state.get_volume("a")); }
+  api::VolumeInfo get_info() { return describe_volume(get_context(), state.get_volume("a")); }
 
   void create_reserved_volume(const std::string& name, std::uint64_t reservation_iops) {
     create_volume({name, kGiB, "standard", reservation_iops, 1'000'000, 8 * kGiB, 1, 1});
@@ -37,7 +37,7 @@ TEST_F(VolumeUpdateTest, OverridesOutliveAChangeOfTierUntilTheyAreReset) {
   EXPECT_EQ(get_info().p99_budget_us, 1000);
   EXPECT_EQ(update_volume({.weight = 3, .reset_rates = {Rate::kLimitIops}}).qos,
             (qos::Settings{8000, 64'000, 1000 << 20, 3}));
-  EXPECT_EQ(get_info().overrides, control::RateOverrides{.weight = 3});
+  EXPECT_EQ(get_info().overrides, api::RateOverrides{.weight = 3});
   EXPECT_EQ(get_status().reserved_iops, 8000);
 }
 
@@ -66,13 +66,13 @@ TEST_F(VolumeUpdateTest, UpdateIsPendingUntilTheHolderReportsItsGrants) {
   const wire::LeaseReport report = make_clean_report(lease, 1);
   update_volume({.size_bytes = 2 * kGiB + 512, .limit_iops = 500});
 
-  const auto grants = send_report(report, control::get_grants_revision(lease.stripes)).grants;
+  const auto grants = send_report(report, api::get_grants_revision(lease.stripes)).grants;
   ASSERT_EQ(grants.size(), 2);
   EXPECT_EQ(grants[1].volume_size_bytes, 2 * kGiB + 512);
   EXPECT_EQ(grants[1].capability.volume_block_count, 2 * kGiB / 4096 + 1);
   EXPECT_EQ(grants[1].capability.qos.limit_iops, 500);
   EXPECT_TRUE(get_info().is_update_pending);
-  EXPECT_THAT(send_report(report, control::get_grants_revision(grants)).grants, testing::IsEmpty());
+  EXPECT_THAT(send_report(report, api::get_grants_revision(grants)).grants, testing::IsEmpty());
   EXPECT_FALSE(get_info().is_update_pending);
 }
 
@@ -88,7 +88,7 @@ TEST_F(VolumeUpdateTest, RefusalGivesTheNumbers) {
 
 TEST_F(VolumeUpdateTest, DecreaseIsAcceptedOnAnOverbookedStore) {
   create_reserved_volume("a", 100'000);
-  for (control::Heartbeat& node : nodes) node.stores[0].capacity_iops = 10'000;
+  for (api::Heartbeat& node : nodes) node.stores[0].capacity_iops = 10'000;
   advance_time(1s);
   EXPECT_EQ(
       update_volume({.size_bytes = 2 * kGiB, .reservation_iops = 50'000}).qos.reservation_iops,

@@ -1,4 +1,4 @@
-#include "controller/logic/placement.h"
+#include "control_plane/controller/logic/placement/placement.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
@@ -34,7 +34,7 @@ TEST_F(VolumesTest, LowLimitLowersOnlyAnInheritedReservation) {
 }
 
 TEST_F(VolumesTest, InvalidRequestsNameTheParameter) {
-  const std::vector<std::pair<control::CreateVolumeRequest, std::string>> cases = {
+  const std::vector<std::pair<api::CreateVolumeRequest, std::string>> cases = {
       {{"", kGiB}, "volume name has 0 bytes"},
       {{std::string(256, 'a'), kGiB}, "volume name has 256 bytes"},
       {{"a\nb", kGiB}, "control characters"},
@@ -54,14 +54,14 @@ TEST_F(VolumesTest, InvalidRequestsNameTheParameter) {
 }
 
 TEST_F(VolumesTest, OnlyTheSameRequestMayRepeatACreation) {
-  const control::CreateVolumeRequest request{.name = "a", .size_bytes = kGiB, .request_id = "1"};
+  const api::CreateVolumeRequest request{.name = "a", .size_bytes = kGiB, .request_id = "1"};
   const VolumeId volume_id = create_volume(request).volume_id;
   EXPECT_EQ(create_volume(request).volume_id, volume_id);
   EXPECT_ERROR(create_small_volume("a"), kConflict, "already exists");
 }
 
 TEST_F(VolumesTest, DelayedCreationDoesNotBringADeletedVolumeBack) {
-  const control::CreateVolumeRequest request{.name = "a", .size_bytes = kGiB, .request_id = "1"};
+  const api::CreateVolumeRequest request{.name = "a", .size_bytes = kGiB, .request_id = "1"};
   ASSERT_TRUE(commit_transaction(plan_delete(get_context(), create_volume(request).volume_id)));
   EXPECT_ERROR(create_volume(request), kConflict, "has since been deleted");
   EXPECT_EQ(create_small_volume("a").name, "a");
@@ -87,18 +87,18 @@ TEST_F(VolumesTest, EachCreationOfABatchHasItsOwnAnswer) {
 
 TEST_F(VolumesTest, RunningNodeReceivesOnlyTheChangesOfItsMembers) {
   const auto reconcile = [&] {
-    node::MemberList list = send_heartbeat(0).stores[0].members.value();
+    MemberList list = send_heartbeat(0).stores[0].members.value();
     nodes[0].stores[0].reconciled_revision = list.revision;
     return list;
   };
-  set_node_state(3, control::NodeState::kDraining);
+  set_node_state(3, api::NodeState::kDraining);
   create_small_volume("a", 5);
   const VolumeId deleted_id = create_small_volume("b", 3).volume_id;
   EXPECT_FALSE(reconcile().deleted_member_ids);
 
   ASSERT_TRUE(commit_transaction(plan_delete(get_context(), deleted_id)));
   create_small_volume("c", 2);
-  const node::MemberList changes = reconcile();
+  const MemberList changes = reconcile();
   EXPECT_EQ(changes.records.size(), 2);
   EXPECT_EQ(changes.deleted_member_ids.value().size(), 3);
 
@@ -130,7 +130,7 @@ TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
 }
 
 TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
-  set_node_state(3, control::NodeState::kDraining);
+  set_node_state(3, api::NodeState::kDraining);
   create_volume({.name = "a", .size_bytes = kGiB, .tier = "premium", .stripe_count = 1});
   const auto get_member_iops = [&](std::uint32_t slot) {
     return get_booked_iops(get_context(), state.get_store(get_stripe().members[slot].store_id));
@@ -167,7 +167,7 @@ TEST(BookingTest, AReplicaBooksAllItsReadsOnlyUnderItsPartnersDomain) {
 }
 
 TEST_F(VolumesTest, AdmissionAcceptsAboutTheReservableIops) {
-  for (control::Heartbeat& node : nodes) node.stores[0].replica_cost_percent = 75;
+  for (api::Heartbeat& node : nodes) node.stores[0].replica_cost_percent = 75;
   advance_time(1s);
   const std::uint64_t reservable_iops = get_status().reservable_iops;
   EXPECT_NEAR(reservable_iops, 4 * 190'000 / 1.05 / (1.5 * 1.45), 4);
@@ -201,7 +201,7 @@ TEST_F(VolumesTest, FullClusterHasRoomForEveryWriteWithAnyOneNodeDown) {
 
     std::map<StoreId, std::uint64_t> failover_bytes;
     for (const auto& [member_id, member] : store.members) {
-      if (member.role != store::MemberRole::kWitness) continue;
+      if (member.role != MemberRole::kWitness) continue;
       const StripeRecord& stripe = state.find_volume(member.volume_id)->stripes[0];
       for (const Member& replica : std::span{stripe.members}.first(2))
         EXPECT_LE(failover_bytes[replica.store_id] += 32 * kGiB * 63 / 64, witness_bytes);
@@ -260,9 +260,9 @@ TEST_F(VolumesTest, DeletionNeedsADetachedVolumeAndFreesItsBooking) {
 
 TEST_F(VolumesTest, PagesFollowTheOrderOfNames) {
   for (const char* name : {"c", "a", "b"}) create_small_volume(name);
-  const control::VolumePage first = list_volumes(get_context(), "", 2);
+  const api::VolumePage first = list_volumes(get_context(), "", 2);
   ASSERT_EQ(first.next_start_after, "b");
-  const control::VolumePage second = list_volumes(get_context(), "b", 2);
+  const api::VolumePage second = list_volumes(get_context(), "b", 2);
   ASSERT_EQ(second.volumes.size(), 1);
   EXPECT_EQ(second.volumes[0].name, "c");
   EXPECT_FALSE(second.next_start_after);

@@ -78,7 +78,7 @@ TEST_P(AccountingTest, NamesSlowMediaAndReportsOneIntervalUntilTheNextRequest) {
 
   cluster.loop.run_for(10s);
   ASSERT_EQ(client.activities.size(), 1);
-  const client::VolumeActivity& activity = client.activities.front();
+  const VolumeActivity& activity = client.activities.front();
   const bool is_read = GetParam() == Operation::kRead;
   EXPECT_EQ(activity.transferred_bytes, kBlockBytes);
   EXPECT_GE(activity.times.media_us * 1us, kSlow.minimum);

@@ -1,8 +1,8 @@
-#include "node/batching_policy.h"
+#include "data_plane/shard/batching_policy.h"
 
 #include <gtest/gtest.h>
 
-namespace keel::node {
+namespace keel::shard {
 namespace {
 
 TEST(BatchingPolicyTest, BatchesOnlyWhileEveryActiveVolumeIsBacklogged) {
@@ -23,4 +23,4 @@ TEST(BatchingPolicyTest, BatchesOnlyWhileEveryActiveVolumeIsBacklogged) {
 }
 
 }  // namespace
-}  // namespace keel::node
+}  // namespace keel::shard

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace keel::data_plane_test {
 

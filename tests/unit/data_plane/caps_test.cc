@@ -4,10 +4,10 @@
 
 #include <random>
 
-#include "qos/usage_auditor.h"
+#include "data_plane/qos/usage_auditor.h"
+#include "data_plane/wire/frame.h"
 #include "unit/data_plane/busiest_second.h"
 #include "unit/data_plane/test_client.h"
-#include "wire/frame.h"
 
 namespace keel::data_plane_test {
 namespace {
@@ -43,7 +43,7 @@ class CapsTest : public testing::Test {
       cluster_.loop.run_for(qos::kUsageReportInterval);
       for (std::uint32_t index = 0; index < are_paused_.size(); ++index) {
         if (are_paused_[index]) continue;
-        node::Shard& shard = *cluster_.get_node(index).shard;
+        shard::Shard& shard = *cluster_.get_node(index).shard;
         const qos::UsageReply reply =
             auditor_.audit_report({start_time_us, shard.take_usage()}, cluster_.loop.get_time());
         for (const qos::LeaseRestriction& lease : reply.leases) shard.restrict_lease(lease);

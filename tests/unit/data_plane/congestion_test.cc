@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "node/pull_admission.h"
-#include "transport/connection_pool.h"
+#include "data_plane/shard/pull_admission.h"
+#include "data_plane/transport/connection_pool.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -129,7 +129,7 @@ TEST(CongestionTest, AFloodOfPingsDoesNotStopAShardsOtherWork) {
 
 class PullAdmissionTest : public testing::Test {
  protected:
-  struct TestPull final : node::PullAdmission::Pull {
+  struct TestPull final : shard::PullAdmission::Pull {
     void open_channel() override { is_started = true; }
     bool is_started = false;
   };
@@ -144,7 +144,7 @@ class PullAdmissionTest : public testing::Test {
   }
 
   TimerQueue timers;
-  node::PullAdmission admission{timers};
+  shard::PullAdmission admission{timers};
   std::array<TestPull, 10> pulls;
 };
 
@@ -160,7 +160,7 @@ TEST_F(PullAdmissionTest, OnlyAnOpenedChannelAdmitsTheNextPull) {
 
 TEST_F(PullAdmissionTest, SilentSourcesDoNotBlockOtherPulls) {
   EXPECT_EQ(count_started_pulls_at(0ms), 2);
-  EXPECT_EQ(count_started_pulls_at(node::PullAdmission::kOpeningTimeMax), 4);
+  EXPECT_EQ(count_started_pulls_at(shard::PullAdmission::kOpeningTimeMax), 4);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // What the client engine promises beyond consistency, which the simulator checks.
 
-#include "client/engine.h"
+#include "data_plane/client/engine.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/failure_detector.h"
+#include "data_plane/transport/failure_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -87,7 +87,7 @@ class IsolationTest : public testing::Test, private client::VolumeObserver {
     return cluster_.get_node(0).shard->get_statistics().connection_count;
   }
 
-  void on_activity(const client::VolumeActivity& /*activity*/) override {}
+  void on_activity(const VolumeActivity& /*activity*/) override {}
   void on_volume_change() override {}
 
   TestCluster cluster_;

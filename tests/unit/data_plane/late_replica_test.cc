@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "replication/hedge_budget.h"
+#include "data_plane/replication/hedge_budget.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -24,7 +24,7 @@ class LateReplicaTest : public testing::Test {
     cluster_.get_node(node_index).process.set_paused(is_paused);
   }
   client::HolderStatistics get_statistics() { return client_.get_volume().get_statistics(); }
-  node::ShardStatistics get_shard_statistics(std::uint32_t node_index) {
+  ShardStatistics get_shard_statistics(std::uint32_t node_index) {
     return cluster_.get_node(node_index).shard->get_statistics();
   }
 

@@ -1,10 +1,10 @@
-#include "node/media_monitor.h"
+#include "data_plane/shard/media_monitor.h"
 
 #include <gtest/gtest.h>
 
-#include "wire/frame.h"
+#include "data_plane/wire/frame.h"
 
-namespace keel::node {
+namespace keel::shard {
 namespace {
 
 TEST(MediaMonitorTest, BusyDeviceRecoversAlthoughItsFewLateRequestsTakeMostOfTheTime) {
@@ -23,4 +23,4 @@ TEST(MediaMonitorTest, BusyDeviceRecoversAlthoughItsFewLateRequestsTakeMostOfThe
 }
 
 }  // namespace
-}  // namespace keel::node
+}  // namespace keel::shard

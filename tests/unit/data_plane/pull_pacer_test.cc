@@ -1,11 +1,11 @@
-#include "node/pull_pacer.h"
+#include "data_plane/shard/pull_pacer.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <vector>
 
-namespace keel::node {
+namespace keel::shard {
 namespace {
 
 class PullPacerTest : public testing::Test {
@@ -52,4 +52,4 @@ TEST_F(PullPacerTest, PausesAddUp) {
 }
 
 }  // namespace
-}  // namespace keel::node
+}  // namespace keel::shard

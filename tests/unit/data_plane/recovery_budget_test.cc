@@ -17,8 +17,8 @@ struct RateRange {
 
 class RecoveryBudgetTest : public testing::Test {
  protected:
-  void start_resync(std::uint32_t stripe_count, const node::RecoveryBudget& source_budget,
-                    const node::RecoveryBudget& target_budget) {
+  void start_resync(std::uint32_t stripe_count, const RecoveryBudget& source_budget,
+                    const RecoveryBudget& target_budget) {
     client.emplace(cluster, TestCluster::make_lease(stripe_count, {.weight = qos::kWeightMax}));
     cluster.kill_node(kTargetIndex);
     client->run(Operation::kWrite, 0, kTransferBytesMax, 1);
@@ -30,11 +30,11 @@ class RecoveryBudgetTest : public testing::Test {
     }
   }
 
-  node::Shard& get_shard(std::uint32_t index) { return *cluster.get_node(index).shard; }
+  shard::Shard& get_shard(std::uint32_t index) { return *cluster.get_node(index).shard; }
 
   // Observes the sum of all shards' counters from its next change on, while `depth` reads of 64 KiB
   // are outstanding.
-  RateRange measure_rates(std::uint64_t node::ShardStatistics::*counter, std::size_t depth = 0) {
+  RateRange measure_rates(std::uint64_t ShardStatistics::*counter, std::size_t depth = 0) {
     constexpr std::size_t kWindowStepCount = 1000;
     const auto count_blocks = [&] {
       std::uint64_t bytes = 0;
@@ -67,20 +67,20 @@ class RecoveryBudgetTest : public testing::Test {
 
 TEST_F(RecoveryBudgetTest, ASourceKeepsBothBoundsFromItsFirstSecondAndAfterAChange) {
   start_resync(1, {4000, 4000}, {1000, 100'000});
-  RateRange range = measure_rates(&node::ShardStatistics::sync_sent_bytes);
+  RateRange range = measure_rates(&ShardStatistics::sync_sent_bytes);
   EXPECT_GE(range.minimum, 4000);
   EXPECT_LE(range.maximum, 4200);
 
   get_shard(0).set_recovery_budget({2000, 2000});
-  range = measure_rates(&node::ShardStatistics::sync_sent_bytes);
+  range = measure_rates(&ShardStatistics::sync_sent_bytes);
   EXPECT_GE(range.minimum, 2000);
   EXPECT_LE(range.maximum, 2100);
 }
 
 TEST_F(RecoveryBudgetTest, ATargetReceivesOnlyItsLimitFromManyFasterSyncs) {
   start_resync(kStripeCountMax, {1000, 100'000}, {4000, 4000});
-  EXPECT_LE(measure_rates(&node::ShardStatistics::sync_sent_bytes).maximum, 4200);
-  const RateRange range = measure_rates(&node::ShardStatistics::synced_bytes);
+  EXPECT_LE(measure_rates(&ShardStatistics::sync_sent_bytes).maximum, 4200);
+  const RateRange range = measure_rates(&ShardStatistics::synced_bytes);
   EXPECT_GE(range.minimum, 4000);
   EXPECT_LE(range.maximum, 4200);
   client->wait_until_clean();
@@ -90,7 +90,7 @@ TEST_F(RecoveryBudgetTest, ASaturatedSourceGivesTheReservationAndLittleMore) {
   start_resync(1, {4000, 50'000}, {1000, 100'000});
   // One credit window saturates a device this slow.
   cluster.get_node(0).device.set_options({.latency = {.minimum = 2ms, .maximum = 3ms}});
-  const RateRange range = measure_rates(&node::ShardStatistics::sync_sent_bytes, 64);
+  const RateRange range = measure_rates(&ShardStatistics::sync_sent_bytes, 64);
   EXPECT_GE(range.minimum, 4000);
   EXPECT_LE(range.maximum, 6000);
 }

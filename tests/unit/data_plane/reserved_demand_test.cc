@@ -1,8 +1,8 @@
-#include "node/reserved_demand.h"
+#include "data_plane/shard/reserved_demand.h"
 
 #include <gtest/gtest.h>
 
-namespace keel::node {
+namespace keel::shard {
 namespace {
 
 TEST(ReservedDemandTest, OnlyABackloggedMemberDemandsMoreThanItGets) {
@@ -20,4 +20,4 @@ TEST(ReservedDemandTest, OnlyABackloggedMemberDemandsMoreThanItGets) {
 }
 
 }  // namespace
-}  // namespace keel::node
+}  // namespace keel::shard

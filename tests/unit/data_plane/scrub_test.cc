@@ -56,7 +56,7 @@ class CorruptMapPageTest : public testing::TestWithParam<std::size_t> {
 TEST_P(CorruptMapPageTest, ScrubRepairsItFromTheOtherReplica) {
   corrupt_page();
   restart_node();
-  const node::Shard& shard = *cluster_.get_node(0).shard;
+  const shard::Shard& shard = *cluster_.get_node(0).shard;
   const auto is_reported = [&] { return !shard.get_statistics().corrupt_member_ids.empty(); };
   ASSERT_TRUE(cluster_.loop.run_until(is_reported, kScrubInterval));
   // Without a controller, only a reply tells an idle holder.
@@ -120,7 +120,7 @@ TEST(ScrubTest, RateFollowsTheAmountOfData) {
     TestClient client{cluster, TestCluster::make_lease(1)};
     client.run(Operation::kWrite, 0, size_bytes, 1);
     cluster.loop.run_for(kScrubInterval);
-    const node::Shard& shard = *cluster.get_node(0).shard;
+    const shard::Shard& shard = *cluster.get_node(0).shard;
     for (int quarter = 0; quarter < 4; ++quarter) {
       const std::uint64_t initial_bytes = shard.get_statistics().scrubbed_bytes;
       cluster.loop.run_for(kScrubInterval / 4);

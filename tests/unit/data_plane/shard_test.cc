@@ -4,10 +4,10 @@
 
 #include <deque>
 
-#include "base/checksum.h"
-#include "transport/connection.h"
+#include "common/base/checksum.h"
+#include "data_plane/transport/connection.h"
+#include "data_plane/wire/messages.h"
 #include "unit/data_plane/test_cluster.h"
-#include "wire/messages.h"
 
 namespace keel::data_plane_test {
 namespace {

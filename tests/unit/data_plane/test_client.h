@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "client/engine.h"
+#include "data_plane/client/engine.h"
 #include "unit/data_plane/test_cluster.h"
 
 namespace keel::data_plane_test {
@@ -82,12 +82,10 @@ class TestClient final : private client::VolumeObserver {
   }
 
   std::deque<TestRequest> requests;
-  std::vector<client::VolumeActivity> activities;
+  std::vector<VolumeActivity> activities;
 
  private:
-  void on_activity(const client::VolumeActivity& activity) override {
-    activities.push_back(activity);
-  }
+  void on_activity(const VolumeActivity& activity) override { activities.push_back(activity); }
   void on_volume_change() override {}
 
   TestCluster& cluster_;

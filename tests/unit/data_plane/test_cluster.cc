@@ -1,6 +1,6 @@
 #include "unit/data_plane/test_cluster.h"
 
-#include "base/assert.h"
+#include "common/base/assert.h"
 
 namespace keel::data_plane_test {
 namespace {
@@ -32,13 +32,13 @@ TestNode::TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& ne
                                   .media_read_per_block = 2us,
                                   .media_write_per_block = 2us,
                                   .saturation_cost = 80us};
-  shard = node::create_shard(interface.listen(kPort), interface, *store, buffer_pool,
-                             {.node_key = kNodeKey,
-                              .random_seed = std::bit_cast<wire::Digest>(
-                                  std::array<std::uint64_t, 4>{index, loop.get_step_count()}),
-                              .cost_model = cost_model,
-                              .recovery_budget = {1000, 50'000},
-                              .scrub_interval = 100s});
+  shard = shard::create_shard(interface.listen(kPort), interface, *store, buffer_pool,
+                              {.node_key = kNodeKey,
+                               .random_seed = std::bit_cast<wire::Digest>(
+                                   std::array<std::uint64_t, 4>{index, loop.get_step_count()}),
+                               .cost_model = cost_model,
+                               .recovery_budget = {1000, 50'000},
+                               .scrub_interval = 100s});
   process.add_poller(*shard);
 }
 

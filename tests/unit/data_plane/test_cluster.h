@@ -4,10 +4,10 @@
 #include <memory>
 #include <optional>
 
-#include "node/shard.h"
+#include "data_plane/shard/shard.h"
+#include "data_plane/wire/lease.h"
 #include "simulation/world/simulated_device.h"
 #include "simulation/world/simulated_network.h"
-#include "wire/lease.h"
 
 namespace keel::data_plane_test {
 
@@ -25,7 +25,7 @@ class TestNode {
   BufferPool buffer_pool;
   simulation::SimulatedDevice device;
   std::unique_ptr<store::Store> store;
-  std::unique_ptr<node::Shard> shard;
+  std::unique_ptr<shard::Shard> shard;
 };
 
 // Three nodes without a controller. Stripe i has its members on nodes i, i + 1 and i + 2, modulo 3.

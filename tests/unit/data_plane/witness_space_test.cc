@@ -8,7 +8,7 @@ constexpr std::uint64_t kMiB = 1 << 20;
 TEST(WitnessSpaceTest, WitnessStopsAtItsQuotaPlusTheSharedSpace) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
-  node::Shard& witness = *cluster.get_node(wire::kWitnessSlot).shard;
+  shard::Shard& witness = *cluster.get_node(wire::kWitnessSlot).shard;
   witness.set_witness_space(8 * kMiB);
   cluster.kill_node(0);
 

@@ -1,8 +1,8 @@
-#include "dev/cpu_plan.h"
+#include "tools/dev/cpu_plan.h"
 
 #include <gmock/gmock.h>
 
-#include "config/units.h"
+#include "common/config/units.h"
 
 namespace keel::dev {
 namespace {

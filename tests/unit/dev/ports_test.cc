@@ -1,4 +1,4 @@
-#include "dev/ports.h"
+#include "tools/dev/ports.h"
 
 #include <gtest/gtest.h>
 

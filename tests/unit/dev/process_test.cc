@@ -1,13 +1,13 @@
-#include "dev/process.h"
+#include "tools/dev/process.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
 
-#include "config/files.h"
+#include "common/config/files.h"
+#include "common/reactor/thread.h"
 #include "keel/status.h"
-#include "reactor/thread.h"
 #include "support/temporary_directory.h"
 
 namespace keel::dev {

@@ -4,11 +4,11 @@
 #include <deque>
 #include <future>
 
-#include "http/client_connection.h"
-#include "setup/credentials.h"
+#include "control_plane/http/client_connection.h"
 #include "support/error_matchers.h"
 #include "support/loopback_server.h"
 #include "support/temporary_directory.h"
+#include "tools/setup/credentials.h"
 
 namespace keel::http {
 namespace {

@@ -5,9 +5,9 @@
 #include <csignal>
 #include <deque>
 
+#include "data_plane/media/file_device.h"
+#include "data_plane/media/ram_device.h"
 #include "keel/status.h"
-#include "media/file_device.h"
-#include "media/ram_device.h"
 #include "support/resource_limit.h"
 #include "support/run_until.h"
 #include "support/temporary_directory.h"

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <random>
 
-#include "base/geometry.h"
-#include "media/calibration.h"
-#include "media/flash_array.h"
+#include "common/base/geometry.h"
+#include "data_plane/media/calibration.h"
+#include "data_plane/media/flash_array.h"
 
 namespace keel::media {
 namespace {

@@ -4,8 +4,8 @@
 #include <deque>
 #include <fstream>
 
-#include "media/calibration.h"
-#include "media/device_profile.h"
+#include "data_plane/media/calibration.h"
+#include "data_plane/media/device_profile.h"
 #include "support/temporary_directory.h"
 #include "unit/media/test_request.h"
 

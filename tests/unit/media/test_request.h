@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/buffer_pool.h"
-#include "io/device.h"
+#include "common/base/buffer_pool.h"
+#include "common/io/device.h"
 
 namespace keel::media {
 

@@ -8,8 +8,8 @@
 #include <random>
 #include <thread>
 
-#include "nbd/export.h"
-#include "reactor/reactor.h"
+#include "common/reactor/reactor.h"
+#include "front_ends/nbd/export.h"
 #include "unit/nbd/memory_volume.h"
 
 // The server on a real socket, against an independent implementation of the protocol.

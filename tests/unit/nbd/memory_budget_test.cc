@@ -1,4 +1,4 @@
-#include "nbd/memory_budget.h"
+#include "front_ends/nbd/memory_budget.h"
 
 #include <gtest/gtest.h>
 

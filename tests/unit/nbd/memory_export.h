@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "nbd/export.h"
+#include "front_ends/nbd/export.h"
 #include "unit/nbd/memory_socket.h"
 #include "unit/nbd/memory_volume.h"
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/network.h"
+#include "common/io/network.h"
 
 namespace keel::nbd {
 

@@ -5,11 +5,11 @@
 #include <limits>
 #include <vector>
 
-#include "base/assert.h"
-#include "base/geometry.h"
-#include "client/request_data.h"
-#include "io/poller.h"
-#include "nbd/volume.h"
+#include "common/base/assert.h"
+#include "common/base/geometry.h"
+#include "common/io/poller.h"
+#include "data_plane/client/request_data.h"
+#include "front_ends/nbd/volume.h"
 
 namespace keel::nbd {
 

@@ -1,4 +1,4 @@
-#include "nbd/payload_pool.h"
+#include "front_ends/nbd/payload_pool.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "qos/arrival_curve.h"
+#include "data_plane/qos/arrival_curve.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "qos/cap_gate.h"
+#include "data_plane/qos/cap_gate.h"
 
 #include <gtest/gtest.h>
 

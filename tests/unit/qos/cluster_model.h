@@ -5,10 +5,10 @@
 #include <random>
 #include <vector>
 
-#include "qos/cap_gate.h"
-#include "qos/device_queue.h"
-#include "qos/scheduler.h"
-#include "qos/usage_auditor.h"
+#include "data_plane/qos/cap_gate.h"
+#include "data_plane/qos/device_queue.h"
+#include "data_plane/qos/scheduler.h"
+#include "data_plane/qos/usage_auditor.h"
 
 // A model of volumes and shards on virtual time, around the real scheduler, gates and device queue.
 // A shard has the `nvme` device profile, no CPU cost, and a loop iteration every 20 to 40 µs.

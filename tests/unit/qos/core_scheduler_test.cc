@@ -1,4 +1,4 @@
-#include "qos/core_scheduler.h"
+#include "data_plane/qos/core_scheduler.h"
 
 #include <gtest/gtest.h>
 

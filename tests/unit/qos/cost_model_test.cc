@@ -1,4 +1,4 @@
-#include "qos/cost_model.h"
+#include "data_plane/qos/cost_model.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "qos/device_queue.h"
+#include "data_plane/qos/device_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "qos/scheduler.h"
+#include "data_plane/qos/scheduler.h"
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,8 @@
 #include <map>
 #include <random>
 
-#include "base/geometry.h"
-#include "qos/cap_gate.h"
+#include "common/base/geometry.h"
+#include "data_plane/qos/cap_gate.h"
 
 namespace keel::qos {
 namespace {

@@ -1,4 +1,4 @@
-#include "qos/usage_auditor.h"
+#include "data_plane/qos/usage_auditor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "reactor/reactor.h"
+#include "common/reactor/reactor.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
+#include "common/reactor/thread.h"
 #include "keel/status.h"
-#include "reactor/thread.h"
 
 namespace keel::reactor {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <fstream>
 
+#include "common/logging/log.h"
+#include "common/reactor/reactor.h"
+#include "common/reactor/socket_setup.h"
 #include "keel/status.h"
-#include "logging/log.h"
-#include "reactor/reactor.h"
-#include "reactor/socket_setup.h"
 #include "support/resource_limit.h"
 #include "support/run_until.h"
 #include "support/temporary_directory.h"

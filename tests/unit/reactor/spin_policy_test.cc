@@ -1,4 +1,4 @@
-#include "reactor/spin_policy.h"
+#include "common/reactor/spin_policy.h"
 
 #include <gtest/gtest.h>
 

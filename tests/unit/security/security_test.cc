@@ -1,6 +1,6 @@
-#include "config/files.h"
-#include "security/certificates.h"
-#include "security/cluster_keys.h"
+#include "common/config/files.h"
+#include "control_plane/security/certificates.h"
+#include "control_plane/security/cluster_keys.h"
 #include "support/error_matchers.h"
 #include "support/temporary_directory.h"
 

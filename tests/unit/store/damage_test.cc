@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "base/checksum.h"
+#include "common/base/checksum.h"
 #include "simulation/world/map_pages.h"
 #include "unit/store/image_editor.h"
 #include "unit/store/state_description.h"

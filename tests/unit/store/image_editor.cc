@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/checksum.h"
+#include "common/base/checksum.h"
 
 namespace keel::store {
 namespace {

@@ -3,8 +3,8 @@
 #include <array>
 #include <cstring>
 
+#include "data_plane/store/format.h"
 #include "simulation/world/disk_image.h"
-#include "store/format.h"
 
 namespace keel::store {
 

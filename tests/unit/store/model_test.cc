@@ -8,7 +8,7 @@
 #include <list>
 #include <set>
 
-#include "base/checksum.h"
+#include "common/base/checksum.h"
 #include "unit/store/state_description.h"
 
 namespace keel::store {

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "store/member_store.h"
+#include "data_plane/store/member_store.h"
 
 namespace keel::store {
 

@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "base/checksum.h"
+#include "common/base/checksum.h"
 
 namespace keel::store {
 namespace {

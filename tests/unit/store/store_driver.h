@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "data_plane/store/store.h"
 #include "simulation/world/simulated_device.h"
-#include "store/store.h"
 
 namespace keel::store {
 

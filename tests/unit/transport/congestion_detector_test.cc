@@ -1,4 +1,4 @@
-#include "transport/congestion_detector.h"
+#include "data_plane/transport/congestion_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/connection.h"
+#include "data_plane/transport/connection.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/output_queue.h"
+#include "data_plane/transport/output_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/traffic_class.h"
+#include "data_plane/transport/traffic_class.h"
 
 #include <gtest/gtest.h>
 

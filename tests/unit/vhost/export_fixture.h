@@ -6,11 +6,11 @@
 #include <future>
 #include <optional>
 
+#include "front_ends/vhost/export.h"
+#include "front_ends/vhost/front_end.h"
 #include "support/run_until.h"
 #include "support/temporary_directory.h"
 #include "unit/nbd/memory_volume.h"
-#include "vhost/export.h"
-#include "vhost/front_end.h"
 
 namespace keel::vhost {
 

@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-#include "reactor/socket_setup.h"
+#include "common/reactor/socket_setup.h"
 #include "support/error_matchers.h"
 #include "unit/vhost/export_fixture.h"
 

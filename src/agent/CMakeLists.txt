@@ -1,3 +1,0 @@
-keel_add_library(agent keel_agent_tls keel_client keel_config keel_control keel_nbd keel_reactor keel_runtime
-                 absl::random_random nlohmann_json::nlohmann_json
-                 keel_http keel_metrics keel_node_daemon keel_vhost)

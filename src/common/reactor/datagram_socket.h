@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "common/io/network.h"
+#include "common/reactor/epoll.h"
+
+namespace keel::reactor {
+
+// Returns a UDP socket that is bound to `endpoint`, or null if that fails.
+std::unique_ptr<io::DatagramSocket> open_udp_socket(Epoll& epoll, const Endpoint& endpoint);
+
+}  // namespace keel::reactor

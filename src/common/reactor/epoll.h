@@ -1,0 +1,66 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "common/base/timer_queue.h"
+#include "common/reactor/file_descriptor.h"
+
+namespace keel::reactor {
+
+class Watch;
+
+// An epoll instance, and the timers that its watches need.
+class Epoll {
+ public:
+  Epoll();
+
+  // Waits up to `timeout` for events, which dispatch() then delivers. Duration::max() never ends.
+  void wait(Duration timeout);
+  // Returns whether there was an event.
+  bool dispatch();
+
+  TimerQueue& get_timers() { return timers_; }
+  TimePoint get_next_deadline() const { return timers_.get_next_deadline(); }
+
+ private:
+  friend class Watch;
+
+  // The kernel rotates its ready list, so more ready descriptors than this are served in turn.
+  static constexpr std::size_t kEventCountMax = 256;
+
+  FileDescriptor descriptor_;
+  std::array<epoll_event, kEventCountMax> events_{};
+  std::span<epoll_event> undelivered_events_;
+  TimerQueue timers_;
+};
+
+// The registration of one descriptor, which must stay open until the watch is destroyed.
+class Watch {
+ public:
+  using Handler = std::function<void(std::uint32_t events)>;
+
+  Watch(Epoll& epoll, int descriptor, Handler handler)
+      : epoll_(epoll), descriptor_(descriptor), handler_(std::move(handler)) {}
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch();
+
+  // `events` is that of epoll_ctl. Zero unregisters the descriptor, because
+  // epoll reports a hang-up whatever was requested. Returns false, and sets errno, on failure.
+  bool set_events(std::uint32_t events);
+
+ private:
+  friend class Epoll;
+
+  Epoll& epoll_;
+  int descriptor_;
+  Handler handler_;
+  std::uint32_t events_ = 0;
+};
+
+}  // namespace keel::reactor

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/io/network.h"
+#include "common/reactor/epoll.h"
+
+namespace keel::reactor {
+
+// A connected or connecting TCP or Unix socket.
+class StreamSocket final : public io::Socket {
+ public:
+  // An invalid `descriptor` gives a socket that is readable and closed.
+  StreamSocket(Epoll& epoll, FileDescriptor descriptor);
+
+  void set_observer(io::SocketObserver& observer) override;
+  void set_read_interest(bool is_enabled) override;
+  io::TransferResult receive(MutableBytes destination) override;
+  io::TransferResult send(Bytes source) override;
+  bool has_hung_up() const override;
+
+  // Only destruction may follow.
+  FileDescriptor release_descriptor();
+
+ private:
+  void update_events();
+  void handle_events(std::uint32_t events);
+
+  Epoll& epoll_;
+  FileDescriptor descriptor_;
+  Watch watch_;
+  io::SocketObserver* observer_ = nullptr;
+  bool has_read_interest_ = true;
+  bool has_write_interest_ = false;
+  // The socket could not be created or registered, so a timer reports it instead of epoll.
+  bool has_failed_;
+  bool has_peer_closed_ = false;
+  Timer repeat_timer_;  // Reports what epoll, which is edge-triggered, does not.
+};
+
+class StreamListener final : public io::Listener {
+ public:
+  // `unix_path` is empty for TCP.
+  StreamListener(Epoll& epoll, FileDescriptor descriptor, std::filesystem::path unix_path);
+  ~StreamListener() override;
+
+  void set_observer(io::SocketObserver& observer) override;
+  std::unique_ptr<io::Socket> accept() override;
+  std::unique_ptr<io::DatagramSocket> open_datagram_socket() override;
+
+ private:
+  void start_watching();
+  void pause_watching();
+  void log_accept_error(int error_number);
+
+  Epoll& epoll_;
+  FileDescriptor descriptor_;
+  std::filesystem::path unix_path_;
+  Watch watch_;
+  io::SocketObserver* observer_ = nullptr;
+  Timer resume_timer_;
+  TimePoint next_log_time_;
+};
+
+}  // namespace keel::reactor

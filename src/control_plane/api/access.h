@@ -1,0 +1,84 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control_plane/security/secrets.h"
+
+// Tokens, tenants and cluster keys. See docs/security.md.
+namespace keel::api {
+
+enum class Role : std::uint8_t {
+  kAdmin,   // Manages the cluster and the volumes of every tenant.
+  kHost,    // Attaches the volumes of every tenant.
+  kNode,    // Sends a storage node's heartbeats and usage.
+  kTenant,  // Manages the volumes of one tenant.
+};
+
+std::string_view to_string(Role role);
+// Throws Error with kInvalidArgument.
+Role parse_role(std::string_view text);
+std::string format_roles(const std::vector<Role>& roles, std::string_view separator);
+
+// What controllers know about a token. They never store the token itself.
+struct TokenInfo {
+  std::string name;  // For operators. It need not be unique.
+  security::Sha256 sha256{};
+  std::vector<Role> roles;
+  std::optional<std::string> tenant;     // With kTenant, which excludes other roles.
+  std::optional<std::string> node_name;  // With kNode: the only node that it may speak for.
+
+  bool has_role(Role role) const { return std::ranges::count(roles, role) > 0; }
+  std::string get_id() const { return security::format_hex(std::span{sha256}.first(8)); }
+  bool operator==(const TokenInfo&) const = default;
+};
+
+// Throws Error with kInvalidArgument unless the fields are consistent.
+void validate_token(const TokenInfo& token);
+
+// Returns the token in the value of an Authorization header, or an empty string.
+std::string parse_bearer_token(const std::string& authorization);
+
+struct TokenSelector {
+  security::Sha256 sha256{};
+};
+
+// Sums over a tenant's volumes.
+struct TenantUsage {
+  std::uint64_t volume_count = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t reservation_iops = 0;
+  std::uint64_t snapshot_count = 0;
+};
+
+// The limits of TenantUsage. An absent field has no limit.
+struct Quota {
+  std::optional<std::uint64_t> volume_count;
+  std::optional<std::uint64_t> size_bytes;
+  std::optional<std::uint64_t> reservation_iops;
+  std::optional<std::uint64_t> snapshot_count;
+};
+
+// Creates a tenant, or replaces its whole quota.
+struct TenantRequest {
+  std::string name;
+  Quota quota;
+  // A repeated request with the same value changes nothing. ControlClient chooses one if absent.
+  std::optional<std::string> request_id;
+};
+
+struct TenantInfo {
+  std::string name;
+  Quota quota;
+  TenantUsage usage;
+};
+
+struct KeyRotation {
+  std::string cluster_key_id;                // Of the key that wraps the keys of new volumes.
+  std::uint64_t remaining_volume_count = 0;  // Their keys are still wrapped by another.
+};
+
+}  // namespace keel::api

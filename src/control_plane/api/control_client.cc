@@ -1,0 +1,426 @@
+#include "control_plane/api/control_client.h"
+
+#include <absl/random/random.h>
+#include <absl/synchronization/notification.h>
+#include <fmt/format.h>
+
+#include <future>
+
+#include "control_plane/api/http_client.h"
+#include "control_plane/api/json.h"
+#include "control_plane/api/protocol.h"
+
+namespace keel::api {
+namespace {
+
+constexpr Duration kBackoffMin = 20ms;
+constexpr Duration kBackoffMax = 1s;
+
+std::string generate_request_id() {
+  absl::BitGen random;
+  return fmt::format("{:016x}{:016x}", random(), random());
+}
+
+// Returns the error that a response other than 200 stands for.
+Error decode_error(const HttpResponse& response) {
+  if (response.status == 0) return {StatusCode::kUnavailable, response.body};
+  try {
+    const auto body = decode_json<ErrorBody>(response.body);
+    for (auto code = StatusCode::kBusy; code <= StatusCode::kInternal; code = get_successor(code))
+      if (to_string(code) == body.code) return {code, body.message};
+  } catch (const Error&) {
+    // A proxy or another service answered.
+  }
+  return {response.is_server_failure() ? StatusCode::kUnavailable : StatusCode::kInternal,
+          fmt::format("{} answered HTTP {}, but not as a Keel controller", response.url,
+                      response.status)};
+}
+
+}  // namespace
+
+class ControlClient::Transport {
+ public:
+  explicit Transport(ControlClientOptions options)
+      : retry_timeout_(options.retry_timeout),
+        tenant_(std::move(options.tenant)),
+        shared_(new SharedState{HttpClient{{std::move(options.controller_urls),
+                                            std::move(options.token),
+                                            std::move(options.ca_file),
+                                            options.attempt_timeout,
+                                            {{kCallerHeader, std::move(options.caller)}},
+                                            /*probes_servers=*/true}}}) {}
+  Transport(const Transport& other, std::string tenant)
+      : retry_timeout_(other.retry_timeout_), tenant_(std::move(tenant)), shared_(other.shared_) {}
+
+  std::string send_once(const HttpRequest& request) {
+    HttpResponse response = shared_->http.send_request(request);
+    if (response.status != 200) throw decode_error(response);
+    return std::move(response.body);
+  }
+
+  // Returns the body of the first successful response.
+  std::string send_with_retries(HttpRequest request) {
+    request.query = add_tenant(std::move(request.query));
+    const TimePoint deadline = BootClock::now() + retry_timeout_;
+    for (Duration backoff = kBackoffMin;; backoff = std::min(2 * backoff, kBackoffMax)) {
+      std::vector<std::string> failures;
+      while (failures.size() < shared_->http.get_server_count()) {
+        HttpResponse response = shared_->http.send_request(request);
+        if (response.status == 200) return std::move(response.body);
+        const Error error = decode_error(response);
+        if (error.get_code() == StatusCode::kBusy) {
+          const Duration delay =
+              decode_json<ErrorBody>(response.body).retry_delay_ms.value_or(0) * 1ms;
+          if (wait_before_retry(delay + backoff, deadline, delay)) continue;
+          throw Error(StatusCode::kUnavailable, error.what());
+        }
+        if (error.get_code() != StatusCode::kUnavailable) throw Error(error);
+        failures.push_back(fmt::format("{}: {}", response.url, error.what()));
+      }
+      if (!wait_before_retry(backoff, deadline)) {
+        throw Error(StatusCode::kUnavailable,
+                    fmt::format("no controller is available ({}); check that a controller and "
+                                "etcd are running",
+                                fmt::join(failures, "; ")));
+      }
+    }
+  }
+
+  template <typename Result>
+  Result get_json(const char* path, std::multimap<std::string, std::string> query = {}) {
+    return decode_json<Result>(send_with_retries({"GET", path, "", std::move(query)}));
+  }
+
+  // Returns at least one result. If no controller has one, the usual retries yield it or the error.
+  template <typename Result>
+  std::vector<Result> get_json_from_all(const char* path,
+                                        const std::multimap<std::string, std::string>& query) {
+    std::vector<std::future<HttpResponse>> calls;
+    for (std::size_t index = 0; index < shared_->http.get_server_count(); ++index) {
+      calls.push_back(std::async(std::launch::async, [&, index] {
+        return shared_->http.send_request({"GET", path, "", add_tenant(query)}, index);
+      }));
+    }
+    std::vector<Result> results;
+    for (std::future<HttpResponse>& call : calls) {
+      const HttpResponse response = call.get();
+      if (response.status == 200) results.push_back(decode_json<Result>(response.body));
+    }
+    if (results.empty()) results.push_back(get_json<Result>(path, query));
+    return results;
+  }
+
+  template <typename Result, typename Body>
+  Result post_json(const char* path, const Body& body) {
+    return decode_json<Result>(send_with_retries({"POST", path, encode_json(body)}));
+  }
+
+  NodeInfo change_node(const char* path, const std::string& name,
+                       std::optional<std::vector<std::uint32_t>> shard_indexes = {}) {
+    validate_name("node name", name);
+    return post_json<NodeInfo>(path, NodeSelector{name, std::move(shard_indexes)});
+  }
+
+  TenantInfo change_tenant(const char* path, TenantRequest request) {
+    validate_name("tenant name", request.name);
+    if (!request.request_id) request.request_id = generate_request_id();
+    return post_json<TenantInfo>(path, request);
+  }
+
+  void cancel_calls() {
+    std::call_once(shared_->cancel_once, [&] { shared_->cancellation.Notify(); });
+    shared_->http.cancel_requests();
+  }
+
+ private:
+  struct SharedState {
+    HttpClient http;
+    std::once_flag cancel_once;
+    absl::Notification cancellation;
+  };
+
+  std::multimap<std::string, std::string> add_tenant(
+      std::multimap<std::string, std::string> query) const {
+    if (!tenant_.empty()) query.emplace(kTenantParameter, tenant_);
+    return query;
+  }
+
+  // Returns false if the call must fail instead.
+  bool wait_before_retry(Duration backoff, TimePoint deadline, Duration delay_min = {}) {
+    const Duration delay{
+        absl::Uniform<Duration::rep>(absl::BitGen{}, delay_min.count(), backoff.count())};
+    return BootClock::now() + delay < deadline &&
+           !shared_->cancellation.WaitForNotificationWithTimeout(absl::FromChrono(delay));
+  }
+
+  const Duration retry_timeout_;
+  const std::string tenant_;
+  const std::shared_ptr<SharedState> shared_;
+};
+
+ControlClientOptions make_client_options(const config::ClientConfig& config) {
+  return {.controller_urls = config.controller_urls,
+          .token = config.token,
+          .ca_file = config.ca_file,
+          .tenant = config.tenant};
+}
+
+ControlClient::ControlClient(std::unique_ptr<Transport> transport)
+    : transport_(std::move(transport)) {}
+
+ControlClient::ControlClient(ControlClientOptions options)
+    : transport_(std::make_unique<Transport>(std::move(options))) {}
+
+ControlClient::~ControlClient() = default;
+
+ControlClient ControlClient::with_tenant(std::string tenant) const {
+  return ControlClient{std::make_unique<Transport>(*transport_, std::move(tenant))};
+}
+
+void ControlClient::create_token(const TokenInfo& token) {
+  validate_token(token);
+  transport_->send_with_retries({"POST", kTokensPath, encode_json(token)});
+}
+
+std::vector<TokenInfo> ControlClient::list_tokens() {
+  return transport_->get_json<std::vector<TokenInfo>>(kTokensPath);
+}
+
+TokenInfo ControlClient::get_own_token() { return transport_->get_json<TokenInfo>(kTokenPath); }
+
+void ControlClient::revoke_token(const security::Sha256& sha256) {
+  transport_->send_with_retries({"POST", kRevokePath, encode_json(TokenSelector{sha256})});
+}
+
+TenantInfo ControlClient::create_tenant(TenantRequest request) {
+  return transport_->change_tenant(kTenantsPath, std::move(request));
+}
+
+TenantInfo ControlClient::update_tenant(TenantRequest request) {
+  return transport_->change_tenant(kTenantUpdatePath, std::move(request));
+}
+
+TenantInfo ControlClient::get_tenant() { return transport_->get_json<TenantInfo>(kTenantPath); }
+
+std::vector<TenantInfo> ControlClient::list_tenants() {
+  return transport_->get_json<std::vector<TenantInfo>>(kTenantsPath);
+}
+
+void ControlClient::delete_tenant(const std::string& name) {
+  with_tenant(name).get_tenant();  // The deletion itself succeeds for a mistyped name.
+  Transport{*transport_, ""}.send_with_retries({"DELETE", kTenantPath, "", {{"name", name}}});
+}
+
+KeyRotation ControlClient::rotate_cluster_key() {
+  return decode_json<KeyRotation>(transport_->send_with_retries({"POST", kRotateKeyPath}));
+}
+
+void ControlClient::remove_controller(const std::string& name) {
+  validate_name("controller name", name);
+  transport_->send_with_retries({"DELETE", kControllerPath, "", {{"name", name}}});
+}
+
+std::vector<Tier> ControlClient::list_tiers() {
+  return transport_->get_json<std::vector<Tier>>(kTiersPath);
+}
+
+VolumeInfo ControlClient::create_volume(CreateVolumeRequest request) {
+  validate_name("volume name", request.name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  return transport_->post_json<VolumeInfo>(kVolumesPath, request);
+}
+
+VolumeInfo ControlClient::update_volume(UpdateVolumeRequest request) {
+  validate_name("volume name", request.name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  if (!request.volume_id) request.volume_id = get_volume(request.name).volume_id;
+  return transport_->post_json<VolumeInfo>(kUpdatePath, request);
+}
+
+std::vector<LostStripe> ControlClient::list_lost_stripes(VolumeId volume_id) {
+  return transport_->get_json<std::vector<LostStripe>>(
+      kSalvagePath, {{"volume_id", format_volume_id(volume_id)}});
+}
+
+VolumeInfo ControlClient::salvage_volume(VolumeId volume_id) {
+  return transport_->post_json<VolumeInfo>(kSalvagePath, SalvageRequest{volume_id});
+}
+
+VolumeInfo ControlClient::get_volume(const std::string& name) {
+  validate_attachment_name(name);
+  return transport_->get_json<VolumeInfo>(kVolumePath, {{"name", name}});
+}
+
+VolumeInfo ControlClient::get_volume(VolumeId volume_id) {
+  return transport_->get_json<VolumeInfo>(kVolumePath,
+                                          {{"volume_id", format_volume_id(volume_id)}});
+}
+
+VolumePage ControlClient::list_volume_page(const std::string& start_after,
+                                           std::uint32_t volume_count_max) {
+  return transport_->get_json<VolumePage>(
+      kVolumesPath, {{"start_after", start_after}, {"limit", std::to_string(volume_count_max)}});
+}
+
+std::vector<VolumeInfo> ControlClient::list_volumes() {
+  std::vector<VolumeInfo> volumes;
+  for (std::optional<std::string> start_after = ""; start_after;) {
+    VolumePage page = list_volume_page(*start_after);
+    std::move(page.volumes.begin(), page.volumes.end(), std::back_inserter(volumes));
+    start_after = std::move(page.next_start_after);
+  }
+  return volumes;
+}
+
+// Deleting by identifier keeps a retry from deleting a new volume of the same name.
+void ControlClient::delete_volume(const std::string& name, bool deletes_snapshots) {
+  const std::string volume_id = format_volume_id(get_volume(name).volume_id);
+  transport_->send_with_retries(
+      {"DELETE",
+       kVolumePath,
+       "",
+       {{"volume_id", volume_id}, {"with_snapshots", fmt::to_string(deletes_snapshots)}}});
+}
+
+SnapshotInfo ControlClient::create_snapshot(CreateSnapshotRequest request) {
+  validate_snapshot_name({request.volume_name, request.name});
+  if (!request.request_id) request.request_id = generate_request_id();
+  if (!request.volume_id) request.volume_id = get_volume(request.volume_name).volume_id;
+  while (true) {
+    auto snapshot = transport_->post_json<SnapshotInfo>(kSnapshotsPath, request);
+    if (!snapshot.is_pending) return snapshot;
+  }
+}
+
+SnapshotInfo ControlClient::get_snapshot(const SnapshotName& name) {
+  validate_snapshot_name(name);
+  return transport_->get_json<SnapshotInfo>(
+      kSnapshotPath, {{"volume_name", name.volume_name}, {"name", name.name}});
+}
+
+std::vector<SnapshotInfo> ControlClient::list_snapshots(const std::string& volume_name) {
+  validate_name("volume name", volume_name);
+  return transport_->get_json<std::vector<SnapshotInfo>>(kSnapshotsPath,
+                                                         {{"volume_name", volume_name}});
+}
+
+void ControlClient::delete_snapshot(const SnapshotName& name) {
+  const SnapshotInfo snapshot = get_snapshot(name);
+  transport_->send_with_retries(
+      {.method = "DELETE",
+       .path = kSnapshotPath,
+       .query = {{"volume_id", format_volume_id(snapshot.volume_id)},
+                 {"snapshot_id", std::to_string(to_integer(snapshot.snapshot_id))}}});
+}
+
+wire::Lease ControlClient::attach_volume(AttachRequest request) {
+  validate_attachment_name(request.volume_name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  return transport_->post_json<wire::Lease>(kAttachPath, request);
+}
+
+std::vector<LeaseUpdate> ControlClient::report_leases(const std::vector<HolderReport>& reports) {
+  return transport_->post_json<std::vector<LeaseUpdate>>(kReportPath, reports);
+}
+
+LeaseDigest ControlClient::get_lease_digest(const std::string& holder) {
+  return transport_->get_json<LeaseDigest>(kDigestPath, {{"holder", holder}});
+}
+
+LeaseEvents ControlClient::watch_leases(const std::string& holder, Revision after_revision) {
+  return decode_json<LeaseEvents>(transport_->send_once(
+      {.method = "GET",
+       .path = kWatchPath,
+       .query = {{"holder", holder},
+                 {"after_revision", std::to_string(to_integer(after_revision))}},
+       .hold_time = kWatchDuration}));
+}
+
+void ControlClient::detach_volume(const wire::LeaseReport& report) {
+  transport_->send_with_retries({"POST", kDetachPath, encode_json(report)});
+}
+
+std::vector<VolumeInfo> ControlClient::list_host_volumes(const std::string& name) {
+  validate_name("the host name", name);
+  return transport_->get_json<std::vector<VolumeInfo>>(kHostVolumesPath, {{"name", name}});
+}
+
+void ControlClient::release_host(const std::string& name) {
+  validate_name("the host name", name);
+  transport_->send_with_retries({"POST", kHostReleasePath, encode_json(NodeSelector{name})});
+}
+
+HeartbeatReply ControlClient::send_heartbeat(const Heartbeat& heartbeat) {
+  return transport_->post_json<HeartbeatReply>(kHeartbeatPath, heartbeat);
+}
+
+qos::UsageReply ControlClient::report_usage(const qos::UsageReport& report) {
+  return transport_->post_json<qos::UsageReply>(kUsagePath, report);
+}
+
+std::vector<NodeInfo> ControlClient::list_nodes() {
+  return transport_->get_json<std::vector<NodeInfo>>(kNodesPath);
+}
+
+NodeInfo ControlClient::drain_node(const std::string& name) {
+  return transport_->change_node(kDrainPath, name);
+}
+
+NodeInfo ControlClient::start_maintenance(const std::string& name) {
+  return transport_->change_node(kMaintainPath, name);
+}
+
+NodeInfo ControlClient::activate_node(const std::string& name) {
+  return transport_->change_node(kActivatePath, name);
+}
+
+NodeInfo ControlClient::drain_shards(const std::string& name,
+                                     std::vector<std::uint32_t> shard_indexes) {
+  return transport_->change_node(kDrainPath, name, std::move(shard_indexes));
+}
+
+NodeInfo ControlClient::activate_shards(const std::string& name,
+                                        std::vector<std::uint32_t> shard_indexes) {
+  return transport_->change_node(kActivatePath, name, std::move(shard_indexes));
+}
+
+NodeInfo ControlClient::remove_node(const std::string& name) {
+  return transport_->change_node(kRemovePath, name);
+}
+
+void ControlClient::finish_restore() {
+  transport_->send_with_retries({"POST", kFinishRestorePath, "{}"});
+}
+
+void ControlClient::discard_orphans() { transport_->send_with_retries({"DELETE", kOrphansPath}); }
+
+ClusterStatus ControlClient::get_cluster_status() {
+  return transport_->get_json<ClusterStatus>(kStatusPath);
+}
+
+ActivityInfo ControlClient::get_volume_activity(const std::string& name) {
+  validate_name("volume name", name);
+  return merge_activity(
+      transport_->get_json_from_all<ActivityInfo>(kVolumeActivityPath, {{"name", name}}));
+}
+
+ClusterActivity ControlClient::get_cluster_activity(ActivityOrder order,
+                                                    std::uint32_t volume_count_max) {
+  ClusterActivity cluster = merge_activity(transport_->get_json_from_all<ClusterActivity>(
+      kActivityPath,
+      {{"sort", std::string{to_string(order)}}, {"limit", std::to_string(volume_count_max)}}));
+  keep_highest(cluster.volumes, order, volume_count_max);
+  return cluster;
+}
+
+RecoverySettings ControlClient::get_recovery_settings() {
+  return transport_->get_json<RecoverySettings>(kRecoveryPath);
+}
+
+RecoverySettings ControlClient::update_recovery_settings(const UpdateRecoveryRequest& request) {
+  return transport_->post_json<RecoverySettings>(kRecoveryPath, request);
+}
+
+void ControlClient::cancel_calls() { transport_->cancel_calls(); }
+
+}  // namespace keel::api

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/endpoint.h"
+#include "common/model/member_list.h"
+#include "common/model/shard_report.h"
+#include "data_plane/qos/cost_model.h"
+#include "data_plane/qos/usage.h"
+#include "data_plane/wire/capability.h"
+#include "data_plane/wire/messages.h"
+
+namespace keel::api {
+
+inline constexpr std::size_t kNodeShardCountMax = 256;
+// The controller keeps this many of a store's corrupt_member_ids.
+inline constexpr std::size_t kCorruptMemberCountMax = 64;
+
+struct StoreHeartbeat {
+  StoreId store_id{};
+  // Must be durable. Only StoreDirective::next_generation changes it, so a store that was rolled
+  // back or displaced never overtakes the controller's record.
+  std::uint64_t generation = 0;
+  Endpoint endpoint;
+  std::uint64_t capacity_iops = 0;
+  std::uint32_t replica_cost_percent = 100;  // See qos::CostModel.
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  Revision reconciled_revision{};
+  ShardStatistics statistics;
+  ReservedDemand demand;                 // Since the previous heartbeat.
+  std::uint64_t overcommitted_iops = 0;  // The part of capacity_iops that the shard does not have.
+};
+
+struct StoreInventory {
+  StoreId store_id{};
+  std::vector<InventoryEntry> entries;
+};
+
+enum class OfflineCause : std::uint8_t {
+  kBlank,        // The shard's path holds no store.
+  kMissing,      // The controller records this instead of kBlank if the node has lost a store.
+  kQuarantined,  // The store is damaged or refused.
+  kFailed,       // The device cannot be opened, read or written.
+};
+
+// A shard without an open store.
+struct OfflineShard {
+  std::uint32_t shard_index = 0;
+  OfflineCause cause = OfflineCause::kBlank;
+  Endpoint endpoint;
+  std::string reason;  // It names the path.
+};
+
+struct Heartbeat {
+  std::string node_name;
+  std::string failure_domain;  // Empty means the node's name.
+  // Random and not zero, new for each start of the node's process.
+  std::uint64_t instance_id = 0;
+  // Rises with each heartbeat of an instance, from 1, so that a delayed one changes nothing.
+  std::uint64_t heartbeat_number = 0;
+  // In shard order. The members of a store that the node no longer lists are replaced at once.
+  std::vector<StoreHeartbeat> stores;
+  std::vector<OfflineShard> offline_shards;  // Those that `stores` omits, in shard order.
+  std::vector<StoreInventory> inventories;   // Of the stores whose last directive asked for one.
+  // A request that omits it has the controller's.
+  std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
+};
+
+struct StoreDirective {
+  StoreId store_id{};
+  // The store must not serve. The node quarantines it. Nothing of this heartbeat was recorded.
+  bool is_refused = false;
+  std::string refusal_reason;
+  std::optional<MemberList> members;  // Absent if unchanged since reconciled_revision.
+  RecoveryBudget recovery_budget;
+  std::uint64_t witness_space_bytes = 0;       // For Shard::set_witness_space.
+  std::vector<VolumeId> queried_volume_ids{};  // For Shard::set_queried_volumes.
+  bool needs_inventory = false;  // The database was restored, so the store may know more than it.
+  // The recorded generation was issued to this process, so no other copy of the store has it. A
+  // restored database lacks the generations that expose a rolled-back store, so one that does not
+  // serve yet also waits until its members have been compared with the others.
+  bool may_start_serving = true;
+  // The store makes it durable before its next heartbeat. Zero if this one was not recorded.
+  std::uint64_t next_generation = 0;
+  wire::NodeKey node_key{};  // The shard verifies capabilities with it.
+};
+
+struct HeartbeatReply {
+  std::vector<StoreDirective> stores;  // In the order of Heartbeat::stores.
+  // No quarantined store can hold the last copy of anything, so the node formats them.
+  bool may_format_quarantined = false;
+  // The node has lost no store, so its blank shards are new ones, and it formats them.
+  bool may_format_blank = false;
+};
+
+}  // namespace keel::api

@@ -1,0 +1,181 @@
+#include "control_plane/api/json.h"
+
+#include "control_plane/api/activity.h"
+#include "control_plane/api/json_fields.h"
+#include "control_plane/api/lease.h"
+#include "control_plane/api/protocol.h"
+#include "control_plane/api/salvage.h"
+#include "control_plane/api/snapshot.h"
+
+namespace keel::api {
+
+KEEL_JSON_ENUMERATORS(Health, "clean", "unconfirmed", "degraded", "unavailable");
+KEEL_JSON_ENUMERATORS(Rate, "reservation_iops", "limit_iops", "limit_bytes_per_second", "weight");
+KEEL_JSON_ENUMERATORS(Bottleneck, "iops_cap", "bandwidth_cap", "client_queue", "network",
+                      "shard_queue", "media", "failover", "stalled");
+KEEL_JSON_ENUMERATORS(Promise, "availability", "cap", "reservation", "latency");
+KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
+
+KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
+                 limit_bytes_per_second, weight, stripe_count, request_id, origin);
+KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
+                 limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name);
+KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
+KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
+KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
+                 stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
+                 pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
+                 standby_holder, stripes);
+KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
+
+KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots);
+KEEL_JSON_FIELDS(SalvageRequest, volume_id);
+
+KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id, volume_id);
+KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
+                 creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder);
+KEEL_JSON_FIELDS(MemberRetention, member_id, retention);
+KEEL_JSON_FIELDS(wire::BaseSnapshot, snapshot_id, sequences, name);
+KEEL_JSON_FIELDS(LeaseEvents, revision, volume_ids);
+
+KEEL_JSON_FIELDS(StageTimes, own_cap_us, client_queue_us, network_us, shard_queue_us, media_us,
+                 failover_us);
+KEEL_JSON_FIELDS(VolumeActivity, duration_us, request_count, transferred_bytes, busy_count,
+                 pending_request_count, read_p99_us, write_p99_us, times, slow_request_count);
+KEEL_JSON_FIELDS(IntervalSummary, age_ms, iops, bytes_per_second, busy_per_second,
+                 pending_request_count, read_p99_us, write_p99_us, mean_latency, bottleneck);
+KEEL_JSON_FIELDS(ActivityInfo, name, tenant, holder, qos, p99_budget_us, current, worst,
+                 missed_promises);
+KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, volumes);
+
+KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
+KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
+                 stripe_count, replaced_slot, volume_block_count, qos, members, origin,
+                 is_read_only, ancestors);
+KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
+                 needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
+                 is_snapshot_pending, member_progress, member_signatures, attach_epoch,
+                 is_handover_requested);
+KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
+                 holder, volume_name, tenant, base_snapshots, is_standby);
+KEEL_JSON_FIELDS(LeaseDigest, digest);
+KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
+                 swap_membership_version, excluded_slot, snapshot, member_progress);
+KEEL_JSON_FIELDS(wire::Suspension, holder, is_standby, has_requests);
+KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes,
+                 attach_epoch, is_exclusive, suspension);
+KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
+                 expected_volume_id, request_id, protocol_version, is_standby,
+                 has_predecessor_exited);
+KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity, claim);
+KEEL_JSON_FIELDS(NextLease, lease_epoch, is_takeover);
+KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim, is_suspended,
+                 next_lease);
+
+KEEL_JSON_FIELDS(StoreInventory, store_id, entries);
+KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
+                 offline_shards, protocol_version, inventories);
+KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
+KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
+KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
+KEEL_JSON_FIELDS(qos::LeaseRestriction, volume_id, lease_epoch, restriction);
+KEEL_JSON_FIELDS(qos::UsageReport, start_time_us, leases);
+KEEL_JSON_FIELDS(qos::UsageReply, time_us, leases);
+KEEL_JSON_FIELDS(MemberList, revision, records, deleted_member_ids, retentions);
+KEEL_JSON_FIELDS(RecoveryBudget, reservation_iops, limit_iops);
+KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
+                 witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
+                 queried_volume_ids);
+KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
+
+KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
+                 shard_index, member_count, is_draining);
+KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores,
+                 dependent_stripe_count, offline_shards);
+KEEL_JSON_FIELDS(RecoveryProgress, remaining_bytes, bytes_per_second, remaining_seconds);
+KEEL_JSON_FIELDS(RestoreStatus, phase, unreported_node_count, unverified_volume_count,
+                 claimed_volume_count, orphan_member_count, orphan_bytes);
+KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, heartbeat_revision,
+                 node_count, up_node_count, volume_count, attached_volume_count, stripe_count,
+                 unconfirmed_stripe_count, degraded_stripe_count, unavailable_stripe_count,
+                 replacement_count, moving_member_count, overloaded_shard_count, capacity_iops,
+                 overcommitted_iops, reserved_iops, reservable_iops, capacity_bytes, booked_bytes,
+                 used_bytes, recovery, restore);
+
+KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
+                 limit_min_bytes_per_second);
+KEEL_JSON_FIELDS(NodeSelector, name, shard_indexes);
+KEEL_JSON_FIELDS(ErrorBody, code, message, retry_delay_ms);
+
+template <>
+inline constexpr bool kRejectsUnknownKeys<UpdateVolumeRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<CreateSnapshotRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<NodeSelector> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<UpdateRecoveryRequest> = true;
+
+std::string_view to_string(Health health) {
+  return JsonEnumerators<Health>::kNames.at(to_integer(health));
+}
+
+std::string_view to_string(Rate rate) { return JsonEnumerators<Rate>::kNames.at(to_integer(rate)); }
+
+std::string_view to_string(Bottleneck bottleneck) {
+  return JsonEnumerators<Bottleneck>::kNames.at(to_integer(bottleneck));
+}
+
+std::string_view to_string(Promise promise) {
+  return JsonEnumerators<Promise>::kNames.at(to_integer(promise));
+}
+
+std::string_view to_string(RestorePhase phase) {
+  return JsonEnumerators<RestorePhase>::kNames.at(to_integer(phase));
+}
+
+std::string_view to_string(SlotRole role) {
+  return JsonEnumerators<SlotRole>::kNames.at(to_integer(role));
+}
+
+std::string_view to_string(NodeState state) {
+  return JsonEnumerators<NodeState>::kNames.at(to_integer(state));
+}
+
+KEEL_JSON_INSTANTIATE(std::vector<Tier>);
+KEEL_JSON_INSTANTIATE(CreateVolumeRequest);
+KEEL_JSON_INSTANTIATE(UpdateVolumeRequest);
+KEEL_JSON_INSTANTIATE(VolumeInfo);
+KEEL_JSON_INSTANTIATE(std::vector<VolumeInfo>);
+KEEL_JSON_INSTANTIATE(VolumePage);
+KEEL_JSON_INSTANTIATE(CreateSnapshotRequest);
+KEEL_JSON_INSTANTIATE(SnapshotInfo);
+KEEL_JSON_INSTANTIATE(std::vector<SnapshotInfo>);
+KEEL_JSON_INSTANTIATE(std::vector<LostStripe>);
+KEEL_JSON_INSTANTIATE(SalvageRequest);
+KEEL_JSON_INSTANTIATE(LeaseEvents);
+KEEL_JSON_INSTANTIATE(ActivityInfo);
+KEEL_JSON_INSTANTIATE(ClusterActivity);
+KEEL_JSON_INSTANTIATE(AttachRequest);
+KEEL_JSON_INSTANTIATE(wire::Lease);
+KEEL_JSON_INSTANTIATE(LeaseDigest);
+KEEL_JSON_INSTANTIATE(wire::LeaseReport);
+KEEL_JSON_INSTANTIATE(std::vector<HolderReport>);
+KEEL_JSON_INSTANTIATE(std::vector<LeaseUpdate>);
+KEEL_JSON_INSTANTIATE(Heartbeat);
+KEEL_JSON_INSTANTIATE(HeartbeatReply);
+KEEL_JSON_INSTANTIATE(qos::UsageReport);
+KEEL_JSON_INSTANTIATE(qos::UsageReply);
+KEEL_JSON_INSTANTIATE(NodeInfo);
+KEEL_JSON_INSTANTIATE(std::vector<NodeInfo>);
+KEEL_JSON_INSTANTIATE(ClusterStatus);
+KEEL_JSON_INSTANTIATE(RecoverySettings);
+KEEL_JSON_INSTANTIATE(UpdateRecoveryRequest);
+KEEL_JSON_INSTANTIATE(NodeSelector);
+KEEL_JSON_INSTANTIATE(ErrorBody);
+
+}  // namespace keel::api

@@ -1,0 +1,229 @@
+#include "control_plane/api/operations.h"
+
+#include "control_plane/api/control_client.h"
+#include "control_plane/api/protocol.h"
+
+namespace keel::api {
+namespace {
+
+constexpr QueryParameter kVolumeName{"name", "The volume's name", /*is_required=*/true};
+
+std::vector<Operation> list_volume_operations() {
+  return {
+      {"get", kTiersPath, "list_tiers", "List the tiers", nullptr,
+       describe_json<std::vector<Tier>>},
+      {"post", kVolumesPath, "create_volume", "Admit and place a volume",
+       describe_json<CreateVolumeRequest>, describe_json<VolumeInfo>},
+      {"get",
+       kVolumesPath,
+       "list_volumes",
+       "List volumes in the byte order of their names",
+       nullptr,
+       describe_json<VolumePage>,
+       {{"start_after", "The previous page's next_start_after"},
+        {"limit", "From 1 to 1000, which is the default", /*is_required=*/false, "integer"}}},
+      {"get",
+       kVolumePath,
+       "get_volume",
+       "Show a volume and its stripes",
+       nullptr,
+       describe_json<VolumeInfo>,
+       {{"name", "The volume's name"}, {"volume_id", "16 hexadecimal digits, instead of name"}}},
+      {"post", kUpdatePath, "update_volume", "Change a volume's size, tier or rates",
+       describe_json<UpdateVolumeRequest>, describe_json<VolumeInfo>},
+      {"get",
+       kSalvagePath,
+       "list_lost_stripes",
+       "List the stripes that have lost two members",
+       nullptr,
+       describe_json<std::vector<LostStripe>>,
+       {{"volume_id", "16 hexadecimal digits", /*is_required=*/true}}},
+      {"post", kSalvagePath, "salvage_volume", "Recover lost stripes from their one replica",
+       describe_json<SalvageRequest>, describe_json<VolumeInfo>},
+      {"delete",
+       kVolumePath,
+       "delete_volume",
+       "Delete a volume, unless it is already deleted",
+       nullptr,
+       nullptr,
+       {{"volume_id", "16 hexadecimal digits", /*is_required=*/true},
+        {"with_snapshots", "true deletes its snapshots too, if all of them can be deleted"}}},
+      {"get",
+       kVolumeActivityPath,
+       "get_volume_activity",
+       "Show a volume's rates and latencies, if its holder reports to this controller",
+       nullptr,
+       describe_json<ActivityInfo>,
+       {kVolumeName}},
+      {"get",
+       kActivityPath,
+       "get_cluster_activity",
+       "List the busiest volumes whose holders report to this controller",
+       nullptr,
+       describe_json<ClusterActivity>,
+       {{"sort", "iops, which is the default, bandwidth, p99 or missed"},
+        {"limit", "The default is 100", /*is_required=*/false, "integer"}}},
+  };
+}
+
+std::vector<Operation> list_snapshot_operations() {
+  constexpr QueryParameter kParentName{"volume_name", "The volume's name", /*is_required=*/true};
+  return {
+      {"post", kSnapshotsPath, "create_snapshot",
+       "Request a snapshot and wait up to 1 s for it; repeat the request while it is pending",
+       describe_json<CreateSnapshotRequest>, describe_json<SnapshotInfo>},
+      {"get",
+       kSnapshotsPath,
+       "list_snapshots",
+       "List a volume's snapshots, the oldest first",
+       nullptr,
+       describe_json<std::vector<SnapshotInfo>>,
+       {kParentName}},
+      {"get",
+       kSnapshotPath,
+       "get_snapshot",
+       "Show a snapshot",
+       nullptr,
+       describe_json<SnapshotInfo>,
+       {kParentName, {"name", "The snapshot's name", /*is_required=*/true}}},
+      {"delete",
+       kSnapshotPath,
+       "delete_snapshot",
+       "Delete a snapshot, unless it is already deleted",
+       nullptr,
+       nullptr,
+       {{"volume_id", "16 hexadecimal digits", /*is_required=*/true},
+        {"snapshot_id", "From SnapshotInfo", /*is_required=*/true, "integer"}}},
+      {"get",
+       kWatchPath,
+       "watch_leases",
+       "Wait up to 20 s until one of a holder's volumes may have a pending snapshot or handover",
+       nullptr,
+       describe_json<LeaseEvents>,
+       {{"holder", "The holder's name", /*is_required=*/true},
+        {"after_revision", "The previous result's revision, or 0", /*is_required=*/true,
+         "integer"}}},
+  };
+}
+
+std::vector<Operation> list_lease_operations() {
+  return {
+      {"post", kAttachPath, "attach_volume", "Acquire a volume's lease",
+       describe_json<AttachRequest>, describe_json<wire::Lease>},
+      {"post", kReportPath, "report_leases", "Report on leases, and receive their reissued grants",
+       describe_json<std::vector<HolderReport>>, describe_json<std::vector<LeaseUpdate>>},
+      {"get",
+       kDigestPath,
+       "get_lease_digest",
+       "Get a value that changes within a second when one of a holder's leases needs a report",
+       nullptr,
+       describe_json<LeaseDigest>,
+       {{"holder", "The holder's name", /*is_required=*/true}}},
+      {"post", kDetachPath, "detach_volume", "Release a lease, unless it has already ended",
+       describe_json<wire::LeaseReport>, nullptr},
+      {"get",
+       kHostVolumesPath,
+       "list_host_volumes",
+       "List the volumes that a compute host has attached",
+       nullptr,
+       describe_json<std::vector<VolumeInfo>>,
+       {{"name", "An agent's or a holder's name", /*is_required=*/true}}},
+      {"post", kHostReleasePath, "release_host", "End all attachments of a compute host",
+       describe_json<NodeSelector>, nullptr},
+  };
+}
+
+std::vector<Operation> list_node_operations() {
+  return {
+      {"get", kNodesPath, "list_nodes", "List the nodes and their stores", nullptr,
+       describe_json<std::vector<NodeInfo>>},
+      {"post", kHeartbeatPath, "send_heartbeat",
+       "Report a node's stores, and receive their members", describe_json<Heartbeat>,
+       describe_json<HeartbeatReply>},
+      {"post", kUsagePath, "report_usage",
+       "Report what leases use of their caps, and receive their restrictions",
+       describe_json<qos::UsageReport>, describe_json<qos::UsageReply>},
+      {"post", kDrainPath, "drain_node", "Move a node's members to other nodes",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
+      {"post", kMaintainPath, "maintain_node", "Move I/O away from a node, which keeps its members",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
+      {"post", kActivatePath, "activate_node", "Let a node receive members again",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
+      {"post", kRemovePath, "remove_node",
+       "Replace a node's members, and exclude it from the cluster's health",
+       describe_json<NodeSelector>, describe_json<NodeInfo>},
+  };
+}
+
+std::vector<Operation> list_cluster_operations() {
+  return {
+      {"get", kStatusPath, "get_cluster_status", "Show the cluster's health and capacity", nullptr,
+       describe_json<ClusterStatus>},
+      {"get", kRecoveryPath, "get_recovery_settings", "Show the recovery budget", nullptr,
+       describe_json<RecoverySettings>},
+      {"post", kRecoveryPath, "update_recovery_settings", "Change the recovery budget",
+       describe_json<UpdateRecoveryRequest>, describe_json<RecoverySettings>},
+      {"post", kFinishRestorePath, "finish_restore",
+       "Confirm that all nodes have reported to a restored database"},
+      {"delete", kOrphansPath, "discard_orphans",
+       "Delete the members that a restore found no volume for"},
+      {"delete",
+       kControllerPath,
+       "remove_controller",
+       "Forget a controller until it runs again",
+       nullptr,
+       nullptr,
+       {{"name", "The controller's name", /*is_required=*/true}}},
+      {"get", kRoutesPath, "list_routes",
+       "Map each path that this controller serves to its methods"},
+      {"get", kOpenApiPath, "get_openapi_document", "Get this document"},
+  };
+}
+
+std::vector<Operation> list_access_operations() {
+  return {
+      {"post", kTokensPath, "create_token", "Accept the token that has this SHA-256 hash",
+       describe_json<TokenInfo>, nullptr},
+      {"get", kTokensPath, "list_tokens", "List the valid tokens", nullptr,
+       describe_json<std::vector<TokenInfo>>},
+      {"get", kTokenPath, "get_own_token", "Show the token of this request", nullptr,
+       describe_json<TokenInfo>},
+      {"post", kRevokePath, "revoke_token", "Revoke a token, unless it is already revoked",
+       describe_json<TokenSelector>, nullptr},
+      {"post", kTenantsPath, "create_tenant", "Create a tenant", describe_json<TenantRequest>,
+       describe_json<TenantInfo>},
+      {"get", kTenantsPath, "list_tenants", "List the tenants", nullptr,
+       describe_json<std::vector<TenantInfo>>},
+      {"get", kTenantPath, "get_tenant", "Show the quota and the usage of the request's tenant",
+       nullptr, describe_json<TenantInfo>},
+      {"post", kTenantUpdatePath, "update_tenant", "Replace a tenant's quota",
+       describe_json<TenantRequest>, describe_json<TenantInfo>},
+      {"delete",
+       kTenantPath,
+       "delete_tenant",
+       "Delete a tenant, unless it is already deleted",
+       nullptr,
+       nullptr,
+       {{"name", "The tenant's name", /*is_required=*/true}}},
+      {"post", kRotateKeyPath, "rotate_cluster_key",
+       "Wrap some volume keys with the newest cluster key", nullptr, describe_json<KeyRotation>},
+  };
+}
+
+}  // namespace
+
+std::vector<Operation> list_operations() {
+  std::vector<Operation> operations;
+  for (const std::vector<Operation>& group : {
+           list_volume_operations(),
+           list_snapshot_operations(),
+           list_lease_operations(),
+           list_access_operations(),
+           list_node_operations(),
+           list_cluster_operations(),
+       })
+    operations.insert(operations.end(), group.begin(), group.end());
+  return operations;
+}
+
+}  // namespace keel::api

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "keel/status.h"
+
+// The parts of the HTTP API that only ControlClient and the controller see.
+
+namespace keel::api {
+
+inline constexpr char kTokensPath[] = "/v1/tokens";
+inline constexpr char kTokenPath[] = "/v1/token";
+inline constexpr char kRevokePath[] = "/v1/tokens/revoke";
+inline constexpr char kTenantsPath[] = "/v1/tenants";
+inline constexpr char kTenantPath[] = "/v1/tenant";
+inline constexpr char kTenantUpdatePath[] = "/v1/tenant/update";
+inline constexpr char kRotateKeyPath[] = "/v1/keys/rotate";
+inline constexpr char kControllerPath[] = "/v1/controller";
+inline constexpr char kTiersPath[] = "/v1/tiers";
+inline constexpr char kVolumesPath[] = "/v1/volumes";
+inline constexpr char kVolumePath[] = "/v1/volume";
+inline constexpr char kUpdatePath[] = "/v1/volume/update";
+inline constexpr char kSalvagePath[] = "/v1/volume/salvage";
+inline constexpr char kVolumeActivityPath[] = "/v1/volume/activity";
+inline constexpr char kActivityPath[] = "/v1/activity";
+inline constexpr char kSnapshotsPath[] = "/v1/snapshots";
+inline constexpr char kSnapshotPath[] = "/v1/snapshot";
+inline constexpr char kAttachPath[] = "/v1/leases/attach";
+inline constexpr char kDigestPath[] = "/v1/leases/digest";
+inline constexpr char kWatchPath[] = "/v1/leases/watch";
+inline constexpr char kReportPath[] = "/v1/leases/report";
+inline constexpr char kDetachPath[] = "/v1/leases/detach";
+inline constexpr char kHostVolumesPath[] = "/v1/host/volumes";
+inline constexpr char kHostReleasePath[] = "/v1/host/release";
+inline constexpr char kNodesPath[] = "/v1/nodes";
+inline constexpr char kHeartbeatPath[] = "/v1/nodes/heartbeat";
+inline constexpr char kUsagePath[] = "/v1/nodes/usage";
+inline constexpr char kDrainPath[] = "/v1/nodes/drain";
+inline constexpr char kMaintainPath[] = "/v1/nodes/maintain";
+inline constexpr char kActivatePath[] = "/v1/nodes/activate";
+inline constexpr char kRemovePath[] = "/v1/nodes/remove";
+inline constexpr char kRecoveryPath[] = "/v1/recovery";
+inline constexpr char kFinishRestorePath[] = "/v1/restore/finish";
+inline constexpr char kOrphansPath[] = "/v1/restore/orphans";
+inline constexpr char kStatusPath[] = "/v1/status";
+inline constexpr char kRoutesPath[] = "/v1/routes";
+inline constexpr char kOpenApiPath[] = "/v1/openapi";
+
+// A query parameter of every route. The default is the token's tenant, or else kDefaultTenant.
+inline constexpr char kTenantParameter[] = "tenant";
+
+// Names who a request is for, unless its token is a tenant's. The default is its source address.
+inline constexpr char kCallerHeader[] = "Keel-Caller";
+
+// The body of a request that changes a node's state, or releases a compute host.
+struct NodeSelector {
+  std::string name;
+  // Limits a drain, or its end, to these shards.
+  std::optional<std::vector<std::uint32_t>> shard_indexes;
+};
+
+// The body of every response whose HTTP status is not 200.
+struct ErrorBody {
+  std::string code;  // to_string(StatusCode)
+  std::string message;
+  std::optional<std::uint32_t> retry_delay_ms;  // With the code "busy".
+};
+
+}  // namespace keel::api

@@ -1,0 +1,159 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "data_plane/qos/settings.h"
+
+namespace keel::api {
+
+// Names of volumes, tenants, tokens, tiers, nodes, failure domains and holders are UTF-8 text of 1
+// to this many bytes, without control characters.
+inline constexpr std::size_t kNameBytesMax = 255;
+// Each tenant has its own names for volumes. This one always exists.
+inline constexpr char kDefaultTenant[] = "default";
+inline constexpr std::uint64_t kSectorBytes = 512;
+inline constexpr std::uint32_t kPageVolumeCountMax = 1000;
+
+// Throws Error with kInvalidArgument, naming `parameter`, unless `name` is a valid name.
+void validate_name(std::string_view parameter, std::string_view name);
+
+// For messages: returns the name in quotes, followed by the tenant unless that is the default one.
+std::string format_volume_name(std::string_view tenant, std::string_view name);
+
+// Returns 16 hexadecimal digits.
+std::string format_volume_id(VolumeId volume_id);
+
+struct Tier {
+  std::string name;
+  qos::Settings qos;
+  std::uint64_t p99_budget_us = 0;
+};
+
+struct CreateVolumeRequest {
+  std::string name;
+  std::uint64_t size_bytes = 0;     // A multiple of kSectorBytes, up to kVolumeBytesMax.
+  std::optional<std::string> tier;  // Defaults to the controller's default tier.
+  // Overrides of the tier. A limit below the tier's reservation lowers the reservation, unless
+  // reservation_iops is given.
+  std::optional<std::uint64_t> reservation_iops;
+  std::optional<std::uint64_t> limit_iops;
+  std::optional<std::uint64_t> limit_bytes_per_second;
+  std::optional<std::uint64_t> weight;
+  std::optional<std::uint32_t> stripe_count;  // Defaults to a function of the size and the caps.
+  // A repeated request with the same value succeeds again. ControlClient chooses one if absent.
+  std::optional<std::string> request_id;
+  // VOLUME@SNAPSHOT makes the volume a clone of that snapshot. A size_bytes of zero then stands for
+  // the snapshot's size, and without `tier` the clone starts from its parent's tier and overrides.
+  std::optional<std::string> origin;
+};
+
+// The rates that a volume can override.
+enum class Rate : std::uint8_t { kReservationIops, kLimitIops, kLimitBytesPerSecond, kWeight };
+
+std::string_view to_string(Rate rate);
+
+struct RateOverrides {
+  std::optional<std::uint64_t> reservation_iops;
+  std::optional<std::uint64_t> limit_iops;
+  std::optional<std::uint64_t> limit_bytes_per_second;
+  std::optional<std::uint64_t> weight;
+
+  bool operator==(const RateOverrides&) const = default;
+};
+
+// Absent fields stay as they are, so overrides outlive a change of tier.
+struct UpdateVolumeRequest {
+  std::string name;
+  std::optional<std::uint64_t> size_bytes;  // At least the current size.
+  std::optional<std::string> tier;
+  std::optional<std::uint64_t> reservation_iops;
+  std::optional<std::uint64_t> limit_iops;
+  std::optional<std::uint64_t> limit_bytes_per_second;
+  std::optional<std::uint64_t> weight;
+  std::vector<Rate> reset_rates;  // Overrides to remove, so that the tier's values apply.
+  // A repeated request with the same value changes nothing. ControlClient chooses one if absent.
+  std::optional<std::string> request_id;
+  // Selects the volume instead of `name`, which may pass to another volume before a retry.
+  // ControlClient looks it up if absent.
+  std::optional<VolumeId> volume_id;
+  std::optional<std::string> new_name;
+};
+
+// The settings of a volume that admission books.
+struct Allocation {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t reservation_iops = 0;
+
+  bool operator==(const Allocation&) const = default;
+};
+
+// From the best to the worst. A volume has the health of its worst stripe.
+enum class Health : std::uint8_t {
+  kClean,
+  // A member's node has just restarted, and the holder has not reported since.
+  kUnconfirmed,
+  // A member is stale, corrupt, unreachable or being replaced.
+  kDegraded,
+  // Fewer than two members are reachable.
+  kUnavailable,
+};
+
+// Returns the value in snake case, such as "degraded".
+std::string_view to_string(Health health);
+
+enum class SlotRole : std::uint8_t { kReplica, kWitness, kCandidate };
+
+std::string_view to_string(SlotRole role);
+
+struct MemberInfo {
+  MemberId member_id{};
+  SlotRole role = SlotRole::kReplica;
+  StoreId store_id{};
+  std::string node_name;
+  std::uint32_t shard_index = 0;
+  bool is_live = false;  // Its store is up and has not lost it.
+};
+
+struct StripeInfo {
+  Health health = Health::kClean;
+  std::uint64_t membership_version = 0;
+  std::vector<MemberInfo> members;  // In slot order: two replicas, the witness, any candidate.
+};
+
+struct VolumeInfo {
+  std::string name;
+  std::string tenant;
+  VolumeId volume_id{};
+  std::uint64_t size_bytes = 0;
+  std::string tier;
+  qos::Settings qos;
+  std::uint64_t p99_budget_us = 0;
+  std::uint32_t stripe_count = 0;
+  Health health = Health::kClean;
+  std::optional<std::string> holder;  // Absent while the volume is detached.
+  bool is_held_for_repair = false;    // A controller has the lease, and any attach preempts it.
+  LeaseEpoch lease_epoch{};
+  RateOverrides overrides;
+  // An increase that is admitted, and takes effect once members have moved to stores with room.
+  std::optional<Allocation> pending_allocation;
+  // There is a pending_allocation, or the holder has not confirmed the latest update.
+  bool is_update_pending = false;
+  std::optional<std::string> origin;  // The snapshot of a clone, which may have been deleted since.
+  std::uint32_t snapshot_count = 0;
+  // The lease_epoch of the attach whose client has the lease, or gets it back after a repair.
+  std::optional<LeaseEpoch> attach_epoch;
+  std::optional<std::string> standby_holder;  // The other host of a live migration.
+  std::vector<StripeInfo> stripes;            // Empty in a VolumePage.
+};
+
+// Volumes in the byte order of their names.
+struct VolumePage {
+  std::vector<VolumeInfo> volumes;
+  std::optional<std::string> next_start_after;  // Absent on the last page.
+};
+
+}  // namespace keel::api

@@ -1,0 +1,1 @@
+keel_add_library(controller keel_controller_logic keel_leases keel_metrics)

@@ -1,0 +1,111 @@
+#include "control_plane/controller/backup/backup_file.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "common/config/files.h"
+#include "common/reactor/file_descriptor.h"
+#include "control_plane/controller/database/record_codec.h"
+#include "control_plane/security/secrets.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::uint32_t kBackupVersion = 1;
+
+std::string compute_hash(std::string_view text) {
+  return security::format_hex(security::compute_sha256(text));
+}
+
+[[noreturn]] void reject_file(const std::filesystem::path& path, std::string_view reason) {
+  throw Error(StatusCode::kInvalidArgument, fmt::format("{} {}", path.native(), reason));
+}
+
+std::string encode_backup(const Backup& backup) {
+  Json encoded_records = Json::object();
+  for (const auto& [key, value] : backup.records) encoded_records[key] = absl::Base64Escape(value);
+  const std::string records = encoded_records.dump();
+  const Json header{{"keel_backup_version", kBackupVersion},
+                    {"revision", backup.revision},
+                    {"time_us", backup.time_us},
+                    {"sha256", compute_hash(records)}};
+  return fmt::format("{}\n{}\n", header.dump(), records);
+}
+
+// Reads the line after `header`. Returns nothing if either is damaged.
+std::optional<Backup> read_backup(const Json& header, std::istream& file) {
+  std::string line;
+  std::getline(file, line);
+  if (!header.contains("sha256") || header["sha256"] != compute_hash(line)) return std::nullopt;
+  Backup backup{header.at("revision"), header.at("time_us"), Json::parse(line)};
+  for (auto& [key, value] : backup.records) absl::Base64Unescape(std::string{value}, &value);
+  return backup;
+}
+
+}  // namespace
+
+void Backup::apply_increment(const Backup& increment) {
+  revision = increment.revision;
+  time_us = increment.time_us;
+  for (const auto& [key, value] : increment.records) {
+    if (value.empty()) {
+      records.erase(key);
+    } else {
+      records[key] = value;
+    }
+  }
+}
+
+bool Backup::has_complete_cluster() const {
+  const auto restore = records.find(std::string{kRestoreKey});
+  const auto node = records.lower_bound(std::string{kNodeKeyPrefix});
+  return node != records.end() && node->first.starts_with(kNodeKeyPrefix) &&
+         (restore == records.end() ||
+          std::get<RestoreRecord>(decode_record(kRestoreKey, restore->second)).phase ==
+              api::RestorePhase::kFinished);
+}
+
+std::uint64_t save_backup_file(const Backup& backup, const std::filesystem::path& path) {
+  const std::string text = encode_backup(backup);
+  config::write_private_file(path, text);
+  return text.size();
+}
+
+std::uint64_t append_backup_increment(const Backup& increment, const std::filesystem::path& path) {
+  const std::string text = encode_backup(increment);
+  config::append_to_file(path, text);
+  return text.size();
+}
+
+Backup load_backup_file(const std::filesystem::path& path) try {
+  constexpr std::string_view kDamageReason = "is truncated or damaged; use another backup";
+  std::ifstream file(path);
+  if (!file) reactor::throw_system_error("read", path.native());
+  std::string line;
+  std::getline(file, line);
+  const Json header = Json::parse(line);
+  if (const Json& version = header.at("keel_backup_version"); version != kBackupVersion) {
+    reject_file(path, fmt::format("has backup version {}, but this program supports version {}; "
+                                  "use the release of Keel that wrote it",
+                                  version.dump(), kBackupVersion));
+  }
+  std::optional<Backup> backup = read_backup(header, file);
+  if (!backup) reject_file(path, kDamageReason);
+  while (std::getline(file, line)) {
+    const auto increment =
+        read_backup(Json::parse(line, nullptr, /*allow_exceptions=*/false), file);
+    if (!increment && file.peek() != EOF) reject_file(path, kDamageReason);
+    if (increment) backup->apply_increment(*increment);
+  }
+  return std::move(*backup);
+} catch (const Json::exception&) {
+  reject_file(path, "is not a file of `keel controller backup`");
+}
+
+}  // namespace keel::controller

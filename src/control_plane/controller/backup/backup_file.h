@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "common/base/ids.h"
+
+namespace keel::controller {
+
+// Records at one revision, or an increment: the changes up to that revision.
+struct Backup {
+  Revision revision{};
+  std::uint64_t time_us = 0;  // Since the Unix epoch.
+  // As in etcd, without the prefix of their keys. In an increment, an empty value is a deletion.
+  std::map<std::string, std::string> records;
+
+  void apply_increment(const Backup& increment);
+  // Returns false for an empty database, and for one that is being restored.
+  bool has_complete_cluster() const;
+};
+
+// A file has a Backup and any number of increments. Each is two lines of JSON: a header with the
+// SHA-256 hash of the second, and the records in Base64. All three functions throw Error.
+
+// Both are durable when they return, and return the number of bytes written.
+std::uint64_t save_backup_file(const Backup& backup, const std::filesystem::path& path);
+std::uint64_t append_backup_increment(const Backup& increment, const std::filesystem::path& path);
+// Applies the increments, except an incomplete last one, which a crash can leave.
+Backup load_backup_file(const std::filesystem::path& path);
+
+}  // namespace keel::controller

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "common/reactor/file_descriptor.h"
+#include "control_plane/controller/backup/backup_file.h"
+#include "control_plane/controller/wake_signal.h"
+
+namespace keel::controller {
+
+// Keeps a backup file up to date with the transactions that this controller sees, on a thread of
+// its own. Thread-safe, and no method waits for the disk. See journal/continuous-backup.md.
+class ContinuousBackup {
+ public:
+  static constexpr char kFileName[] = "latest.backup";
+
+  // `directory` is created if it is missing. Failures are retried, and get_error describes them.
+  explicit ContinuousBackup(std::filesystem::path directory);
+
+  // Starts again from all records, whose history need not continue that of the file. If they lack
+  // one of the file's volumes, the file is kept as "superseded-TIME.backup".
+  void replace_records(Backup snapshot);
+  // `increment` must be the transaction that follows the previous call's.
+  void add_increment(const Backup& increment);
+
+  // Returns why the last write failed, or nothing if it succeeded.
+  std::optional<std::string> get_error() const;
+
+ private:
+  void run_writer(const std::stop_token& stop);
+  void write_pending_changes();
+  void rewrite_file();
+  void lock_directory();
+  void set_error(std::optional<std::string> error);
+
+  const std::filesystem::path directory_;
+  WakeSignal signal_;
+
+  mutable std::mutex mutex_;  // Guards the next three.
+  std::optional<Backup> pending_snapshot_;
+  Backup pending_increment_;
+  std::optional<std::string> error_;
+
+  // These belong to writer_.
+  reactor::FileDescriptor directory_lock_;
+  Backup backup_;
+  bool continues_file_ = false;  // The file has an earlier state of backup_.
+  // How much may be appended before the file is rewritten.
+  std::int64_t append_budget_bytes_ = 0;
+  std::jthread writer_;
+};
+
+}  // namespace keel::controller

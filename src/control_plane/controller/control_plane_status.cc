@@ -1,0 +1,39 @@
+#include "control_plane/controller/control_plane_status.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/monitoring/status.h"
+
+namespace keel::controller {
+namespace {
+
+std::vector<std::string> list_problems(Database& database, const Context& context) {
+  std::vector<std::string> problems;
+  const std::vector<EtcdMemberHealth> members = database.get_etcd_monitor().get_members();
+  if (std::ranges::any_of(members, &EtcdMemberHealth::reports_no_space))
+    problems.emplace_back("etcd has the alarm NOSPACE, and accepts no change");
+  for (const EtcdMemberHealth& member : members)
+    if (member.error)
+      problems.push_back(fmt::format("etcd member \"{}\" is down: {}", member.name, *member.error));
+  for (const auto& [name, entry] : database.get_controllers().get_entries()) {
+    if (entry.is_down(context)) problems.push_back(fmt::format("controller \"{}\" is down", name));
+    for (const std::string& problem : entry.heartbeat.problems)
+      problems.push_back(fmt::format("controller \"{}\": {}", name, problem));
+  }
+  return problems;
+}
+
+}  // namespace
+
+api::ClusterStatus get_status_with_control_plane(Database& database, const Context& context) {
+  api::ClusterStatus status = get_cluster_status(context);
+  // These come first, because they may be the cause of the others.
+  const std::vector<std::string> problems = list_problems(database, context);
+  status.problems.insert(status.problems.begin(), problems.begin(), problems.end());
+  status.is_healthy = status.problems.empty();
+  for (const auto& [name, entry] : database.get_controllers().get_entries())
+    status.heartbeat_revision = std::min(status.heartbeat_revision, entry.revision);
+  return status;
+}
+
+}  // namespace keel::controller

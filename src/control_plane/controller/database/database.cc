@@ -1,0 +1,335 @@
+#include "control_plane/controller/database/database.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include "common/base/assert.h"
+#include "common/logging/log.h"
+#include "control_plane/controller/database/record_codec.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// Below the attempt_timeout of ControlClient, so that it receives the reason for a failure.
+constexpr Duration kRequestTimeout = 2500ms;
+// A request waits for the running batch, and then for its own.
+constexpr Duration kCacheTimeout = kRequestTimeout / 2;
+// The leader loop synchronizes several times a second. A longer gap means that this controller was
+// paused or without etcd, and may have missed heartbeats and reports.
+constexpr Duration kObservationGapMax = 2s;
+constexpr Duration kRecentCacheAge = 250ms;
+constexpr Duration kReadLagMax = 1s;
+// After this long, the controller that has claimed admission is taken to have failed.
+constexpr Duration kAdmissionClaimTimeout = 300ms;
+constexpr Duration kReconnectDelay = 50ms;
+// Below etcd's limits of 128 operations and 1.5 MiB.
+constexpr std::size_t kBatchWriteCountMax = 100;
+constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
+
+void check_deadline(TimePoint deadline) {
+  if (BootClock::now() <= deadline) return;
+  throw Error(StatusCode::kUnavailable, "etcd is slow, or other requests change the same records");
+}
+
+std::uint64_t generate_secure_random() {
+  std::uint64_t value = 0;
+  KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof(value)) == 1);
+  return value;
+}
+
+// Transactions on different keys may share a revision, because neither depends on the other.
+bool try_merge_writes(std::vector<EtcdWrite>& batch, std::vector<EtcdWrite>& writes) {
+  std::size_t byte_count = 0;
+  for (const auto* part : {&batch, &writes})
+    for (const EtcdWrite& write : *part) byte_count += write.value ? write.value->size() : 0;
+  const auto has_same_key = [](const EtcdWrite& first, const EtcdWrite& second) {
+    return first.key == second.key;
+  };
+  if (batch.size() + writes.size() > kBatchWriteCountMax || byte_count > kBatchBytesMax ||
+      absl::c_find_first_of(batch, writes, has_same_key) != batch.end()) {
+    return false;
+  }
+  absl::c_move(writes, std::back_inserter(batch));
+  return true;
+}
+
+}  // namespace
+
+RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_prefix) {
+  const EtcdRange range = etcd.read_range(etcd_prefix + std::string{kRestoreKey});
+  if (range.entries.empty()) return {};
+  return std::get<RestoreRecord>(decode_record(kRestoreKey, range.entries.front().value));
+}
+
+Database::Database(const ControllerConfig& config, Observer on_writes)
+    : config_(config),
+      on_writes_(std::move(on_writes)),
+      head_key_(config.etcd_prefix + kHeadKey),
+      end_key_(get_end_key(config.etcd_prefix)),
+      cluster_keys_(config.cluster_keys_file),
+      backup_(config.backup_directory),
+      etcd_(config.etcd_urls, config.etcd_tls),
+      head_reads_([this](std::monostate) { catch_up_with_head(); },
+                  [](std::monostate, std::monostate) { return true; }),
+      commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
+      node_commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
+      follower_([this](const std::stop_token& stop) { follow_etcd(stop); }) {}
+
+Database::~Database() { cancel_calls(); }
+
+void Database::cancel_calls() {
+  follower_.request_stop();
+  etcd_.cancel_calls();
+}
+
+void Database::execute_request(const Planner& plan, const Reader& read) {
+  const TimePoint deadline = BootClock::now() + kRequestTimeout;
+  synchronize_cache();
+  run_plan(plan, read, deadline);
+}
+
+void Database::execute_write(const Planner& plan, const Reader& read) {
+  const TimePoint now = BootClock::now();
+  Transaction transaction;
+  try {
+    const std::shared_lock lock(mutex_);
+    if (now - last_synchronization_time_.load() < kRecentCacheAge)
+      transaction = plan(get_context());
+  } catch (const Error&) {
+    // Only an up-to-date state can refuse a request.
+  }
+  if (transaction.empty()) return execute_request(plan, read);
+  if (!commit_transaction(transaction)) synchronize_cache();
+  run_plan(plan, read, now + kRequestTimeout);
+}
+
+void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadline) {
+  while (true) {
+    std::shared_lock lock(mutex_);
+    const Context context = get_context();
+    const Transaction transaction = plan ? plan(context) : Transaction{};
+    if (transaction.empty()) return read ? read(context) : void();
+    lock.unlock();
+
+    check_deadline(deadline);
+    if (!commit_transaction(transaction)) synchronize_cache();
+  }
+}
+
+void Database::execute_booking(const Planner& plan) {
+  const TimePoint deadline = BootClock::now() + kRequestTimeout;
+  const std::uint64_t claim_id = generate_secure_random();
+  while (!commit_transaction({wait_for_admission(claim_id)})) {
+    check_deadline(deadline);
+    synchronize_cache();
+  }
+  const auto plan_and_release = [&](const Context& context) {
+    Transaction transaction = plan(context);
+    if (transaction.empty() && context.state.get_admission().claim_id == claim_id)
+      transaction.push_back(context.state.make_admission_write());
+    return transaction;
+  };
+  run_plan(plan_and_release, {}, deadline);
+}
+
+Write Database::wait_for_admission(std::uint64_t claim_id) {
+  if (BootClock::now() - last_synchronization_time_.load() >= kRecentCacheAge) synchronize_cache();
+  std::shared_lock lock(mutex_);
+  state_changed_.wait_for(lock, follower_.get_stop_token(), kAdmissionClaimTimeout,
+                          [this] { return !state_.get_admission().claim_id; });
+  AdmissionRecord admission = state_.get_admission();
+  admission.claim_id = claim_id;
+  return state_.make_write(kAdmissionKey, admission);
+}
+
+void Database::execute_poll(const Planner& plan, const Reader& read) {
+  if (BootClock::now() - last_synchronization_time_.load() <= kReadLagMax) {
+    const std::shared_lock lock(mutex_);
+    const Context context = get_context();
+    if (!plan || plan(context).empty()) return read(context);
+  }
+  execute_request(plan, read);
+}
+
+void Database::read_cached_state(const std::function<void(const ClusterState&)>& read) {
+  std::shared_lock lock(mutex_);
+  // Few threads authenticate all requests, so a timeout for each call would add up in their queue.
+  wait_for_revision(lock, Revision{1}, start_time_ + kRequestTimeout - BootClock::now());
+  read(state_);
+}
+
+bool Database::execute_step(const Planner& plan) {
+  Transaction transaction;
+  execute_request({}, [&](const Context& context) { transaction = plan(context); });
+  return !transaction.empty() && commit_transaction(transaction);
+}
+
+void Database::write_heartbeat(const std::string& controller_name,
+                               std::optional<std::string> value) {
+  node_commits_.submit_input(
+      {{fmt::format("{}{}{}", config_.etcd_prefix, kControllerKeyPrefix, controller_name),
+        std::move(value)}});
+}
+
+void Database::catch_up_with_head() {
+  const Revision cached_revision = [&] {
+    const std::shared_lock lock(mutex_);
+    return state_.get_revision();
+  }();
+  const EtcdRange head = etcd_.read_range(head_key_);
+  if (head.revision < cached_revision) {
+    needs_snapshot_ = true;
+    throw Error(StatusCode::kUnavailable, "etcd was restored or replaced; the cache is reloading");
+  }
+  // A loaded snapshot has a revision of at least 1.
+  wait_for_revision(head.entries.empty() ? Revision{1} : head.entries.front().revision);
+
+  const TimePoint now = BootClock::now();
+  if (now - last_synchronization_time_.load() > kObservationGapMax) {
+    const std::unique_lock lock(mutex_);
+    state_.restart_observation(now);
+  }
+  last_synchronization_time_ = now;
+}
+
+void Database::wait_for_revision(Revision revision) {
+  std::shared_lock lock(mutex_);
+  wait_for_revision(lock, revision, kCacheTimeout);
+}
+
+void Database::wait_for_revision(std::shared_lock<StateMutex>& lock, Revision revision,
+                                 Duration timeout) {
+  const auto is_reached = [&] { return state_.get_revision() >= revision; };
+  if (is_reached()) return;
+  if (state_changed_.wait_for(lock, follower_.get_stop_token(), timeout, is_reached)) return;
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("the controller's cache is at revision {}, behind etcd's {}{}",
+                          to_integer(state_.get_revision()), to_integer(revision),
+                          load_error_.empty() ? "" : ": " + load_error_));
+}
+
+bool Database::commit_transaction(const Transaction& transaction) {
+  std::vector<EtcdWrite> writes;
+  for (const Write& write : transaction)
+    writes.push_back(
+        {config_.etcd_prefix + write.key, encode_record(write.record), write.expected_revision});
+  // Other controllers contend for these records, and a failed condition fails a whole batch.
+  const bool is_contended = absl::c_any_of(transaction, [](const Write& write) {
+    return write.key == kAdmissionKey || write.key == kLeaderKey;
+  });
+  if (is_contended) return commit_with_head(std::move(writes));
+  const bool is_node_write = transaction.front().key.starts_with(kNodeKeyPrefix);
+  return (is_node_write ? node_commits_ : commits_).submit_input(std::move(writes));
+}
+
+bool Database::commit_with_head(std::vector<EtcdWrite> writes) {
+  writes.push_back({head_key_, std::to_string(writes.size())});
+  const std::optional<Revision> revision = etcd_.commit_writes(writes);
+  if (revision) wait_for_revision(*revision);
+  return revision.has_value();
+}
+
+Context Database::get_context() {
+  return {state_,
+          config_.policy,
+          config_.cluster_secret,
+          cluster_keys_.get_accepted_keys(state_),
+          BootClock::now(),
+          generate_secure_random};
+}
+
+void Database::follow_etcd(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    std::string error_message;
+    try {
+      if (needs_snapshot_) load_snapshot();
+      // Only this thread changes the revision.
+      const auto end =
+          etcd_.watch_range(config_.etcd_prefix, end_key_, get_successor(state_.get_revision()),
+                            std::bind_front(&Database::apply_revision, this));
+      if (end == EtcdClient::WatchEnd::kRejected) needs_snapshot_ = true;
+    } catch (const Error& error) {
+      needs_snapshot_ = true;
+      error_message = error.what();
+    }
+    std::unique_lock lock(mutex_);
+    if (!error_message.empty() && error_message != load_error_ && !stop.stop_requested())
+      logging::log_warning("cannot load the cluster's records", {{"error", error_message}});
+    load_error_ = std::move(error_message);
+    state_changed_.wait_for(lock, stop, kReconnectDelay, [] { return false; });
+  }
+}
+
+// A record that cannot be read fails the whole load: without it, member lists would delete data.
+// Keys arrive in byte order, which puts the nodes before the volumes.
+void Database::load_snapshot() {
+  static_assert(kNodeKeyPrefix < kVolumeKeyPrefix);
+  ClusterState state;
+  ControllerTable controllers;
+  head_version_ = 0;
+  const RestoreRecord restore = read_restore_record(etcd_, config_.etcd_prefix);
+  if (restore.phase == api::RestorePhase::kWriting)
+    throw Error(StatusCode::kUnavailable,
+                "`keel controller restore` has not completed; run it again");
+  etcd_.set_base_revision(restore.base_revision);
+  Backup backup;
+  const Revision revision = etcd_.read_prefix(config_.etcd_prefix, [&](const EtcdEntry& entry) {
+    if (entry.key == head_key_) head_version_ = entry.version;
+    const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
+    if (record_key.starts_with(kControllerKeyPrefix))
+      return controllers.apply_heartbeat(record_key, entry.value, entry.revision, BootClock::now());
+    state.load_record(record_key, entry.revision, decode_record(record_key, entry.value));
+    if (entry.key != head_key_) backup.records[record_key] = entry.value.value();
+  });
+  backup.revision = revision;
+  backup_.replace_records(std::move(backup));
+  state.finish_snapshot(revision, BootClock::now());
+  logging::log_info("loaded the cluster's records", {{"node_count", state.get_nodes().size()},
+                                                     {"volume_count", state.get_volumes().size()},
+                                                     {"revision", revision}});
+  {
+    const std::unique_lock lock(mutex_);
+    std::swap(state_, state);
+    controllers_ = std::move(controllers);
+    load_error_.clear();
+    needs_snapshot_ = false;
+  }
+  state_changed_.notify_all();
+}
+
+bool Database::apply_revision(std::span<const EtcdEntry> entries) {
+  const EtcdEntry& head = entries.back();
+  if (needs_snapshot_ || head.key != head_key_ || head.version != head_version_ + 1 ||
+      head.value != std::to_string(entries.size() - 1)) {
+    logging::log_warning("a revision does not continue the cache, which is reloaded",
+                         {{"revision", head.revision}});
+    return false;
+  }
+  Transaction writes;
+  Backup increment{head.revision};
+  std::map<std::string, std::optional<std::string>> heartbeats;
+  for (const EtcdEntry& entry : entries.first(entries.size() - 1)) {
+    const std::string key = entry.key.substr(config_.etcd_prefix.size());
+    if (key.starts_with(kControllerKeyPrefix)) {
+      heartbeats[key] = entry.value;
+      continue;
+    }
+    writes.push_back({.key = key, .record = decode_record(key, entry.value)});
+    increment.records[key] = entry.value.value_or("");
+  }
+  backup_.add_increment(increment);
+  head_version_ = head.version;
+  {
+    const std::unique_lock lock(mutex_);
+    state_.apply_writes(head.revision, writes, BootClock::now());
+    for (const auto& [key, value] : heartbeats)
+      controllers_.apply_heartbeat(key, value, head.revision, BootClock::now());
+  }
+  state_changed_.notify_all();
+  if (on_writes_) on_writes_(writes);
+  return true;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <shared_mutex>
+#include <thread>
+
+#include "control_plane/controller/backup/continuous_backup.h"
+#include "control_plane/controller/controller_daemon.h"
+#include "control_plane/controller/database/batcher.h"
+#include "control_plane/controller/database/cluster_keys_file.h"
+#include "control_plane/controller/database/controller_table.h"
+#include "control_plane/controller/database/etcd_client.h"
+#include "control_plane/controller/database/etcd_monitor.h"
+#include "control_plane/controller/database/state_mutex.h"
+#include "control_plane/controller/logic/state/context.h"
+
+namespace keel::controller {
+
+inline constexpr char kHeadKey[] = "head";
+
+// Returns a finished restore with a base_revision of zero if the database was never restored.
+RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_prefix);
+
+// The cluster's records in etcd, and a ClusterState that follows them through a watch. Thread-safe.
+// Calls block, and throw Error with kUnavailable if etcd or the cache does not keep up.
+//
+// Every transaction also writes the key "head", whose value is its number of other writes. The
+// key's version counts transactions, so a lost watch event is always detected, and the cache is
+// then loaded again. Its revision tells a request how far the cache must catch up.
+class Database {
+ public:
+  using Planner = std::function<Transaction(const Context&)>;
+  using Reader = std::function<void(const Context&)>;
+
+  using Observer = std::function<void(const Transaction&)>;
+
+  // `config` must outlive the database. `on_writes` follows each transaction that the cache
+  // applies.
+  explicit Database(const ControllerConfig& config, Observer on_writes = {});
+  ~Database();
+
+  // Commits what `plan` returns until it returns nothing, then calls `read` on the same state.
+  // Either may throw, and may be empty.
+  void execute_request(const Planner& plan, const Reader& read);
+  // The same for a request that is repeated periodically. Unless it writes, it reads a cache that
+  // may lag etcd by a second, and usually without any call to etcd.
+  void execute_poll(const Planner& plan, const Reader& read);
+  // The same for a request that nearly always writes, and whose `plan` has no side effects. A
+  // commit orders it after all earlier ones, which saves the round trip that brings the cache up to
+  // date.
+  void execute_write(const Planner& plan, const Reader& read);
+  // The same for a `plan` that books capacity and takes long. It claims admission first, so that
+  // controllers take turns instead of discarding each other's plans.
+  void execute_booking(const Planner& plan);
+
+  void read_recent_state(const Reader& read) { execute_poll({}, read); }
+  // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
+  // It waits for the first load only just after the start, and later throws at once.
+  void read_cached_state(const std::function<void(const ClusterState&)>& read);
+
+  // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
+  bool execute_step(const Planner& plan);
+
+  // An absent `value` removes the controller.
+  void write_heartbeat(const std::string& controller_name, std::optional<std::string> value);
+  // Only a Planner or a Reader may use the result, which has the revision of its Context.
+  const ControllerTable& get_controllers() const { return controllers_; }
+
+  ClusterKeysFile& get_cluster_keys_file() { return cluster_keys_; }
+  EtcdMonitor& get_etcd_monitor() { return etcd_monitor_; }
+  const ContinuousBackup& get_backup() const { return backup_; }
+
+  void compact_history(Revision revision) { etcd_.compact_history(revision); }
+
+  // Makes calls in progress and all later ones fail.
+  void cancel_calls();
+
+ private:
+  // Requires a cache that includes every transaction from before the request.
+  void run_plan(const Planner& plan, const Reader& read, TimePoint deadline);
+  // Returns the write that claims admission, once the previous claim has ended or timed out.
+  Write wait_for_admission(std::uint64_t claim_id);
+  // Returns once the cache includes every transaction that was committed before the call.
+  void synchronize_cache() { head_reads_.submit_input({}); }
+  void catch_up_with_head();
+  void wait_for_revision(Revision revision);
+  void wait_for_revision(std::shared_lock<StateMutex>& lock, Revision revision, Duration timeout);
+  // Both return false if a condition failed, and otherwise wait until the cache has the writes.
+  bool commit_transaction(const Transaction& transaction);
+  bool commit_with_head(std::vector<EtcdWrite> writes);
+  Context get_context();
+
+  void follow_etcd(const std::stop_token& stop);
+  void load_snapshot();
+  bool apply_revision(std::span<const EtcdEntry> entries);
+
+  const ControllerConfig& config_;
+  const Observer on_writes_;
+  const std::string head_key_;
+  const std::string end_key_;  // The first key above the prefix.
+  ClusterKeysFile cluster_keys_;
+  ContinuousBackup backup_;
+  EtcdMonitor etcd_monitor_{config_.etcd_urls, config_.etcd_tls};
+  EtcdClient etcd_;
+  // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. A batch
+  // also waits for the cache, so that few threads wait on state_changed_, and commits cannot outrun
+  // the watch. See journal/controller-overload.md.
+  Batcher<std::monostate, void> head_reads_;
+  Batcher<std::vector<EtcdWrite>, bool> commits_;
+  // Separate, because a node counts as down if its heartbeats wait behind the reports of a failure.
+  Batcher<std::vector<EtcdWrite>, bool> node_commits_;
+
+  const TimePoint start_time_ = BootClock::now();
+  StateMutex mutex_;
+  std::condition_variable_any state_changed_;
+  ClusterState state_;
+  ControllerTable controllers_;
+  std::string load_error_;  // Why the last snapshot could not be loaded.
+  std::atomic<bool> needs_snapshot_{true};
+  std::atomic<TimePoint> last_synchronization_time_{};
+
+  std::uint64_t head_version_ = 0;  // Used by follower_ only.
+  std::jthread follower_;
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,145 @@
+#include "control_plane/controller/database/record_codec.h"
+
+#include <absl/algorithm/container.h>
+
+#include "common/base/geometry.h"
+#include "control_plane/api/json_fields.h"
+#include "keel/status.h"
+
+namespace keel::api {
+
+KEEL_JSON_ENUMERATORS(controller::Provenance, "verified", "backup", "claim");
+KEEL_JSON_ENUMERATORS(controller::HolderKind, "none", "client", "repair");
+
+KEEL_JSON_FIELDS(security::WrappedKey, cluster_key_id, ciphertext);
+KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
+KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
+KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
+                 is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
+                 replicated_snapshot_id, member_progress, ancestors);
+KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
+KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, last_lease_epoch,
+                 has_requests);
+KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
+                 attach_request_ids, report_number, confirmed_revision, is_report_requested,
+                 unconfirmed_update_revision, epoch_floor, claimed_snapshot_id,
+                 has_attachment_ended, standby, former_holder);
+KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
+                 volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
+                 lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
+                 is_snapshot_pending);
+KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
+KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
+                 creation_time_ms, size_bytes, stripes);
+KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventoried, shard_index,
+                 first_generation, is_returning, is_draining);
+KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
+                 start_revision, stores, former_stores, offline_shards, expected_store_count);
+KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids);
+KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);
+KEEL_JSON_FIELDS(controller::TokenRecord, info, is_revoked);
+KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
+KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase);
+KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
+KEEL_JSON_FIELDS(controller::LeaderRecord, name);
+KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery, claim_id);
+
+}  // namespace keel::api
+
+namespace keel::controller {
+namespace {
+
+using api::Json;
+using api::Layout;
+
+// A record is CBOR, with its fields stored by position. A release that adds fields appends them and
+// raises the version. They have their defaults in a record of an earlier version.
+constexpr std::uint32_t kFormatVersion = 2;
+
+void require(bool condition, std::string_view reason) {
+  if (!condition) throw Error(StatusCode::kInternal, std::string{reason});
+}
+
+template <typename T>
+T decode_envelope(const std::string& value) {
+  const Json envelope = Json::from_cbor(value, /*strict=*/true, /*allow_exceptions=*/false);
+  require(envelope.is_array() && envelope.size() == 2 && envelope[0].is_number(),
+          "it has no format version");
+  if (envelope[0] < 1 || envelope[0] > kFormatVersion) {
+    throw Error(StatusCode::kInternal,
+                fmt::format("it has format version {}, but this program supports 1 to {}; run "
+                            "the release of Keel that wrote it",
+                            envelope[0].dump(), kFormatVersion));
+  }
+  T record;
+  api::read_value<Layout::kPositional>(envelope[1], {}, record);
+  return record;
+}
+
+bool is_valid_stripe(const StripeRecord& stripe) {
+  bool is_valid = true;
+  visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
+    is_valid &=
+        member.member_id != MemberId{} && member.store_id != StoreId{} && slot < wire::kMemberCount;
+  });
+  return is_valid;
+}
+
+Record decode_value(std::string_view key, const std::string& value) {
+  if (key.starts_with(kVolumeKeyPrefix)) {
+    auto volume = decode_envelope<VolumeRecord>(value);
+    require(key == get_record_key(volume), "its name differs from its key");
+    require(!volume.stripes.empty() && volume.stripes.size() <= kStripeCountMax &&
+                absl::c_all_of(volume.stripes, is_valid_stripe),
+            "its stripes are invalid");
+    return volume;
+  }
+  if (key.starts_with(kSnapshotKeyPrefix)) {
+    auto snapshot = decode_envelope<SnapshotRecord>(value);
+    require(key == get_record_key(snapshot), "its identifiers differ from its key");
+    return snapshot;
+  }
+  if (key.starts_with(kNodeKeyPrefix)) {
+    auto node = decode_envelope<NodeRecord>(value);
+    require(key.substr(kNodeKeyPrefix.size()) == node.name, "its name differs from its key");
+    return node;
+  }
+  if (key.starts_with(kDeletionsKeyPrefix)) return decode_envelope<DeletionsRecord>(value);
+  if (key.starts_with(kTenantKeyPrefix)) return decode_envelope<TenantRecord>(value);
+  if (key.starts_with(kTokenKeyPrefix)) return decode_envelope<TokenRecord>(value);
+  if (key == kClusterKeyKey) return decode_envelope<ClusterKeyRecord>(value);
+  if (key.starts_with(kOrphanKeyPrefix)) return decode_envelope<OrphanRecord>(value);
+  if (key == kRestoreKey) return decode_envelope<RestoreRecord>(value);
+  if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
+  if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);
+  return std::monostate{};  // A key that this version has no use for.
+}
+
+}  // namespace
+
+std::optional<std::string> encode_record(const Record& record) {
+  return std::visit(
+      []<typename T>(const T& value) -> std::optional<std::string> {
+        if constexpr (std::same_as<T, std::monostate>) {
+          return std::nullopt;
+        } else {
+          Json envelope = Json::array({kFormatVersion});
+          envelope.push_back(api::write_value<Layout::kPositional>(value));
+          std::string bytes;
+          Json::to_cbor(envelope, bytes);
+          return bytes;
+        }
+      },
+      record);
+}
+
+Record decode_record(std::string_view key, const std::optional<std::string>& value) {
+  try {
+    return value ? decode_value(key, *value) : std::monostate{};
+  } catch (const Error& error) {
+    throw Error(StatusCode::kInternal,
+                fmt::format("cannot read the record \"{}\": {}", key, error.what()));
+  }
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,52 @@
+#include "control_plane/controller/heartbeat_loop.h"
+
+#include <fmt/format.h>
+
+#include "common/logging/log.h"
+#include "control_plane/controller/logic/access/volume_keys.h"
+
+namespace keel::controller {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 1s;
+
+ControllerHeartbeat build_heartbeat(Database& database) {
+  const auto keys = database.get_cluster_keys_file().get_stored_keys();
+  ControllerHeartbeat heartbeat{security::format_hex(keys->get_newest_id())};
+  database.read_recent_state([&](const Context& context) {
+    for (const security::ClusterKeyId id : list_missing_key_ids(context.state, *keys)) {
+      heartbeat.problems.push_back(
+          fmt::format("its cluster_keys_file lacks the cluster key {}", security::format_hex(id)));
+    }
+  });
+  if (const std::optional<std::string> error = database.get_backup().get_error())
+    heartbeat.problems.push_back("its backup_directory is out of date: " + *error);
+  return heartbeat;
+}
+
+void send_heartbeats(const std::stop_token& stop, Database& database, const std::string& name) {
+  ControllerHeartbeat previous;
+  while (!stop.stop_requested()) {
+    // This order makes a recent heartbeat prove a recent probe.
+    database.get_etcd_monitor().probe_members();
+    try {
+      const ControllerHeartbeat heartbeat = build_heartbeat(database);
+      if (std::exchange(previous, heartbeat) != heartbeat) {
+        for (const std::string& problem : heartbeat.problems)
+          logging::log_error("the controller has a problem", {{"problem", problem}});
+      }
+      database.write_heartbeat(name, encode_heartbeat(heartbeat));
+    } catch (const Error& error) {
+      // LeaderLoop already warns that etcd is unavailable.
+      logging::log_debug("the heartbeat failed", {{"error", error.what()}});
+    }
+    WakeSignal{}.wait_for(stop, kHeartbeatInterval);
+  }
+}
+
+}  // namespace
+
+HeartbeatLoop::HeartbeatLoop(Database& database, std::string name)
+    : thread_(send_heartbeats, std::ref(database), std::move(name)) {}
+
+}  // namespace keel::controller

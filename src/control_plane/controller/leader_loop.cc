@@ -1,0 +1,120 @@
+#include "control_plane/controller/leader_loop.h"
+
+#include <fmt/format.h>
+
+#include "common/logging/log.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+constexpr Duration kStepInterval = 100ms;
+
+void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
+  const VolumeRecord& previous = *state.find_volume(volume.volume_id);
+  if (volume.lease.epoch != previous.lease.epoch) {
+    logging::log_info("taking a lease for repair", {{"tenant", volume.tenant},
+                                                    {"volume", volume.name},
+                                                    {"lease_epoch", volume.lease.epoch},
+                                                    {"previous_holder", previous.lease.holder}});
+  }
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const std::optional<Candidate>& candidate = volume.stripes[index].candidate;
+    if (candidate == previous.stripes[index].candidate) continue;
+    if (candidate) {
+      logging::log_info("replacing a member",
+                        {{"tenant", volume.tenant},
+                         {"volume", volume.name},
+                         {"stripe_index", index},
+                         {"slot", candidate->replaced_slot},
+                         {"node", state.get_store(candidate->member.store_id).node_name}});
+    } else {
+      logging::log_info(
+          "cancelling a candidate",
+          {{"tenant", volume.tenant}, {"volume", volume.name}, {"stripe_index", index}});
+    }
+  }
+}
+
+// `run_step` returns whether more work may be ready at once.
+void repeat_step(const std::stop_token& stop, std::string_view task_name, WakeSignal& signal,
+                 const std::function<bool()>& run_step) {
+  bool is_failing = false;
+  while (!stop.stop_requested()) {
+    bool has_more_work = false;
+    try {
+      has_more_work = run_step();
+      if (std::exchange(is_failing, false))
+        logging::log_info("a task has resumed", {{"task", task_name}});
+    } catch (const Error& error) {
+      if (!std::exchange(is_failing, true) && !stop.stop_requested())
+        logging::log_warning("a task is suspended", {{"task", task_name}, {"error", error.what()}});
+    }
+    if (!has_more_work) signal.wait_for(stop, kStepInterval);
+  }
+}
+
+}  // namespace
+
+LeaderLoop::LeaderLoop(Database& database, WakeSignal& repair_signal, std::string name,
+                       Duration compaction_interval, LeaseCallback on_leases)
+    : database_(database),
+      name_(std::move(name)),
+      compaction_interval_(compaction_interval),
+      on_leases_(std::move(on_leases)),
+      election_(name_),
+      election_thread_(repeat_step, "the election", std::ref(election_signal_),
+                       [this] { return run_election_step(); }),
+      repair_thread_(repeat_step, "the repair planner", std::ref(repair_signal),
+                     [this] { return run_repair_step(); }) {}
+
+bool LeaderLoop::run_election_step() {
+  return database_.execute_step(std::bind_front(&Election::plan_election, &election_));
+}
+
+bool LeaderLoop::run_repair_step() {
+  std::vector<wire::Lease> leases;
+  Revision revision{};
+  const bool is_applied = database_.execute_step([&](const Context& context) {
+    revision = context.state.get_revision();
+    return plan_repair_step(context, leases);
+  });
+  on_leases_(std::move(leases));
+  if (planner_) compact_if_due(revision);
+  return is_applied;
+}
+
+Transaction LeaderLoop::plan_repair_step(const Context& context, std::vector<wire::Lease>& leases) {
+  const bool is_leader = election_.is_leader(context.state);
+  if (is_leader && !planner_) {
+    logging::log_info("this controller is the leader", {{"controller", name_}});
+    planner_.emplace(fmt::format("{}#{:016x}", name_, context.generate_random()));
+  } else if (!is_leader && planner_) {
+    logging::log_info("this controller is no longer the leader", {{"controller", name_}});
+    planner_.reset();
+    compaction_revision_.reset();
+  }
+  RepairPlan plan = planner_ ? planner_->plan_repairs(context) : RepairPlan{};
+  leases = std::move(plan.leases);
+  for (const Write& write : plan.transaction)
+    if (const auto* volume = std::get_if<VolumeRecord>(&write.record))
+      log_volume_change(context.state, *volume);
+  return std::move(plan.transaction);
+}
+
+// Compacts up to the revision of one interval ago, which leaves other controllers that long to load
+// a snapshot or resume a watch.
+void LeaderLoop::compact_if_due(Revision revision) {
+  const TimePoint now = BootClock::now();
+  if (compaction_revision_ && now < compaction_time_) return;
+  compaction_time_ = now + compaction_interval_;
+  const std::optional<Revision> previous = std::exchange(compaction_revision_, revision);
+  try {
+    if (previous && *previous < revision) database_.compact_history(*previous);
+  } catch (const Error& error) {
+    // It also fails if etcd's own compaction, or another cluster's, is further along.
+    logging::log_debug("the compaction failed", {{"revision", *previous}, {"error", error.what()}});
+  }
+}
+
+}  // namespace keel::controller

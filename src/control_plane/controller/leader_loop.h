@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "control_plane/controller/database/database.h"
+#include "control_plane/controller/logic/repair/repair_planner.h"
+#include "control_plane/controller/logic/state/election.h"
+#include "control_plane/controller/wake_signal.h"
+
+namespace keel::controller {
+
+// The threads of each controller that take part in the election and, while the controller leads,
+// plan repairs and compact etcd.
+class LeaderLoop {
+ public:
+  // Receives RepairPlan::leases after each plan, and an empty list while not the leader.
+  using LeaseCallback = std::function<void(std::vector<wire::Lease>)>;
+
+  LeaderLoop(Database& database, WakeSignal& repair_signal, std::string name,
+             Duration compaction_interval, LeaseCallback on_leases);
+
+ private:
+  // Both return whether more work may be ready at once.
+  bool run_election_step();
+  bool run_repair_step();
+  Transaction plan_repair_step(const Context& context, std::vector<wire::Lease>& leases);
+  void compact_if_due(Revision revision);
+
+  Database& database_;
+  WakeSignal election_signal_;  // Never notified.
+  const std::string name_;
+  const Duration compaction_interval_;
+  const LeaseCallback on_leases_;
+
+  Election election_;
+  std::optional<RepairPlanner> planner_;         // One for each term as the leader.
+  std::optional<Revision> compaction_revision_;  // To be compacted at compaction_time_.
+  TimePoint compaction_time_;
+  // Separate, because a repair's commit may wait for longer than Election::kLeaderTimeout.
+  std::jthread election_thread_;
+  std::jthread repair_thread_;
+};
+
+}  // namespace keel::controller

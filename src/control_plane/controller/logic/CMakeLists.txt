@@ -1,0 +1,1 @@
+keel_add_library(controller_logic keel_config keel_api absl::btree absl::node_hash_map)

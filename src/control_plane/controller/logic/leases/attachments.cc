@@ -1,0 +1,185 @@
+#include "control_plane/controller/logic/leases/attachments.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/leases/leases.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+[[noreturn]] void refuse_attach(const VolumeRecord& volume, std::string_view reason) {
+  throw Error(StatusCode::kConflict,
+              fmt::format("cannot attach volume \"{}\": {}", volume.name, reason));
+}
+
+void check_attach_conditions(const VolumeRecord& volume, const api::AttachRequest& request) {
+  const LeaseRecord& lease = volume.lease;
+  const bool is_held = lease.holder_kind == HolderKind::kClient;
+  if (request.is_standby && (request.is_forced || request.expected_lease_epoch)) {
+    throw Error(StatusCode::kInvalidArgument,
+                "is_standby excludes is_forced and expected_lease_epoch");
+  }
+  if (request.expected_volume_id && *request.expected_volume_id != volume.volume_id)
+    refuse_attach(volume, "it was deleted and created again");
+  if (const std::optional<LeaseEpoch> epoch = request.expected_lease_epoch) {
+    if (epoch == lease.attach_epoch || is_standby_attachment(lease, epoch)) return;
+    refuse_attach(volume,
+                  fmt::format("expected_lease_epoch={}, but its latest attach has lease_epoch={}",
+                              to_integer(*epoch), to_integer(lease.attach_epoch)));
+  }
+  if (request.is_standby) {
+    if (volume.is_reader) refuse_attach(volume, "a snapshot has no standby; attach a clone of it");
+    if (!is_held) refuse_attach(volume, "no other client has it; attach it without --standby");
+    if (lease.standby && lease.standby->holder != request.holder) {
+      refuse_attach(volume, fmt::format("it is in standby on \"{}\"; detach it there, or run `keel "
+                                        "host release` if that host is dead",
+                                        lease.standby->holder));
+    }
+  } else if (is_held && !request.is_forced) {
+    refuse_attach(volume, fmt::format("it is attached to \"{}\"; detach it there, or use --force "
+                                      "to fence that holder",
+                                      lease.holder));
+  }
+}
+
+void set_standby(VolumeRecord& volume, const std::string& holder, bool is_source) {
+  volume.lease.epoch_floor = get_next_epoch(volume);
+  volume.lease.standby = {holder, volume.lease.epoch_floor, is_source};
+  volume.reissue_grants();
+}
+
+void hand_over(VolumeRecord& volume, const std::string& holder, bool is_source) {
+  const StandbyRecord previous{holder, volume.lease.attach_epoch, is_source, volume.lease.epoch};
+  end_attachment(volume, /*is_releasable=*/!volume.lease.is_takeover);
+  volume.lease.standby = previous;
+}
+
+std::optional<VolumeRecord> plan_suspension(VolumeRecord volume, const wire::LeaseReport& report,
+                                            const wire::Suspension& suspension) {
+  api::validate_name("holder", suspension.holder);
+  LeaseRecord& lease = volume.lease;
+  if (lease.standby && lease.standby->attach_epoch == report.attach_epoch) {
+    // The requests of a delayed report may have been served since.
+    if (!suspension.has_requests || lease.standby->has_requests ||
+        report.lease_epoch < lease.standby->last_lease_epoch) {
+      return std::nullopt;
+    }
+    lease.standby->has_requests = lease.is_report_requested = true;
+    volume.reissue_grants();
+    return volume;
+  }
+  const bool is_held = lease.holder_kind == HolderKind::kClient;
+  if (!is_active_attachment(lease, report.attach_epoch) ||
+      (is_held && lease.epoch != report.lease_epoch)) {
+    return std::nullopt;
+  }
+  if (is_held && suspension.is_standby && lease.standby) {
+    hand_over(volume, suspension.holder, !lease.standby->is_source);
+  } else {
+    if (is_held && suspension.is_standby) end_lease(volume, !lease.is_takeover);
+    start_lease(volume, HolderKind::kClient, suspension.holder);
+  }
+  return volume;
+}
+
+}  // namespace
+
+bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
+  return attach_epoch == lease.attach_epoch && !lease.has_attachment_ended;
+}
+
+bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
+  return lease.standby && lease.standby->attach_epoch == attach_epoch;
+}
+
+void start_attachment(VolumeRecord& volume, const api::AttachRequest& request) {
+  check_attach_conditions(volume, request);
+  LeaseRecord& lease = volume.lease;
+  if (request.is_standby) return set_standby(volume, request.holder, /*is_source=*/false);
+  if (lease.standby && lease.standby->attach_epoch == request.expected_lease_epoch)
+    return set_standby(volume, request.holder, lease.standby->is_source);
+
+  const bool is_restart = request.expected_lease_epoch.has_value();
+  const bool skips_wait = is_restart && request.has_predecessor_exited &&
+                          lease.holder_kind == HolderKind::kClient && !lease.is_takeover;
+  if (!is_restart) lease.standby.reset();
+  start_lease(volume, HolderKind::kClient, request.holder);
+  lease.is_takeover &= !skips_wait;
+  lease.attach_epoch = lease.epoch;
+  lease.has_attachment_ended = false;
+}
+
+void end_attachment(VolumeRecord& volume, bool is_releasable) {
+  LeaseRecord& lease = volume.lease;
+  if (lease.holder_kind == HolderKind::kClient) end_lease(volume, is_releasable);
+  const std::optional<StandbyRecord> standby = std::exchange(lease.standby, std::nullopt);
+  lease.has_attachment_ended = !standby;
+  if (!standby) return;
+  start_lease(volume, HolderKind::kClient, standby->holder);
+  lease.attach_epoch = standby->attach_epoch;
+}
+
+void remove_standby(VolumeRecord& volume) {
+  volume.lease.standby.reset();
+  volume.reissue_grants();
+}
+
+Transaction plan_suspensions(const ClusterState& state,
+                             std::span<const api::HolderReport> reports) {
+  Transaction transaction;
+  std::set<VolumeId> volume_ids;
+  for (const api::HolderReport& holder_report : reports) {
+    if (state.is_restoring() || transaction.size() == kTransactionVolumeCountMax) break;
+    const wire::LeaseReport& report = holder_report.report;
+    if (!report.suspension) continue;
+    const VolumeRecord* volume = state.find_volume(report.volume_id);
+    // A refusal would fail the reports of the holder's other volumes too.
+    if (volume == nullptr || volume->lease.get_last_epoch() == kLeaseEpochMax) continue;
+    auto changed = plan_suspension(*volume, report, *report.suspension);
+    if (changed && volume_ids.insert(report.volume_id).second)
+      transaction.push_back(state.make_write(std::move(*changed)));
+  }
+  return transaction;
+}
+
+bool is_holder_on_host(std::string_view holder, std::string_view host) {
+  constexpr std::string_view kAgentPrefix = "agent@";
+  return holder == host ||
+         (holder.starts_with(kAgentPrefix) &&
+          holder.substr(0, holder.rfind('/')).substr(kAgentPrefix.size()) == host);
+}
+
+std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
+                                                   std::string_view host) {
+  std::vector<const VolumeRecord*> volumes;
+  for (const auto& [name, volume] : state.get_volumes()) {
+    const LeaseRecord& lease = volume->lease;
+    const bool has_attachment =
+        lease.holder_kind == HolderKind::kClient
+            ? is_holder_on_host(lease.holder, host)
+            : !lease.has_attachment_ended && is_holder_on_host(lease.former_holder, host);
+    if (has_attachment || (lease.standby && is_holder_on_host(lease.standby->holder, host))) {
+      volumes.push_back(volume.get());
+    }
+  }
+  return volumes;
+}
+
+Transaction plan_release(const ClusterState& state, std::string_view host) {
+  Transaction transaction;
+  for (const VolumeRecord* current : list_host_volumes(state, host)) {
+    if (current->is_reader) return state.make_deletion(*current);
+    VolumeRecord volume = *current;
+    if (volume.lease.standby && is_holder_on_host(volume.lease.standby->holder, host)) {
+      remove_standby(volume);
+    } else {
+      end_attachment(volume, /*is_releasable=*/false);
+    }
+    transaction.push_back(state.make_write(std::move(volume)));
+    if (transaction.size() == kTransactionVolumeCountMax) break;
+  }
+  return transaction;
+}
+
+}  // namespace keel::controller

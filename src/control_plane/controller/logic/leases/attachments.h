@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+
+#include "control_plane/api/lease.h"
+#include "control_plane/controller/logic/state/context.h"
+
+// An attachment outlives its leases (wire/view_id.h). If a repair or a restore has ended its lease,
+// it gets a new one on request. For a live migration, a volume has a second attachment in standby,
+// and the lease passes to whichever of the two has requests. See journal/attachments.md.
+
+namespace keel::controller {
+
+// Returns whether the attachment has the lease, or gets it on request.
+bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
+bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
+
+// Starts the attachment that `request` asks for. Throws Error if its conditions do not hold.
+void start_attachment(VolumeRecord& volume, const api::AttachRequest& request);
+// Ends the active attachment. The one in standby, if any, gets the lease.
+void end_attachment(VolumeRecord& volume, bool is_releasable);
+void remove_standby(VolumeRecord& volume);
+
+// Returns the next writes for those of `reports` that have a suspension.
+Transaction plan_suspensions(const ClusterState& state, std::span<const api::HolderReport> reports);
+
+// `host` is a holder's name, or the name of an agent, whose holders are "agent@NAME/AGENT_ID".
+bool is_holder_on_host(std::string_view holder, std::string_view host);
+// Returns the volumes that `host` has attached, also in standby.
+std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
+                                                   std::string_view host);
+// Returns the next writes that end the attachments of `host`, which may still be running.
+Transaction plan_release(const ClusterState& state, std::string_view host);
+
+}  // namespace keel::controller

@@ -1,0 +1,161 @@
+#include "control_plane/controller/logic/leases/lease_claims.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+
+#include "common/base/geometry.h"
+#include "control_plane/controller/logic/access/volume_keys.h"
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/volumes/volume_settings.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+void validate_claim(const Context& context, const wire::Lease& claim) {
+  api::validate_name("holder", claim.holder);
+  api::validate_name("volume_name", claim.volume_name);
+  api::validate_name("tenant", claim.tenant);
+  bool is_valid = !claim.stripes.empty();
+  for (std::uint32_t index = 0; index < claim.stripes.size(); ++index) {
+    const wire::StripeGrant& grant = claim.stripes[index];
+    const wire::Capability& capability = grant.capability;
+    const wire::Digest signature = wire::sign_capability(context.cluster_secret, capability);
+    is_valid &=
+        CRYPTO_memcmp(signature.data(), grant.signature.data(), signature.size()) == 0 &&
+        capability.volume_id == claim.volume_id && capability.lease_epoch == claim.lease_epoch &&
+        capability.stripe_index == index && capability.stripe_count == claim.stripes.size() &&
+        capability.volume_block_count == divide_rounding_up(grant.volume_size_bytes, kBlockBytes);
+  }
+  if (is_valid) return;
+  throw Error(
+      StatusCode::kInvalidArgument,
+      fmt::format("the claim of volume \"{}\" has grants that this cluster did not sign; check the "
+                  "controller's cluster_secret_file",
+                  claim.volume_name));
+}
+
+// A grant does not name the snapshot of a clone, only its volume and its sequence.
+std::optional<OriginRecord> build_origin(const ClusterState& state, const wire::Lease& claim) {
+  const VolumeId parent_id = claim.stripes.front().capability.origin.volume_id;
+  if (parent_id == VolumeId{}) return std::nullopt;
+  const VolumeRecord* parent = state.find_volume(parent_id);
+  return OriginRecord{.name = "unknown",
+                      .volume_id = parent_id,
+                      .family_id = parent != nullptr ? parent->get_family_id() : parent_id};
+}
+
+// The backup may have given the name to a volume that has been deleted since.
+VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
+  const bool is_name_free = context.state.find_volume(claim.volume_name, claim.tenant) == nullptr;
+  const std::string restored_name = fmt::format("restored-{:016x}", to_integer(claim.volume_id));
+  return {
+      .name = is_name_free ? claim.volume_name : restored_name,
+      .tenant = claim.tenant,
+      .volume_id = claim.volume_id,
+      .tier = get_tier(context.policy, context.policy.default_tier),
+      .volume_key = context.cluster_keys->wrap_key(claim.volume_key, get_current_key_id(context)),
+      .create_request_id = restored_name,
+      .origin = build_origin(context.state, claim)};
+}
+
+// A grant does not name its tier, but tiers differ in their budgets.
+void copy_settings(const Policy& policy, const wire::StripeGrant& grant, VolumeRecord& volume) {
+  volume.size_bytes = std::max(volume.size_bytes, grant.volume_size_bytes);
+  const auto tier = std::ranges::find(policy.tiers, grant.p99_budget_us, &api::Tier::p99_budget_us);
+  if (volume.tier.p99_budget_us != grant.p99_budget_us && tier != policy.tiers.end())
+    volume.tier = *tier;
+  if (std::exchange(volume.qos, grant.capability.qos) == grant.capability.qos) return;
+  const auto get_override = [&](auto rate) -> std::optional<std::uint64_t> {
+    if (volume.qos.*rate == volume.tier.qos.*rate) return std::nullopt;
+    return volume.qos.*rate;
+  };
+  using qos::Settings;
+  volume.overrides = {
+      get_override(&Settings::reservation_iops), get_override(&Settings::limit_iops),
+      get_override(&Settings::limit_bytes_per_second), get_override(&Settings::weight)};
+}
+
+// The lost database may have applied a swap without answering it.
+std::optional<Candidate> find_requested_swap(const wire::LeaseReport& report,
+                                             const wire::StripeGrant& grant) {
+  const wire::Capability& capability = grant.capability;
+  if (!capability.has_candidate() || capability.stripe_index >= report.stripes.size() ||
+      report.stripes[capability.stripe_index].swap_membership_version != grant.membership_version) {
+    return std::nullopt;
+  }
+  const auto [member_id, store_id] = capability.members[wire::kCandidateSlot];
+  return Candidate{{member_id, store_id}, capability.replaced_slot};
+}
+
+VolumeRecord apply_claim(const Context& context, const api::HolderReport& report,
+                         VolumeRecord volume) {
+  const wire::Lease& claim = *report.claim;
+  volume.provenance = Provenance::kClaim;
+  volume.lease = {.epoch = claim.lease_epoch,
+                  .holder_kind = HolderKind::kClient,
+                  .holder = claim.holder,
+                  .is_takeover = true,
+                  .attach_epoch = claim.stripes.front().attach_epoch.value_or(claim.lease_epoch),
+                  .epoch_floor = volume.lease.epoch_floor,
+                  .claimed_snapshot_id = claim.stripes.front().last_snapshot_id};
+  // A holder that has not taken over could not tell a rolled-back member from a current one.
+  if (claim.is_takeover) end_lease(volume, /*is_releasable=*/false);
+  copy_settings(context.policy, claim.stripes.front(), volume);
+  volume.stripes.resize(claim.stripes.size());
+  for (const wire::StripeGrant& grant : claim.stripes) {
+    StripeRecord& stripe = volume.stripes[grant.capability.stripe_index];
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      stripe.members[slot] = {grant.capability.members[slot].member_id,
+                              grant.capability.members[slot].store_id};
+    stripe.candidate = find_requested_swap(report.report, grant);
+    stripe.grant_revision = grant.capability.issued_revision;
+    stripe.origin_sequence = grant.capability.origin.sequence;
+    if (grant.capability.ancestors != Ancestors{}) stripe.ancestors = grant.capability.ancestors;
+  }
+  return volume;
+}
+
+Transaction plan_volume_recovery(const Context& context, const api::HolderReport& report) {
+  const wire::Lease& claim = *report.claim;
+  const ClusterState& state = context.state;
+  // The restore record keeps it from arriving after the verification.
+  Transaction transaction{
+      state.make_write(apply_claim(context, report, build_volume(context, claim))),
+      state.make_write(kRestoreKey, state.get_restore())};
+  if (!state.get_tenants().contains(claim.tenant))
+    transaction.push_back(
+        state.make_write(std::string{kTenantKeyPrefix} + claim.tenant, TenantRecord{}));
+  return transaction;
+}
+
+}  // namespace
+
+bool needs_claim(const ClusterState& state, VolumeId volume_id, LeaseEpoch lease_epoch) {
+  const VolumeRecord* volume = state.find_volume(volume_id);
+  if (volume == nullptr) return state.is_restoring();
+  return (volume->provenance == Provenance::kBackup && lease_epoch >= volume->lease.epoch) ||
+         (volume->provenance == Provenance::kClaim && lease_epoch > volume->lease.epoch);
+}
+
+Transaction plan_claims(const Context& context, std::span<const api::HolderReport> reports) {
+  const ClusterState& state = context.state;
+  Transaction transaction;
+  std::set<VolumeId> volume_ids;
+  for (const api::HolderReport& report : reports) {
+    const std::optional<wire::Lease>& claim = report.claim;
+    if (!claim || !needs_claim(state, claim->volume_id, claim->lease_epoch) ||
+        !volume_ids.insert(claim->volume_id).second)
+      continue;
+    validate_claim(context, *claim);
+    if (claim->stripes.front().capability.is_read_only)
+      continue;  // The reader of a snapshot is fenced.
+    const VolumeRecord* volume = state.find_volume(claim->volume_id);
+    if (volume == nullptr) return plan_volume_recovery(context, report);
+    transaction.push_back(state.make_write(apply_claim(context, report, *volume)));
+    if (transaction.size() == kTransactionVolumeCountMax) break;
+  }
+  return transaction;
+}
+
+}  // namespace keel::controller

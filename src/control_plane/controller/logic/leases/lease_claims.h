@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+
+#include "control_plane/api/lease.h"
+#include "control_plane/controller/logic/state/context.h"
+
+// After a restore, a holder's signed grants are newer than the backup. Its claim brings the
+// volume's record up to date, or creates it, so that the volume serves I/O throughout. See
+// restore.h.
+
+namespace keel::controller {
+
+bool needs_claim(const ClusterState& state, VolumeId volume_id, LeaseEpoch lease_epoch);
+
+// Returns the next writes for the claims among `reports`. Throws Error for one that is not
+// authentic.
+Transaction plan_claims(const Context& context, std::span<const api::HolderReport> reports);
+
+}  // namespace keel::controller

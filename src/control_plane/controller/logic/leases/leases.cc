@@ -1,0 +1,405 @@
+#include "control_plane/controller/logic/leases/leases.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/hash/hash.h>
+#include <fmt/format.h>
+
+#include "common/base/geometry.h"
+#include "control_plane/api/protocol_version.h"
+#include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/leases/lease_claims.h"
+#include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// The latest change of anything in the stripe's grant. The membership has been the same since, so
+// all its members existed at this revision.
+Revision get_issued_revision(const ClusterState& state, const StripeRecord& stripe) {
+  Revision revision = stripe.grant_revision;
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    revision = std::max(revision, state.get_store(member.store_id).record.grant_revision);
+  });
+  return revision;
+}
+
+void sign_grant(const Context& context, const StripeRecord& stripe, wire::StripeGrant& grant) {
+  grant.signature = wire::sign_capability(context.cluster_secret, grant.capability);
+  std::size_t index = 0;
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    const wire::NodeKey key = wire::derive_node_key(
+        context.cluster_secret, context.state.get_store(member.store_id).node_name);
+    grant.member_signatures[index++] = wire::sign_capability(key, grant.capability);
+  });
+}
+
+wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume,
+                              std::uint32_t stripe_index) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  wire::StripeGrant grant{.volume_size_bytes = volume.get_granted_allocation().size_bytes};
+  grant.last_snapshot_id = volume.last_snapshot_id;
+  grant.is_snapshot_pending = volume.is_snapshot_pending;
+  grant.capability = {
+      .volume_id = volume.volume_id,
+      .issued_revision = get_issued_revision(context.state, stripe),
+      .lease_epoch = volume.lease.epoch,
+      .stripe_index = stripe_index,
+      .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
+      .replaced_slot = stripe.candidate ? stripe.candidate->replaced_slot : 0,
+      .volume_block_count = divide_rounding_up(grant.volume_size_bytes, kBlockBytes),
+      .qos = volume.get_granted_qos(),
+      .origin = volume.get_origin(stripe),
+      .is_read_only = volume.is_reader,
+      .ancestors = stripe.ancestors.value_or(Ancestors{})};
+  std::size_t index = 0;
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    grant.capability.members[index] = {member.member_id, member.store_id};
+    grant.endpoints[index++] = context.state.get_store(member.store_id).record.heartbeat.endpoint;
+  });
+  sign_grant(context, stripe, grant);
+  grant.member_progress = stripe.member_progress;
+  grant.membership_version = stripe.membership_version;
+  grant.needs_inspection = needs_inspection(context.state, stripe);
+  grant.avoided_slot = find_avoided_slot(context.state, stripe);
+  grant.p99_budget_us = volume.tier.p99_budget_us;
+  if (volume.lease.attach_epoch != volume.lease.epoch)
+    grant.attach_epoch = volume.lease.attach_epoch;
+  grant.is_handover_requested = volume.lease.is_handover_requested();
+  return grant;
+}
+
+std::vector<wire::StripeGrant> build_grants(const Context& context, const VolumeRecord& volume,
+                                            Revision after_revision = {}) {
+  std::vector<wire::StripeGrant> grants;
+  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
+    if (get_issued_revision(context.state, volume.stripes[index]) > after_revision)
+      grants.push_back(build_grant(context, volume, index));
+  return grants;
+}
+
+// Returns the snapshots that are older than the reader's.
+std::vector<wire::BaseSnapshot> list_base_snapshots(const ClusterState& state,
+                                                    const VolumeRecord& reader) {
+  std::vector<wire::BaseSnapshot> bases;
+  for (const auto& [snapshot_id, snapshot] : state.get_snapshots(reader.origin->volume_id)) {
+    if (snapshot_id == reader.origin->snapshot_id) break;
+    bases.push_back({.snapshot_id = snapshot_id, .name = snapshot.name});
+    for (const SnapshotStripe& stripe : snapshot.stripes)
+      bases.back().sequences.push_back(stripe.sequence);
+  }
+  return bases;
+}
+
+// Returns the volume if `report` is from its current holder.
+const VolumeRecord* find_held_volume(const ClusterState& state, const wire::LeaseReport& report) {
+  const VolumeRecord* volume = state.find_volume(report.volume_id);
+  if (volume == nullptr || volume->lease.holder_kind == HolderKind::kNone ||
+      volume->lease.epoch != report.lease_epoch) {
+    return nullptr;
+  }
+  if (!report.stripes.empty() && report.stripes.size() != volume->stripes.size()) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the report of volume \"{}\" has {} stripes; expected {}", volume->name,
+                            report.stripes.size(), volume->stripes.size()));
+  }
+  return volume;
+}
+
+// Raises the version even if there is nothing to swap in, because that is the holder's answer.
+void swap_candidate(const ClusterState& state, StripeRecord& stripe) {
+  if (const auto& candidate = stripe.candidate;
+      candidate && !candidate->member.is_lost &&
+      state.get_store(candidate->member.store_id).is_current) {
+    stripe.members[candidate->replaced_slot] = candidate->member;
+  }
+  stripe.candidate.reset();
+  stripe.raise_membership_version();
+}
+
+void apply_stripe_report(const ClusterState& state, const wire::StripeReport& report,
+                         StripeRecord& stripe) {
+  visit_members(stripe, [&](Member& member, std::uint32_t) {
+    member.is_lost |= absl::c_linear_search(report.lost_member_ids, member.member_id);
+  });
+  if (report.swap_membership_version == stripe.membership_version) swap_candidate(state, stripe);
+  // A holder that is waiting for the answer to a swap describes the previous membership.
+  stripe.is_clean = report.is_clean && !report.swap_membership_version &&
+                    absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
+  stripe.is_available = report.is_available;
+  if (report.is_available) stripe.excluded_slot = report.excluded_slot;
+  if (report.member_progress && report.member_progress->size() <= wire::kMemberCount)
+    stripe.member_progress = *report.member_progress;
+}
+
+// Unlike is_clean, this does not depend on the witness.
+bool has_current_replicas(const wire::StripeReport& report) {
+  return report.is_available && report.excluded_slot == wire::kWitnessSlot &&
+         !report.swap_membership_version;
+}
+
+// Adds the writes of other records than `volume` to `transaction`.
+void apply_report(const ClusterState& state, const wire::LeaseReport& report, VolumeRecord& volume,
+                  Transaction& transaction) {
+  complete_snapshot(state, report, volume, transaction);
+  for (std::size_t index = 0; index < report.stripes.size(); ++index) {
+    StripeRecord& stripe = volume.stripes[index];
+    apply_stripe_report(state, report.stripes[index], stripe);
+    if (has_current_replicas(report.stripes[index]))
+      stripe.replicated_snapshot_id = volume.get_last_complete_snapshot_id();
+  }
+  volume.lease.report_number = report.report_number;
+  volume.lease.is_takeover &= !report.is_exclusive;
+  if (volume.interim_allocation && !volume.has_destination()) {
+    volume.interim_allocation.reset();
+    volume.reissue_grants();
+  }
+}
+
+// Returns whether the volume's latest attach is in standby, and has never had the lease.
+bool is_new_standby(const LeaseRecord& lease) {
+  return lease.standby && lease.standby->attach_epoch > lease.attach_epoch &&
+         lease.standby->last_lease_epoch == LeaseEpoch{};
+}
+
+void describe_ended_lease(const Context& context, const VolumeRecord& volume,
+                          const wire::LeaseReport& report, api::LeaseUpdate& update) {
+  const LeaseRecord& lease = volume.lease;
+  if (!is_active_attachment(lease, report.attach_epoch)) {
+    update.is_fenced = !is_standby_attachment(lease, report.attach_epoch);
+  } else if (lease.holder_kind == HolderKind::kClient && !context.state.is_restoring()) {
+    update.next_lease = {lease.epoch, lease.is_takeover};
+    update.grants = build_grants(context, volume);
+  } else {
+    update.is_suspended = !report.suspension;
+  }
+}
+
+bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
+  return volume.lease.is_report_requested ||
+         state.get_unconfirmed_volume_ids().contains(volume.volume_id);
+}
+
+}  // namespace
+
+Transaction plan_attach(const Context& context, const api::AttachRequest& request) {
+  api::validate_name("holder", request.holder);
+  api::check_protocol_version(request.holder, request.protocol_version.value());
+  api::validate_name("request_id", request.request_id.value_or(""));
+  VolumeRecord volume = get_attachment_record(context, request);
+  const bool is_new_reader = context.state.find_volume(volume.volume_id) == nullptr;
+  LeaseRecord& lease = volume.lease;
+  std::vector<std::string>& request_ids = lease.attach_request_ids;
+  if (absl::c_linear_search(request_ids, *request.request_id) ||
+      (is_new_reader && context.state.is_deleted_creation(volume.tenant, *request.request_id))) {
+    const bool is_current =
+        is_new_standby(lease) ||
+        (lease.holder_kind == HolderKind::kClient && lease.epoch == lease.attach_epoch &&
+         lease.holder == request.holder && !request.is_standby);
+    if (is_current && request_ids.back() == *request.request_id) return {};
+    throw Error(StatusCode::kConflict,
+                fmt::format("this request attached volume \"{}\", but its lease has already ended; "
+                            "attach again",
+                            volume.name));
+  }
+  start_attachment(volume, request);
+  // A controller that cannot build the lease must not fence the current holder.
+  context.cluster_keys->unwrap_key(volume.volume_key);
+  append_request_id(request_ids, *request.request_id);
+  Transaction transaction;
+  if (is_new_reader) add_parent_condition(context.state, volume, transaction);
+  transaction.push_back(context.state.make_write(std::move(volume)));
+  return transaction;
+}
+
+wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
+  wire::Lease lease{.volume_id = volume.volume_id,
+                    .lease_epoch = volume.lease.epoch,
+                    .size_bytes = volume.get_granted_allocation().size_bytes,
+                    .volume_key = context.cluster_keys->unwrap_key(volume.volume_key),
+                    .is_takeover = volume.lease.is_takeover,
+                    .holder = volume.lease.holder,
+                    .volume_name = volume.name,
+                    .tenant = volume.tenant};
+  lease.stripes = build_grants(context, volume);
+  if (volume.is_reader) lease.base_snapshots = list_base_snapshots(context.state, volume);
+  return lease;
+}
+
+wire::Lease build_attach_reply(const Context& context, const VolumeRecord& volume) {
+  wire::Lease lease = build_lease(context, volume);
+  if (!volume.lease.standby || !is_new_standby(volume.lease)) return lease;
+  lease.is_standby = true;
+  lease.lease_epoch = volume.lease.standby->attach_epoch;
+  lease.holder = volume.lease.standby->holder;
+  for (wire::StripeGrant& grant : lease.stripes) {
+    grant.capability.lease_epoch = lease.lease_epoch;
+    grant.attach_epoch.reset();
+    grant.signature = {};
+    grant.member_signatures = {};
+  }
+  return lease;
+}
+
+Transaction plan_reports(const Context& context, std::span<const api::HolderReport> reports) {
+  const ClusterState& state = context.state;
+  if (reports.size() > api::kBatchReportCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the batch has {} reports; expected at most {}", reports.size(),
+                            api::kBatchReportCountMax));
+  }
+  Transaction transaction = plan_claims(context, reports);
+  if (!transaction.empty()) return transaction;
+  std::set<VolumeId> written_volume_ids;
+  for (const auto& [report, grants_revision, activity, claim] : reports) {
+    // The holder repeats its whole report once it has the grants of the verified volume.
+    if (state.precedes_restore(grants_revision)) continue;
+    const VolumeRecord* current = find_held_volume(state, report);
+    if (current == nullptr || report.report_number < current->lease.report_number) continue;
+    const bool is_new = report.report_number != current->lease.report_number;
+    const std::optional<Revision> update_revision = current->lease.unconfirmed_update_revision;
+    const bool confirms_update = update_revision && grants_revision >= *update_revision;
+    if (!is_new && !confirms_update && !needs_confirmation(state, *current)) continue;
+    if (!written_volume_ids.insert(report.volume_id).second) continue;
+
+    VolumeRecord volume = *current;
+    if (confirms_update) volume.lease.unconfirmed_update_revision.reset();
+    if (is_new) apply_report(state, report, volume, transaction);
+    volume.lease.confirmed_revision = kCommitRevision;
+    volume.lease.is_report_requested = false;
+    transaction.push_back(state.make_write(std::move(volume)));
+    if (transaction.size() >= kTransactionVolumeCountMax) break;
+  }
+  return transaction.empty() ? plan_suspensions(state, reports) : transaction;
+}
+
+api::LeaseUpdate build_lease_update(const Context& context, const api::HolderReport& report) {
+  const ClusterState& state = context.state;
+  api::LeaseUpdate update{report.report.volume_id, report.report.lease_epoch};
+  // The holder knows a later revision than this state, which therefore proves nothing.
+  // Neither does an empty database, which has replaced a lost one.
+  if (report.grants_revision > state.get_revision() || state.get_nodes().empty()) return update;
+  const std::optional<wire::Suspension>& suspension = report.report.suspension;
+  const VolumeRecord* volume = state.find_volume(update.volume_id);
+  const bool is_held = find_held_volume(state, report.report) != nullptr;
+  if (state.is_restoring()) {
+    update.needs_claim = !report.claim && !(suspension && suspension->is_standby) &&
+                         needs_claim(state, update.volume_id, update.lease_epoch);
+    if (is_held || volume == nullptr || volume->provenance != Provenance::kClaim ||
+        volume->lease.epoch < update.lease_epoch) {
+      return update;
+    }
+  }
+  if (volume == nullptr) {
+    update.is_fenced = true;
+  } else if (is_held) {
+    update.grants = build_grants(context, *volume, report.grants_revision);
+  } else if (volume->lease.get_last_epoch() >= update.lease_epoch) {
+    describe_ended_lease(context, *volume, report.report, update);
+  }
+  return update;
+}
+
+// A confirmation raises confirmed_revision, so the inputs never return to earlier values.
+api::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder) {
+  std::size_t digest = state.is_restoring() ? 1 : 0;
+  for (const VolumeId volume_id : state.get_held_volume_ids(holder)) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    Revision grants_revision{};
+    for (const StripeRecord& stripe : volume.stripes)
+      grants_revision = std::max(grants_revision, get_issued_revision(state, stripe));
+    digest = absl::HashOf(digest, volume_id, grants_revision, volume.lease.confirmed_revision,
+                          needs_confirmation(state, volume));
+  }
+  return {fmt::format("{:016x}", digest)};
+}
+
+bool has_urgent_grants(const VolumeRecord& volume) {
+  const LeaseRecord& lease = volume.lease;
+  const bool is_unreported_next_lease = lease.holder_kind == HolderKind::kClient &&
+                                        lease.epoch != lease.attach_epoch && !lease.report_number;
+  return volume.is_snapshot_pending || lease.is_handover_requested() || is_unreported_next_lease;
+}
+
+api::LeaseEvents list_lease_events(const ClusterState& state, const std::string& holder,
+                                   Revision after_revision) {
+  api::LeaseEvents events{.revision = state.get_revision()};
+  for (const VolumeId volume_id : state.get_held_volume_ids(holder)) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    if (has_urgent_grants(volume) && volume.stripes.front().grant_revision > after_revision)
+      events.volume_ids.push_back(volume_id);
+  }
+  return events;
+}
+
+Transaction plan_detach(const Context& context, const wire::LeaseReport& report) {
+  const ClusterState& state = context.state;
+  const VolumeRecord* current = state.find_volume(report.volume_id);
+  if (current == nullptr) return {};
+  VolumeRecord volume = *current;
+  Transaction transaction;
+  if (find_held_volume(state, report) != nullptr) {
+    if (volume.is_reader) return state.make_deletion(volume);
+    apply_report(state, report, volume, transaction);
+    volume.lease.holder_kind == HolderKind::kRepair ? end_lease(volume, report.is_releasable)
+                                                    : end_attachment(volume, report.is_releasable);
+  } else if (is_active_attachment(volume.lease, report.attach_epoch)) {
+    // If the attachment has a later lease, its holder has never used that.
+    end_attachment(volume, /*is_releasable=*/!volume.lease.is_takeover);
+  } else if (is_standby_attachment(volume.lease, report.attach_epoch)) {
+    remove_standby(volume);
+  } else {
+    return {};
+  }
+  transaction.push_back(state.make_write(std::move(volume)));
+  return transaction;
+}
+
+LeaseEpoch get_next_epoch(const VolumeRecord& volume) {
+  if (volume.lease.get_last_epoch() == kLeaseEpochMax) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("volume \"{}\" has reached the limit of {} attaches", volume.name,
+                            to_integer(kLeaseEpochMax)));
+  }
+  return get_successor(volume.lease.get_last_epoch());
+}
+
+void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder) {
+  LeaseRecord& lease = volume.lease;
+  lease.epoch = get_next_epoch(volume);
+  lease.is_takeover |= lease.holder_kind != HolderKind::kNone;
+  if (lease.holder_kind == HolderKind::kClient) lease.former_holder = lease.holder;
+  lease.holder_kind = holder_kind;
+  lease.holder = holder;
+  lease.report_number.reset();
+  lease.unconfirmed_update_revision.reset();
+  lease.confirmed_revision = kCommitRevision;
+  lease.is_report_requested = false;
+  for (StripeRecord& stripe : volume.stripes) {
+    stripe.grant_revision = kCommitRevision;
+    // The previous holder may have failed over without reporting it.
+    stripe.is_clean &= !lease.is_takeover;
+  }
+}
+
+void end_lease(VolumeRecord& volume, bool is_releasable) {
+  if (volume.lease.holder_kind == HolderKind::kClient)
+    volume.lease.former_holder = volume.lease.holder;
+  volume.lease.holder_kind = HolderKind::kNone;
+  volume.lease.holder.clear();
+  volume.lease.unconfirmed_update_revision.reset();
+  volume.lease.is_takeover = !is_releasable;
+  volume.lease.is_report_requested = false;
+  for (StripeRecord& stripe : volume.stripes) stripe.is_available = true;
+}
+
+bool needs_inspection(const ClusterState& state, const StripeRecord& stripe) {
+  return absl::c_any_of(stripe.members, [&](const Member& member) {
+    const StoreRecord& store = state.get_store(member.store_id).record;
+    return absl::c_linear_search(store.heartbeat.statistics.corrupt_member_ids, member.member_id);
+  });
+}
+
+}  // namespace keel::controller

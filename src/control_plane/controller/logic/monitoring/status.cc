@@ -1,0 +1,279 @@
+#include "control_plane/controller/logic/monitoring/status.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/repair/recovery_progress.h"
+#include "control_plane/controller/logic/restore/restore.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+using api::ClusterStatus;
+using api::Health;
+using api::NodeState;
+
+constexpr std::size_t kProblemCountMax = 20;
+
+Health get_stripe_health(const Context& context, const VolumeRecord& volume,
+                         const StripeRecord& stripe) {
+  std::uint32_t live_count = 0;
+  bool is_confirmed = true;
+  for (const Member& member : stripe.members) {
+    const StoreEntry& store = context.state.get_store(member.store_id);
+    live_count += context.is_up(store) && !member.is_lost;
+    is_confirmed &= !context.awaits_confirmation(volume, store);
+  }
+  if (live_count < 2 || !stripe.is_available) return Health::kUnavailable;
+  if (live_count < wire::kMemberCount || !stripe.is_clean || stripe.is_repairing() ||
+      needs_inspection(context.state, stripe)) {
+    return Health::kDegraded;
+  }
+  return is_confirmed ? Health::kClean : Health::kUnconfirmed;
+}
+
+api::StripeInfo describe_stripe(const Context& context, const VolumeRecord& volume,
+                                const StripeRecord& stripe) {
+  using enum api::SlotRole;
+  constexpr std::array kRoles{kReplica, kReplica, kWitness, kCandidate};
+  api::StripeInfo info{get_stripe_health(context, volume, stripe), stripe.membership_version};
+  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+    const StoreEntry& store = context.state.get_store(member.store_id);
+    info.members.push_back({member.member_id, kRoles[info.members.size()], member.store_id,
+                            store.node_name, store.shard_index,
+                            context.is_up(store) && !member.is_lost});
+  });
+  return info;
+}
+
+void add_problem(ClusterStatus& status, std::string problem) {
+  if (status.problems.size() < kProblemCountMax) status.problems.push_back(std::move(problem));
+}
+
+void add_shard_problems(const ClusterState& state, const NodeRecord& node, ClusterStatus& status) {
+  for (const api::OfflineShard& shard : node.offline_shards) {
+    add_problem(status, fmt::format("shard {} of node \"{}\" is offline: {}", shard.shard_index,
+                                    node.name, shard.reason));
+  }
+  for (const StoreRecord& store : node.stores) {
+    if (!store.is_draining || state.get_store(store.heartbeat.store_id).count_members() == 0)
+      continue;
+    add_problem(status, fmt::format("shard {} of node \"{}\" is draining and still has members",
+                                    store.shard_index, node.name));
+  }
+}
+
+void add_full_stores(const NodeRecord& node, ClusterStatus& status) {
+  for (const StoreRecord& store : node.stores) {
+    const api::StoreHeartbeat& heartbeat = store.heartbeat;
+    // A shard refuses writes while a few MiB are still free.
+    const std::uint64_t free_bytes_min =
+        std::max<std::uint64_t>(heartbeat.capacity_bytes / 20, 8 << 20);
+    if (heartbeat.used_bytes + free_bytes_min <= heartbeat.capacity_bytes) continue;
+    add_problem(status, fmt::format("the store at {} of node \"{}\" is nearly full",
+                                    to_string(heartbeat.endpoint), node.name));
+  }
+}
+
+void count_nodes(const Context& context, ClusterStatus& status) {
+  for (const auto& [name, node] : context.state.get_nodes()) {
+    if (node.record.state == NodeState::kRemoved) continue;
+    ++status.node_count;
+    status.heartbeat_revision =
+        std::min(status.heartbeat_revision,
+                 context.state.get_key_revision(std::string{kNodeKeyPrefix} + name));
+    add_full_stores(node.record, status);
+    // Without this, a drain would look healthy before and between its batches of replacements.
+    if (node.record.state == NodeState::kDraining && context.state.count_members(node.record) > 0)
+      add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
+    if (node.record.state == NodeState::kMaintenance)
+      add_problem(status, fmt::format("node \"{}\" is in maintenance", name));
+    add_shard_problems(context.state, node.record, status);
+    if (context.is_up(node)) {
+      ++status.up_node_count;
+    } else {
+      add_problem(status,
+                  fmt::format("node \"{}\" {}", name,
+                              context.is_down(node) ? "is down" : "has sent no heartbeat yet"));
+    }
+  }
+  if (status.node_count == 0) add_problem(status, "no node has joined the cluster");
+}
+
+void count_stripes(const Context& context, ClusterStatus& status) {
+  // A node without a heartbeat yet is a problem by itself. Right after a controller's start that is
+  // every node, and visiting their volumes would block the cache.
+  std::set<VolumeId> volume_ids =
+      find_affected_volumes(context.state, [&](const StoreEntry& store) {
+        return !store.is_current ||
+               context.get_observed_time(store.heartbeat_time) >= context.policy.node_timeout;
+      });
+  const std::set<VolumeId>& unconfirmed_ids = context.state.get_unconfirmed_volume_ids();
+  volume_ids.insert(unconfirmed_ids.begin(), unconfirmed_ids.end());
+  for (const VolumeId volume_id : volume_ids) {
+    const VolumeRecord& volume = *context.state.find_volume(volume_id);
+    Health worst_health = Health::kClean;
+    for (const StripeRecord& stripe : volume.stripes) {
+      const Health health = get_stripe_health(context, volume, stripe);
+      worst_health = std::max(worst_health, health);
+      status.unconfirmed_stripe_count += health == Health::kUnconfirmed;
+      status.degraded_stripe_count += health == Health::kDegraded;
+      status.unavailable_stripe_count += health == Health::kUnavailable;
+      status.replacement_count += stripe.is_repairing();
+      for (const Member& member : stripe.members)
+        status.moving_member_count += member.destination.has_value();
+    }
+    if (worst_health != Health::kClean)
+      add_problem(status, fmt::format("volume {} is {}",
+                                      api::format_volume_name(volume.tenant, volume.name),
+                                      to_string(worst_health)));
+  }
+}
+
+void sum_capacities(const Context& context, ClusterStatus& status) {
+  std::vector<const StoreEntry*> stores;
+  std::set<std::string_view> domains;
+  for (const StoreId store_id : context.state.get_store_ids()) {
+    const StoreEntry& store = context.state.get_store(store_id);
+    if (!context.is_up(store) || store.node_state != NodeState::kActive) continue;
+    const api::StoreHeartbeat& heartbeat = store.record.heartbeat;
+    status.capacity_iops += heartbeat.capacity_iops;
+    status.overcommitted_iops += heartbeat.overcommitted_iops;
+    status.capacity_bytes += heartbeat.capacity_bytes;
+    status.overloaded_shard_count += is_overloaded(store);
+    status.used_bytes += heartbeat.used_bytes;
+    status.booked_bytes += store.booking.get_bytes();
+    stores.push_back(&store);
+    domains.insert(store.failure_domain);
+  }
+  status.reservable_iops = status.reserved_iops;
+  if (domains.size() < wire::kMemberCount) return;
+  for (const StoreEntry* store : stores) {
+    const std::uint64_t capacity_iops = store->record.heartbeat.capacity_iops;
+    const std::uint64_t free_iops =
+        capacity_iops - std::min(capacity_iops, get_booked_iops(context, *store));
+    status.reservable_iops += free_iops / store->booking.get_cost_per_reserved_iops(domains.size());
+  }
+}
+
+}  // namespace
+
+api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume) {
+  api::VolumeInfo info{.name = volume.name,
+                       .tenant = volume.tenant,
+                       .volume_id = volume.volume_id,
+                       .size_bytes = volume.get_granted_allocation().size_bytes,
+                       .tier = volume.tier.name,
+                       .qos = volume.get_granted_qos(),
+                       .p99_budget_us = volume.tier.p99_budget_us,
+                       .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
+                       .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
+                       .lease_epoch = volume.lease.epoch,
+                       .overrides = volume.overrides};
+  if (volume.origin) info.origin = volume.origin->name;
+  info.snapshot_count = volume.snapshot_ids.size();
+  if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
+  info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
+  if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;
+  if (volume.lease.attach_epoch != LeaseEpoch{} && !volume.lease.has_attachment_ended)
+    info.attach_epoch = volume.lease.attach_epoch;
+  if (volume.lease.standby) info.standby_holder = volume.lease.standby->holder;
+  for (const StripeRecord& stripe : volume.stripes)
+    info.health = std::max(info.health, get_stripe_health(context, volume, stripe));
+  return info;
+}
+
+api::VolumeInfo describe_volume(const Context& context, const VolumeRecord& volume) {
+  api::VolumeInfo info = summarize_volume(context, volume);
+  for (const StripeRecord& stripe : volume.stripes)
+    info.stripes.push_back(describe_stripe(context, volume, stripe));
+  return info;
+}
+
+api::VolumePage list_volumes(const Context& context, std::string_view start_after,
+                             std::uint64_t volume_count_max) {
+  if (volume_count_max == 0 || volume_count_max > api::kPageVolumeCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("limit={} is out of range; expected 1 to {}", volume_count_max,
+                            api::kPageVolumeCountMax));
+  }
+  const ClusterState::VolumeMap& volumes = context.state.get_volumes();
+  api::VolumePage page;
+  auto entry = volumes.upper_bound(qualify_name(context.tenant, start_after));
+  const auto has_entry = [&] {
+    return entry != volumes.end() && entry->second->tenant == context.tenant;
+  };
+  for (; has_entry() && page.volumes.size() < volume_count_max; ++entry)
+    if (!entry->second->is_reader)
+      page.volumes.push_back(summarize_volume(context, *entry->second));
+  if (has_entry()) page.next_start_after = page.volumes.back().name;
+  return page;
+}
+
+api::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
+  const NodeRecord& record = node.record;
+  api::NodeInfo info{.name = record.name,
+                     .failure_domain = record.failure_domain,
+                     .state = record.state,
+                     .is_up = context.is_up(node),
+                     .instance_id = record.instance_id,
+                     .member_count = context.state.count_members(record),
+                     .offline_shards = record.offline_shards};
+  if (record.state == NodeState::kMaintenance)
+    info.dependent_stripe_count = count_dependent_stripes(context, node);
+  for (const StoreRecord& store_record : record.stores) {
+    const StoreEntry& store = context.state.get_store(store_record.heartbeat.store_id);
+    info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
+                           store.booking.get_witness_count(), get_booked_iops(context, store),
+                           store.booking.get_bytes(), store.shard_index, store.count_members(),
+                           store_record.is_draining});
+  }
+  return info;
+}
+
+std::vector<api::NodeInfo> list_nodes(const Context& context) {
+  std::vector<api::NodeInfo> nodes;
+  for (const auto& [name, node] : context.state.get_nodes())
+    if (node.record.state != NodeState::kRemoved || context.state.count_members(node.record) > 0)
+      nodes.push_back(describe_node(context, node));
+  return nodes;
+}
+
+ClusterStatus get_cluster_status(const Context& context) {
+  const ClusterState& state = context.state;
+  const VolumeTotals& totals = state.get_volume_totals();
+  ClusterStatus status{.revision = state.get_revision(),
+                       .heartbeat_revision = state.get_revision(),
+                       .volume_count = totals.volume_count,
+                       .attached_volume_count = totals.attached_count,
+                       .stripe_count = totals.stripe_count,
+                       .reserved_iops = totals.reserved_iops};
+  if (state.get_leader()) status.leader = state.get_leader()->name;
+  status.restore = describe_restore(state);
+  if (state.is_restoring()) add_problem(status, "the restore from a backup has not finished");
+  count_nodes(context, status);
+  count_stripes(context, status);
+  sum_capacities(context, status);
+  status.recovery = estimate_recovery_progress(context);
+  status.is_healthy = status.problems.empty();
+  return status;
+}
+
+std::set<VolumeId> find_affected_volumes(
+    const ClusterState& state, const std::function<bool(const StoreEntry&)>& is_affected) {
+  std::set<VolumeId> volume_ids = state.get_unsettled_volume_ids();
+  for (const StoreId store_id : state.get_store_ids()) {
+    const StoreEntry& store = state.get_store(store_id);
+    if (is_affected(store))
+      for (const auto& [member_id, record] : store.members) volume_ids.insert(record.volume_id);
+    for (const MemberId member_id : store.record.heartbeat.statistics.corrupt_member_ids)
+      if (const auto member = store.members.find(member_id); member != store.members.end())
+        volume_ids.insert(member->second.volume_id);
+  }
+  return volume_ids;
+}
+
+}  // namespace keel::controller

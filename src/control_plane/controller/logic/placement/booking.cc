@@ -1,0 +1,158 @@
+#include "control_plane/controller/logic/placement/booking.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "common/base/geometry.h"
+#include "data_plane/shard/space_limits.h"
+
+namespace keel::controller {
+namespace {
+
+// The least that a store keeps for skew and failures together, in percent of its base shares. With
+// many failure domains both terms are small, but several volumes may skew onto the store at once,
+// and its core is slower on a busy machine. See journal/reservable-iops.md.
+constexpr std::uint64_t kHeadroomPercentMin = 45;
+
+// A map takes 16 bytes a block and a few interior pages, twice that while a checkpoint copies it.
+std::uint64_t get_map_bytes(std::uint64_t data_bytes) { return data_bytes / 125; }
+
+// Each snapshot may have a whole map of its own even if it adds no block: a trim of one block in
+// each MiB copies every page.
+std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord& stripe,
+                                 std::uint64_t stripe_data_bytes) {
+  // The last page of each of five levels is only partly used.
+  constexpr std::uint64_t kPartialPageBytes = std::uint64_t{2} * 5 * kBlockBytes;
+  return stripe.snapshot_block_count * kBlockBytes +
+         volume.snapshot_ids.size() * (get_map_bytes(stripe_data_bytes) + kPartialPageBytes);
+}
+
+}  // namespace
+
+std::uint64_t get_stripe_block_count(std::uint64_t size_bytes, const VolumeRecord& volume) {
+  return divide_rounding_up(size_bytes, volume.stripes.size() * kChunkBytes) * kChunkBlockCount;
+}
+
+Demand get_demand(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) {
+  if (volume.is_reader) return {.is_witness = slot == wire::kWitnessSlot};
+  const std::uint64_t stripe_count = volume.stripes.size();
+  const std::uint64_t base_iops = divide_rounding_up(volume.qos.reservation_iops, stripe_count);
+  const std::uint64_t data_bytes = get_stripe_block_count(volume.size_bytes, volume) * kBlockBytes;
+  const std::uint64_t stripe_bytes = data_bytes + get_map_bytes(data_bytes);
+  const std::uint64_t snapshot_bytes = get_snapshot_bytes(volume, stripe, data_bytes);
+  const std::uint64_t reserved_bytes = shard::kReservedBlocksPerMember * kBlockBytes;
+  if (slot == wire::kWitnessSlot) {
+    const std::uint64_t quota_bytes = stripe_bytes / shard::kWitnessQuotaDivisor;
+    return {.is_witness = true,
+            .base_iops = base_iops,
+            .bytes = quota_bytes + reserved_bytes,
+            .failover_bytes = stripe_bytes + snapshot_bytes - quota_bytes};
+  }
+  return {.base_iops = base_iops,
+          .shifted_iops = volume.qos.reservation_iops - base_iops,
+          .bytes = stripe_bytes + snapshot_bytes + reserved_bytes};
+}
+
+void FailoverLoads::set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor) {
+  factors_ = {replica_factor, witness_factor};
+  update_maximum();
+}
+
+void FailoverLoads::add_load(const Demand& demand, std::uint64_t amount) {
+  for (const DomainId domain : demand.replica_domains) {
+    RolePair& amounts = amounts_[domain];
+    amounts[demand.is_witness] += amount;
+    maximum_ = std::max(maximum_, get_load(amounts));
+  }
+}
+
+void FailoverLoads::remove_load(const Demand& demand, std::uint64_t amount) {
+  const bool was_maximum = get_maximum(demand.replica_domains) == maximum_;
+  for (const DomainId domain : demand.replica_domains) {
+    RolePair& amounts = amounts_[domain];
+    amounts[demand.is_witness] -= amount;
+    if (amounts == RolePair{}) amounts_.erase(domain);
+  }
+  if (was_maximum) update_maximum();
+}
+
+std::uint64_t FailoverLoads::get_maximum(const DomainList& domains) const {
+  std::uint64_t maximum = 0;
+  for (const DomainId domain : domains)
+    if (const auto entry = amounts_.find(domain); entry != amounts_.end())
+      maximum = std::max(maximum, get_load(entry->second));
+  return maximum;
+}
+
+std::uint64_t FailoverLoads::get_maximum_with(const Demand& demand, std::uint64_t amount) const {
+  if (amount == 0) return maximum_;
+  return std::max(maximum_,
+                  get_maximum(demand.replica_domains) + amount * factors_[demand.is_witness]);
+}
+
+void FailoverLoads::update_maximum() {
+  maximum_ = 0;
+  for (const auto& [domain, amounts] : amounts_) maximum_ = std::max(maximum_, get_load(amounts));
+}
+
+void Booking::set_replica_cost_percent(std::uint64_t percent) {
+  percent = std::clamp<std::uint64_t>(percent, 50, 100);
+  if (std::exchange(replica_cost_percent_, percent) != percent)
+    failover_cost_.set_factors(100 - percent, percent);
+}
+
+void Booking::add_demand(const Demand& demand) {
+  bytes_ += demand.bytes;
+  failover_cost_.add_load(demand, demand.base_iops);
+  if (demand.is_witness) {
+    ++witness_count_;
+    witness_bytes_.add_load(demand, demand.failover_bytes);
+    return;
+  }
+  ++replica_count_;
+  replica_bytes_ += demand.bytes;
+  base_iops_ += demand.base_iops;
+  ++replica_counts_by_shifted_iops_[demand.shifted_iops];
+}
+
+void Booking::remove_demand(const Demand& demand) {
+  bytes_ -= demand.bytes;
+  failover_cost_.remove_load(demand, demand.base_iops);
+  if (demand.is_witness) {
+    --witness_count_;
+    witness_bytes_.remove_load(demand, demand.failover_bytes);
+    return;
+  }
+  --replica_count_;
+  replica_bytes_ -= demand.bytes;
+  base_iops_ -= demand.base_iops;
+  if (--replica_counts_by_shifted_iops_[demand.shifted_iops] == 0)
+    replica_counts_by_shifted_iops_.erase(demand.shifted_iops);
+}
+
+std::uint64_t Booking::get_bytes(const Demand& extra) const {
+  return bytes_ + extra.bytes + witness_bytes_.get_maximum_with(extra, extra.failover_bytes);
+}
+
+std::uint64_t Booking::get_iops(const Demand& extra) const {
+  const std::uint64_t shifted_iops =
+      replica_counts_by_shifted_iops_.empty() ? 0 : replica_counts_by_shifted_iops_.rbegin()->first;
+  const std::uint64_t base_cost =
+      replica_cost_percent_ * (base_iops_ + (extra.is_witness ? 0 : extra.base_iops));
+  const std::uint64_t headroom =
+      std::max(100 * std::max(shifted_iops, extra.shifted_iops) +
+                   failover_cost_.get_maximum_with(extra, extra.base_iops),
+               base_cost * kHeadroomPercentMin / 100);
+  return std::llround(qos::kReservationMargin * static_cast<double>(base_cost + headroom) / 100);
+}
+
+// Two replicas book the base share. The loss of either adds a whole IOPS on the other and the
+// witness together, and of a store's other domains only the largest counts.
+double Booking::get_cost_per_reserved_iops(std::size_t domain_count) const {
+  const double base_cost = 2 * replica_cost_percent_ / 100.0;
+  const double headroom = std::max(2.0 / (domain_count - 1), base_cost * kHeadroomPercentMin / 100);
+  return qos::kReservationMargin * (base_cost + headroom);
+}
+
+}  // namespace keel::controller

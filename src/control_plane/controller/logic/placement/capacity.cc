@@ -1,0 +1,43 @@
+#include "control_plane/controller/logic/placement/capacity.h"
+
+#include "control_plane/controller/logic/repair/recovery.h"
+#include "data_plane/shard/space_limits.h"
+
+namespace keel::controller {
+namespace {
+
+double get_usable_bytes(const StoreEntry& store) {
+  const std::uint64_t capacity_bytes = store.record.heartbeat.capacity_bytes;
+  const std::uint64_t headroom_bytes = capacity_bytes / shard::kHeadroomDivisor;
+  return capacity_bytes - headroom_bytes;
+}
+
+}  // namespace
+
+std::uint64_t get_recovery_iops(const Context& context, const StoreEntry& store) {
+  return get_recovery_budget(context, store.record.heartbeat.capacity_iops).reservation_iops;
+}
+
+std::uint64_t get_booked_iops(const Context& context, const StoreEntry& store) {
+  return store.booking.get_iops() + get_recovery_iops(context, store);
+}
+
+std::uint64_t get_bookable_iops(const Context& context, const StoreEntry& store) {
+  return store.record.heartbeat.capacity_iops - get_recovery_iops(context, store);
+}
+
+double get_bookable_bytes(const Policy& policy, const StoreEntry& store) {
+  return get_usable_bytes(store) * policy.space_overcommit;
+}
+
+double get_booked_share(const Context& context, const StoreEntry& store, const Booking& booking) {
+  return std::max(booking.get_iops() / std::max<double>(get_bookable_iops(context, store), 1),
+                  booking.get_bytes() / std::max(get_bookable_bytes(context.policy, store), 1.0));
+}
+
+std::uint64_t get_witness_space_bytes(const Policy& policy, const StoreEntry& store) {
+  return std::max(
+      0.0, get_usable_bytes(store) - store.booking.get_base_bytes() / policy.space_overcommit);
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "control_plane/controller/logic/state/context.h"
+
+// What admission may book on a store.
+
+namespace keel::controller {
+
+std::uint64_t get_recovery_iops(const Context& context, const StoreEntry& store);
+// Includes the recovery reservation.
+std::uint64_t get_booked_iops(const Context& context, const StoreEntry& store);
+
+// The limits of Booking::get_iops and Booking::get_bytes. The latter may be infinite.
+std::uint64_t get_bookable_iops(const Context& context, const StoreEntry& store);
+double get_bookable_bytes(const Policy& policy, const StoreEntry& store);
+// Returns the larger of the two fractions of those limits that `booking` takes.
+double get_booked_share(const Context& context, const StoreEntry& store, const Booking& booking);
+
+// Returns the space that neither replicas nor the quotas of witnesses have booked.
+std::uint64_t get_witness_space_bytes(const Policy& policy, const StoreEntry& store);
+
+}  // namespace keel::controller

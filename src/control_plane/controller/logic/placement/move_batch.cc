@@ -1,0 +1,73 @@
+#include "control_plane/controller/logic/placement/move_batch.h"
+
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/repair/replacement.h"
+
+namespace keel::controller {
+namespace {
+
+// A search that fails visits every store, and a plan blocks the controller's cache.
+constexpr std::size_t kSearchCountMax = 500;
+
+}  // namespace
+
+bool MoveBatch::is_full() const {
+  return changed_volumes_.size() >= kTransactionVolumeCountMax || search_count_ >= kSearchCountMax;
+}
+
+bool MoveBatch::is_full(const StoreEntry& store) const {
+  const auto entry = move_counts_.find(&store);
+  return entry != move_counts_.end() && entry->second >= context_.policy.rebuilds_per_store;
+}
+
+const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId member_id,
+                                         absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
+                                         bool may_exceed_iops) {
+  const auto member = source.members.find(member_id);
+  if (member == source.members.end() || is_full() || is_full(source)) return nullptr;
+  SlotKey key{member->second.volume_id, member->second.stripe_index};
+  const auto changed = changed_volumes_.find(key.volume_id);
+  const VolumeRecord& volume = changed == changed_volumes_.end()
+                                   ? *context_.state.find_volume(key.volume_id)
+                                   : changed->second;
+  const StripeRecord& stripe = volume.stripes[key.stripe_index];
+  key.slot =
+      std::ranges::find(stripe.members, member_id, &Member::member_id) - stripe.members.begin();
+  const auto last_move = move_times_.find(key);
+  const bool has_moved = last_move != move_times_.end() && last_move->second.member_id != member_id;
+  if (has_moved || !is_movable(volume, stripe)) return nullptr;
+
+  ++search_count_;
+  VolumeRecord moved_volume = volume;
+  const StoreEntry* destination = placer_.plan_move(
+      moved_volume, key.stripe_index, key.slot,
+      [&](const StoreEntry& store) { return is_eligible(store) && !is_full(store); },
+      may_exceed_iops);
+  if (destination == nullptr) return nullptr;
+  changed_volumes_.insert_or_assign(key.volume_id, std::move(moved_volume));
+  move_times_[key] = {context_.now, member_id};
+  ++move_counts_[&source];
+  ++move_counts_[destination];
+  return destination;
+}
+
+Transaction MoveBatch::build_transaction() const {
+  Transaction transaction;
+  for (const auto& [volume_id, volume] : changed_volumes_)
+    transaction.push_back(context_.state.make_write(volume));
+  if (!transaction.empty()) transaction.push_back(context_.state.make_admission_write());
+  return transaction;
+}
+
+bool MoveBatch::is_movable(const VolumeRecord& volume, const StripeRecord& stripe) const {
+  const auto is_intact = [&](const Member& member) {
+    const StoreEntry& store = context_.state.get_store(member.store_id);
+    return context_.is_up(store) && get_urgency(context_, store) == Urgency::kNone;
+  };
+  return !volume.is_reader && !volume.interim_allocation && !volume.lease.is_report_requested &&
+         stripe.is_clean && !stripe.candidate && !stripe.has_destination() &&
+         !needs_inspection(context_.state, stripe) &&
+         std::ranges::all_of(stripe.members, is_intact);
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,493 @@
+#include "control_plane/controller/logic/placement/placement.h"
+
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "common/base/geometry.h"
+#include "common/config/units.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// A search compares all stores of a small cluster. In a larger one it takes the best of the next
+// few stores in a random order, so its cost does not grow with the fleet, and visits all
+// of them before it gives up. See journal/controller-scale.md.
+constexpr std::size_t kSmallClusterStoreCount = 128;
+constexpr std::size_t kSampleStoreCount = 8;
+
+// Returns how much adding `amount` raises the square of a resource's utilization. Minimizing the
+// sum over IOPS and bytes balances both, and weights each by how much of it the member needs.
+double get_marginal_cost(std::uint64_t booked, std::uint64_t amount, double capacity) {
+  return (2.0 * booked + amount) * amount / (capacity * capacity);
+}
+
+// The first replica of a new stripe is chosen before the domain of the second is known.
+Demand get_first_replica_demand(const VolumeRecord& volume, const StoreEntry& second_replica) {
+  Demand demand = get_demand(volume, volume.stripes.front(), 0);
+  demand.replica_domains = {second_replica.domain_id};
+  return demand;
+}
+
+// Right after a controller or etcd has started, nodes that are running may not be up yet. The
+// client's retry then gets a definite answer.
+void require_known_liveness(const Context& context) {
+  for (const auto& [name, node] : context.state.get_nodes()) {
+    if (node.record.state == api::NodeState::kActive && !context.is_up(node) &&
+        !context.is_down(node)) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("the controller is waiting for a heartbeat of node \"{}\"", name));
+    }
+  }
+}
+
+[[noreturn]] void refuse_volume(const Context& context, const VolumeRecord& volume,
+                                std::string_view reason) {
+  require_known_liveness(context);
+  throw Error(StatusCode::kInsufficientCapacity,
+              fmt::format("insufficient capacity for volume \"{}\": {}", volume.name, reason));
+}
+
+}  // namespace
+
+// The constraints and preferences for one member.
+struct Placer::Search {
+  template <typename T>
+  using MemberList =
+      boost::container::static_vector<T, std::size_t{kStripeCountMax} * wire::kMemberCount>;
+
+  Demand demand;
+  DomainList excluded_domains;
+  // Of the volume's other members of the same role.
+  MemberList<const StoreEntry*> member_stores;
+  MemberList<DomainId> member_domains;
+
+  bool excludes(const StoreEntry& store) const {
+    return std::count(excluded_domains.begin(), excluded_domains.end(), store.domain_id) > 0;
+  }
+
+  // Lower is better: spread the volume, then balance the load, then the member counts.
+  auto get_rank(const Target& target, const Policy& policy) const {
+    const Booking& booking = target.get_booking();
+    const api::StoreHeartbeat& capacity = target.store->record.heartbeat;
+    const std::uint64_t iops =
+        demand.is_witness ? booking.get_failover_iops(demand) : booking.get_base_iops();
+    const std::uint64_t bytes =
+        demand.is_witness ? booking.get_witness_bytes(demand) : booking.get_replica_bytes();
+    const double cost =
+        get_marginal_cost(iops, demand.base_iops, capacity.capacity_iops) +
+        get_marginal_cost(bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
+                          capacity.capacity_bytes * policy.space_overcommit);
+    return std::tuple{
+        std::ranges::count(member_stores, target.store),
+        std::ranges::count(member_domains, target.store->domain_id), cost,
+        demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
+  }
+};
+
+Placer::Placer(const Context& context)
+    : context_(context),
+      random_(context.generate_random()),
+      undrawn_store_ids_(context.state.get_store_ids()) {}
+
+void Placer::place_volume(VolumeRecord& volume) {
+  for (StripeRecord& stripe : volume.stripes) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      place_member(volume, stripe, slot);
+    book_stripes(volume, {&stripe, 1}, &Booking::add_demand);
+  }
+  require_reclaimed_space(volume);
+}
+
+void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot) {
+  const Search search = start_search(volume, stripe, slot);
+  Target* target = find_target(search, [&](const Target& option) {
+    return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0) &&
+           (slot != 1 || has_free_iops(get_target(stripe.members[0].store_id),
+                                       get_first_replica_demand(volume, *option.store)));
+  });
+  if (target == nullptr) refuse_member(volume, stripe, search);
+  stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
+}
+
+void Placer::place_clone(VolumeRecord& clone) {
+  for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
+    StripeRecord& stripe = clone.stripes[index];
+    StoreId& witness_store_id = stripe.members[wire::kWitnessSlot].store_id;
+    const Search search = start_search(clone, stripe, wire::kWitnessSlot);
+    const auto is_admitted = [&](const Target& option) {
+      return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
+    };
+    const FamilyKey family_key = make_family_key(clone, index, wire::kWitnessSlot);
+    load_family_stores(family_key).try_emplace(witness_store_id);
+    const Target* witness = find_family_target(search, family_key, [&](const Target& option) {
+      return is_admitted(option) && get_booked_share(context_, *option.store,
+                                                     option.get_booking()) <= kFamilyBookedShareMax;
+    });
+    if (witness == nullptr) witness = find_target(search, is_admitted);
+    if (witness != nullptr) witness_store_id = witness->store->get_id();
+    book_stripes(clone, {&stripe, 1}, &Booking::add_demand);
+  }
+  require_space(clone, "a clone starts on its parent's shards, and");
+  move_excess_members(clone);
+  require_reclaimed_space(clone);
+  if (clone.has_destination()) clone.interim_allocation = {.size_bytes = clone.size_bytes};
+}
+
+void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume) {
+  book_stripes(previous, previous.stripes, &Booking::remove_demand);
+  book_stripes(volume, volume.stripes, &Booking::add_demand);
+  require_space(volume, "a snapshot books the volume's size until it is taken, and");
+  require_reclaimed_space(volume);
+}
+
+void Placer::require_reclaimed_space(const VolumeRecord& volume) {
+  for (const StripeRecord& stripe : volume.stripes) {
+    for (const std::uint32_t slot : {0, 1}) {
+      const Target& target = get_target(stripe.members[slot].store_id);
+      const StoreEntry& store = *target.store;
+      const std::uint64_t bytes = target.get_booking().get_base_bytes();
+      const std::uint64_t released_bytes = store.released_space.get_bytes(context_.now);
+      if (released_bytes > 0 && bytes > store.booking.get_base_bytes() &&
+          bytes + released_bytes > get_bookable_bytes(context_.policy, store)) {
+        throw Error(StatusCode::kBusy, fmt::format("volume \"{}\" needs space that node \"{}\" is "
+                                                   "still freeing after a deletion; retry",
+                                                   volume.name, store.node_name));
+      }
+    }
+  }
+}
+
+void Placer::require_space(const VolumeRecord& volume, std::string_view purpose) {
+  for (const StripeRecord& stripe : volume.stripes) {
+    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand&) {
+      const Target& target = get_target(store_id);
+      if (!target.store->is_current || !exceeds_bytes(target)) return;
+      using config::format_size;
+      refuse_volume(
+          context_, volume,
+          fmt::format("{} would raise the booked space of shard {} of node \"{}\" from {} to {}, "
+                      "above its limit of {}; delete snapshots or volumes, or add nodes",
+                      purpose, target.store->shard_index, target.store->node_name,
+                      format_size(target.store->booking.get_bytes()),
+                      format_size(target.get_booking().get_bytes()),
+                      format_size(get_bookable_bytes(context_.policy, *target.store))));
+    });
+  }
+}
+
+void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
+  book_stripes(previous, previous.stripes, &Booking::remove_demand);
+  book_stripes(volume, volume.stripes, &Booking::add_demand);
+  move_excess_members(volume);
+  require_reclaimed_space(volume);
+}
+
+void Placer::move_excess_members(VolumeRecord& volume) {
+  const auto is_exceeded = [&](const Target& target) {
+    return exceeds_iops(target) || exceeds_bytes(target);
+  };
+  // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+      const StripeRecord& stripe = volume.stripes[index];
+      if (!stripe.candidate && is_exceeded(get_target(stripe.members[slot].store_id)))
+        plan_move(volume, index, slot, [](const StoreEntry&) { return true; });
+    }
+  }
+  for (const StripeRecord& stripe : volume.stripes) {
+    visit_members(stripe, [&](const Member& member, std::uint32_t) {
+      const Target& target = get_target(member.get_final_store_id());
+      if (!is_exceeded(target)) return;
+      refuse_booking(volume, *target.store, target.store->booking, target.get_booking(),
+                     "whose members no other shard can take");
+    });
+  }
+}
+
+const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_index,
+                                    std::uint32_t slot,
+                                    absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
+                                    bool may_exceed_iops) {
+  StripeRecord& stripe = volume.stripes[stripe_index];
+  // The moves of a stripe are made in an order that keeps its failure domains distinct.
+  StripeRecord final_stripe = stripe;
+  for (Member& member : final_stripe.members) member.store_id = member.get_final_store_id();
+  const Search search = start_search(volume, final_stripe, slot);
+  Target& source = get_target(stripe.members[slot].store_id);
+  const auto is_admitted = [&](const Target& option) {
+    return &option != &source && is_eligible(*option.store) &&
+           has_free_bytes(option, search.demand, 0) &&
+           (may_exceed_iops || has_free_iops(option, search.demand));
+  };
+  const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
+  Target* target = find_family_target(search, family_key, is_admitted);
+  if (target == nullptr) target = find_target(search, is_admitted);
+  if (target == nullptr) return nullptr;
+  add_family_store(family_key, *target);
+
+  // The other members' demands name this member's domain.
+  const auto book_final_members = [&](void (Booking::*change)(const Demand&)) {
+    for (std::uint32_t index = 0; index < wire::kMemberCount; ++index) {
+      Booking& booking = get_target(stripe.members[index].get_final_store_id()).change_booking();
+      (booking.*change)(context_.state.get_member_demand(volume, stripe, index));
+    }
+  };
+  book_final_members(&Booking::remove_demand);
+  stripe.members[slot].destination = target->store->get_id();
+  book_final_members(&Booking::add_demand);
+  return target->store;
+}
+
+std::optional<StoreId> Placer::start_move(const StripeRecord& stripe, std::uint32_t slot) {
+  Target& target = get_target(stripe.members[slot].get_final_store_id());
+  if (!context_.is_up(*target.store) || !can_send_copy(stripe, slot) ||
+      !can_receive_copy(target, slot))
+    return std::nullopt;
+  return count_copy(stripe, slot, target);
+}
+
+std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
+                                                 std::size_t stripe_index, std::uint32_t slot,
+                                                 bool is_urgent) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  if (!can_send_copy(stripe, slot)) return std::nullopt;
+  const Search search = start_search(volume, stripe, slot);
+  const StoreEntry* replaced_store = &context_.state.get_store(stripe.members[slot].store_id);
+  const auto is_booked = [&](const Target& option) {
+    return option.store->get_id() == stripe.members[slot].destination;
+  };
+  const auto get_freed_bytes = [&](const Target& option) {
+    return option.store == replaced_store ? search.demand.bytes : 0;
+  };
+  const auto is_admitted = [&](const Target& option) {
+    return is_booked(option) || (has_free_bytes(option, search.demand, get_freed_bytes(option)) &&
+                                 has_free_iops(option, search.demand));
+  };
+  // A second copy matters more than the space that is booked for the witnesses of another outage.
+  const auto has_space = [&](const Target& option) {
+    return option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) <=
+           get_bookable_bytes(context_.policy, *option.store);
+  };
+  const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
+  const auto has_capacity = [&](const Target& option) {
+    return may_overbook ? has_space(option) : is_admitted(option);
+  };
+  const auto is_ready = [&](const Target& option) {
+    return can_receive_copy(option, slot) && has_capacity(option);
+  };
+  // The member waits for a store of its family that is only busy with other copies.
+  const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
+  Target* target = find_family_target(search, family_key, has_capacity) != nullptr
+                       ? find_family_target(search, family_key, is_ready)
+                       : find_target(search, is_ready);
+  if (target == nullptr) return std::nullopt;
+  add_family_store(family_key, *target);
+  if (!is_booked(*target)) target->change_booking().add_demand(search.demand);
+  return count_copy(stripe, slot, *target);
+}
+
+Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeRecord& stripe,
+                                    std::uint32_t slot) const {
+  const ClusterState& state = context_.state;
+  Search search{.demand = state.get_member_demand(volume, stripe, slot)};
+  for (std::uint32_t other_slot = 0; other_slot < wire::kMemberCount; ++other_slot) {
+    const Member& other = stripe.members[other_slot];
+    if (other_slot == slot || other.store_id == StoreId{}) continue;
+    search.excluded_domains.emplace_back(state.get_store(other.store_id).domain_id);
+  }
+  for (const StripeRecord& other_stripe : volume.stripes) {
+    visit_members(other_stripe, [&](const Member& member, std::uint32_t other_slot) {
+      const bool has_same_role = (other_slot == wire::kWitnessSlot) == search.demand.is_witness;
+      if (!has_same_role || member.store_id == StoreId{}) return;
+      const StoreEntry* store = state.find_store(member.get_final_store_id());
+      if (store == nullptr || !store->is_current) return;
+      search.member_stores.push_back(store);
+      search.member_domains.push_back(store->domain_id);
+    });
+  }
+  return search;
+}
+
+Placer::Target* Placer::find_target(const Search& search,
+                                    absl::FunctionRef<bool(const Target&)> is_eligible) {
+  Target* best = nullptr;
+  std::size_t compared_count = 0;
+  std::size_t tie_count = 0;
+  decltype(search.get_rank(*best, context_.policy)) best_rank;
+  const std::size_t store_count = context_.state.get_store_ids().size();
+  const std::size_t sample_count =
+      store_count <= kSmallClusterStoreCount ? store_count : kSampleStoreCount;
+  for (std::size_t count = 0;
+       compared_count < sample_count && count < drawn_targets_.size() + undrawn_store_ids_.size();
+       ++count) {
+    Target* target = draw_target();
+    if (target == nullptr) break;
+    if (search.excludes(*target->store)) continue;
+    const auto rank = search.get_rank(*target, context_.policy);
+    // Admission costs several cache misses, so a store that loses anyway is spared the check.
+    if ((best == nullptr || rank <= best_rank) && !is_eligible(*target)) continue;
+    ++compared_count;
+    if (best == nullptr || rank < best_rank) tie_count = 0;
+    // Random ties vary the pairs of replicas, which spreads rebuild sources and witness load.
+    if ((tie_count == 0 || rank == best_rank) && random_() % ++tie_count == 0) {
+      best = target;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+Placer::Target* Placer::find_family_target(const Search& search, const FamilyKey& key,
+                                           absl::FunctionRef<bool(const Target&)> is_eligible) {
+  Target* best = nullptr;
+  for (const auto& [store_id, member_count] : load_family_stores(key)) {
+    Target& target = get_target(store_id);
+    if (!is_active(*target.store) || search.excludes(*target.store) || !is_eligible(target))
+      continue;
+    if (best == nullptr ||
+        search.get_rank(target, context_.policy) < search.get_rank(*best, context_.policy))
+      best = &target;
+  }
+  return best;
+}
+
+FamilyStores& Placer::load_family_stores(const FamilyKey& key) {
+  const auto [entry, is_new] = family_stores_.try_emplace(key);
+  if (is_new) entry->second = context_.state.list_family_stores(key);
+  return entry->second;
+}
+
+// A volume without clones has no stores to prefer.
+void Placer::add_family_store(const FamilyKey& key, const Target& target) {
+  FamilyStores& stores = load_family_stores(key);
+  if (!stores.empty()) stores.try_emplace(target.store->get_id());
+}
+
+bool Placer::is_active(const StoreEntry& store) const {
+  return context_.is_up(store) && store.node_state == api::NodeState::kActive &&
+         !store.record.is_returning;
+}
+
+Placer::Target* Placer::draw_target() {
+  while (next_index_ >= drawn_targets_.size() && !undrawn_store_ids_.empty()) {
+    std::swap(undrawn_store_ids_[random_() % undrawn_store_ids_.size()], undrawn_store_ids_.back());
+    const StoreEntry& store = context_.state.get_store(undrawn_store_ids_.back());
+    undrawn_store_ids_.pop_back();
+    if (is_active(store)) drawn_targets_.push_back(&get_target(store.get_id()));
+  }
+  return drawn_targets_.empty() ? nullptr : drawn_targets_[next_index_++ % drawn_targets_.size()];
+}
+
+Placer::Target& Placer::get_target(StoreId store_id) {
+  const auto [entry, is_new] = targets_.try_emplace(store_id);
+  if (is_new) {
+    const StoreEntry& store = context_.state.get_store(store_id);
+    entry->second = {&store, std::nullopt, store.incoming_rebuild_count,
+                     store.outgoing_rebuild_count};
+  }
+  return entry->second;
+}
+
+bool Placer::has_free_iops(const Target& target, const Demand& demand) const {
+  return demand.base_iops == 0 ||
+         target.get_booking().get_iops(demand) <= get_bookable_iops(context_, *target.store);
+}
+
+bool Placer::has_free_bytes(const Target& target, const Demand& demand,
+                            std::uint64_t freed_bytes) const {
+  return target.get_booking().get_bytes(demand) - freed_bytes <=
+         get_bookable_bytes(context_.policy, *target.store);
+}
+
+bool Placer::exceeds_iops(const Target& target) const {
+  return target.get_booking().get_iops() >
+         std::max(target.store->booking.get_iops(), get_bookable_iops(context_, *target.store));
+}
+
+bool Placer::exceeds_bytes(const Target& target) const {
+  const std::uint64_t bytes = target.get_booking().get_bytes();
+  return bytes > target.store->booking.get_bytes() &&
+         bytes > get_bookable_bytes(context_.policy, *target.store);
+}
+
+bool Placer::can_send_copy(const StripeRecord& stripe, std::uint32_t slot) {
+  return slot == wire::kWitnessSlot ||
+         get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count <
+             context_.policy.rebuilds_per_store;
+}
+
+bool Placer::can_receive_copy(const Target& target, std::uint32_t slot) const {
+  return slot == wire::kWitnessSlot ||
+         target.incoming_rebuild_count < context_.policy.rebuilds_per_store;
+}
+
+StoreId Placer::count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target) {
+  if (slot != wire::kWitnessSlot) {
+    ++target.incoming_rebuild_count;
+    ++get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count;
+  }
+  return target.store->get_id();
+}
+
+void Placer::book_stripes(const VolumeRecord& volume, std::span<const StripeRecord> stripes,
+                          void (Booking::*change)(const Demand&)) {
+  for (const StripeRecord& stripe : stripes) {
+    context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
+      (get_target(store_id).change_booking().*change)(demand);
+    });
+  }
+}
+
+void Placer::refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
+                           const Search& search) {
+  const Target* target = find_target(
+      search, [&](const Target& option) { return has_free_bytes(option, search.demand, 0); });
+  if (target == nullptr) target = find_target(search, [](const Target&) { return true; });
+  if (target == nullptr) {
+    refuse_volume(
+        context_, volume,
+        fmt::format("a stripe needs 3 failure domains with an active node that is up, and "
+                    "the cluster has {}; start or add nodes",
+                    search.excluded_domains.size()));
+  }
+  Demand demand = search.demand;
+  if (has_free_iops(*target, demand) && has_free_bytes(*target, demand, 0)) {
+    demand = get_first_replica_demand(volume, *target->store);
+    target = &get_target(stripe.members[0].store_id);
+  }
+  Booking needed = target->get_booking();
+  needed.add_demand(demand);
+  refuse_booking(volume, *target->store, target->get_booking(), needed, "the best eligible one");
+}
+
+void Placer::refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
+                            const Booking& current, const Booking& needed,
+                            std::string_view store_description) const {
+  const Policy& policy = context_.policy;
+  const std::string shard = fmt::format("shard {} of node \"{}\", {}", store.shard_index,
+                                        store.node_name, store_description);
+  const double bookable_bytes = get_bookable_bytes(policy, store);
+  if (needed.get_bytes() > current.get_bytes() && needed.get_bytes() > bookable_bytes) {
+    using config::format_size;
+    refuse_volume(
+        context_, volume,
+        fmt::format("a size of {} over {} stripes would raise the booked space of {}, from "
+                    "{} to {}, above its limit of {} with space_overcommit={}; lower the "
+                    "size, delete volumes or add nodes",
+                    format_size(volume.size_bytes), volume.stripes.size(), shard,
+                    format_size(current.get_bytes()), format_size(needed.get_bytes()),
+                    format_size(bookable_bytes), policy.space_overcommit));
+  }
+  const std::uint64_t recovery_iops = get_recovery_iops(context_, store);
+  refuse_volume(
+      context_, volume,
+      fmt::format("reservation_iops={} over {} stripes would raise the booked IOPS of {}, from "
+                  "{} to {}, above its capacity of {}; lower the reservation or add nodes",
+                  volume.qos.reservation_iops, volume.stripes.size(), shard,
+                  current.get_iops() + recovery_iops, needed.get_iops() + recovery_iops,
+                  store.record.heartbeat.capacity_iops));
+}
+
+}  // namespace keel::controller

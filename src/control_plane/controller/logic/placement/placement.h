@@ -1,0 +1,131 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "control_plane/controller/logic/placement/capacity.h"
+#include "control_plane/controller/logic/state/context.h"
+
+namespace keel::controller {
+
+// No family is divided in order to relieve a store whose get_booked_share is at most this.
+inline constexpr double kFamilyBookedShareMax = 0.5;
+
+// Chooses stores for the members of one transaction, and books each choice for the later ones.
+//
+// A member that leaves its store goes to one where its family already has a member of that stripe
+// and role, if any admits it. A replica shares its blocks there. Witnesses stay together too,
+// because each excludes its failure domain for its stripe's replicas.
+class Placer {
+ public:
+  explicit Placer(const Context& context);
+
+  // Fills in the members of all stripes, in three failure domains each. Throws Error with
+  // kInsufficientCapacity and the numbers of the closest store if admission refuses, and with kBusy
+  // if it must wait for a deletion.
+  void place_volume(VolumeRecord& volume);
+
+  // Admits a clone whose members are on its parent's stores, and gives it other witnesses if those
+  // stores are filling up. If the stores lack the IOPS, the clone starts without its
+  // reservation and moves. Throws like place_volume.
+  void place_clone(VolumeRecord& clone);
+
+  // Throws like place_volume unless the stores admit the snapshot that `volume` adds to `previous`.
+  void admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume);
+
+  // Books `volume` instead of `previous`, and gives destinations to as many members as must leave
+  // their stores for that. Throws like place_volume.
+  void refit_volume(const VolumeRecord& previous, VolumeRecord& volume);
+
+  // Returns a store for a member that replaces the one in `slot`, or nothing if none has the
+  // capacity now. An urgent replacement restores redundancy, and exceeds a store's IOPS if it must.
+  std::optional<StoreId> place_replacement(const VolumeRecord& volume, std::size_t stripe_index,
+                                           std::uint32_t slot, bool is_urgent);
+
+  // Gives the member in `slot` the best destination that admits it and that `is_eligible` accepts,
+  // and returns it, or null. Later choices see the member only there.
+  const StoreEntry* plan_move(VolumeRecord& volume, std::size_t stripe_index, std::uint32_t slot,
+                              absl::FunctionRef<bool(const StoreEntry&)> is_eligible,
+                              bool may_exceed_iops = false);
+  // Returns the destination of the member in `slot`, or nothing if its copy must wait.
+  std::optional<StoreId> start_move(const StripeRecord& stripe, std::uint32_t slot);
+
+  // Returns the store's booking with the effect of the choices so far.
+  const Booking& get_booking(const StoreEntry& store) {
+    return get_target(store.get_id()).get_booking();
+  }
+  // Returns the family's stores, including those chosen so far.
+  const FamilyStores& get_family_stores(const FamilyKey& key) { return load_family_stores(key); }
+
+ private:
+  // A store, with the effect of this transaction's choices.
+  struct Target {
+    const StoreEntry* store = nullptr;
+    std::optional<Booking> changed_booking;
+    std::uint32_t incoming_rebuild_count = 0;
+    std::uint32_t outgoing_rebuild_count = 0;
+
+    const Booking& get_booking() const {
+      return changed_booking ? *changed_booking : store->booking;
+    }
+    Booking& change_booking() {
+      return changed_booking ? *changed_booking : changed_booking.emplace(store->booking);
+    }
+  };
+  struct Search;
+
+  void place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot);
+  void move_excess_members(VolumeRecord& volume);
+  Search start_search(const VolumeRecord& volume, const StripeRecord& stripe,
+                      std::uint32_t slot) const;
+  // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
+  Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);
+  // The same among the family's stores.
+  Target* find_family_target(const Search& search, const FamilyKey& key,
+                             absl::FunctionRef<bool(const Target&)> is_eligible);
+  FamilyStores& load_family_stores(const FamilyKey& key);
+  void add_family_store(const FamilyKey& key, const Target& target);
+  bool is_active(const StoreEntry& store) const;
+  // Returns the next active store in a random, cyclic order, or null if there is none.
+  Target* draw_target();
+  Target& get_target(StoreId store_id);
+  bool has_free_iops(const Target& target, const Demand& demand) const;
+  bool has_free_bytes(const Target& target, const Demand& demand, std::uint64_t freed_bytes) const;
+  // Returns whether this transaction raises a booking of the store above its capacity.
+  bool exceeds_iops(const Target& target) const;
+  bool exceeds_bytes(const Target& target) const;
+  // Whether the limits on concurrent rebuilds allow the member in `slot` to be copied to `target`.
+  bool can_send_copy(const StripeRecord& stripe, std::uint32_t slot);
+  bool can_receive_copy(const Target& target, std::uint32_t slot) const;
+  StoreId count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target);
+  void book_stripes(const VolumeRecord& volume, std::span<const StripeRecord> stripes,
+                    void (Booking::*change)(const Demand&));
+
+  // Throws Error with kBusy if the volume needs space that one of its stores is still freeing.
+  void require_reclaimed_space(const VolumeRecord& volume);
+  // Throws unless the volume's stores have the space that this transaction books for `purpose`.
+  void require_space(const VolumeRecord& volume, std::string_view purpose);
+
+  [[noreturn]] void refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
+                                  const Search& search);
+  // Names the resource that `needed`, the booking that the store would have, exceeds.
+  [[noreturn]] void refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
+                                   const Booking& current, const Booking& needed,
+                                   std::string_view store_description) const;
+
+  const Context& context_;
+  std::mt19937_64 random_;
+  absl::node_hash_map<StoreId, Target> targets_;
+  std::map<FamilyKey, FamilyStores> family_stores_;
+  std::vector<StoreId> undrawn_store_ids_;
+  std::vector<Target*> drawn_targets_;
+  std::size_t next_index_ = 0;
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,80 @@
+#include "control_plane/controller/logic/repair/maintenance.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/leases/leases.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// Calls visitor(volume, stripe, slot) for each member of the node, other than candidates.
+void visit_node_members(const ClusterState& state, const NodeEntry& node, auto&& visitor) {
+  for (const StoreRecord& store : node.record.stores) {
+    for (const auto& [member_id, record] : state.get_store(store.heartbeat.store_id).members) {
+      const VolumeRecord& volume = *state.find_volume(record.volume_id);
+      const StripeRecord& stripe = volume.stripes[record.stripe_index];
+      for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+        if (stripe.members[slot].member_id == member_id) visitor(volume, stripe, slot);
+    }
+  }
+}
+
+// Returns why the stripe cannot do without the member in `slot`, if it cannot.
+std::optional<std::string> find_dependency(const Context& context, const VolumeRecord& volume,
+                                           const StripeRecord& stripe, std::uint32_t slot) {
+  for (const Member& other : stripe.members) {
+    if (&other == &stripe.members[slot]) continue;
+    const StoreEntry& store = context.state.get_store(other.store_id);
+    const auto describe_member = [&](std::string_view condition) {
+      return fmt::format("its member on node \"{}\" {}", store.node_name, condition);
+    };
+    if (is_in_maintenance(store)) return describe_member("is in maintenance");
+    if (!context.is_live(other)) return describe_member("is down or lost");
+    if (context.awaits_confirmation(volume, store)) return describe_member("has just restarted");
+  }
+  if (needs_inspection(context.state, stripe)) return "it has corrupt blocks to repair";
+  if (stripe.is_clean || (stripe.is_available && stripe.excluded_slot == slot)) return std::nullopt;
+  return "another of its members is not yet current";
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> find_avoided_slot(const ClusterState& state,
+                                               const StripeRecord& stripe) {
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    if (is_in_maintenance(state.get_store(stripe.members[slot].store_id))) return slot;
+  return std::nullopt;
+}
+
+void check_maintenance(const Context& context, const NodeEntry& node) {
+  visit_node_members(
+      context.state, node,
+      [&](const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) {
+        const std::optional<std::string> reason = find_dependency(context, volume, stripe, slot);
+        if (!reason) return;
+        throw Error(
+            StatusCode::kConflict,
+            fmt::format("a stripe of volume \"{}\" needs node \"{}\", because {}; retry when "
+                        "`keel cluster status` is healthy",
+                        volume.name, node.record.name, *reason));
+      });
+}
+
+std::uint64_t count_dependent_stripes(const Context& context, const NodeEntry& node) {
+  // A holder that has not changed a clean pair by then is gone, or fails over when the node stops.
+  const bool awaits_holders =
+      context.get_observed_time(node.state_time) < context.policy.holder_timeout;
+  std::uint64_t stripe_count = 0;
+  visit_node_members(
+      context.state, node,
+      [&](const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) {
+        const bool is_in_pair =
+            volume.lease.holder_kind != HolderKind::kNone && stripe.excluded_slot != slot;
+        stripe_count +=
+            (is_in_pair && awaits_holders) || find_dependency(context, volume, stripe, slot);
+      });
+  return stripe_count;
+}
+
+}  // namespace keel::controller

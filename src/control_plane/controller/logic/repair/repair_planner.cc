@@ -1,0 +1,211 @@
+#include "control_plane/controller/logic/repair/repair_planner.h"
+
+#include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/repair/replacement.h"
+#include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
+
+namespace keel::controller {
+namespace {
+
+// A volume that was just detached is often attached again, and a repair would delay its first
+// write. This also paces the attempts on a volume whose repair fails.
+constexpr Duration kDetachedDelay = 1s;
+// An idle repair lease is kept for longer than the read lease, so that its release spares the next
+// holder that wait, and so that it can serve the volume's next replacement.
+constexpr Duration kIdleLeaseTimeout = 3s;
+// A stopped lease that its engine has not released by then is ended without a report.
+constexpr Duration kReleaseTimeout = 15s;
+// Bounds the time of one plan after a large failure. The next plan continues behind these volumes.
+constexpr std::size_t kVisitedVolumeCountMax = 1000;
+// The source of a live migration waits this long for a silent destination. In that time, the shards
+// answer the query about the destination in their heartbeats.
+constexpr Duration kHandoverTimeout = 3s;
+
+bool is_heard_by_shards(const Context& context, const VolumeRecord& volume, Duration timeout) {
+  const auto is_recent = [&](const HolderSilence& silence) {
+    return silence.volume_id == volume.volume_id &&
+           std::cmp_less(silence.silence_ms, timeout / 1ms);
+  };
+  return std::ranges::any_of(volume.stripes, [&](const StripeRecord& stripe) {
+    return std::ranges::any_of(stripe.members, [&](const Member& member) {
+      const StoreEntry& store = context.state.get_store(member.store_id);
+      return context.is_up(store) &&
+             std::ranges::any_of(store.record.heartbeat.statistics.holder_silences, is_recent);
+    });
+  });
+}
+
+// Returns the changed volume if the source of a live migration has waited for `elapsed` in vain.
+std::optional<VolumeRecord> plan_return_to_source(const Context& context,
+                                                  const VolumeRecord& volume, Duration elapsed) {
+  const LeaseRecord& lease = volume.lease;
+  if (!lease.standby || !lease.standby->is_source || !lease.standby->has_requests ||
+      elapsed < kHandoverTimeout || lease.get_last_epoch() == kLeaseEpochMax) {
+    return std::nullopt;
+  }
+  VolumeRecord changed = volume;
+  if (lease.holder_kind == HolderKind::kClient) {
+    if (!std::exchange(changed.lease.is_report_requested, true)) return changed;
+    if (is_heard_by_shards(context, volume, kHandoverTimeout)) return std::nullopt;
+  }
+  end_attachment(changed, /*is_releasable=*/false);
+  return changed;
+}
+
+}  // namespace
+
+RepairPlan RepairPlanner::plan_repairs(const Context& context) {
+  const ClusterState& state = context.state;
+  if (state.is_restoring()) return {plan_restore_step(context)};
+  const std::set<VolumeId> volume_ids = select_volumes(context);
+  std::size_t lease_count = std::ranges::count_if(
+      state.get_repair_volume_ids(),
+      [&](VolumeId volume_id) { return is_own_lease(state.find_volume(volume_id)->lease); });
+
+  RepairPlan plan;
+  Transaction deletion;  // Two could write the same DeletionsRecord, so a plan has at most one.
+  for (const VolumeId volume_id : volume_ids) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    Progress& progress =
+        progress_.insert_or_assign(volume_id, update_progress(context, volume)).first->second;
+    std::optional<VolumeRecord> changed;
+    if (is_own_lease(volume.lease)) {
+      changed = plan_own_lease(context, volume, progress);
+      if (!progress.is_stopped) plan.leases.push_back(build_lease(context, volume));
+    } else if (lease_count < context.policy.repair_lease_count_max || volume.is_snapshot_pending) {
+      changed = plan_takeover(context, volume, progress);
+      lease_count += changed && is_own_lease(changed->lease);
+    }
+    if (!changed)
+      changed = plan_return_to_source(context, volume, context.get_observed_time(progress.since));
+    if (volume.is_snapshot_pending &&
+        context.get_observed_time(progress.snapshot_time) >= api::kSnapshotTimeout) {
+      deletion = plan_snapshot_deletion(context.with_tenant(volume.tenant), volume_id,
+                                        progress.snapshot_id);
+    } else if (changed && volume.is_reader && is_own_lease(changed->lease)) {
+      deletion = state.make_deletion(volume);  // It has nothing to repair without its holder.
+    } else if (changed && plan.transaction.size() < kTransactionVolumeCountMax) {
+      plan.transaction.push_back(state.make_write(std::move(*changed)));
+    }
+  }
+  if (!deletion.empty()) plan.transaction = std::move(deletion);
+  if (plan.transaction.empty()) plan_candidates(context, plan.transaction);
+  if (plan.transaction.empty()) plan.transaction = rebalancer_.plan_moves(context);
+  return plan;
+}
+
+std::set<VolumeId> RepairPlanner::select_volumes(const Context& context) {
+  const ClusterState& state = context.state;
+  // A pass that fits one plan always starts again at the lowest identifier. That finishes one
+  // volume before it starts the next, so that each needs a repair lease only once.
+  if (unvisited_volume_ids_.empty() || pass_volume_count_ <= kVisitedVolumeCountMax) {
+    unvisited_volume_ids_ = find_affected_volumes(state, [&](const StoreEntry& store) {
+      return get_urgency(context, store) != Urgency::kNone;
+    });
+    unvisited_volume_ids_.merge(std::set{state.get_standby_volume_ids()});
+    pass_volume_count_ = unvisited_volume_ids_.size();
+    std::erase_if(progress_,
+                  [&](const auto& entry) { return !unvisited_volume_ids_.contains(entry.first); });
+  }
+  std::set<VolumeId> volume_ids = state.get_repair_volume_ids();
+  volume_ids.merge(std::set{state.get_snapshotting_volume_ids()});
+  std::copy_n(unvisited_volume_ids_.begin(),
+              std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax),
+              std::inserter(volume_ids, volume_ids.end()));
+  std::erase_if(volume_ids,
+                [&](VolumeId volume_id) { return state.find_volume(volume_id) == nullptr; });
+  return volume_ids;
+}
+
+bool RepairPlanner::is_own_lease(const LeaseRecord& lease) const {
+  return lease.holder_kind == HolderKind::kRepair && lease.holder == holder_;
+}
+
+RepairPlanner::Progress RepairPlanner::update_progress(const Context& context,
+                                                       const VolumeRecord& volume) const {
+  const LeaseRecord& lease = volume.lease;
+  // A snapshot does not justify suspending a silent client.
+  const bool has_work = has_repair_work(context, volume) ||
+                        (volume.is_snapshot_pending && lease.holder_kind != HolderKind::kClient);
+  const Observation observation{lease.epoch,
+                                lease.holder_kind,
+                                lease.confirmed_revision,
+                                lease.is_report_requested,
+                                has_work,
+                                lease.is_handover_requested()};
+  const auto entry = progress_.find(volume.volume_id);
+  Progress progress = entry == progress_.end() ? Progress{observation, context.now} : entry->second;
+  progress.is_stopped &= progress.observation.epoch == lease.epoch;
+  if (std::exchange(progress.observation, observation) != observation) progress.since = context.now;
+  if (volume.is_snapshot_pending) {
+    progress.snapshot_epoch = lease.epoch;
+    if (std::exchange(progress.snapshot_id, volume.last_snapshot_id) != volume.last_snapshot_id)
+      progress.snapshot_time = context.now;
+  }
+  return progress;
+}
+
+std::optional<VolumeRecord> RepairPlanner::plan_own_lease(const Context& context,
+                                                          const VolumeRecord& volume,
+                                                          Progress& progress) const {
+  const Duration elapsed = context.get_observed_time(progress.since);
+  // An attach often follows a snapshot, and would have to wait for this lease's read lease.
+  const bool is_due = elapsed >= kIdleLeaseTimeout ||
+                      (progress.snapshot_epoch == volume.lease.epoch && !volume.lease.is_takeover);
+  progress.is_stopped |= !progress.observation.has_work && is_due;
+  if (!progress.is_stopped || elapsed < kReleaseTimeout) return std::nullopt;
+  VolumeRecord changed = volume;
+  end_lease(changed, false);
+  return changed;
+}
+
+std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
+                                                         const VolumeRecord& volume,
+                                                         const Progress& progress) const {
+  const LeaseRecord& lease = volume.lease;
+  const bool is_client = lease.holder_kind == HolderKind::kClient;
+  // A previous leader's lease is taken even without work, in order to release it.
+  if (!progress.observation.has_work && lease.holder_kind != HolderKind::kRepair)
+    return std::nullopt;
+  if (lease.get_last_epoch() == kLeaseEpochMax) return std::nullopt;
+  // A client has half of holder_timeout before the request for a report, and half to answer it.
+  const Duration delay = is_client ? context.policy.holder_timeout / 2 : kDetachedDelay;
+  const bool is_urgent = volume.is_snapshot_pending && lease.holder_kind == HolderKind::kNone;
+  if (!is_urgent && context.get_observed_time(progress.since) < delay) return std::nullopt;
+
+  VolumeRecord changed = volume;
+  if (is_client && !lease.is_report_requested) {
+    changed.lease.is_report_requested = true;
+    return changed;
+  }
+  if (is_client) {
+    // The holder may be cut off from the controllers only, and a move does not justify suspending
+    // it.
+    VolumeRecord unmoved = volume;
+    cancel_moves(context, unmoved);
+    if (!has_repair_work(context, unmoved))
+      return volume.interim_allocation ? std::nullopt : std::optional{unmoved};
+    if (is_heard_by_shards(context, volume, context.policy.holder_timeout)) return std::nullopt;
+  }
+  start_lease(changed, HolderKind::kRepair, holder_);
+  return changed;
+}
+
+void RepairPlanner::plan_candidates(const Context& context, Transaction& transaction) {
+  if (unvisited_volume_ids_.empty()) return;
+  Placer placer(context);
+  for (std::size_t count = std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax);
+       count > 0 && transaction.size() < kTransactionVolumeCountMax; --count) {
+    const VolumeRecord* volume = context.state.find_volume(
+        unvisited_volume_ids_.extract(unvisited_volume_ids_.begin()).value());
+    if (volume == nullptr) continue;
+    if (auto changed = update_candidates(context, *volume, placer))
+      transaction.push_back(context.state.make_write(std::move(*changed)));
+  }
+  if (!transaction.empty()) transaction.push_back(context.state.make_admission_write());
+}
+
+}  // namespace keel::controller

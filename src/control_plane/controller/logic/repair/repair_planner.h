@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control_plane/controller/logic/placement/rebalancer.h"
+#include "control_plane/controller/logic/state/context.h"
+
+namespace keel::controller {
+
+struct RepairPlan {
+  // If it is not empty, plan again as soon as the state has caught up.
+  Transaction transaction;
+  // The leases that the controller must run a client engine for. It detaches the others. A lease
+  // that a plan has omitted never appears in a later one.
+  std::vector<wire::Lease> leases;
+};
+
+// The leader's state machine: it orders replacements and moves, and takes the lease of volumes that
+// have repair work or a pending snapshot, and no holder for it. Every change is conditional, so a
+// deposed leader that keeps planning wastes work but is not unsafe.
+class RepairPlanner {
+ public:
+  // `holder` must be unique to this object, because a lease epoch can be used only once.
+  explicit RepairPlanner(std::string holder) : holder_(std::move(holder)) {}
+
+  // Call it a few times a second, with a state that is up to date.
+  RepairPlan plan_repairs(const Context& context);
+
+ private:
+  // What the planner has seen of one volume's lease, and since when.
+  struct Observation {
+    LeaseEpoch epoch{};
+    HolderKind holder_kind = HolderKind::kNone;
+    Revision confirmed_revision{};
+    bool is_report_requested = false;
+    bool has_work = false;
+    bool is_handover_requested = false;
+
+    bool operator==(const Observation&) const = default;
+  };
+  struct Progress {
+    Observation observation;
+    TimePoint since;
+    bool is_stopped = false;  // A plan has omitted this planner's lease of observation.epoch.
+    // The last snapshot that was seen pending, since when, and under which lease epoch at the end.
+    SnapshotId snapshot_id{};
+    TimePoint snapshot_time;
+    LeaseEpoch snapshot_epoch{};
+  };
+
+  // Returns the volumes that are held for repair or have a pending snapshot, and the next ones of
+  // the pass.
+  std::set<VolumeId> select_volumes(const Context& context);
+  bool is_own_lease(const LeaseRecord& lease) const;
+  Progress update_progress(const Context& context, const VolumeRecord& volume) const;
+  // Each returns the changed volume, if any.
+  std::optional<VolumeRecord> plan_own_lease(const Context& context, const VolumeRecord& volume,
+                                             Progress& progress) const;
+  std::optional<VolumeRecord> plan_takeover(const Context& context, const VolumeRecord& volume,
+                                            const Progress& progress) const;
+  void plan_candidates(const Context& context, Transaction& transaction);
+
+  std::string holder_;
+  std::map<VolumeId, Progress> progress_;
+  // A pass over the volumes that may need work takes several plans after a large failure.
+  std::set<VolumeId> unvisited_volume_ids_;
+  std::size_t pass_volume_count_ = 0;
+  Rebalancer rebalancer_;
+};
+
+}  // namespace keel::controller

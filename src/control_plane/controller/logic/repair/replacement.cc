@@ -1,0 +1,201 @@
+#include "control_plane/controller/logic/repair/replacement.h"
+
+#include <absl/algorithm/container.h>
+
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/volumes/clones.h"
+
+namespace keel::controller {
+namespace {
+
+// A holder replaces only the member outside its acknowledgement pair, so it needs the other two.
+// Only a loss justifies the use of one that is in maintenance.
+bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
+  if (find_avoided_slot(context.state, stripe) &&
+      get_member_urgency(context, stripe.members[slot]) != Urgency::kLoss)
+    return false;
+  return context.is_reachable(stripe.members[(slot + 1) % wire::kMemberCount]) &&
+         context.is_reachable(stripe.members[(slot + 2) % wire::kMemberCount]);
+}
+
+// Returns another member of the stripe that is in the failure domain of the slot's destination.
+const Member* find_conflicting_member(const ClusterState& state, const StripeRecord& stripe,
+                                      std::uint32_t slot) {
+  const Member& member = stripe.members[slot];
+  const std::string& domain = state.get_store(member.get_final_store_id()).failure_domain;
+  for (const Member& other : stripe.members)
+    if (&other != &member && state.get_store(other.store_id).failure_domain == domain)
+      return &other;
+  return nullptr;
+}
+
+// Returns whether a store can no longer be expected to receive a member.
+bool is_unsuitable(const Context& context, const StoreEntry& store) {
+  return get_urgency(context, store) != Urgency::kNone || is_in_maintenance(store) ||
+         context.get_observed_time(store.heartbeat_time) >= context.policy.holder_timeout;
+}
+
+bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
+                             std::uint32_t slot) {
+  const std::optional<StoreId> destination = stripe.members[slot].destination;
+  if (!destination) return false;
+  if (is_unsuitable(context, context.state.get_store(*destination))) return true;
+  // The moves that this one waits for must lead to a free failure domain, and not form a cycle.
+  for (std::uint32_t count = 0; count < wire::kMemberCount; ++count) {
+    const Member* conflicting = find_conflicting_member(context.state, stripe, slot);
+    if (conflicting == nullptr) return false;
+    if (!conflicting->destination) break;
+    slot = conflicting - stripe.members.data();
+  }
+  return true;
+}
+
+// Returns the slot of the member that most urgently needs a replacement, and can have one.
+std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRecord& stripe) {
+  std::optional<std::uint32_t> best_slot;
+  Urgency best_urgency = Urgency::kNone;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    const Urgency urgency = get_member_urgency(context, stripe.members[slot]);
+    // A move waits for the member that is about to leave its destination's failure domain.
+    if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, slot) &&
+        find_conflicting_member(context.state, stripe, slot) != nullptr) {
+      continue;
+    }
+    if (urgency > best_urgency && can_replace(context, stripe, slot)) {
+      best_slot = slot;
+      best_urgency = urgency;
+    }
+  }
+  return best_slot;
+}
+
+// A candidate keeps its progress through a short outage of any store.
+bool is_candidate_obsolete(const Context& context, const StripeRecord& stripe) {
+  const auto& [member, replaced_slot] = *stripe.candidate;
+  if (member.is_lost || is_unsuitable(context, context.state.get_store(member.store_id)))
+    return true;
+  const Member& replaced = stripe.members[replaced_slot];
+  const Urgency urgency = get_member_urgency(context, replaced);
+  // After a controller's restart, a silent node's replacement_timeout starts again.
+  if (urgency == Urgency::kNone) return context.is_reachable(replaced);
+  const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
+  return slot && get_member_urgency(context, stripe.members[*slot]) > urgency;
+}
+
+void add_candidate(const Context& context, StripeRecord& stripe, std::uint32_t slot,
+                   StoreId store_id) {
+  stripe.candidate = {{context.generate_id<MemberId>(), store_id}, slot};
+  stripe.raise_membership_version();
+}
+
+void cancel_candidate(StripeRecord& stripe) {
+  stripe.candidate.reset();
+  stripe.raise_membership_version();
+}
+
+// Returns the changed stripe, if it can start a replacement or must give up a move.
+std::optional<StripeRecord> start_replacement(const Context& context, const VolumeRecord& volume,
+                                              std::size_t stripe_index, Placer& placer) {
+  StripeRecord stripe = volume.stripes[stripe_index];
+  const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
+  if (!slot) return std::nullopt;
+  Member& member = stripe.members[*slot];
+  const Urgency urgency = get_member_urgency(context, member);
+  std::optional<StoreId> store_id;
+  if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, *slot)) {
+    store_id = placer.start_move(stripe, *slot);
+  } else if (urgency == Urgency::kMove && !volume.interim_allocation) {
+    member.destination.reset();
+    return stripe;
+  } else {
+    store_id = placer.place_replacement(volume, stripe_index, *slot, urgency == Urgency::kLoss);
+  }
+  if (!store_id) return std::nullopt;
+  if (member.destination) member.destination = store_id;
+  add_candidate(context, stripe, *slot, *store_id);
+  return stripe;
+}
+
+// Returns the reader's changed stripe, if it is not on its parent's stores. A reader has no writes
+// that a change of members could lose, so it needs neither a candidate nor its holder.
+std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRecord& reader,
+                                          std::size_t stripe_index) {
+  const auto& parent_members =
+      context.state.find_volume(reader.origin->volume_id)->stripes[stripe_index].members;
+  StripeRecord stripe = reader.stripes[stripe_index];
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    Member& member = stripe.members[slot];
+    if ((member.is_lost || member.store_id != parent_members[slot].store_id) &&
+        context.is_reachable(parent_members[slot])) {
+      member = {context.generate_id<MemberId>(), parent_members[slot].store_id};
+    }
+  }
+  if (stripe.members == reader.stripes[stripe_index].members && !stripe.candidate)
+    return std::nullopt;
+  cancel_candidate(stripe);
+  return stripe;
+}
+
+}  // namespace
+
+Urgency get_urgency(const Context& context, const StoreEntry& store) {
+  if (is_in_maintenance(store)) return Urgency::kNone;
+  const Duration silence = context.get_observed_time(store.heartbeat_time);
+  if (!store.is_current || silence >= context.policy.replacement_timeout) return Urgency::kLoss;
+  if (store.node_state == api::NodeState::kActive) return Urgency::kNone;
+  return silence >= context.policy.node_timeout ? Urgency::kLoss : Urgency::kDrain;
+}
+
+Urgency get_member_urgency(const Context& context, const Member& member) {
+  if (member.is_lost) return Urgency::kLoss;
+  return std::max(get_urgency(context, context.state.get_store(member.store_id)),
+                  member.destination ? Urgency::kMove : Urgency::kNone);
+}
+
+std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
+                                              Placer& placer) {
+  std::optional<VolumeRecord> changed;
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const StripeRecord& stripe = volume.stripes[index];
+    std::optional<StripeRecord> changed_stripe;
+    if (volume.is_reader) {
+      changed_stripe = follow_parent(context, volume, index);
+    } else if (!stripe.candidate) {
+      changed_stripe = start_replacement(context, changed ? *changed : volume, index, placer);
+    } else if (is_candidate_obsolete(context, stripe)) {
+      cancel_candidate(changed_stripe.emplace(stripe));
+    }
+    if (!changed_stripe) continue;
+    if (!changed) changed = volume;
+    changed->stripes[index] = *changed_stripe;
+  }
+  return changed;
+}
+
+void cancel_moves(const Context& context, VolumeRecord& volume) {
+  for (StripeRecord& stripe : volume.stripes) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      Member& member = stripe.members[slot];
+      if (stripe.is_replacing(slot) && get_member_urgency(context, member) == Urgency::kMove)
+        cancel_candidate(stripe);
+      member.destination.reset();
+    }
+  }
+}
+
+bool has_repair_work(const Context& context, const VolumeRecord& volume) {
+  if (has_waiting_reader(context, volume)) return true;
+  return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
+    if (const auto& candidate = stripe.candidate) {
+      return context.is_reachable(candidate->member) &&
+             can_replace(context, stripe, candidate->replaced_slot);
+    }
+    return (!stripe.is_clean || needs_inspection(context.state, stripe)) &&
+           !find_avoided_slot(context.state, stripe) &&
+           absl::c_all_of(stripe.members,
+                          [&](const Member& member) { return context.is_live(member); });
+  });
+}
+
+}  // namespace keel::controller

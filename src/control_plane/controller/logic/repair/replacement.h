@@ -1,0 +1,30 @@
+#pragma once
+
+#include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/state/context.h"
+
+namespace keel::controller {
+
+// Why members must leave a store, from the least to the most urgent.
+enum class Urgency : std::uint8_t {
+  kNone,
+  kMove,   // The member has a destination.
+  kDrain,  // The member is intact.
+  kLoss,   // Its store is gone, its node is removed or long silent, or a holder reported it lost.
+};
+
+Urgency get_urgency(const Context& context, const StoreEntry& store);
+Urgency get_member_urgency(const Context& context, const Member& member);
+
+// Returns the volume with obsolete candidates cancelled and with a candidate for each stripe that
+// needs one and can have one now, or nothing if that changes no stripe.
+std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
+                                              Placer& placer);
+
+// Removes the volume's destinations, and the candidates that only serve them.
+void cancel_moves(const Context& context, VolumeRecord& volume);
+
+// Returns whether a lease holder could improve one of the volume's stripes now.
+bool has_repair_work(const Context& context, const VolumeRecord& volume);
+
+}  // namespace keel::controller

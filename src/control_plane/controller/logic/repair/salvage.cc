@@ -1,0 +1,95 @@
+#include "control_plane/controller/logic/repair/salvage.h"
+
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/replacement.h"
+#include "control_plane/controller/logic/restore/volume_verification.h"
+#include "control_plane/controller/logic/volumes/clones.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+bool is_lost(const Context& context, const Member& member) {
+  return get_member_urgency(context, member) == Urgency::kLoss;
+}
+
+std::optional<std::uint32_t> find_surviving_slot(const Context& context,
+                                                 const StripeRecord& stripe) {
+  for (const std::uint32_t slot : {0, 1}) {
+    const Member& replica = stripe.members[slot];
+    if (context.is_reachable(replica) && !is_lost(context, replica)) return slot;
+  }
+  return std::nullopt;
+}
+
+// Only the witness is replaced at once. Two empty members would be a majority without the survivor.
+void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& volume,
+                          std::uint32_t stripe_index) {
+  StripeRecord& stripe = volume.stripes[stripe_index];
+  const std::uint32_t lost_slot = 1 - find_surviving_slot(context, stripe).value();
+  stripe.candidate.reset();
+  // The witness must avoid only the survivor's failure domain.
+  stripe.members[lost_slot] = stripe.members[1 - lost_slot];
+  const std::optional<StoreId> store_id =
+      placer.place_replacement(volume, stripe_index, wire::kWitnessSlot, /*is_urgent=*/true);
+  if (!store_id) {
+    throw Error(StatusCode::kInsufficientCapacity,
+                fmt::format("stripe {} of volume \"{}\" needs a witness, but no store in another "
+                            "failure domain has room; add a node",
+                            stripe_index, volume.name));
+  }
+  stripe.members[wire::kWitnessSlot] = {context.generate_id<MemberId>(), *store_id};
+  stripe.members[lost_slot] = {context.generate_id<MemberId>(), kMissingStoreId, /*is_lost=*/true};
+  stripe.excluded_slot = lost_slot;
+  stripe.is_clean = false;
+  stripe.member_progress.clear();
+  stripe.raise_membership_version();
+}
+
+// The tenant must not continue on a disk whose contents may have changed, so the attachment ends as
+// if another client had attached and crashed.
+void fence_attachment(VolumeRecord& volume) {
+  start_lease(volume, HolderKind::kClient, "");
+  volume.lease.attach_epoch = volume.lease.epoch;
+  volume.lease.standby.reset();
+  volume.lease.has_attachment_ended = true;
+  end_lease(volume, /*is_releasable=*/false);
+}
+
+}  // namespace
+
+std::vector<api::LostStripe> list_lost_stripes(const Context& context, const VolumeRecord& volume) {
+  check_writable(volume);
+  std::vector<api::LostStripe> lost_stripes;
+  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index) {
+    const StripeRecord& stripe = volume.stripes[index];
+    if (std::ranges::count_if(stripe.members, std::bind_front(is_lost, std::cref(context))) < 2)
+      continue;
+    api::LostStripe& lost = lost_stripes.emplace_back();
+    lost.stripe_index = index;
+    const std::optional<std::uint32_t> slot = find_surviving_slot(context, stripe);
+    if (!slot) continue;
+    lost.node_name = context.state.get_store(stripe.members[*slot].store_id).node_name;
+    lost.is_stale = stripe.excluded_slot == slot;
+    for (const auto& [snapshot_id, snapshot] : context.state.get_snapshots(volume.volume_id)) {
+      if (lost.is_stale && snapshot_id > stripe.replicated_snapshot_id)
+        lost.doubtful_snapshots.push_back(snapshot.name);
+    }
+  }
+  return lost_stripes;
+}
+
+Transaction plan_salvage(const Context& context, const VolumeRecord& current) {
+  std::vector<api::LostStripe> stripes = list_lost_stripes(context, current);
+  std::erase_if(stripes, [](const api::LostStripe& stripe) { return !stripe.node_name; });
+  if (stripes.empty()) return {};
+  VolumeRecord volume = current;
+  Placer placer(context);
+  for (const api::LostStripe& stripe : stripes)
+    replace_lost_members(context, placer, volume, stripe.stripe_index);
+  fence_attachment(volume);
+  return {context.state.make_write(std::move(volume)), context.state.make_admission_write()};
+}
+
+}  // namespace keel::controller

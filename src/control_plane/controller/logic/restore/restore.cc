@@ -1,0 +1,156 @@
+#include "control_plane/controller/logic/restore/restore.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/restore/volume_verification.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+using api::NodeState;
+using api::RestorePhase;
+
+// A volume with 32 stripes needs 97 writes, and etcd accepts 128.
+constexpr std::size_t kWriteCountMax = 100;
+
+// Moves are not resumed, because they may have ended. The rebalancer corrects any overbooking.
+void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
+  volume.provenance = Provenance::kBackup;
+  volume.interim_allocation.reset();
+  for (StripeRecord& stripe : volume.stripes) {
+    stripe.candidate.reset();
+    for (Member& member : stripe.members) member.destination.reset();
+    stripe.grant_revision = backup_revision;
+  }
+}
+
+void prepare_node(NodeRecord& node) {
+  if (node.state != NodeState::kRemoved) node.state = NodeState::kActive;
+  for (auto* stores : {&node.stores, &node.former_stores})
+    for (StoreRecord& store : *stores) store.is_inventoried = false;
+}
+
+std::vector<std::string> list_unreported_nodes(const ClusterState& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, node] : state.get_nodes()) {
+    if (node.record.state != NodeState::kRemoved &&
+        !std::ranges::all_of(node.record.stores, &StoreRecord::is_inventoried))
+      names.push_back(name);
+  }
+  return names;
+}
+
+Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
+  return {state.make_write(kRestoreKey, RestoreRecord{state.get_restore().base_revision, phase})};
+}
+
+}  // namespace
+
+Record prepare_restored_record(Record record, Revision backup_revision) {
+  if (auto* volume = std::get_if<VolumeRecord>(&record)) {
+    if (volume->is_reader) return std::monostate{};  // It has no data of its own.
+    prepare_volume(*volume, backup_revision);
+  }
+  if (auto* node = std::get_if<NodeRecord>(&record)) prepare_node(*node);
+  if (std::holds_alternative<LeaderRecord>(record) ||
+      std::holds_alternative<RestoreRecord>(record) ||
+      std::holds_alternative<OrphanRecord>(record)) {
+    return std::monostate{};
+  }
+  return record;
+}
+
+void check_not_restoring(const ClusterState& state) {
+  if (!state.is_restoring()) return;
+  throw Error(StatusCode::kUnavailable,
+              "the cluster is being restored from a backup; run `keel cluster finish-restore`");
+}
+
+bool needs_inventory(const ClusterState& state, const StoreEntry& store) {
+  return state.precedes_restore(store.record.heartbeat.reconciled_revision) &&
+         !store.record.is_inventoried;
+}
+
+Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& heartbeat) {
+  Transaction transaction;
+  for (const auto& [store_id, entries] : heartbeat.inventories) {
+    const StoreEntry* store = state.find_store(store_id);
+    if (store == nullptr || store->node_name != heartbeat.node_name ||
+        !needs_inventory(state, *store))
+      continue;
+    for (const InventoryEntry& entry : entries) {
+      // With its snapshots, an entry may be as large as a volume's record.
+      if (transaction.size() == kTransactionVolumeCountMax) break;
+      const std::string key = OrphanTable::get_key(entry.record);
+      if (state.precedes_restore(entry.record.known_revision) &&
+          state.get_key_revision(key) == Revision{})
+        transaction.push_back(state.make_write(key, OrphanRecord{store_id, entry}));
+    }
+  }
+  // A delayed transaction must fail once the store is inventoried.
+  if (!transaction.empty())
+    transaction.push_back(state.make_write(state.get_node(heartbeat.node_name).record));
+  return transaction;
+}
+
+Transaction plan_restore_confirmation(const Context& context) {
+  if (context.state.get_restore().phase != RestorePhase::kCollecting) return {};
+  const std::vector<std::string> names = list_unreported_nodes(context.state);
+  if (names.empty()) return plan_phase(context.state, RestorePhase::kVerifying);
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("{} nodes have not reported their members, such as \"{}\"; start each, or "
+                  "run `keel node remove` if it is gone for good",
+                  names.size(), names.front()));
+}
+
+Transaction plan_restore_step(const Context& context) {
+  const ClusterState& state = context.state;
+  if (state.get_restore().phase != RestorePhase::kVerifying) return {};
+  Transaction transaction;
+  std::size_t volume_count = 0;
+  for (const VolumeId volume_id : state.get_unverified_volume_ids()) {
+    Transaction writes = plan_verification(context, *state.find_volume(volume_id));
+    if (transaction.size() + writes.size() > kWriteCountMax ||
+        ++volume_count > kTransactionVolumeCountMax)
+      break;
+    std::ranges::move(writes, std::back_inserter(transaction));
+  }
+  return transaction.empty() ? plan_phase(state, RestorePhase::kFinished) : transaction;
+}
+
+Transaction plan_orphan_deletion(const Context& context) {
+  const ClusterState& state = context.state;
+  if (const StoreEntry* missing = state.find_store(kMissingStoreId);
+      missing != nullptr && !missing->members.empty()) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("volume \"{}\" lacks a member since the restore, so an orphan may hold its "
+                    "data; wait for its rebuild, or delete the volume",
+                    state.find_volume(missing->members.begin()->second.volume_id)->name));
+  }
+  Transaction transaction;
+  for (const auto& [key, record] : state.get_orphans().get_records()) {
+    transaction.push_back(state.make_write(key, std::monostate{}));
+    if (transaction.size() == kWriteCountMax) break;
+  }
+  return transaction;
+}
+
+api::RestoreStatus describe_restore(const ClusterState& state) {
+  api::RestoreStatus status{.phase = state.get_restore().phase};
+  if (state.is_restoring()) {
+    status.unreported_node_count = list_unreported_nodes(state).size();
+    status.unverified_volume_count = state.get_unverified_volume_ids().size();
+    for (const VolumeId volume_id : state.get_unverified_volume_ids())
+      status.claimed_volume_count += state.find_volume(volume_id)->provenance == Provenance::kClaim;
+    return status;
+  }
+  status.orphan_member_count = state.get_orphans().get_records().size();
+  for (const auto& [key, record] : state.get_orphans().get_records())
+    status.orphan_bytes += record.entry.allocated_bytes;
+  return status;
+}
+
+}  // namespace keel::controller

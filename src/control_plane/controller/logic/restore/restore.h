@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control_plane/api/cluster.h"
+#include "control_plane/controller/logic/state/context.h"
+
+// A backup may be older than the cluster, so it is trusted only for names, keys and settings. After
+// a restore, each store reports its members, which become OrphanRecords, and each holder claims its
+// lease (lease_claims.h). When the operator has confirmed that all nodes are present, the leader
+// verifies each volume (volume_verification.h). Until then no store gets a member list. See
+// journal/backup-and-restore.md.
+
+namespace keel::controller {
+
+// Returns what a restore writes for a record of a backup, or std::monostate to omit it.
+Record prepare_restored_record(Record record, Revision backup_revision);
+
+// Throws Error with kUnavailable during a restore.
+void check_not_restoring(const ClusterState& state);
+
+// Returns whether the store may have members that the database does not know.
+bool needs_inventory(const ClusterState& state, const StoreEntry& store);
+// Returns the next writes of the heartbeat's inventories, or nothing once they are recorded.
+Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& heartbeat);
+
+// Starts the verification. Throws Error with kConflict while a node has not reported.
+Transaction plan_restore_confirmation(const Context& context);
+// The leader's next step while the state is_restoring.
+Transaction plan_restore_step(const Context& context);
+Transaction plan_orphan_deletion(const Context& context);
+
+api::RestoreStatus describe_restore(const ClusterState& state);
+
+}  // namespace keel::controller

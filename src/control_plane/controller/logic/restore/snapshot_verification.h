@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+
+#include "control_plane/controller/logic/state/context.h"
+
+namespace keel::controller {
+
+// Returns the next change that makes a restored volume's snapshots those which the members of its
+// stripes have, or nothing. A snapshot that is newer than the backup is named "restored-<id>".
+Transaction plan_snapshot_correction(const ClusterState& state, const VolumeRecord& volume,
+                                     std::span<const Orphans> stripe_members);
+
+// Returns the highest id that the backup or a node knows, including those of incomplete snapshots.
+SnapshotId find_last_snapshot_id(const ClusterState& state, const VolumeRecord& volume);
+
+}  // namespace keel::controller

@@ -1,0 +1,234 @@
+#include "control_plane/controller/logic/restore/volume_verification.h"
+
+#include <deque>
+#include <tuple>
+
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/restore/snapshot_verification.h"
+#include "data_plane/wire/view_id.h"
+
+namespace keel::controller {
+namespace {
+
+// A lease or a snapshot that reached no member left no trace, so its counter skips far ahead. The
+// random part separates two restores of one backup.
+template <typename Counter>
+Counter skip_untraced_values(const Context& context, Counter highest_known) {
+  constexpr std::uint64_t kSkippedCountMin = 1 << 14;
+  return static_cast<Counter>(to_integer(highest_known) + kSkippedCountMin +
+                              context.generate_random() % kSkippedCountMin);
+}
+
+MemberId get_member_id(const OrphanRecord* member) { return member->entry.record.member_id; }
+
+Member make_missing_member(MemberId member_id) {
+  return {member_id, kMissingStoreId, /*is_lost=*/true};
+}
+
+// The stripe's members existed at its grant_revision, so a store without a list that recent has not
+// deleted its member. If it has not reported it, it has yet to create it.
+std::vector<OrphanRecord> list_uncreated_members(const ClusterState& state,
+                                                 const StripeRecord& stripe) {
+  std::vector<OrphanRecord> members;
+  for (const Member& member : stripe.members) {
+    const StoreEntry& store = state.get_store(member.store_id);
+    const MemberRecord& record = store.members.at(member.member_id);
+    if (store.record.is_inventoried &&
+        store.record.heartbeat.reconciled_revision < stripe.grant_revision &&
+        state.get_key_revision(OrphanTable::get_key(record)) == Revision{}) {
+      members.push_back({member.store_id, {record}});
+    }
+  }
+  return members;
+}
+
+// Returns whether the member has less than it confirmed to a holder before the backup.
+bool is_rolled_back(const StripeRecord& stripe, const OrphanRecord* member) {
+  const wire::MemberProgress progress{get_member_id(member), member->entry.state.accepted_view_id,
+                                      member->entry.last_sequence};
+  return std::ranges::any_of(stripe.member_progress, [&](const wire::MemberProgress& recorded) {
+    return recorded.member_id == progress.member_id && progress < recorded;
+  });
+}
+
+// Returns those of `found` that could be in one stripe group with `chosen`.
+Orphans list_compatible(const ClusterState& state, Orphans found, const Orphans& chosen) {
+  const auto get_domain = [&](const OrphanRecord* member) {
+    return state.get_store(member->store_id).domain_id;
+  };
+  const auto is_witness = [](const OrphanRecord* member) { return member->entry.is_witness(); };
+  std::erase_if(found, [&](const OrphanRecord* member) {
+    return std::ranges::count(chosen, get_domain(member), get_domain) > 0 ||
+           std::ranges::count(chosen, is_witness(member), is_witness) ==
+               (is_witness(member) ? 1 : 2);
+  });
+  return found;
+}
+
+// Returns whether a clone's replica is beside the best replica of its parent, from which it can
+// fork.
+bool is_beside_origin(const ClusterState& state, const OrphanRecord& member) {
+  const MemberRecord& record = member.entry.record;
+  const VolumeRecord* parent = state.find_volume(record.origin.volume_id);
+  if (parent != nullptr && parent->provenance == Provenance::kVerified)
+    return parent->stripes[record.stripe_index].members[0].store_id == member.store_id;
+  const Orphans parents =
+      state.get_orphans().list_stripe_records(record.origin.volume_id, record.stripe_index);
+  return std::ranges::any_of(parents, [&](const OrphanRecord* other) {
+    return other->store_id == member.store_id && !other->entry.is_witness() &&
+           other->entry.last_sequence >= record.origin.sequence;
+  });
+}
+
+// `found` may include candidates, and former members whose nodes missed their deletion.
+//
+// The member with the highest accepted view has every acknowledged write. A takeover may use any
+// two members, so a third is chosen only if the second has those writes too, and only if no other
+// could be the true one, with which an unknown holder would still have a pair.
+Orphans choose_members(const ClusterState& state, const Orphans& found) {
+  if (found.empty()) return {};
+  Orphans chosen{std::ranges::max(found, {}, [](const OrphanRecord* member) {
+    const InventoryEntry& entry = member->entry;
+    return std::tuple{entry.state.accepted_view_id, entry.last_sequence, !entry.is_witness()};
+  })};
+  const MemberState& newest = chosen.front()->entry.state;
+  const auto is_current = [&](const OrphanRecord* member) {
+    return member->entry.state.accepted_view_id == newest.accepted_view_id &&
+           member->entry.last_sequence >= newest.settled_through;
+  };
+  // A store may have been lost since its inventory.
+  const auto has_store = [&](const OrphanRecord* member) {
+    return state.get_store(member->store_id).is_current;
+  };
+
+  const Orphans partners = list_compatible(state, found, chosen);
+  if (partners.empty()) return chosen;
+  chosen.push_back(std::ranges::max(partners, {}, [&](const OrphanRecord* member) {
+    const InventoryEntry& entry = member->entry;
+    return std::tuple{has_store(member),
+                      is_current(member),
+                      !entry.is_witness(),
+                      entry.last_sequence >= newest.delta_base,
+                      entry.state.accepted_view_id,
+                      entry.state.settled_through,
+                      is_beside_origin(state, *member)};
+  }));
+
+  const Orphans others = list_compatible(state, found, chosen);
+  // A write in only one tail may be acknowledged, if the other disk was rolled back unnoticed.
+  const bool may_lack_writes =
+      std::ranges::all_of(chosen, has_store) &&
+      chosen.back()->entry.last_sequence < chosen.front()->entry.last_sequence;
+  if (is_current(chosen.back()) && !may_lack_writes && others.size() == 1)
+    chosen.push_back(others.front());
+  return chosen;
+}
+
+// Either answer to the holder's request is safe, so it gets the one that leaves more members.
+void resolve_swap(const Orphans& found, StripeRecord& stripe) {
+  const std::optional<Candidate> candidate = std::exchange(stripe.candidate, std::nullopt);
+  if (candidate && std::ranges::count(found, candidate->member.member_id, get_member_id) > 0)
+    stripe.members[candidate->replaced_slot] = candidate->member;
+}
+
+Orphans list_claimed_members(Orphans found, const StripeRecord& stripe) {
+  std::erase_if(found, [&](const OrphanRecord* member) {
+    return std::ranges::count(stripe.members, get_member_id(member), &Member::member_id) == 0;
+  });
+  return found;
+}
+
+void assign_members(const Context& context, const Orphans& chosen, StripeRecord& stripe) {
+  for (Member& member : stripe.members)
+    member = make_missing_member(context.generate_id<MemberId>());
+  std::uint32_t replica_count = 0;
+  for (const OrphanRecord* member : chosen) {
+    const std::uint32_t slot = member->entry.is_witness() ? wire::kWitnessSlot : replica_count++;
+    stripe.members[slot] = {get_member_id(member), member->store_id};
+  }
+}
+
+// A claimed member is gone if its store is, or if the answer to a swap was lost with the database.
+void drop_missing_members(const Orphans& found, StripeRecord& stripe) {
+  for (Member& member : stripe.members)
+    if (std::ranges::count(found, member.member_id, get_member_id) == 0)
+      member = make_missing_member(member.member_id);
+}
+
+// Returns whether the lease continues, because its holder has claimed it and no member knows a
+// later one.
+bool verify_lease(const Context& context, VolumeRecord& volume) {
+  LeaseRecord& lease = volume.lease;
+  ViewId view_id{};
+  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
+    for (const OrphanRecord* member :
+         context.state.get_orphans().list_stripe_records(volume.volume_id, index))
+      view_id = std::max(view_id, member->entry.state.promised_view_id);
+  const LeaseEpoch epoch = std::max(lease.epoch, get_epoch(view_id));
+
+  const bool is_continued = volume.provenance == Provenance::kClaim &&
+                            lease.holder_kind != HolderKind::kNone && epoch == lease.epoch;
+  if (!is_continued) end_lease(volume, /*is_releasable=*/false);
+  if (epoch > lease.epoch) {
+    lease.epoch = epoch;
+    lease.attach_epoch = wire::get_attach_epoch(view_id);
+    lease.has_attachment_ended = false;
+  }
+  lease.standby.reset();
+  lease.epoch_floor =
+      std::min(skip_untraced_values(context, lease.get_last_epoch()), kLeaseEpochMax);
+  return is_continued;
+}
+
+}  // namespace
+
+Transaction plan_verification(const Context& context, const VolumeRecord& restored) {
+  const ClusterState& state = context.state;
+  VolumeRecord volume = restored;
+  const bool is_claimed = verify_lease(context, volume);
+  std::vector<Orphans> stripe_members;
+  std::deque<OrphanRecord> uncreated_members;
+  for (StripeRecord& stripe : volume.stripes) {
+    Orphans found =
+        state.get_orphans().list_stripe_records(volume.volume_id, stripe_members.size());
+    for (OrphanRecord& member : list_uncreated_members(state, stripe))
+      found.push_back(&uncreated_members.emplace_back(std::move(member)));
+    std::erase_if(found,
+                  [&](const OrphanRecord* member) { return is_rolled_back(stripe, member); });
+    resolve_swap(found, stripe);
+    stripe_members.push_back(is_claimed ? list_claimed_members(found, stripe)
+                                        : choose_members(state, found));
+  }
+  // Otherwise a snapshot may only seem incomplete. Nodes keep those above last_snapshot_id.
+  if (std::ranges::all_of(stripe_members,
+                          [](const Orphans& members) { return members.size() >= 2; })) {
+    if (Transaction writes = plan_snapshot_correction(state, restored, stripe_members);
+        !writes.empty())
+      return writes;
+    volume.last_snapshot_id = skip_untraced_values(
+        context, std::max(find_last_snapshot_id(state, volume), volume.lease.claimed_snapshot_id));
+  }
+
+  Transaction transaction;
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    StripeRecord& stripe = volume.stripes[index];
+    const Orphans& members = stripe_members[index];
+    for (const OrphanRecord* member : members)
+      transaction.push_back(
+          state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
+    is_claimed ? drop_missing_members(members, stripe) : assign_members(context, members, stripe);
+    stripe.is_clean = false;
+    stripe.replicated_snapshot_id = {};
+    // Each version took a revision, so this one is above all that the lost database issued.
+    stripe.membership_version = to_integer(state.get_restore().base_revision);
+    stripe.raise_membership_version();
+  }
+  // An uncreated member has no key to delete.
+  std::erase_if(transaction,
+                [](const Write& write) { return write.expected_revision == Revision{}; });
+  volume.provenance = Provenance::kVerified;
+  transaction.push_back(state.make_write(std::move(volume)));
+  return transaction;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,484 @@
+#include "control_plane/controller/logic/state/cluster_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include <numeric>
+#include "common/base/assert.h"
+#include "common/base/checksum.h"
+#include "control_plane/api/snapshot.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// Several keys keep concurrent deletions from conflicting. Each remembers the latest few.
+std::string get_deletions_key(const std::string& request_id) {
+  constexpr std::uint32_t kKeyCount = 512;
+  return fmt::format("{}{}", kDeletionsKeyPrefix,
+                     compute_checksum(std::as_bytes(std::span{request_id})) % kKeyCount);
+}
+
+void resolve_revision(Revision& field, Revision commit_revision) {
+  if (field == kCommitRevision) field = commit_revision;
+}
+
+std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revision revision) {
+  resolve_revision(volume.lease.confirmed_revision, revision);
+  if (auto& update_revision = volume.lease.unconfirmed_update_revision)
+    resolve_revision(*update_revision, revision);
+  for (StripeRecord& stripe : volume.stripes) resolve_revision(stripe.grant_revision, revision);
+  return std::make_shared<const VolumeRecord>(std::move(volume));
+}
+
+bool is_unsettled(const VolumeRecord& volume) {
+  return volume.lease.holder_kind == HolderKind::kRepair || volume.is_reader ||
+         volume.is_snapshot_pending ||
+         std::any_of(volume.stripes.begin(), volume.stripes.end(), [](const StripeRecord& stripe) {
+           return !stripe.is_clean || stripe.candidate || stripe.has_destination();
+         });
+}
+
+// Returns whether the stripe makes the same entries in the stores' indexes in both records.
+bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
+                         std::uint32_t stripe_index) {
+  if (first == nullptr || second == nullptr || first->volume_id != second->volume_id) return false;
+  return first->get_booked_allocation() == second->get_booked_allocation() &&
+         first->snapshot_ids == second->snapshot_ids &&
+         first->is_snapshot_pending == second->is_snapshot_pending &&
+         first->stripes[stripe_index].snapshot_block_count ==
+             second->stripes[stripe_index].snapshot_block_count &&
+         first->stripes[stripe_index].members == second->stripes[stripe_index].members &&
+         first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
+}
+
+void update_sync_rate(StoreEntry& store, const ShardStatistics& next) {
+  const ShardStatistics& previous = store.record.heartbeat.statistics;
+  if (next.time_us <= previous.time_us || next.synced_bytes < previous.synced_bytes) return;
+  const std::uint64_t rate =
+      1e6 * (next.synced_bytes - previous.synced_bytes) / (next.time_us - previous.time_us);
+  std::uint64_t& average = store.sync_bytes_per_second;
+  average = average == 0 || rate == 0 ? rate : std::midpoint(average, rate);
+}
+
+template <typename Counter>
+void adjust_counter(Counter& counter, std::uint64_t amount, bool is_added) {
+  counter = is_added ? counter + amount : counter - amount;
+}
+
+template <typename Map>
+void adjust_index(Map& index, const typename Map::key_type& key, VolumeId volume_id,
+                  bool is_added) {
+  std::set<VolumeId>& volume_ids = index[key];
+  if (is_added) {
+    volume_ids.insert(volume_id);
+  } else if (volume_ids.erase(volume_id); volume_ids.empty()) {
+    index.erase(key);
+  }
+}
+
+template <typename Map>
+const typename Map::mapped_type& get_or_empty(const Map& map, const typename Map::key_type& key) {
+  static const typename Map::mapped_type kEmpty{};
+  const auto entry = map.find(key);
+  return entry == map.end() ? kEmpty : entry->second;
+}
+
+}  // namespace
+
+void ClusterState::apply_writes(Revision revision, const Transaction& writes, TimePoint now) {
+  KEEL_ASSERT(revision > revision_);
+  revision_ = revision;
+  for (const Write& write : writes) apply_record(write.key, revision, write.record, now);
+}
+
+void ClusterState::load_record(const std::string& key, Revision key_revision,
+                               const Record& record) {
+  apply_record(key, key_revision, record, std::nullopt);
+}
+
+void ClusterState::finish_snapshot(Revision revision, TimePoint now) {
+  revision_ = revision;
+  observation_start_ = now;
+  // A snapshot does not tell when a member was last deleted.
+  for (auto& [store_id, store] : stores_) store.member_log.start_at(revision);
+}
+
+Revision ClusterState::get_key_revision(std::string_view key) const {
+  const auto entry = key_revisions_.find(absl::string_view{key.data(), key.size()});
+  return entry == key_revisions_.end() ? Revision{} : entry->second;
+}
+
+bool ClusterState::can_commit(const Transaction& transaction) const {
+  return std::all_of(transaction.begin(), transaction.end(), [&](const Write& write) {
+    return get_key_revision(write.key) == write.expected_revision;
+  });
+}
+
+Write ClusterState::make_write(std::string_view key, Record record) const {
+  return {std::string{key}, get_key_revision(key), std::move(record)};
+}
+
+Write ClusterState::make_write(VolumeRecord volume) const {
+  const std::string key = get_record_key(volume);
+  return make_write(key, std::move(volume));
+}
+
+Write ClusterState::make_write(SnapshotRecord snapshot) const {
+  const std::string key = get_record_key(snapshot);
+  return make_write(key, std::move(snapshot));
+}
+
+Write ClusterState::make_write(NodeRecord node) const {
+  const std::string key = std::string{kNodeKeyPrefix} + node.name;
+  return make_write(key, std::move(node));
+}
+
+Transaction ClusterState::make_deletion(std::string_view record_key, std::string_view tenant,
+                                        std::string_view create_request_id) const {
+  const std::string qualified_id = qualify_name(tenant, create_request_id);
+  const std::string key = get_deletions_key(qualified_id);
+  DeletionsRecord deletions = deletions_.contains(key) ? deletions_.at(key) : DeletionsRecord{};
+  append_request_id(deletions.create_request_ids, qualified_id);
+  return {make_write(record_key, std::monostate{}), make_write(key, std::move(deletions))};
+}
+
+bool ClusterState::is_deleted_creation(std::string_view tenant, std::string_view request_id) const {
+  const std::string qualified_id = qualify_name(tenant, request_id);
+  const auto entry = deletions_.find(get_deletions_key(qualified_id));
+  return entry != deletions_.end() &&
+         std::ranges::count(entry->second.create_request_ids, qualified_id) > 0;
+}
+
+const VolumeRecord* ClusterState::find_volume(std::string_view name,
+                                              std::string_view tenant) const {
+  const auto entry = volumes_.find(qualify_name(tenant, name));
+  return entry == volumes_.end() ? nullptr : entry->second.get();
+}
+
+const VolumeRecord* ClusterState::find_volume(VolumeId volume_id) const {
+  const auto entry = volumes_by_id_.find(volume_id);
+  return entry == volumes_by_id_.end() ? nullptr : entry->second.get();
+}
+
+const VolumeRecord& ClusterState::get_volume(std::string_view name, std::string_view tenant) const {
+  api::validate_attachment_name(name);
+  if (const VolumeRecord* volume = find_volume(name, tenant)) return *volume;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("volume \"{}\" does not exist; see `keel volume list`", name));
+}
+
+const TenantRecord& ClusterState::get_tenant(const std::string& name) const {
+  if (const auto entry = tenants_.find(name); entry != tenants_.end()) return entry->second;
+  api::validate_name("tenant name", name);
+  throw Error(StatusCode::kNotFound,
+              fmt::format("tenant \"{}\" does not exist; see `keel tenant list`", name));
+}
+
+api::TenantUsage ClusterState::get_tenant_usage(const std::string& name) const {
+  const auto entry = tenant_usages_.find(name);
+  return entry == tenant_usages_.end() ? api::TenantUsage{} : entry->second;
+}
+
+const NodeEntry* ClusterState::find_node(std::string_view name) const {
+  const auto entry = nodes_.find(name);
+  return entry == nodes_.end() ? nullptr : &entry->second;
+}
+
+const NodeEntry& ClusterState::get_node(std::string_view name) const {
+  api::validate_name("node name", name);
+  if (const NodeEntry* node = find_node(name)) return *node;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("node \"{}\" does not exist; see `keel node list`", name));
+}
+
+std::uint64_t ClusterState::count_members(const NodeRecord& node) const {
+  std::uint64_t member_count = 0;
+  for (const auto* stores : {&node.stores, &node.former_stores}) {
+    for (const StoreRecord& record : *stores)
+      member_count += get_store(record.heartbeat.store_id).count_members();
+  }
+  return member_count;
+}
+
+const StoreEntry* ClusterState::find_store(StoreId store_id) const {
+  const auto entry = stores_.find(store_id);
+  return entry == stores_.end() ? nullptr : &entry->second;
+}
+
+Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
+                                       std::uint32_t slot) const {
+  Demand demand = get_demand(volume, stripe, slot);
+  for (const std::uint32_t replica_slot : {0, 1}) {
+    const StoreEntry* replica = find_store(stripe.members[replica_slot].get_final_store_id());
+    if (replica != nullptr && replica_slot != slot)
+      demand.replica_domains.push_back(replica->domain_id);
+  }
+  return demand;
+}
+
+void ClusterState::apply_record(const std::string& key, Revision revision, const Record& record,
+                                std::optional<TimePoint> now) {
+  if (std::holds_alternative<std::monostate>(record)) {
+    key_revisions_.erase(key);
+  } else {
+    key_revisions_[key] = revision;
+  }
+  if (key.starts_with(kVolumeKeyPrefix)) {
+    apply_volume(std::string_view{key}.substr(kVolumeKeyPrefix.size()),
+                 std::get_if<VolumeRecord>(&record), revision, now);
+  } else if (const auto* snapshot = std::get_if<SnapshotRecord>(&record)) {
+    snapshots_[snapshot->volume_id][snapshot->snapshot_id] = *snapshot;
+  } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
+    apply_node(*node, revision, now);
+  } else if (const auto* deletions = std::get_if<DeletionsRecord>(&record)) {
+    deletions_[key] = *deletions;
+  } else if (const auto* tenant = std::get_if<TenantRecord>(&record)) {
+    tenants_[key.substr(kTenantKeyPrefix.size())] = *tenant;
+  } else if (key.starts_with(kTenantKeyPrefix)) {
+    tenants_.erase(key.substr(kTenantKeyPrefix.size()));
+    tenant_usages_.erase(key.substr(kTenantKeyPrefix.size()));
+  } else if (const auto* token = std::get_if<TokenRecord>(&record)) {
+    tokens_[token->info.sha256] = *token;
+  } else if (const auto* cluster_key = std::get_if<ClusterKeyRecord>(&record)) {
+    cluster_key_ = *cluster_key;
+  } else if (const auto* restore = std::get_if<RestoreRecord>(&record)) {
+    restore_ = *restore;
+  } else if (const auto* orphan = std::get_if<OrphanRecord>(&record)) {
+    orphans_.insert_record(key, *orphan);
+  } else if (key.starts_with(kOrphanKeyPrefix)) {
+    const OrphanRecord erased = orphans_.erase_record(key);
+    get_or_create_store(erased.store_id)
+        .member_log.record_change(revision, erased.entry.record.member_id);
+  } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
+    leader_ = *leader;
+  } else if (const auto* admission = std::get_if<AdmissionRecord>(&record)) {
+    admission_ = *admission;
+  }
+}
+
+void ClusterState::apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now) {
+  NodeEntry& node = nodes_[record.name];
+  resolve_revision(record.start_revision, revision);
+  if (now && record.instance_id != node.record.instance_id) node.start_time = *now;
+  if (record.state != node.record.state) node.state_time = now;
+  if (record.instance_id != node.record.instance_id ||
+      record.heartbeat_number != node.record.heartbeat_number) {
+    node.heartbeat_time = now;
+  }
+  for (auto* stores : {&record.stores, &record.former_stores}) {
+    for (StoreRecord& store_record : *stores) {
+      resolve_revision(store_record.grant_revision, revision);
+      StoreEntry& store = get_or_create_store(store_record.heartbeat.store_id);
+      update_sync_rate(store, store_record.heartbeat.statistics);
+      store.record = store_record;
+      store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
+      store.node_name = record.name;
+      store.failure_domain = record.failure_domain;
+      set_domain(store, DomainId{std::hash<std::string>{}(record.failure_domain)});
+      store.node_state = store_record.is_draining && record.state == api::NodeState::kActive
+                             ? api::NodeState::kDraining
+                             : record.state;
+      store.is_current = stores == &record.stores;
+      store.shard_index = store_record.shard_index;
+      if (std::exchange(store.start_revision, record.start_revision) != record.start_revision)
+        index_node_start(store);
+      store.start_time = node.start_time;
+      store.heartbeat_time = node.heartbeat_time;
+    }
+  }
+  node.record = std::move(record);
+}
+
+void ClusterState::apply_volume(std::string_view name, const VolumeRecord* record,
+                                Revision revision, std::optional<TimePoint> now) {
+  // A rename writes the new key first, so the deletion of the previous key finds no volume.
+  const VolumeRecord* current = record == nullptr ? nullptr : find_volume(record->volume_id);
+  const auto entry = current == nullptr
+                         ? volumes_.find(name)
+                         : volumes_.find(qualify_name(current->tenant, current->name));
+  const auto previous = entry == volumes_.end() ? nullptr : entry->second;
+  const auto next = record == nullptr ? nullptr : resolve_revisions(*record, revision);
+  if (previous) {
+    index_volume(*previous, false);
+    for (std::uint32_t index = 0; index < previous->stripes.size(); ++index)
+      if (!has_same_membership(previous.get(), next.get(), index))
+        index_stripe(*previous, index, false);
+    drop_deleted_snapshots(*previous, next.get());
+    if (now) record_released_space(*previous, next.get(), *now);
+    volumes_by_id_.erase(previous->volume_id);
+    volumes_.erase(entry);
+  }
+  if (next) {
+    index_volume(*next, true);
+    for (std::uint32_t index = 0; index < next->stripes.size(); ++index)
+      if (!has_same_membership(previous.get(), next.get(), index)) index_stripe(*next, index, true);
+    volumes_by_id_.emplace(next->volume_id, next);
+    volumes_.emplace(name, next);
+  }
+}
+
+void ClusterState::record_released_space(const VolumeRecord& previous, const VolumeRecord* next,
+                                         TimePoint now) {
+  if (next != nullptr && next->snapshot_ids.size() >= previous.snapshot_ids.size()) return;
+  for (std::size_t index = 0; index < previous.stripes.size(); ++index) {
+    const StripeRecord& stripe = previous.stripes[index];
+    const std::uint64_t bytes = get_demand(previous, stripe, 0).bytes;
+    const std::uint64_t kept_bytes =
+        next == nullptr ? 0 : get_demand(*next, next->stripes[index], 0).bytes;
+    if (bytes <= kept_bytes) continue;
+    for (const std::uint32_t slot : {0, 1})
+      stores_[stripe.members[slot].store_id].released_space.record_release(bytes - kept_bytes, now);
+  }
+}
+
+void ClusterState::drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next) {
+  if (previous.snapshot_ids.empty()) return;
+  if (next == nullptr || next->snapshot_ids.empty()) {
+    snapshots_.erase(previous.volume_id);
+  } else if (next->snapshot_ids != previous.snapshot_ids) {
+    std::erase_if(snapshots_[previous.volume_id], [&](const auto& entry) {
+      return !std::ranges::binary_search(next->snapshot_ids, entry.first);
+    });
+  }
+}
+
+const std::set<VolumeId>& ClusterState::get_held_volume_ids(const std::string& holder) const {
+  return get_or_empty(held_volume_ids_, holder);
+}
+
+const ClusterState::SnapshotMap& ClusterState::get_snapshots(VolumeId volume_id) const {
+  return get_or_empty(snapshots_, volume_id);
+}
+
+const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId volume_id) const {
+  return get_or_empty(clone_ids_, volume_id);
+}
+
+std::uint64_t ClusterState::get_family_size(VolumeId family_id) const {
+  return get_or_empty(family_sizes_, family_id);
+}
+
+void ClusterState::index_usage(const VolumeRecord& volume, bool is_added) {
+  adjust_counter(volume_totals_.volume_count, 1, is_added);
+  adjust_counter(volume_totals_.snapshot_count, volume.snapshot_ids.size(), is_added);
+  adjust_counter(volume_totals_.attached_count, volume.lease.holder_kind == HolderKind::kClient,
+                 is_added);
+  adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
+  api::TenantUsage& usage = tenant_usages_[volume.tenant];
+  adjust_counter(usage.volume_count, 1, is_added);
+  adjust_counter(usage.size_bytes, volume.size_bytes, is_added);
+  adjust_counter(usage.reservation_iops, volume.qos.reservation_iops, is_added);
+  adjust_counter(usage.snapshot_count, volume.snapshot_ids.size(), is_added);
+  std::uint64_t& family_size = family_sizes_[volume.get_family_id()];
+  adjust_counter(family_size, 1 + volume.snapshot_ids.size(), is_added);
+  if (family_size == 0) family_sizes_.erase(volume.get_family_id());
+}
+
+void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
+  if (!volume.is_reader) index_usage(volume, is_added);
+  adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
+  if (volume.origin) adjust_index(clone_ids_, volume.origin->volume_id, volume.volume_id, is_added);
+  if (volume.lease.holder_kind != HolderKind::kNone)
+    adjust_index(held_volume_ids_, volume.lease.holder, volume.volume_id, is_added);
+  if (volume.lease.is_report_requested) index_queried_volume(volume, is_added);
+  if (!is_added) {
+    snapshotting_volume_ids_.erase(volume.volume_id);
+    standby_volume_ids_.erase(volume.volume_id);
+    unsettled_volume_ids_.erase(volume.volume_id);
+    repair_volume_ids_.erase(volume.volume_id);
+    unconfirmed_volume_ids_.erase(volume.volume_id);
+    unverified_volume_ids_.erase(volume.volume_id);
+    return;
+  }
+  if (volume.is_snapshot_pending) snapshotting_volume_ids_.insert(volume.volume_id);
+  if (volume.lease.standby) standby_volume_ids_.insert(volume.volume_id);
+  if (volume.lease.holder_kind == HolderKind::kRepair) repair_volume_ids_.insert(volume.volume_id);
+  if (volume.provenance != Provenance::kVerified) unverified_volume_ids_.insert(volume.volume_id);
+  if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
+  for (const StripeRecord& stripe : volume.stripes)
+    for (const Member& member : stripe.members)
+      if (is_unconfirmed(volume, get_or_create_store(member.store_id)))
+        unconfirmed_volume_ids_.insert(volume.volume_id);
+}
+
+void ClusterState::index_queried_volume(const VolumeRecord& volume, bool is_added) {
+  for (const StripeRecord& stripe : volume.stripes) {
+    for (const Member& member : stripe.members) {
+      std::set<VolumeId>& volume_ids = get_or_create_store(member.store_id).queried_volume_ids;
+      if (is_added) {
+        volume_ids.insert(volume.volume_id);
+      } else {
+        volume_ids.erase(volume.volume_id);
+      }
+    }
+  }
+}
+
+void ClusterState::index_node_start(const StoreEntry& store) {
+  for (const auto& [member_id, record] : store.members)
+    if (is_unconfirmed(*find_volume(record.volume_id), store))
+      unconfirmed_volume_ids_.insert(record.volume_id);
+}
+
+void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,
+                                bool is_added) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
+    StoreEntry& store = get_or_create_store(member.store_id);
+    store.member_log.record_change(revision_, member.member_id);
+    if (is_added) {
+      const auto role = slot == wire::kWitnessSlot ? MemberRole::kWitness : MemberRole::kReplica;
+      store.members[member.member_id] = {.member_id = member.member_id,
+                                         .volume_id = volume.volume_id,
+                                         .stripe_index = stripe_index,
+                                         .role = role,
+                                         .origin = volume.get_origin(stripe)};
+    } else {
+      store.members.erase(member.member_id);
+    }
+    if (member.destination && !stripe.is_replacing(slot))
+      adjust_counter(get_or_create_store(*member.destination).arriving_member_count, 1, is_added);
+  });
+  book_stripe(volume, stripe_index, is_added);
+  family_index_.index_stripe(volume, stripe_index, is_added);
+  if (stripe.candidate && stripe.candidate->replaced_slot != wire::kWitnessSlot) {
+    const Member& source = stripe.members[1 - stripe.candidate->replaced_slot];
+    adjust_counter(stores_[source.store_id].outgoing_rebuild_count, 1, is_added);
+    adjust_counter(stores_[stripe.candidate->member.store_id].incoming_rebuild_count, 1, is_added);
+  }
+}
+
+void ClusterState::book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,
+                               bool is_added) {
+  visit_demands(volume, volume.stripes[stripe_index], [&](StoreId store_id, const Demand& demand) {
+    Booking& booking = stores_[store_id].booking;
+    is_added ? booking.add_demand(demand) : booking.remove_demand(demand);
+  });
+}
+
+// A member's demand names the domains of its stripe's replicas, and must be removed as it was
+// added. During a restore, a claim can name a store before its first heartbeat gives it a domain.
+void ClusterState::set_domain(StoreEntry& store, DomainId domain_id) {
+  if (store.domain_id == domain_id) return;
+  // A candidate may be on the store of the member that it replaces.
+  std::set<std::pair<VolumeId, std::uint32_t>> stripes;
+  for (const auto& [member_id, record] : store.members)
+    stripes.emplace(record.volume_id, record.stripe_index);
+  for (const auto& [volume_id, index] : stripes) book_stripe(*find_volume(volume_id), index, false);
+  store.domain_id = domain_id;
+  for (const auto& [volume_id, index] : stripes) book_stripe(*find_volume(volume_id), index, true);
+}
+
+StoreEntry& ClusterState::get_or_create_store(StoreId store_id) {
+  const auto [entry, is_new] = stores_.try_emplace(store_id);
+  if (is_new) {
+    store_ids_.push_back(store_id);
+    entry->second.member_log.start_at(revision_);
+  }
+  return entry->second;
+}
+
+}  // namespace keel::controller

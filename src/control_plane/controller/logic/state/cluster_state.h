@@ -1,0 +1,235 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "common/base/time.h"
+#include "control_plane/controller/logic/placement/booking.h"
+#include "control_plane/controller/logic/state/family_index.h"
+#include "control_plane/controller/logic/state/member_log.h"
+#include "control_plane/controller/logic/state/orphan_table.h"
+#include "control_plane/controller/logic/state/records.h"
+#include "control_plane/controller/logic/state/released_space.h"
+
+namespace keel::controller {
+
+// What ClusterState derives about one store from its node's record and from all volumes.
+struct StoreEntry {
+  StoreRecord record;
+  std::string node_name;
+  std::string failure_domain;
+  DomainId domain_id{};
+  // It is also kDraining for a draining store of an active node.
+  api::NodeState node_state = api::NodeState::kActive;
+  std::uint32_t shard_index = 0;
+  bool is_current = false;  // Its node lists it.
+
+  // The node's start_revision, and the local times at which it and the last heartbeat were applied.
+  Revision start_revision{};
+  TimePoint start_time;
+  std::optional<TimePoint> heartbeat_time;
+
+  absl::btree_map<MemberId, MemberRecord> members;  // Without known_revision.
+  MemberLog member_log;
+  std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
+  Booking booking;
+  ReleasedSpace released_space;
+  std::uint32_t arriving_member_count = 0;  // It is their destination, and has no candidate yet.
+  // Replicas that are being copied to and from the store.
+  std::uint32_t incoming_rebuild_count = 0;
+  std::uint32_t outgoing_rebuild_count = 0;
+  std::uint64_t sync_bytes_per_second = 0;  // What it has pulled over its last few heartbeats.
+
+  StoreId get_id() const { return record.heartbeat.store_id; }
+  std::uint64_t count_members() const { return members.size() + arriving_member_count; }
+};
+
+// Returns whether the store's node has started since the holder's state was last confirmed.
+inline bool is_unconfirmed(const VolumeRecord& volume, const StoreEntry& store) {
+  return volume.lease.holder_kind != HolderKind::kNone &&
+         store.start_revision > volume.lease.confirmed_revision;
+}
+
+// Returns whether volumes miss their reservations because too much of them is on the store. A store
+// may be slower than its capacity_iops; one that misses half of it has a fault instead.
+inline bool is_overloaded(const StoreEntry& store) {
+  const api::StoreHeartbeat& heartbeat = store.record.heartbeat;
+  return heartbeat.demand.unmet_iops > 0 &&
+         heartbeat.demand.demand_iops > heartbeat.capacity_iops / 2;
+}
+
+struct NodeEntry {
+  NodeRecord record;
+  TimePoint start_time;
+  std::optional<TimePoint> heartbeat_time;  // Absent if none was applied since the snapshot.
+  std::optional<TimePoint> state_time;      // Of the last change of record.state, likewise.
+};
+
+// Readers count only in stripe_count.
+struct VolumeTotals {
+  std::uint64_t volume_count = 0;
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t attached_count = 0;
+  std::uint64_t stripe_count = 0;
+  std::uint64_t reserved_iops = 0;
+};
+
+// All records at exactly one revision, with indexes. A controller keeps one as its cache of etcd.
+// With can_commit and apply_writes, a test can use one as the database, and copies as stale caches.
+class ClusterState {
+ public:
+  // By qualify_name.
+  using VolumeMap = std::map<std::string, std::shared_ptr<const VolumeRecord>, std::less<>>;
+  using SnapshotMap = std::map<SnapshotId, SnapshotRecord>;
+
+  // Applies the writes of one transaction, which this controller learned of at `now`.
+  void apply_writes(Revision revision, const Transaction& writes, TimePoint now);
+  // Builds a snapshot: call load_record for all nodes before any volume, then finish_snapshot.
+  void load_record(const std::string& key, Revision key_revision, const Record& record);
+  void finish_snapshot(Revision revision, TimePoint now);
+
+  // The state has followed the database without interruption since this time. Nothing counts as
+  // silent for the time before it, when the controller itself may have been the cause.
+  TimePoint get_observation_start() const { return observation_start_; }
+  void restart_observation(TimePoint now) { observation_start_ = now; }
+
+  Revision get_revision() const { return revision_; }
+  Revision get_key_revision(std::string_view key) const;  // Zero if the key does not exist.
+  bool can_commit(const Transaction& transaction) const;
+
+  // Return writes that are conditional on this state's version of the key.
+  Write make_write(std::string_view key, Record record) const;
+  Write make_write(VolumeRecord volume) const;
+  Write make_write(SnapshotRecord snapshot) const;
+  Write make_write(NodeRecord node) const;
+  Write make_admission_write() const {
+    return make_write(kAdmissionKey, AdmissionRecord{admission_.recovery, /*claim_id=*/{}});
+  }
+  Transaction make_deletion(const VolumeRecord& volume) const {
+    return make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
+  }
+  Transaction make_deletion(std::string_view record_key, std::string_view tenant,
+                            std::string_view create_request_id) const;
+  // Returns whether what this request created has been deleted recently.
+  bool is_deleted_creation(std::string_view tenant, std::string_view request_id) const;
+
+  const VolumeMap& get_volumes() const { return volumes_; }
+  const VolumeRecord* find_volume(std::string_view name,
+                                  std::string_view tenant = api::kDefaultTenant) const;
+  const VolumeRecord* find_volume(VolumeId volume_id) const;
+  // Throws Error with kNotFound.
+  const VolumeRecord& get_volume(std::string_view name,
+                                 std::string_view tenant = api::kDefaultTenant) const;
+  // Readers, and volumes that are held for repair, have a pending snapshot, or have a stripe that
+  // is not clean or is being changed.
+  const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
+  const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
+  // Volumes with a member for which is_unconfirmed holds.
+  const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
+  const std::set<VolumeId>& get_held_volume_ids(const std::string& holder) const;
+  const VolumeTotals& get_volume_totals() const { return volume_totals_; }
+
+  const SnapshotMap& get_snapshots(VolumeId volume_id) const;
+  const std::set<VolumeId>& get_snapshotting_volume_ids() const { return snapshotting_volume_ids_; }
+  const std::set<VolumeId>& get_standby_volume_ids() const { return standby_volume_ids_; }
+  // The clones and readers of the volume's own snapshots.
+  const std::set<VolumeId>& get_clone_ids(VolumeId volume_id) const;
+  // Counts volumes and snapshots.
+  std::uint64_t get_family_size(VolumeId family_id) const;
+  FamilyStores list_family_stores(const FamilyKey& key) const {
+    return family_index_.list_stores(key, find_volume(key.family_id));
+  }
+
+  const std::map<std::string, TenantRecord>& get_tenants() const { return tenants_; }
+  // Throws Error with kNotFound.
+  const TenantRecord& get_tenant(const std::string& name) const;
+  api::TenantUsage get_tenant_usage(const std::string& name) const;
+  const std::map<security::Sha256, TokenRecord>& get_tokens() const { return tokens_; }
+  const std::optional<ClusterKeyRecord>& get_cluster_key() const { return cluster_key_; }
+
+  const std::map<std::string, NodeEntry, std::less<>>& get_nodes() const { return nodes_; }
+  const NodeEntry* find_node(std::string_view name) const;
+  // Throws Error with kNotFound.
+  const NodeEntry& get_node(std::string_view name) const;
+  // Includes the members that are to move there.
+  std::uint64_t count_members(const NodeRecord& node) const;
+
+  // Every store that a node or a volume has named, in a deterministic order.
+  const std::vector<StoreId>& get_store_ids() const { return store_ids_; }
+  const StoreEntry* find_store(StoreId store_id) const;
+  const StoreEntry& get_store(StoreId store_id) const { return stores_.at(store_id); }
+  // Returns get_demand for `slot`, with the final failure domains of the stripe's replicas.
+  Demand get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
+                           std::uint32_t slot) const;
+  // Calls visitor(store_id, demand) for the stripe's members, candidate and destinations.
+  void visit_demands(const VolumeRecord& volume, const StripeRecord& stripe, auto&& visitor) const {
+    visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
+      const Demand demand = get_member_demand(volume, stripe, slot);
+      visitor(member.store_id, demand);
+      if (member.destination && !stripe.is_replacing(slot)) visitor(*member.destination, demand);
+    });
+  }
+
+  const RestoreRecord& get_restore() const { return restore_; }
+  bool is_restoring() const { return restore_.phase != api::RestorePhase::kFinished; }
+  bool precedes_restore(Revision revision) const { return revision < restore_.base_revision; }
+  const std::set<VolumeId>& get_unverified_volume_ids() const { return unverified_volume_ids_; }
+  const OrphanTable& get_orphans() const { return orphans_; }
+
+  const std::optional<LeaderRecord>& get_leader() const { return leader_; }
+  const AdmissionRecord& get_admission() const { return admission_; }
+
+ private:
+  void apply_record(const std::string& key, Revision revision, const Record& record,
+                    std::optional<TimePoint> now);
+  void apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now);
+  void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision,
+                    std::optional<TimePoint> now);
+  void record_released_space(const VolumeRecord& previous, const VolumeRecord* next, TimePoint now);
+  void index_volume(const VolumeRecord& volume, bool is_added);
+  void index_usage(const VolumeRecord& volume, bool is_added);
+  void drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next);
+  void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
+  void book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
+  void set_domain(StoreEntry& store, DomainId domain_id);
+  void index_queried_volume(const VolumeRecord& volume, bool is_added);
+  void index_node_start(const StoreEntry& store);
+  StoreEntry& get_or_create_store(StoreId store_id);
+
+  Revision revision_{};
+  TimePoint observation_start_;
+  absl::flat_hash_map<std::string, Revision> key_revisions_;
+  VolumeMap volumes_;
+  absl::flat_hash_map<VolumeId, std::shared_ptr<const VolumeRecord>> volumes_by_id_;
+  std::set<VolumeId> unsettled_volume_ids_;
+  std::set<VolumeId> repair_volume_ids_;
+  std::set<VolumeId> unconfirmed_volume_ids_;
+  absl::flat_hash_map<std::string, std::set<VolumeId>> held_volume_ids_;  // By holder.
+  VolumeTotals volume_totals_;
+  absl::node_hash_map<VolumeId, SnapshotMap> snapshots_;
+  std::set<VolumeId> snapshotting_volume_ids_;
+  std::set<VolumeId> standby_volume_ids_;
+  absl::flat_hash_map<VolumeId, std::set<VolumeId>> clone_ids_;  // By parent.
+  absl::flat_hash_map<VolumeId, std::uint64_t> family_sizes_;
+  FamilyIndex family_index_;
+  std::map<std::string, TenantRecord> tenants_{{api::kDefaultTenant, {}}};
+  absl::flat_hash_map<std::string, api::TenantUsage> tenant_usages_;
+  std::map<security::Sha256, TokenRecord> tokens_;
+  std::optional<ClusterKeyRecord> cluster_key_;
+  std::map<std::string, NodeEntry, std::less<>> nodes_;
+  absl::node_hash_map<StoreId, StoreEntry> stores_;
+  std::vector<StoreId> store_ids_;
+  absl::flat_hash_map<std::string, DeletionsRecord> deletions_;  // By key.
+  RestoreRecord restore_;
+  std::set<VolumeId> unverified_volume_ids_;
+  OrphanTable orphans_;
+  std::optional<LeaderRecord> leader_;
+  AdmissionRecord admission_;
+};
+
+}  // namespace keel::controller

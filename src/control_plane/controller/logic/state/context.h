@@ -1,0 +1,83 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "control_plane/controller/logic/state/cluster_state.h"
+#include "control_plane/controller/logic/state/policy.h"
+
+// The controller's decisions perform no I/O and read no clock. Each request has a plan_ function,
+// which returns the next transaction, and a function that builds the reply. A driver does this:
+//
+//   1. Bring the state up to a revision that is at least the database's at the request's arrival.
+//   2. Plan. If the transaction is empty, build the reply from the same state, and stop.
+//   3. Submit the transaction. Whether it succeeds, fails or times out, go back to step 1.
+//
+// Plans are idempotent, so a reply describes only committed state, and a request may be repeated at
+// any controller. Plans throw Error to refuse a request.
+
+namespace keel::controller {
+
+struct Context {
+  const ClusterState& state;
+  const Policy& policy;
+  const wire::ClusterSecret& cluster_secret;
+  std::shared_ptr<const security::ClusterKeys> cluster_keys;
+  TimePoint now;
+  // Returns 64 random bits. Identifiers and volume keys come from it.
+  std::function<std::uint64_t()> generate_random;
+  std::string_view tenant = api::kDefaultTenant;  // The one whose volumes a request names.
+  bool may_override_rates = true;
+
+  Context with_tenant(std::string_view name) const {
+    Context context = *this;
+    context.tenant = name;
+    return context;
+  }
+  // Requests must look up volumes with these, which treat those of other tenants as absent.
+  const VolumeRecord& get_volume(std::string_view name) const {
+    return state.get_volume(name, tenant);
+  }
+  const VolumeRecord* find_volume(std::string_view name) const {
+    return state.find_volume(name, tenant);
+  }
+  const VolumeRecord* find_volume(VolumeId volume_id) const {
+    const VolumeRecord* volume = state.find_volume(volume_id);
+    return volume != nullptr && volume->tenant == tenant ? volume : nullptr;
+  }
+
+  template <typename Id>
+  Id generate_id() const {
+    return Id{std::max<std::uint64_t>(generate_random(), 1)};
+  }
+
+  // Returns how much of the time since `time` this controller has observed.
+  Duration get_observed_time(std::optional<TimePoint> time) const {
+    return now - std::max(time.value_or(TimePoint{}), state.get_observation_start());
+  }
+
+  // A node that is neither up nor down has not had the time to reach this controller.
+  bool is_up(const NodeEntry& node) const { return is_recent(node.heartbeat_time); }
+  bool is_down(const NodeEntry& node) const {
+    return get_observed_time(node.heartbeat_time) >= policy.node_timeout;
+  }
+  bool is_up(const StoreEntry& store) const {
+    return store.is_current && is_recent(store.heartbeat_time);
+  }
+  bool is_reachable(const Member& member) const { return is_up(state.get_store(member.store_id)); }
+  bool is_live(const Member& member) const { return is_reachable(member) && !member.is_lost; }
+
+  // After holder_timeout, a holder that has not confirmed is taken to be gone. Its last report is
+  // then the best information there is.
+  bool awaits_confirmation(const VolumeRecord& volume, const StoreEntry& store) const {
+    return is_unconfirmed(volume, store) &&
+           get_observed_time(store.start_time) < policy.holder_timeout;
+  }
+
+ private:
+  bool is_recent(std::optional<TimePoint> heartbeat_time) const {
+    return heartbeat_time && now - *heartbeat_time < policy.node_timeout;
+  }
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,348 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control_plane/api/access.h"
+#include "control_plane/api/cluster.h"
+#include "control_plane/api/recovery.h"
+#include "control_plane/api/volume.h"
+#include "control_plane/security/cluster_keys.h"
+#include "data_plane/wire/lease.h"
+
+// The control plane's durable state, and the transactions that change it.
+
+namespace keel::controller {
+
+// A record cannot know the revision of the transaction that writes it. It stores this value
+// instead, and ClusterState substitutes the revision.
+inline constexpr Revision kCommitRevision{0};
+
+struct Member {
+  MemberId member_id{};
+  StoreId store_id{};
+  bool is_lost = false;  // A holder reported it. A later holder could not tell, so it stays set.
+  // The store that is to receive this member's replacement, and has booked its demand.
+  std::optional<StoreId> destination;
+
+  StoreId get_final_store_id() const { return destination.value_or(store_id); }
+  bool operator==(const Member&) const = default;
+};
+
+struct Candidate {
+  Member member;
+  std::uint32_t replaced_slot = 0;
+
+  bool operator==(const Candidate&) const = default;
+};
+
+struct StripeRecord {
+  std::array<Member, wire::kMemberCount> members;
+  std::optional<Candidate> candidate;
+  std::uint64_t membership_version = 1;
+  Revision grant_revision = kCommitRevision;  // The last change of the lease or the membership.
+  bool is_clean = true;
+  bool is_available = true;
+  std::uint32_t excluded_slot = wire::kWitnessSlot;  // From the last report with is_available.
+  std::uint64_t snapshot_block_count = 0;  // The sum of its snapshots' booked_block_count.
+  Sequence origin_sequence{};              // Of a clone: see Origin.
+  // Both replicas have the snapshots up to it, unless they are lost. A candidate has them too by
+  // the time it is swapped in.
+  SnapshotId replicated_snapshot_id{};
+  std::vector<wire::MemberProgress> member_progress;  // From the last holder that reported it.
+  std::optional<Ancestors> ancestors;                 // Of the clone of a clone.
+
+  bool has_destination() const {
+    return std::ranges::any_of(members,
+                               [](const Member& member) { return member.destination.has_value(); });
+  }
+  bool is_replacing(std::uint32_t slot) const {
+    return candidate && candidate->replaced_slot == slot;
+  }
+
+  bool is_repairing() const { return candidate && !members[candidate->replaced_slot].destination; }
+
+  // Must follow every swap, and every change of `candidate`.
+  void raise_membership_version() {
+    ++membership_version;
+    grant_revision = kCommitRevision;
+  }
+};
+
+// Calls visitor(member, slot) for the three members, then for any candidate with the slot that it
+// replaces.
+void visit_members(auto& stripe, auto&& visitor) {
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    visitor(stripe.members[slot], slot);
+  if (stripe.candidate) visitor(stripe.candidate->member, stripe.candidate->replaced_slot);
+}
+
+enum class HolderKind : std::uint8_t { kNone, kClient, kRepair };
+
+// The attachment of a live migration that does not have the lease.
+struct StandbyRecord {
+  std::string holder;
+  LeaseEpoch attach_epoch{};
+  bool is_source = false;  // It takes the lease back from a destination that is silent.
+  LeaseEpoch last_lease_epoch{};
+  bool has_requests = false;
+};
+
+struct LeaseRecord {
+  LeaseEpoch epoch{};
+  HolderKind holder_kind = HolderKind::kNone;
+  std::string holder;
+  // While held: the holder's wait is not known to have ended. Otherwise: the next lease must wait.
+  bool is_takeover = false;
+  // The name of the active attachment, and the request_id of recent attaches, the latest last.
+  LeaseEpoch attach_epoch{};
+  std::vector<std::string> attach_request_ids;
+  std::optional<std::uint64_t> report_number;  // Of the last report that was applied.
+  // When the stripes' state was last known to be the holder's current view.
+  Revision confirmed_revision = kCommitRevision;
+  // An unchanged report writes nothing, and may go to any controller. The leader sets this flag to
+  // find out whether the holder still reports, and the next report clears it.
+  bool is_report_requested = false;
+  // The update of the volume's settings that the holder has not yet reported to have received.
+  std::optional<Revision> unconfirmed_update_revision;
+  LeaseEpoch epoch_floor{};  // A standby or a lost database may have the epochs up to it.
+  // The last_snapshot_id in a claim during a restore. The holder ignores requests up to it.
+  SnapshotId claimed_snapshot_id{};
+  bool has_attachment_ended = false;
+  std::optional<StandbyRecord> standby{};
+  // Of the last client lease that ended. Its attachment outlives that lease unless it has ended
+  // too.
+  std::string former_holder{};
+
+  bool is_handover_requested() const { return standby && standby->has_requests; }
+  LeaseEpoch get_last_epoch() const { return std::max(epoch, epoch_floor); }
+};
+
+// Returns a volume's name in the whole cluster. No name contains a tab, so the result is unique,
+// and the names of one tenant are adjacent in byte order.
+inline std::string qualify_name(std::string_view tenant, std::string_view name) {
+  return std::string{tenant}.append("\t").append(name);
+}
+
+// What a volume's lease and members rest on. See restore.h.
+enum class Provenance : std::uint8_t { kVerified, kBackup, kClaim };
+
+// The snapshot from which a clone started. It and its volume may have been deleted.
+struct OriginRecord {
+  std::string name;  // VOLUME@SNAPSHOT
+  VolumeId volume_id{};
+  SnapshotId snapshot_id{};
+  VolumeId family_id{};  // The first ancestor.
+};
+
+struct VolumeRecord {
+  std::string name;
+  std::string tenant = api::kDefaultTenant;
+  VolumeId volume_id{};
+  std::uint64_t size_bytes = 0;
+  api::Tier tier;     // As it was configured when the volume was given it.
+  qos::Settings qos;  // The tier's, with `overrides`.
+  security::WrappedKey volume_key;
+  std::string create_request_id;
+  api::RateOverrides overrides;
+  std::vector<std::string> update_request_ids;  // Of recent updates, the latest last.
+  // What the holder gets, instead of size_bytes and qos.reservation_iops, until the members that do
+  // not fit their stores have reached their destinations.
+  std::optional<api::Allocation> interim_allocation;
+  LeaseRecord lease;
+  std::vector<StripeRecord> stripes;
+  Provenance provenance = Provenance::kVerified;
+  std::optional<OriginRecord> origin;
+  bool is_reader = false;  // See clones.h.
+  SnapshotId last_snapshot_id{};
+  std::vector<SnapshotId> snapshot_ids;  // Of its SnapshotRecords, ascending.
+  bool is_snapshot_pending = false;      // That of last_snapshot_id.
+
+  bool is_pending(SnapshotId snapshot_id) const {
+    return is_snapshot_pending && snapshot_id == last_snapshot_id;
+  }
+  // No snapshot up to the result is pending.
+  SnapshotId get_last_complete_snapshot_id() const {
+    return static_cast<SnapshotId>(to_integer(last_snapshot_id) - (is_snapshot_pending ? 1 : 0));
+  }
+  VolumeId get_family_id() const { return origin ? origin->family_id : volume_id; }
+  Origin get_origin(const StripeRecord& stripe) const {
+    return {origin ? origin->volume_id : VolumeId{}, stripe.origin_sequence};
+  }
+
+  api::Allocation get_booked_allocation() const { return {size_bytes, qos.reservation_iops}; }
+  api::Allocation get_granted_allocation() const {
+    return interim_allocation.value_or(get_booked_allocation());
+  }
+  qos::Settings get_granted_qos() const {
+    qos::Settings settings = qos;
+    settings.reservation_iops = get_granted_allocation().reservation_iops;
+    return settings;
+  }
+  bool has_destination() const {
+    return std::ranges::any_of(stripes, &StripeRecord::has_destination);
+  }
+
+  // Must follow every change of the granted size or rates.
+  void reissue_grants() {
+    for (StripeRecord& stripe : stripes) stripe.grant_revision = kCommitRevision;
+    if (lease.holder_kind == HolderKind::kClient)
+      lease.unconfirmed_update_revision = kCommitRevision;
+  }
+};
+
+struct SnapshotStripe {
+  Sequence sequence{};
+  // Upper bounds of its data blocks: all, and those that the previous snapshot does not share. Both
+  // cover the whole stripe while the snapshot is pending.
+  std::uint64_t allocated_block_count = 0;
+  std::uint64_t booked_block_count = 0;
+};
+
+struct SnapshotRecord {
+  VolumeId volume_id{};
+  SnapshotId snapshot_id{};
+  std::string name;
+  std::string create_request_id;
+  std::uint64_t creation_time_ms = 0;
+  std::uint64_t size_bytes = 0;
+  std::vector<SnapshotStripe> stripes;
+};
+
+// Keeps enough identifiers that a request which was delayed behind its own retry is recognized.
+inline void append_request_id(std::vector<std::string>& request_ids,
+                              const std::string& request_id) {
+  constexpr std::size_t kRequestIdCountMax = 8;
+  if (request_ids.size() >= kRequestIdCountMax) request_ids.erase(request_ids.begin());
+  request_ids.push_back(request_id);
+}
+
+struct StoreRecord {
+  api::StoreHeartbeat heartbeat;
+  // The last change of what grants say about the store: its endpoint, its corrupt members and its
+  // maintenance. For a former store, the heartbeat that first omitted it.
+  Revision grant_revision = kCommitRevision;
+  bool is_inventoried = false;  // It has reported its members since the last restore.
+  std::uint32_t shard_index = 0;
+  // The generations from this one on were issued to the node's current process, and to no other.
+  std::uint64_t first_generation = 0;
+  // It was a former store, and has not yet reported first_generation. The heartbeat that listed it
+  // again may be a delayed one from before its disk was emptied, so it gets no new members.
+  bool is_returning = false;
+  bool is_draining = false;
+
+  // Returns the highest generation that has been issued to any process.
+  std::uint64_t get_next_generation() const {
+    return std::max(first_generation, heartbeat.generation + 1);
+  }
+};
+
+struct NodeRecord {
+  std::string name;
+  std::string failure_domain;
+  api::NodeState state = api::NodeState::kActive;
+  std::uint64_t instance_id = 0;
+  std::uint64_t heartbeat_number = 0;
+  Revision start_revision = kCommitRevision;  // The first heartbeat of instance_id.
+  std::vector<StoreRecord> stores;
+  // Stores that the node no longer lists, the oldest first. One may return, for example if its
+  // device was merely not mounted, and its generation is then checked as usual.
+  std::vector<StoreRecord> former_stores;
+  std::vector<api::OfflineShard> offline_shards;
+  // The most stores that the node has had at once, but no more than it has shards.
+  std::uint64_t expected_store_count = 0;
+};
+
+struct LeaderRecord {
+  std::string name;
+};
+
+// Every transaction that books capacity, or withdraws it, rewrites this record. Two controllers
+// therefore cannot both admit a volume into the same free capacity.
+struct AdmissionRecord {
+  std::optional<api::RecoverySettings> recovery;  // Its reservation is booked on every store.
+  // Asks other controllers to postpone their creations. No safety property depends on it.
+  std::optional<std::uint64_t> claim_id;
+};
+
+// Keeps a creation that was delayed behind its own retry from bringing a deleted volume back.
+struct DeletionsRecord {
+  std::vector<std::string> create_request_ids;
+};
+
+struct TenantRecord {
+  api::Quota quota;
+  std::vector<std::string> request_ids;  // Of recent changes, the latest last.
+};
+
+// It outlives a revocation, to override the tokens_file and a creation that was delayed.
+struct TokenRecord {
+  api::TokenInfo info;
+  bool is_revoked = false;
+};
+
+struct ClusterKeyRecord {
+  security::ClusterKeyId current_id{};  // It wraps the keys of new volumes.
+};
+
+struct RestoreRecord {
+  // Is added to etcd's revisions. It is above every revision from before the restore.
+  Revision base_revision{};
+  api::RestorePhase phase = api::RestorePhase::kFinished;
+};
+
+// A member that a store has reported since a restore, and that no verified volume has.
+struct OrphanRecord {
+  StoreId store_id{};
+  InventoryEntry entry;
+};
+
+// std::monostate deletes the key.
+using Record = std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
+                            AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord,
+                            ClusterKeyRecord, RestoreRecord, OrphanRecord>;
+
+inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
+inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
+inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
+inline constexpr std::string_view kDeletionsKeyPrefix = "deletions/";
+inline constexpr std::string_view kTenantKeyPrefix = "tenants/";
+inline constexpr std::string_view kTokenKeyPrefix = "tokens/";
+inline constexpr std::string_view kClusterKeyKey = "cluster-key";
+inline constexpr std::string_view kOrphanKeyPrefix = "orphans/";
+inline constexpr std::string_view kRestoreKey = "restore";
+inline constexpr std::string_view kLeaderKey = "leader";
+inline constexpr std::string_view kAdmissionKey = "admission";
+
+inline std::string get_record_key(const VolumeRecord& volume) {
+  return std::string{kVolumeKeyPrefix} + qualify_name(volume.tenant, volume.name);
+}
+
+inline std::string get_record_key(const SnapshotRecord& snapshot) {
+  return fmt::format("{}{:016x}/{}", kSnapshotKeyPrefix, to_integer(snapshot.volume_id),
+                     to_integer(snapshot.snapshot_id));
+}
+
+inline std::string get_record_key(const TokenRecord& token) {
+  return std::string{kTokenKeyPrefix} + security::format_hex(token.info.sha256);
+}
+
+struct Write {
+  std::string key;
+  Revision expected_revision{};  // Of the key's last write. Zero if the key must not exist.
+  Record record;
+};
+
+// Applies at one revision if every expected_revision holds, and otherwise not at all.
+using Transaction = std::vector<Write>;
+
+// etcd accepts 128 operations and 1.5 MiB in a transaction, and a volume's record is below 20 KiB.
+inline constexpr std::size_t kTransactionVolumeCountMax = 50;
+
+}  // namespace keel::controller

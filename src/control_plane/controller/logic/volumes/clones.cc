@@ -1,0 +1,122 @@
+#include "control_plane/controller/logic/volumes/clones.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/volumes/snapshots.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot,
+                          const api::AttachRequest& request) {
+  const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
+  VolumeRecord reader{.name = request.volume_name,
+                      .tenant = parent.tenant,
+                      .volume_id = context.generate_id<VolumeId>(),
+                      .size_bytes = snapshot.size_bytes,
+                      .tier = parent.tier,
+                      .qos = parent.qos,
+                      .create_request_id = request.request_id.value(),
+                      .overrides = parent.overrides,
+                      .is_reader = true};
+  reader.overrides.reservation_iops = reader.qos.reservation_iops = 0;
+  inherit_snapshot(context, snapshot, reader);
+  return reader;
+}
+
+// Returns the ancestors of a clone of `parent`. Of too many, it keeps the nearest, which share the
+// most blocks with the clone, and the oldest, which the most volumes descend from.
+Ancestors list_ancestors(const VolumeRecord& parent, const StripeRecord& parent_stripe) {
+  Ancestors ancestors = parent_stripe.ancestors.value_or(Ancestors{});
+  const bool is_full = ancestors.back() != Origin{};
+  std::shift_right(ancestors.begin(), ancestors.end() - (is_full ? ancestors.size() / 2 : 0), 1);
+  ancestors.front() = parent.get_origin(parent_stripe);
+  return ancestors;
+}
+
+}  // namespace
+
+void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot) {
+  const VolumeRecord& volume = *state.find_volume(snapshot.volume_id);
+  const auto is_lost = [&](const Member& member) {
+    return member.is_lost || !state.get_store(member.store_id).is_current;
+  };
+  for (const StripeRecord& stripe : volume.stripes) {
+    if (stripe.replicated_snapshot_id < snapshot.snapshot_id || is_lost(stripe.members[0]) ||
+        is_lost(stripe.members[1])) {
+      throw Error(StatusCode::kBusy,
+                  fmt::format("snapshot \"{}\" is not known to be on both replicas; clone it when "
+                              "`keel volume show` reports its volume as clean",
+                              to_string(api::SnapshotName{volume.name, snapshot.name})));
+    }
+  }
+}
+
+void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone) {
+  const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
+  clone.origin = {.name = to_string(api::SnapshotName{parent.name, snapshot.name}),
+                  .volume_id = parent.volume_id,
+                  .snapshot_id = snapshot.snapshot_id,
+                  .family_id = parent.get_family_id()};
+  clone.volume_key = parent.volume_key;
+  // The clone's sequences must be higher than those in the snapshot.
+  clone.lease.epoch = parent.lease.epoch;
+  clone.stripes.assign(parent.stripes.size(), {});
+  for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
+    const StripeRecord& parent_stripe = parent.stripes[index];
+    StripeRecord& stripe = clone.stripes[index];
+    stripe.origin_sequence = snapshot.stripes[index].sequence;
+    if (parent.origin) stripe.ancestors = list_ancestors(parent, parent_stripe);
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      stripe.members[slot] = {context.generate_id<MemberId>(),
+                              parent_stripe.members[slot].store_id};
+    stripe.is_clean = parent_stripe.is_clean && context.is_reachable(stripe.members[0]) &&
+                      context.is_reachable(stripe.members[1]);
+  }
+}
+
+void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,
+                          Transaction& transaction) {
+  const VolumeRecord& parent = *state.find_volume(clone.origin->volume_id);
+  if (std::ranges::count(transaction, get_record_key(parent), &Write::key) == 0)
+    transaction.push_back(state.make_write(parent));
+}
+
+VolumeRecord get_attachment_record(const Context& context, const api::AttachRequest& request) {
+  if (const VolumeRecord* volume = context.find_volume(request.volume_name)) return *volume;
+  const std::optional<api::SnapshotName> name = api::split_snapshot_name(request.volume_name);
+  if (!name || context.find_volume(name->volume_name) == nullptr)
+    return context.get_volume(request.volume_name);
+  return build_reader(context, get_complete_snapshot(context, *name), request);
+}
+
+void check_writable(const VolumeRecord& volume) {
+  if (!volume.is_reader) return;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("\"{}\" is a snapshot, and not a volume; see `keel snapshot --help`",
+                          volume.name));
+}
+
+bool has_waiting_reader(const Context& context, const VolumeRecord& volume) {
+  const auto is_live = [&](const Member& member) { return context.is_live(member); };
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const StripeRecord& stripe = volume.stripes[index];
+    const auto is_waiting = [&](VolumeId clone_id) {
+      const VolumeRecord& clone = *context.state.find_volume(clone_id);
+      return clone.is_reader && !clone.stripes[index].is_available &&
+             stripe.replicated_snapshot_id < clone.origin->snapshot_id;
+    };
+    if (stripe.replicated_snapshot_id < volume.last_snapshot_id &&
+        std::ranges::count_if(stripe.members, is_live) >= 2 &&
+        std::ranges::any_of(context.state.get_clone_ids(volume.volume_id), is_waiting))
+      return true;
+  }
+  return false;
+}
+
+bool shares_blocks(const ClusterState& state, const VolumeRecord& volume) {
+  return state.get_family_size(volume.get_family_id()) > 1 + volume.snapshot_ids.size();
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,223 @@
+#include "control_plane/controller/logic/volumes/snapshots.h"
+
+#include <fmt/format.h>
+
+#include "common/base/geometry.h"
+#include "control_plane/controller/logic/access/tenants.h"
+#include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/volumes/clones.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+using api::SnapshotName;
+
+// Returns whether an earlier attempt of the request has created the snapshot.
+bool is_created(const Context& context, const std::string& name, const std::string& request_id) {
+  if (context.state.is_deleted_creation(context.tenant, request_id)) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("snapshot \"{}\" was deleted, or the volume's holder did not take it "
+                            "within {} s; check `keel volume show`, then create it again",
+                            name, api::kSnapshotTimeout.count()));
+  }
+  const SnapshotRecord* snapshot = find_snapshot(context, name);
+  if (snapshot != nullptr && snapshot->create_request_id == request_id) return true;
+  if (snapshot == nullptr && context.find_volume(name) == nullptr) return false;
+  throw Error(StatusCode::kConflict,
+              fmt::format("{} \"{}\" already exists; choose another name or delete it",
+                          snapshot != nullptr ? "snapshot" : "volume", name));
+}
+
+void check_creation(const ClusterState& state, const VolumeRecord& volume) {
+  check_writable(volume);
+  if (volume.snapshot_ids.size() >= kSnapshotCountMax) {
+    throw Error(StatusCode::kInsufficientCapacity,
+                fmt::format("volume \"{}\" has its maximum of {} snapshots; delete one",
+                            volume.name, kSnapshotCountMax));
+  }
+  if (state.get_volume_totals().snapshot_count >= kClusterSnapshotCountMax) {
+    throw Error(StatusCode::kInsufficientCapacity,
+                fmt::format("the cluster has its maximum of {} snapshots; delete some",
+                            kClusterSnapshotCountMax));
+  }
+  check_family_size(state, volume);
+  check_quota(state, volume.tenant, {.snapshot_count = 1});
+  if (volume.is_snapshot_pending) {
+    throw Error(
+        StatusCode::kBusy,
+        fmt::format("another snapshot of volume \"{}\" is pending; wait for it or delete it",
+                    volume.name));
+  }
+}
+
+// The next snapshot may share any block that the deleted one had booked.
+void transfer_booking(const SnapshotRecord& deleted, SnapshotRecord& next, VolumeRecord& volume) {
+  for (std::size_t index = 0; index < next.stripes.size(); ++index) {
+    SnapshotStripe& stripe = next.stripes[index];
+    const std::uint64_t block_count =
+        std::min(deleted.stripes[index].booked_block_count,
+                 stripe.allocated_block_count - stripe.booked_block_count);
+    stripe.booked_block_count += block_count;
+    volume.stripes[index].snapshot_block_count += block_count;
+  }
+}
+
+}  // namespace
+
+Transaction plan_snapshot_creation(const Context& context,
+                                   const api::CreateSnapshotRequest& request,
+                                   std::uint64_t creation_time_ms) {
+  const ClusterState& state = context.state;
+  const SnapshotName name{request.volume_name, request.name};
+  api::validate_snapshot_name(name);
+  api::validate_name("request_id", request.request_id.value_or(""));
+  const VolumeRecord& previous = context.get_volume(name.volume_name);
+  if (is_created(context, to_string(name), *request.request_id)) return {};
+  check_creation(state, previous);
+
+  VolumeRecord volume = previous;
+  volume.last_snapshot_id = get_successor(volume.last_snapshot_id);
+  volume.snapshot_ids.push_back(volume.last_snapshot_id);
+  volume.is_snapshot_pending = true;
+  SnapshotRecord snapshot{.volume_id = volume.volume_id,
+                          .snapshot_id = volume.last_snapshot_id,
+                          .name = request.name,
+                          .create_request_id = *request.request_id,
+                          .creation_time_ms = creation_time_ms,
+                          .size_bytes = volume.get_granted_allocation().size_bytes};
+  // Only the holder's report tells how much of the volume is written.
+  const std::uint64_t block_count = get_stripe_block_count(snapshot.size_bytes, volume);
+  for (StripeRecord& stripe : volume.stripes) {
+    snapshot.stripes.push_back(
+        {.allocated_block_count = block_count, .booked_block_count = block_count});
+    stripe.snapshot_block_count += block_count;
+    stripe.grant_revision = kCommitRevision;
+  }
+  Placer(context).admit_snapshot(previous, volume);
+  return {state.make_write(std::move(snapshot)), state.make_write(std::move(volume)),
+          state.make_admission_write()};
+}
+
+Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
+                                   SnapshotId snapshot_id) {
+  const ClusterState& state = context.state;
+  const ClusterState::SnapshotMap& snapshots = state.get_snapshots(volume_id);
+  const auto entry = snapshots.find(snapshot_id);
+  if (context.find_volume(volume_id) == nullptr || entry == snapshots.end()) return {};
+  const SnapshotRecord& snapshot = entry->second;
+  check_snapshots_unused(state, volume_id, {&snapshot_id, 1});
+
+  VolumeRecord volume = *context.find_volume(volume_id);
+  Transaction transaction =
+      state.make_deletion(get_record_key(snapshot), volume.tenant, snapshot.create_request_id);
+  if (volume.is_pending(snapshot_id)) volume.is_snapshot_pending = false;
+  std::erase(volume.snapshot_ids, snapshot_id);
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index)
+    volume.stripes[index].snapshot_block_count -= snapshot.stripes[index].booked_block_count;
+  if (const auto next_entry = std::next(entry); next_entry != snapshots.end()) {
+    SnapshotRecord next = next_entry->second;
+    transfer_booking(snapshot, next, volume);
+    transaction.push_back(state.make_write(std::move(next)));
+  }
+  transaction.push_back(state.make_write(std::move(volume)));
+  return transaction;
+}
+
+void check_snapshots_unused(const ClusterState& state, VolumeId volume_id,
+                            std::span<const SnapshotId> snapshot_ids) {
+  for (const VolumeId clone_id : state.get_clone_ids(volume_id)) {
+    const VolumeRecord& clone = *state.find_volume(clone_id);
+    if (clone.is_reader && std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("snapshot \"{}\" is attached to \"{}\"; detach it first, after "
+                              "`keel snapshot attach --force` if that holder is gone",
+                              clone.origin->name, clone.lease.holder));
+    }
+  }
+}
+
+void complete_snapshot(const ClusterState& state, const wire::LeaseReport& report,
+                       VolumeRecord& volume, Transaction& transaction) {
+  if (!volume.is_pending(report.get_complete_snapshot_id())) return;
+  const std::vector<SnapshotId>& ids = volume.snapshot_ids;
+  const SnapshotId previous_id = ids.size() > 1 ? ids[ids.size() - 2] : SnapshotId{};
+  SnapshotRecord snapshot = state.get_snapshots(volume.volume_id).at(ids.back());
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const SnapshotSummary& summary = report.stripes[index].snapshot;
+    SnapshotStripe& stripe = snapshot.stripes[index];
+    volume.stripes[index].snapshot_block_count -= stripe.booked_block_count;
+    stripe.sequence = summary.sequence;
+    stripe.booked_block_count = stripe.allocated_block_count =
+        std::min(stripe.allocated_block_count, summary.allocated_block_count);
+    // The member may have compared with a snapshot whose deletion it has not heard of yet.
+    if (summary.previous_snapshot_id == previous_id)
+      stripe.booked_block_count = std::min(stripe.booked_block_count, summary.added_block_count);
+    volume.stripes[index].snapshot_block_count += stripe.booked_block_count;
+  }
+  volume.is_snapshot_pending = false;
+  transaction.push_back(state.make_write(std::move(snapshot)));
+}
+
+const SnapshotRecord& get_snapshot(const Context& context, const SnapshotName& name) {
+  api::validate_snapshot_name(name);
+  context.get_volume(name.volume_name);
+  if (const SnapshotRecord* snapshot = find_snapshot(context, to_string(name))) return *snapshot;
+  throw Error(
+      StatusCode::kNotFound,
+      fmt::format("snapshot \"{}\" does not exist; see `keel snapshot list`", to_string(name)));
+}
+
+const SnapshotRecord& get_complete_snapshot(const Context& context, const SnapshotName& name) {
+  const SnapshotRecord& snapshot = get_snapshot(context, name);
+  if (!context.find_volume(snapshot.volume_id)->is_pending(snapshot.snapshot_id)) return snapshot;
+  throw Error(StatusCode::kConflict,
+              fmt::format("snapshot \"{}\" is pending; wait until the volume's holder has taken it",
+                          to_string(name)));
+}
+
+const SnapshotRecord* find_snapshot(const Context& context, std::string_view text) {
+  const std::optional<SnapshotName> name = api::split_snapshot_name(text);
+  const VolumeRecord* volume = name ? context.find_volume(name->volume_name) : nullptr;
+  if (volume == nullptr) return nullptr;
+  for (const auto& [snapshot_id, snapshot] : context.state.get_snapshots(volume->volume_id))
+    if (snapshot.name == name->name) return &snapshot;
+  return nullptr;
+}
+
+void check_family_size(const ClusterState& state, const VolumeRecord& volume) {
+  if (state.get_family_size(volume.get_family_id()) < kFamilySizeMax) return;
+  throw Error(StatusCode::kInsufficientCapacity,
+              fmt::format("volume \"{}\" shares its ancestry with the maximum of {} volumes and "
+                          "snapshots; delete some, or copy its data to a new volume",
+                          volume.name, kFamilySizeMax));
+}
+
+api::SnapshotInfo describe_snapshot(const ClusterState& state, const SnapshotRecord& snapshot) {
+  const VolumeRecord& volume = *state.find_volume(snapshot.volume_id);
+  api::SnapshotInfo info{.volume_name = volume.name,
+                         .name = snapshot.name,
+                         .volume_id = volume.volume_id,
+                         .snapshot_id = snapshot.snapshot_id,
+                         .is_pending = volume.is_pending(snapshot.snapshot_id),
+                         .creation_time_ms = snapshot.creation_time_ms,
+                         .size_bytes = snapshot.size_bytes};
+  for (const SnapshotStripe& stripe : snapshot.stripes) {
+    info.allocated_bytes += stripe.allocated_block_count * kBlockBytes;
+    info.booked_bytes += stripe.booked_block_count * kBlockBytes;
+  }
+  const std::string reader_name = to_string(SnapshotName{volume.name, snapshot.name});
+  if (const VolumeRecord* reader = state.find_volume(reader_name, volume.tenant))
+    info.holder = reader->lease.holder;
+  return info;
+}
+
+std::vector<api::SnapshotInfo> list_snapshots(const ClusterState& state,
+                                              const VolumeRecord& volume) {
+  std::vector<api::SnapshotInfo> infos;
+  for (const auto& [snapshot_id, snapshot] : state.get_snapshots(volume.volume_id))
+    infos.push_back(describe_snapshot(state, snapshot));
+  return infos;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+
+#include "control_plane/api/snapshot.h"
+#include "control_plane/controller/logic/state/context.h"
+
+// A snapshot is pending from its creation until a report of the volume's holder has it on every
+// stripe. Each change of a SnapshotRecord also rewrites its VolumeRecord, which serializes them.
+
+namespace keel::controller {
+
+inline constexpr std::size_t kClusterSnapshotCountMax = 500'000;
+// Volumes and snapshots that descend from one volume. A store counts up to 65,535 references to a
+// block, and each snapshot may also have a reader.
+inline constexpr std::size_t kFamilySizeMax = 16'384;
+
+// `request` must have a request_id. The reply is describe_snapshot. Throws Error with kBusy while
+// another snapshot of the volume is pending.
+Transaction plan_snapshot_creation(const Context& context,
+                                   const api::CreateSnapshotRequest& request,
+                                   std::uint64_t creation_time_ms);
+// A snapshot that does not exist counts as deleted.
+Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
+                                   SnapshotId snapshot_id);
+// Throws Error with kConflict if one of the volume's `snapshot_ids`, which ascend, cannot be
+// deleted.
+void check_snapshots_unused(const ClusterState& state, VolumeId volume_id,
+                            std::span<const SnapshotId> snapshot_ids);
+
+// If `report` has the pending snapshot on every stripe, updates `volume` and adds the snapshot's
+// write to `transaction`.
+void complete_snapshot(const ClusterState& state, const wire::LeaseReport& report,
+                       VolumeRecord& volume, Transaction& transaction);
+
+// Both throw Error with kNotFound, and the second with kConflict if the snapshot is pending.
+const SnapshotRecord& get_snapshot(const Context& context, const api::SnapshotName& name);
+const SnapshotRecord& get_complete_snapshot(const Context& context, const api::SnapshotName& name);
+// Returns the snapshot whose name is `text` in the form VOLUME@SNAPSHOT, or null.
+const SnapshotRecord* find_snapshot(const Context& context, std::string_view text);
+
+// Throws Error with kInsufficientCapacity if the family of `volume` cannot grow.
+void check_family_size(const ClusterState& state, const VolumeRecord& volume);
+
+api::SnapshotInfo describe_snapshot(const ClusterState& state, const SnapshotRecord& snapshot);
+// The oldest comes first.
+std::vector<api::SnapshotInfo> list_snapshots(const ClusterState& state,
+                                              const VolumeRecord& volume);
+
+}  // namespace keel::controller

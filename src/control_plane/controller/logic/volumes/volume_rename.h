@@ -1,0 +1,12 @@
+#pragma once
+
+#include "control_plane/controller/logic/state/context.h"
+
+namespace keel::controller {
+
+// Returns the writes that store `volume` under `new_name`, and delete its previous key. Throws
+// Error with kConflict if a name is taken, or if one of the volume's snapshots is attached.
+Transaction plan_rename(const Context& context, const VolumeRecord& volume,
+                        const std::string& new_name);
+
+}  // namespace keel::controller

@@ -1,0 +1,196 @@
+#include "control_plane/controller/logic/volumes/volumes.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "common/base/geometry.h"
+#include "control_plane/controller/logic/access/tenants.h"
+#include "control_plane/controller/logic/access/volume_keys.h"
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
+#include "control_plane/controller/logic/volumes/volume_settings.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// By default a stripe holds at most this much, which bounds a rebuild, and takes at most this much
+// of the caps, which is a small part of one shard.
+constexpr std::uint64_t kStripeBytes = std::uint64_t{64} << 30;
+constexpr std::uint64_t kStripeIops = 16'000;
+constexpr std::uint64_t kStripeBytesPerSecond = std::uint64_t{250} << 20;
+
+std::uint32_t choose_stripe_count(const ClusterState& state, const VolumeRecord& volume) {
+  // More stripes than shards add no throughput.
+  const std::uint64_t count_for_caps = std::min<std::uint64_t>(
+      std::max(divide_rounding_up(volume.qos.limit_iops, kStripeIops),
+               divide_rounding_up(volume.qos.limit_bytes_per_second, kStripeBytesPerSecond)),
+      state.get_store_ids().size());
+  return std::min<std::uint64_t>(
+      {std::max(count_for_caps, divide_rounding_up(volume.size_bytes, kStripeBytes)),
+       divide_rounding_up(volume.size_bytes, kChunkBytes), kStripeCountMax});
+}
+
+// Returns the validated record of a new volume, without its members.
+VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeRequest& request) {
+  validate_size(request.size_bytes);
+  VolumeRecord volume{.name = request.name,
+                      .tenant = std::string{context.tenant},
+                      .volume_id = context.generate_id<VolumeId>(),
+                      .size_bytes = request.size_bytes,
+                      .volume_key = generate_volume_key(context),
+                      .create_request_id = request.request_id.value(),
+                      .overrides = {request.reservation_iops, request.limit_iops,
+                                    request.limit_bytes_per_second, request.weight}};
+  if (volume.overrides != api::RateOverrides{}) check_override_permission(context);
+  volume.tier = get_tier(context.policy, request.tier.value_or(context.policy.default_tier));
+  volume.qos = apply_overrides(volume.tier.qos, volume.overrides);
+  const std::uint32_t stripe_count =
+      request.stripe_count.value_or(choose_stripe_count(context.state, volume));
+  validate_range("stripe_count", stripe_count, 1, kStripeCountMax);
+  volume.stripes.resize(stripe_count);
+  return volume;
+}
+
+// Returns the validated record of a new clone, without its witnesses.
+VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest request) {
+  const SnapshotRecord& snapshot =
+      get_complete_snapshot(context, api::parse_snapshot_name(request.origin.value()));
+  const VolumeRecord& parent = *context.find_volume(snapshot.volume_id);
+  if (request.size_bytes == 0) request.size_bytes = snapshot.size_bytes;
+  validate_range("size_bytes", request.size_bytes, snapshot.size_bytes, kVolumeBytesMax);
+  if (request.stripe_count) {
+    throw Error(StatusCode::kInvalidArgument,
+                "a clone has its parent's stripes; omit stripe_count");
+  }
+  if (!request.tier && context.may_override_rates) {
+    const auto inherit_override = [](auto& value, const auto& parent_value) {
+      if (!value) value = parent_value;
+    };
+    inherit_override(request.reservation_iops, parent.overrides.reservation_iops);
+    inherit_override(request.limit_iops, parent.overrides.limit_iops);
+    inherit_override(request.limit_bytes_per_second, parent.overrides.limit_bytes_per_second);
+    inherit_override(request.weight, parent.overrides.weight);
+  }
+  if (!request.tier) request.tier = parent.tier.name;
+  check_family_size(context.state, parent);
+  VolumeRecord clone = build_empty_volume(context, request);
+  check_replicated(context.state, snapshot);
+  inherit_snapshot(context, snapshot, clone);
+  return clone;
+}
+
+// Returns the volume that an earlier attempt of the request has created, or null.
+const VolumeRecord* find_created_volume(const Context& context,
+                                        const api::CreateVolumeRequest& request) {
+  api::validate_name("volume name", request.name);
+  api::validate_name("request_id", request.request_id.value_or(""));
+  if (context.state.is_deleted_creation(context.tenant, *request.request_id)) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format(
+            "request_id \"{}\" created a volume that has since been deleted; use a new request_id",
+            *request.request_id));
+  }
+  if (find_snapshot(context, request.name) != nullptr) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("\"{}\" is the name of a snapshot; choose another name", request.name));
+  }
+  const VolumeRecord* volume = context.find_volume(request.name);
+  if (volume == nullptr || volume->create_request_id == request.request_id) return volume;
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("volume \"{}\" already exists; choose another name or delete it", request.name));
+}
+
+}  // namespace
+
+const VolumeRecord& select_volume(const Context& context, std::string_view name,
+                                  std::optional<VolumeId> volume_id) {
+  if (!volume_id) return context.get_volume(name);
+  if (const VolumeRecord* volume = context.find_volume(*volume_id)) return *volume;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("the volume with volume_id={} does not exist; see `keel volume list`",
+                          api::format_volume_id(*volume_id)));
+}
+
+Transaction plan_creations(const Context& context, std::span<Creation* const> creations) {
+  const ClusterState& state = context.state;
+  Transaction transaction;
+  std::set<std::string> names;
+  std::map<std::string, api::TenantUsage> increases;  // By tenant.
+  std::optional<Placer> placer;
+  for (Creation* creation : creations) {
+    const std::string name = qualify_name(creation->tenant, creation->request.name);
+    if (creation->refusal || names.contains(name)) continue;
+    try {
+      const Context tenant_context = creation->check_access ? creation->check_access(context)
+                                                            : context.with_tenant(creation->tenant);
+      if (const VolumeRecord* volume = find_created_volume(tenant_context, creation->request)) {
+        creation->volume = describe_volume(context, *volume);
+        continue;
+      }
+      VolumeRecord volume = creation->request.origin
+                                ? build_clone(tenant_context, creation->request)
+                                : build_empty_volume(tenant_context, creation->request);
+      api::TenantUsage& increase = increases[volume.tenant];
+      increase = {increase.volume_count + 1, increase.size_bytes + volume.size_bytes,
+                  increase.reservation_iops + volume.qos.reservation_iops};
+      check_quota(state, volume.tenant, increase);
+      if (state.get_volume_totals().volume_count + names.size() >= kVolumeCountMax) {
+        throw Error(StatusCode::kInsufficientCapacity,
+                    fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
+      }
+      if (!placer) placer.emplace(context);
+      volume.origin ? placer->place_clone(volume) : placer->place_volume(volume);
+      if (volume.origin) add_parent_condition(state, volume, transaction);
+      transaction.push_back(state.make_write(std::move(volume)));
+      names.insert(name);
+      // The record of a clone's parent may be much larger than a new one.
+      const bool has_parent = transaction.size() > names.size();
+      if (has_parent && transaction.size() >= kTransactionVolumeCountMax) break;
+    } catch (const Error& error) {
+      // A refusal must rest on committed bookings alone.
+      if (!transaction.empty()) break;
+      creation->refusal = error;
+      placer.reset();
+      increases.clear();
+    }
+  }
+  if (!transaction.empty()) transaction.push_back(state.make_admission_write());
+  return transaction;
+}
+
+Transaction plan_create(const Context& context, const api::CreateVolumeRequest& request) {
+  Creation creation{request, std::string{context.tenant}};
+  Transaction transaction = plan_creations(context, std::array{&creation});
+  if (creation.refusal) throw Error(*creation.refusal);
+  return transaction;
+}
+
+Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes_snapshots) {
+  const VolumeRecord* volume = context.find_volume(volume_id);
+  if (volume == nullptr) return {};
+  check_writable(*volume);
+  if (volume->lease.holder_kind == HolderKind::kClient) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("volume \"{}\" is attached to \"{}\"; detach it first, after "
+                            "`keel volume attach --force` if that holder is gone",
+                            volume->name, volume->lease.holder));
+  }
+  if (volume->snapshot_ids.empty()) return context.state.make_deletion(*volume);
+  if (!deletes_snapshots) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("volume \"{}\" has snapshot_count={}; delete its snapshots first, or use "
+                    "--with-snapshots",
+                    volume->name, volume->snapshot_ids.size()));
+  }
+  check_snapshots_unused(context.state, volume_id, volume->snapshot_ids);
+  return plan_snapshot_deletion(context, volume_id, volume->snapshot_ids.back());
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+
+#include "control_plane/api/volume.h"
+#include "control_plane/controller/logic/state/context.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+
+// Above kTransactionVolumeCountMax, because the record of a new volume is below 8 KiB.
+inline constexpr std::size_t kBatchCreationCountMax = 120;
+
+inline constexpr std::size_t kVolumeCountMax = 250'000;
+
+struct Creation {
+  api::CreateVolumeRequest request;  // Must have a request_id.
+  std::string tenant = api::kDefaultTenant;
+  // Returns the context with the caller's permissions, or throws Error to refuse. May be empty.
+  std::function<Context(const Context&)> check_access;
+  // Once the plan is empty, one of these is the answer.
+  std::optional<Error> refusal;
+  api::VolumeInfo volume;
+};
+
+// Returns the tenant's volume with `volume_id` if that is present, and otherwise the one with
+// `name`. Throws Error with kNotFound.
+const VolumeRecord& select_volume(const Context& context, std::string_view name,
+                                  std::optional<VolumeId> volume_id);
+
+// Plans up to kTransactionVolumeCountMax creations, each of which may be refused by itself.
+Transaction plan_creations(const Context& context, std::span<Creation* const> creations);
+// Plans one creation, and throws its refusal.
+Transaction plan_create(const Context& context, const api::CreateVolumeRequest& request);
+
+// A volume that does not exist counts as deleted. Each snapshot takes a transaction.
+Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes_snapshots = false);
+
+}  // namespace keel::controller

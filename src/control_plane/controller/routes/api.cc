@@ -1,0 +1,296 @@
+#include "control_plane/controller/routes/api.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "common/logging/log.h"
+#include "control_plane/api/json.h"
+#include "control_plane/api/protocol.h"
+#include "control_plane/controller/control_plane_status.h"
+#include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/repair/recovery.h"
+#include "control_plane/controller/logic/repair/salvage.h"
+#include "control_plane/controller/logic/volumes/volume_update.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+
+using api::decode_json;
+
+std::vector<Route> Api::get_routes() {
+  using enum Route::Method;
+  using enum api::NodeState;
+  using enum api::Role;
+  using namespace api;
+  const std::vector<Role> owners{kAdmin, kTenant};
+  const std::vector<Role> owners_and_hosts{kAdmin, kTenant, kHost};
+  const std::vector<Role> admins_and_hosts{kAdmin, kHost};
+  const std::vector<Role> hosts{kHost};
+  const std::vector<Role> nodes{kNode};
+  const auto bind_reader = [this](auto read) {
+    return [this, read](const ApiRequest& request) { return execute_request(request, {}, read); };
+  };
+  return {
+      {kGet, kTiersPath, [this](const ApiRequest&) { return encode_json(policy_.tiers); },
+       kExemptCost, get_all_roles()},
+      {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this), kDefaultCost, owners},
+      {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this), kListingCost,
+       owners_and_hosts},
+      {kGet, kVolumePath, std::bind_front(&Api::show_volume, this), kDefaultCost, owners_and_hosts},
+      {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this), kDefaultCost, owners},
+      {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this), kDefaultCost, owners},
+      {kGet, kSalvagePath, std::bind_front(&Api::show_lost_stripes, this)},
+      {kPost, kSalvagePath, std::bind_front(&Api::salvage_volume, this)},
+      {kGet, kVolumeActivityPath, std::bind_front(&Api::show_volume_activity, this), kDefaultCost,
+       owners_and_hosts},
+      {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this), kListingCost,
+       admins_and_hosts},
+      {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this), kDefaultCost, hosts},
+      {kPost, kReportPath, std::bind_front(&Api::report_leases, this), kExemptCost, hosts},
+      {kGet, kDigestPath, std::bind_front(&Api::show_lease_digest, this), kExemptCost, hosts},
+      {kPost, kDetachPath, std::bind_front(&Api::detach_volume, this), kDefaultCost, hosts},
+      {kGet, kHostVolumesPath, std::bind_front(&Api::show_host_volumes, this), kListingCost},
+      {kPost, kHostReleasePath, std::bind_front(&Api::release_host, this), kListingCost},
+      {kGet, kNodesPath, bind_reader(list_nodes), kListingCost, admins_and_hosts},
+      {kPost, kHeartbeatPath, std::bind_front(&Api::record_heartbeat, this), kExemptCost, nodes},
+      {kPost, kUsagePath, std::bind_front(&Api::audit_usage, this), kExemptCost, nodes},
+      {kPost, kDrainPath, std::bind_front(&Api::change_node_state, this, kDraining)},
+      {kPost, kMaintainPath, std::bind_front(&Api::change_node_state, this, kMaintenance)},
+      {kPost, kActivatePath, std::bind_front(&Api::change_node_state, this, kActive)},
+      {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
+      {kGet, kRecoveryPath, bind_reader(get_recovery_settings)},
+      {kPost, kRecoveryPath, std::bind_front(&Api::update_recovery_settings, this)},
+      {kGet, kStatusPath,
+       bind_reader(std::bind_front(get_status_with_control_plane, std::ref(database_))),
+       kListingCost / 4, admins_and_hosts},
+  };
+}
+
+std::string Api::create_volume(const ApiRequest& request) {
+  Creation creation{decode_identified_request<api::CreateVolumeRequest>(request), request.tenant};
+  creation.check_access = [&](const Context& context) { return scope_context(context, request); };
+  creations_.submit_input({&creation});
+  if (creation.refusal) throw Error(*creation.refusal);
+  return api::encode_json(creation.volume);
+}
+
+void Api::run_creations(const std::vector<Creation*>& creations) {
+  database_.execute_booking(
+      [&](const Context& context) { return plan_creations(context, creations); });
+}
+
+bool Api::try_merge_creations(std::vector<Creation*>& batch, std::vector<Creation*>& creations) {
+  if (batch.size() + creations.size() > kBatchCreationCountMax) return false;
+  batch.insert(batch.end(), creations.begin(), creations.end());
+  return true;
+}
+
+std::string Api::update_volume(const ApiRequest& request) {
+  auto update = decode_identified_request<api::UpdateVolumeRequest>(request);
+  return execute_request(
+      request,
+      [&](const Context& context) {
+        update.volume_id = select_volume(context, update.name, update.volume_id).volume_id;
+        request.audit_object = api::format_volume_id(*update.volume_id);
+        return plan_update(context, update);
+      },
+      [&](const Context& context) {
+        return describe_volume(context, select_volume(context, update.name, update.volume_id));
+      });
+}
+
+std::string Api::show_volume(const ApiRequest& request) {
+  std::optional<VolumeId> volume_id;
+  if (request.query.contains("volume_id")) volume_id = get_volume_id_parameter(request);
+  return execute_request(request, {}, [&](const Context& context) {
+    return describe_volume(context,
+                           select_volume(context, get_parameter(request, "name"), volume_id));
+  });
+}
+
+std::string Api::list_volume_page(const ApiRequest& request) {
+  std::uint64_t limit = 0;
+  if (!absl::SimpleAtoi(get_parameter(request, "limit", std::to_string(api::kPageVolumeCountMax)),
+                        &limit))
+    throw Error(StatusCode::kInvalidArgument, "the parameter limit must be a positive integer");
+  return execute_request(request, {}, [&](const Context& context) {
+    return list_volumes(context, get_parameter(request, "start_after"), limit);
+  });
+}
+
+std::string Api::show_lost_stripes(const ApiRequest& request) {
+  const VolumeId volume_id = get_volume_id_parameter(request);
+  return execute_request(request, {}, [&](const Context& context) {
+    return list_lost_stripes(context, select_volume(context, "", volume_id));
+  });
+}
+
+std::string Api::salvage_volume(const ApiRequest& request) {
+  const VolumeId volume_id = decode_json<api::SalvageRequest>(request.body).volume_id;
+  return execute_request(
+      request,
+      [&](const Context& context) {
+        const VolumeRecord& volume = select_volume(context, "", volume_id);
+        request.audit_object = volume.name;
+        return plan_salvage(context, volume);
+      },
+      [&](const Context& context) {
+        return describe_volume(context, select_volume(context, "", volume_id));
+      });
+}
+
+std::string Api::delete_volume(const ApiRequest& request) {
+  const VolumeId volume_id = get_volume_id_parameter(request);
+  return execute_plan(request, [&](const Context& context) {
+    if (const VolumeRecord* volume = context.find_volume(volume_id))
+      request.audit_object = volume->name;
+    return plan_delete(context, volume_id, get_parameter(request, "with_snapshots") == "true");
+  });
+}
+
+std::string Api::attach_volume(const ApiRequest& request) {
+  auto attach = decode_identified_request<api::AttachRequest>(request);
+  return execute_request(
+      request,
+      [&](const Context& context) {
+        if (const VolumeRecord* volume =
+                context.find_volume(attach.expected_volume_id.value_or(VolumeId{})))
+          attach.volume_name = volume->name;
+        return plan_attach(context, attach);
+      },
+      [&](const Context& context) {
+        return build_attach_reply(context, context.get_volume(attach.volume_name));
+      },
+      &Database::execute_write);
+}
+
+std::string Api::report_leases(const ApiRequest& request) {
+  const auto reports = decode_json<std::vector<api::HolderReport>>(request.body);
+  // An active volume reports again within a second, and an idle one only after its digest changes.
+  // Without a grants_revision, a stale cache could take a new lease for a deleted volume's.
+  const bool is_periodic = std::ranges::all_of(reports, [](const api::HolderReport& report) {
+    return report.activity && report.grants_revision != Revision{};
+  });
+  return execute_request(
+      request, [&](const Context& context) { return plan_reports(context, reports); },
+      [&](const Context& context) {
+        activity_.record_reports(context, reports);
+        std::vector<api::LeaseUpdate> updates;
+        updates.reserve(reports.size());
+        for (const api::HolderReport& report : reports)
+          updates.push_back(build_lease_update(context, report));
+        return updates;
+      },
+      is_periodic ? &Database::execute_poll : &Database::execute_request);
+}
+
+// Every holder polls this. A stale digest only delays a report, and shards fence by themselves.
+std::string Api::show_lease_digest(const ApiRequest& request) {
+  api::LeaseDigest digest;
+  database_.read_recent_state([&](const Context& context) {
+    digest = compute_lease_digest(context.state, get_parameter(request, "holder"));
+  });
+  return api::encode_json(digest);
+}
+
+std::string Api::detach_volume(const ApiRequest& request) {
+  const auto report = decode_json<wire::LeaseReport>(request.body);
+  return execute_plan(request,
+                      [&](const Context& context) { return plan_detach(context, report); });
+}
+
+std::string Api::show_host_volumes(const ApiRequest& request) {
+  const std::string name = get_parameter(request, "name");
+  api::validate_name("name", name);
+  return execute_request(request, {}, [&](const Context& context) {
+    std::vector<api::VolumeInfo> volumes;
+    for (const VolumeRecord* volume : list_host_volumes(context.state, name))
+      volumes.push_back(summarize_volume(context, *volume));
+    return volumes;
+  });
+}
+
+std::string Api::release_host(const ApiRequest& request) {
+  const std::string name = decode_json<api::NodeSelector>(request.body).name;
+  api::validate_name("name", name);
+  return execute_plan(request,
+                      [&](const Context& context) { return plan_release(context.state, name); });
+}
+
+std::string Api::show_volume_activity(const ApiRequest& request) {
+  return execute_request(request, {}, [&](const Context& context) {
+    return activity_.describe_volume(context, context.get_volume(get_parameter(request, "name")));
+  });
+}
+
+std::string Api::show_cluster_activity(const ApiRequest& request) {
+  const api::ActivityOrder order =
+      api::parse_activity_order(get_parameter(request, "sort", "iops"));
+  std::uint32_t limit = 0;
+  if (!absl::SimpleAtoi(get_parameter(request, "limit", "100"), &limit) ||
+      limit > api::kActivityCountMax) {
+    throw Error(
+        StatusCode::kInvalidArgument,
+        fmt::format("the parameter limit must be an integer from 0 to {}", api::kActivityCountMax));
+  }
+  api::ClusterActivity cluster;
+  execute_plan(request, {},
+               [&](const Context& context) { cluster = activity_.describe_cluster(context); });
+  api::keep_highest(cluster.volumes, order, limit);
+  return api::encode_json(cluster);
+}
+
+std::string Api::update_recovery_settings(const ApiRequest& request) {
+  const auto update = decode_json<api::UpdateRecoveryRequest>(request.body);
+  return execute_request(
+      request, [&](const Context& context) { return plan_recovery_update(context, update); },
+      get_recovery_settings);
+}
+
+std::string Api::record_heartbeat(const ApiRequest& request) {
+  const auto heartbeat = decode_json<api::Heartbeat>(request.body);
+  if (const auto& node_name = request.token.node_name;
+      node_name && node_name != heartbeat.node_name) {
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("token \"{}\" is limited to node \"{}\"; use this node's own token",
+                            request.token.name, *node_name));
+  }
+  return execute_request(
+      request, [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
+      [&](const Context& context) { return build_heartbeat_reply(context, heartbeat); },
+      &Database::execute_write);
+}
+
+// It does not use the database, so it is fast, and works while etcd is down.
+std::string Api::audit_usage(const ApiRequest& request) {
+  const auto report = decode_json<qos::UsageReport>(request.body);
+  const std::lock_guard lock(auditor_mutex_);
+  return api::encode_json(auditor_.audit_report(report, BootClock::now()));
+}
+
+void Api::record_confinement(VolumeId volume_id, LeaseEpoch lease_epoch) {
+  ++confinement_count_;
+  logging::log_warning(
+      "a holder exceeds its caps, and is confined to fixed shares of them; check its client, then "
+      "attach the volume again",
+      {{"volume_id", volume_id}, {"lease_epoch", lease_epoch}});
+}
+
+std::string Api::change_node_state(api::NodeState state, const ApiRequest& request) {
+  const auto selector = decode_json<api::NodeSelector>(request.body);
+  const std::string& name = selector.name;
+  return execute_request(
+      request,
+      [&](const Context& context) {
+        return selector.shard_indexes
+                   ? plan_shard_state(context, name, *selector.shard_indexes, state)
+                   : plan_node_state(context, name, state);
+      },
+      [&](const Context& context) { return describe_node(context, context.state.get_node(name)); });
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <vector>
+
+#include "control_plane/controller/server/route.h"
+
+namespace keel::controller {
+
+// Returns `routes` and two more: the OpenAPI document, and the list of all these routes.
+std::vector<Route> add_description_routes(std::vector<Route> routes);
+
+}  // namespace keel::controller

@@ -1,0 +1,38 @@
+#include "control_plane/controller/routes/restore_api.h"
+
+#include "control_plane/api/protocol.h"
+#include "control_plane/controller/logic/restore/restore.h"
+
+namespace keel::controller {
+namespace {
+
+bool is_served_during_restore(const Route& route) {
+  using namespace api;
+  constexpr auto kPaths =
+      std::to_array<std::string_view>({kFinishRestorePath, kRemovePath, kTokensPath, kRevokePath});
+  return !route.is_audited() || std::ranges::count(kPaths, route.path) > 0;
+}
+
+}  // namespace
+
+std::vector<Route> RestoreApi::add_routes(std::vector<Route> routes) {
+  routes.push_back(
+      {Route::Method::kPost, api::kFinishRestorePath, [this](const ApiRequest& request) {
+         return execute_plan(request, plan_restore_confirmation);
+       }});
+  routes.push_back({Route::Method::kDelete, api::kOrphansPath, [this](const ApiRequest& request) {
+                      return execute_plan(request, plan_orphan_deletion);
+                    }});
+  for (Route& route : routes) {
+    if (is_served_during_restore(route)) continue;
+    route.handle_request = [this, handle_request =
+                                      std::move(route.handle_request)](const ApiRequest& request) {
+      // No controller runs when a restore starts, so no cache is from before it.
+      database_.read_cached_state(check_not_restoring);
+      return handle_request(request);
+    };
+  }
+  return routes;
+}
+
+}  // namespace keel::controller

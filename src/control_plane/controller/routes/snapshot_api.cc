@@ -1,0 +1,113 @@
+#include "control_plane/controller/routes/snapshot_api.h"
+
+#include <future>
+
+#include "control_plane/api/protocol.h"
+#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
+
+namespace keel::controller {
+namespace {
+
+// Well below the attempt_timeout of ControlClient, which repeats the request.
+constexpr Duration kCompletionTimeout = 1s;
+
+}  // namespace
+
+std::vector<Route> SnapshotApi::get_routes() {
+  using enum Route::Method;
+  using enum api::Role;
+  using namespace api;
+  const std::vector<Role> owners{kAdmin, kTenant};
+  // A host can read the volume anyway, and its application knows when to take a snapshot.
+  const std::vector<Role> owners_and_hosts{kAdmin, kTenant, kHost};
+  const auto bind = [this](auto method) { return std::bind_front(method, this); };
+  return {
+      {kPost, kSnapshotsPath, bind(&SnapshotApi::create_snapshot), kDefaultCost, owners_and_hosts},
+      {kGet, kSnapshotsPath, bind(&SnapshotApi::show_snapshots), kListingCost / 4,
+       owners_and_hosts},
+      {kGet, kSnapshotPath, bind(&SnapshotApi::show_snapshot), kDefaultCost, owners_and_hosts},
+      {kDelete, kSnapshotPath, bind(&SnapshotApi::delete_snapshot), kDefaultCost, owners},
+      {kGet, kWatchPath, bind(&SnapshotApi::watch_leases), kExemptCost, {kHost}},
+  };
+}
+
+std::string SnapshotApi::create_snapshot(const ApiRequest& request) {
+  auto creation = decode_identified_request<api::CreateSnapshotRequest>(request);
+  const std::uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  api::SnapshotInfo info;
+  const auto plan = [&](const Context& context) {
+    const VolumeRecord& volume = select_volume(context, creation.volume_name, creation.volume_id);
+    creation.volume_name = volume.name;
+    return plan_snapshot_creation(context, creation, time_ms);
+  };
+  const auto read = [&](const Context& context) {
+    info = describe_snapshot(context.state,
+                             get_snapshot(context, {creation.volume_name, creation.name}));
+  };
+  execute_plan(request, plan, read, &Database::execute_write);
+  if (info.is_pending) {
+    wait_for_completion(info.volume_id, info.snapshot_id);
+    execute_plan(request, plan, read);
+  }
+  return api::encode_json(info);
+}
+
+void SnapshotApi::wait_for_completion(VolumeId volume_id, SnapshotId snapshot_id) {
+  const auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> future = completion->get_future();
+  events_.add_listener(volume_id, [completion] { completion->set_value(); });
+  bool is_pending = false;
+  database_.read_recent_state([&](const Context& context) {
+    const VolumeRecord* volume = context.state.find_volume(volume_id);
+    is_pending = volume != nullptr && volume->is_pending(snapshot_id);
+  });
+  if (is_pending) future.wait_for(kCompletionTimeout);
+}
+
+std::string SnapshotApi::show_snapshot(const ApiRequest& request) {
+  const api::SnapshotName name{get_parameter(request, "volume_name"),
+                               get_parameter(request, "name")};
+  return execute_request(request, {}, [&](const Context& context) {
+    return describe_snapshot(context.state, get_snapshot(context, name));
+  });
+}
+
+std::string SnapshotApi::show_snapshots(const ApiRequest& request) {
+  return execute_request(request, {}, [&](const Context& context) {
+    return list_snapshots(context.state, context.get_volume(get_parameter(request, "volume_name")));
+  });
+}
+
+std::string SnapshotApi::delete_snapshot(const ApiRequest& request) {
+  const VolumeId volume_id = get_volume_id_parameter(request);
+  const auto snapshot_id =
+      static_cast<SnapshotId>(get_integer_parameter(request, "snapshot_id", UINT32_MAX));
+  return execute_plan(request, [&](const Context& context) {
+    const ClusterState::SnapshotMap& snapshots = context.state.get_snapshots(volume_id);
+    if (const VolumeRecord* volume = context.find_volume(volume_id);
+        volume != nullptr && snapshots.contains(snapshot_id)) {
+      request.audit_object =
+          to_string(api::SnapshotName{volume->name, snapshots.at(snapshot_id).name});
+    }
+    return plan_snapshot_deletion(context, volume_id, snapshot_id);
+  });
+}
+
+// The response is written at once, and without news it stays in the connection's buffer until there
+// is some. The holder then asks again. A waiting holder therefore occupies no thread.
+std::string SnapshotApi::watch_leases(const ApiRequest& request) {
+  const std::string holder = get_parameter(request, "holder");
+  api::validate_name("holder", holder);
+  const Revision after_revision{get_integer_parameter(request, "after_revision", UINT64_MAX)};
+  api::LeaseEvents lease_events;
+  database_.read_recent_state([&](const Context& context) {
+    lease_events = list_lease_events(context.state, holder, after_revision);
+    // The cache cannot change during this function, so no event is lost.
+    if (lease_events.volume_ids.empty()) events_.add_listener(holder, request.hold_response());
+  });
+  return api::encode_json(lease_events);
+}
+
+}  // namespace keel::controller

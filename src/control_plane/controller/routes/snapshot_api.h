@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "control_plane/controller/routes/snapshot_events.h"
+#include "control_plane/controller/server/request_executor.h"
+
+namespace keel::controller {
+
+// The requests about snapshots. A clone is created like any other volume.
+class SnapshotApi : RequestExecutor {
+ public:
+  // The arguments must outlive this object.
+  SnapshotApi(Database& database, SnapshotEvents& events)
+      : RequestExecutor(database), events_(events) {}
+
+  std::vector<Route> get_routes();
+
+ private:
+  std::string create_snapshot(const ApiRequest& request);
+  std::string show_snapshot(const ApiRequest& request);
+  std::string show_snapshots(const ApiRequest& request);
+  std::string delete_snapshot(const ApiRequest& request);
+  std::string watch_leases(const ApiRequest& request);
+
+  // Returns when the snapshot is complete or deleted, or after kCompletionTimeout.
+  void wait_for_completion(VolumeId volume_id, SnapshotId snapshot_id);
+
+  SnapshotEvents& events_;
+};
+
+}  // namespace keel::controller

@@ -1,0 +1,64 @@
+#include "control_plane/controller/server/authenticator.h"
+
+#include <openssl/crypto.h>
+
+#include "common/config/table.h"
+
+namespace keel::controller {
+namespace {
+
+api::TokenInfo read_token(const config::Table& table) {
+  api::TokenInfo token{table.get_string("name")};
+  std::size_t byte_count = 0;
+  if (OPENSSL_hexstr2buf_ex(token.sha256.data(), token.sha256.size(), &byte_count,
+                            table.get_string("sha256").c_str(), '\0') != 1 ||
+      byte_count != token.sha256.size()) {
+    table.reject_value("sha256", "expected 64 hexadecimal digits");
+  }
+  if (table.has_key("node_name")) token.node_name = table.get_string("node_name");
+  const std::vector<std::string> roles = table.get_strings("roles");
+  try {
+    for (const std::string& role : roles) token.roles.push_back(api::parse_role(role));
+    api::validate_token(token);
+  } catch (const Error& error) {
+    table.reject_value("roles", error.what());
+  }
+  return token;
+}
+
+ConfiguredTokens load_tokens(const std::filesystem::path& path) {
+  const config::Table root = config::Table::load_file(path);
+  ConfiguredTokens tokens;
+  for (const config::Table& table : root.get_tables("token")) {
+    const api::TokenInfo token = read_token(table);
+    if (!tokens.emplace(token.sha256, token).second)
+      table.reject_value("sha256", "another entry has this value");
+  }
+  root.reject_unknown_keys();
+  return tokens;
+}
+
+}  // namespace
+
+Authenticator::Authenticator(Database& database, const std::filesystem::path& tokens_file)
+    : database_(database), tokens_({tokens_file}, std::bind_front(load_tokens, tokens_file)) {}
+
+// Only hashes are compared, so the time of a lookup says nothing about a valid token.
+std::optional<api::TokenInfo> Authenticator::look_up_token(std::string_view token,
+                                                           TokenSource source) {
+  const security::Sha256 sha256 = security::compute_sha256(token);
+  if (sha256 == repair_token_info_.sha256) return repair_token_info_;
+  const std::shared_ptr<const ConfiguredTokens> configured = get_configured_tokens();
+  std::optional<api::TokenInfo> info;
+  const auto find = [&](const ClusterState& state) {
+    if (const api::TokenInfo* found = find_token(state, *configured, sha256)) info = *found;
+  };
+  if (source == TokenSource::kCache) {
+    database_.read_cached_state(find);
+  } else if (!token.empty()) {
+    database_.execute_request({}, [&](const Context& context) { find(context.state); });
+  }
+  return info;
+}
+
+}  // namespace keel::controller

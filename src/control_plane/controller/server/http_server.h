@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/base/endpoint.h"
+#include "control_plane/controller/server/route.h"
+
+namespace keel::controller {
+
+enum class TokenSource : std::uint8_t { kCache, kEtcd };
+
+struct HttpServerOptions {
+  Endpoint endpoint;
+  // Returns nothing if `source` has no such token. It may block, and throw Error.
+  std::function<std::optional<api::TokenInfo>(std::string_view token, TokenSource source)>
+      find_token;
+  // They are read again when they change. Empty for plaintext, which needs a loopback endpoint.
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+  std::filesystem::path audit_log;
+};
+
+// Serves JSON over HTTPS, from construction to destruction.
+class HttpServer {
+ public:
+  // Throws Error if it cannot listen.
+  HttpServer(const HttpServerOptions& options, const std::vector<Route>& routes);
+  // Closes all connections, and waits for the routes that are running.
+  ~HttpServer();
+
+  std::string get_url() const;
+
+ private:
+  class Dispatcher;
+
+  HttpServerOptions options_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+};
+
+}  // namespace keel::controller

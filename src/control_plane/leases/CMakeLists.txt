@@ -1,0 +1,1 @@
+keel_add_library(leases keel_client keel_config keel_api keel_reactor keel_logging)

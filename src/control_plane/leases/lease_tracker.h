@@ -1,0 +1,52 @@
+#pragma once
+
+#include <utility>
+
+#include "control_plane/api/lease.h"
+#include "data_plane/client/engine.h"
+
+namespace keel::leases {
+
+// Builds an attached volume's reports to the controller, and applies the answers to it. It performs
+// no I/O, so the simulator uses it too.
+class LeaseTracker {
+ public:
+  explicit LeaseTracker(wire::Lease lease) : lease_(std::move(lease)) {}
+
+  // With the latest epoch, and the latest grant of each stripe.
+  const wire::Lease& get_lease() const { return lease_; }
+
+  api::HolderReport build_report(const client::AttachedVolume& volume) {
+    api::HolderReport report{volume.get_report(), api::get_grants_revision(lease_.stripes)};
+    if (std::exchange(needs_claim_, false) && volume.get_state() != client::VolumeState::kStandby) {
+      report.claim = lease_;
+      report.claim->is_takeover =
+          report.report.suspension || volume.get_state() == client::VolumeState::kAttaching;
+    }
+    return report;
+  }
+
+  void apply_update(const api::LeaseUpdate& update, client::AttachedVolume& volume) {
+    if (update.is_fenced) return volume.fence();
+    if (update.lease_epoch != lease_.lease_epoch) return;
+    needs_claim_ = update.needs_claim;
+    api::merge_grants(lease_, update.grants);
+    if (update.next_lease) {
+      lease_.lease_epoch = update.next_lease->lease_epoch;
+      lease_.is_takeover = update.next_lease->is_takeover;
+      lease_.is_standby = false;
+      lease_.stripes = update.grants;
+      volume.resume(lease_);
+    } else if (update.is_suspended) {
+      volume.suspend();
+    } else {
+      volume.update_grants(update.grants);
+    }
+  }
+
+ private:
+  wire::Lease lease_;
+  bool needs_claim_ = false;
+};
+
+}  // namespace keel::leases

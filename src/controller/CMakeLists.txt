@@ -1,1 +1,0 @@
-keel_add_library(controller keel_controller_logic keel_runtime keel_metrics)

@@ -1,0 +1,47 @@
+#include "data_plane/client/block_cipher.h"
+
+#include <gcrypt.h>
+
+#include <array>
+
+#include "common/base/assert.h"
+#include "common/base/geometry.h"
+
+namespace keel::client {
+namespace {
+
+gcry_cipher_hd_t open_cipher() {
+  // The version check initializes the library.
+  static const char* const version = gcry_check_version(nullptr);
+  KEEL_ASSERT(version != nullptr);
+  gcry_cipher_hd_t handle = nullptr;
+  KEEL_ASSERT(gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_XTS, 0) == 0);
+  return handle;
+}
+
+}  // namespace
+
+BlockCipher::BlockCipher(const wire::VolumeKey& key) : handle_(open_cipher(), gcry_cipher_close) {
+  KEEL_ASSERT(gcry_cipher_setkey(handle_.get(), key.data(), key.size()) == 0);
+}
+
+void BlockCipher::encrypt(std::uint64_t volume_block, const std::byte* source,
+                          std::byte* destination) {
+  set_tweak(volume_block);
+  KEEL_ASSERT(gcry_cipher_encrypt(handle_.get(), destination, kBlockBytes, source, kBlockBytes) ==
+              0);
+}
+
+void BlockCipher::decrypt(std::uint64_t volume_block, const std::byte* source,
+                          std::byte* destination) {
+  set_tweak(volume_block);
+  KEEL_ASSERT(gcry_cipher_decrypt(handle_.get(), destination, kBlockBytes, source, kBlockBytes) ==
+              0);
+}
+
+void BlockCipher::set_tweak(std::uint64_t volume_block) {
+  const std::array<std::uint64_t, 2> tweak{volume_block, 0};
+  KEEL_ASSERT(gcry_cipher_setiv(handle_.get(), tweak.data(), sizeof(tweak)) == 0);
+}
+
+}  // namespace keel::client

@@ -1,0 +1,191 @@
+#include "data_plane/client/piece.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/base/checksum.h"
+#include "data_plane/client/request_data.h"
+
+namespace keel::client {
+
+Piece::Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& holder,
+             std::uint32_t stripe_index, std::uint64_t offset_bytes, std::uint64_t length_bytes)
+    : owner_(owner),
+      pending_(pending),
+      holder_(holder),
+      stripe_index_(stripe_index),
+      offset_bytes_(offset_bytes),
+      end_bytes_(offset_bytes + length_bytes),
+      operation_(pending.request.operation),
+      is_mutation_(operation_ == Operation::kWrite || operation_ == Operation::kTrim),
+      is_read_modify_write_(is_mutation_ && length_bytes < kBlockBytes) {
+  Extent& extent = write.extent;
+  extent.first_block = owner.layout.count_stripe_blocks(stripe_index, offset_bytes / kBlockBytes);
+  extent.block_count =
+      owner.layout.count_stripe_blocks(stripe_index, divide_rounding_up(end_bytes_, kBlockBytes)) -
+      extent.first_block;
+  if (operation_ == Operation::kTrim) extent.kind = ExtentKind::kTrim;
+  if (operation_ == Operation::kBlockStatus) kind = Kind::kList;
+  if (pending.base_snapshot != nullptr)
+    extent.sequence = pending.base_snapshot->sequences[stripe_index];
+  if (is_mutation_ && !is_read_modify_write_) kind = Kind::kWrite;
+  if ((operation_ == Operation::kRead || operation_ == Operation::kWrite) &&
+      length_bytes == std::uint64_t{extent.block_count} * kBlockBytes) {
+    cap_flags_ = wire::kFlagWholeBlocks;
+  }
+  owner.unsent_block_count += get_transfer_block_count();
+}
+
+void Piece::mark_first_part() {
+  is_first_part_ = true;
+  cap_flags_ |= wire::kFlagFirstPart;
+  ++owner_.unsent_request_count;
+}
+
+std::uint8_t Piece::take_cap_flags() {
+  if (std::exchange(is_sent_, true)) return 0;
+  owner_.unsent_request_count -= is_first_part_;
+  owner_.unsent_block_count -= get_transfer_block_count();
+  owner_.on_piece_sent();
+  return cap_flags_;
+}
+
+void Piece::start() {
+  is_started_ = true;
+  if (kind == Kind::kWrite && operation_ == Operation::kWrite) encrypt_request_data();
+  holder_.submit(*this);
+}
+
+std::uint32_t Piece::get_transfer_block_count() const {
+  const bool has_data = operation_ == Operation::kRead || operation_ == Operation::kWrite;
+  return has_data ? write.extent.block_count : 1;
+}
+
+bool Piece::overlaps(const Piece& other) const {
+  return stripe_index_ == other.stripe_index_ &&
+         write.extent.first_block < other.write.extent.get_end_block() &&
+         other.write.extent.first_block < write.extent.get_end_block();
+}
+
+bool Piece::conflicts_with(const Piece& earlier) const {
+  if ((!is_mutation_ && !earlier.is_mutation_) || !overlaps(earlier)) return false;
+  // The holder sequences writes in the order in which they start, so one need not wait for another.
+  return !(kind == Kind::kWrite && earlier.kind == Kind::kWrite && earlier.is_started_);
+}
+
+bool Piece::can_follow(const Piece& earlier) const {
+  return operation_ == Operation::kRead && earlier.operation_ == Operation::kWrite &&
+         !earlier.is_read_modify_write_ && earlier.offset_bytes_ <= offset_bytes_ &&
+         end_bytes_ <= earlier.end_bytes_;
+}
+
+// If this write has failed, its followers read the old data, ahead of the writes behind them.
+void Piece::start_followers(bool is_acknowledged) {
+  while (!followers_.empty()) {
+    auto& read = static_cast<Piece&>(take_front(followers_));
+    if (is_acknowledged) {
+      read.copy_from_write(*this);
+      read.kind = Kind::kLeaseCheck;
+    } else {
+      read.is_barrier = true;
+    }
+    read.start();
+  }
+}
+
+void Piece::on_blocks(std::span<const wire::ReceivedBlock> blocks) {
+  is_read_modify_write_ ? modify_block(blocks.front()) : copy_to_request(blocks);
+}
+
+void Piece::on_list(const wire::ReceivedList& list) {
+  pending_.allocation_map->add_listing(owner_.layout, stripe_index_, list,
+                                       write.extent.get_end_block());
+}
+
+void Piece::on_completion(StatusCode code, qos::Phase phase) {
+  take_cap_flags();  // It may complete without being sent.
+  owner_.service_counters.record_completion(get_transfer_block_count(), phase);
+  if (std::exchange(is_first_part_, false)) ++owner_.service_counters.request_count;
+  if (code == StatusCode::kOk && is_read_modify_write_ && kind == Kind::kRead) {
+    kind = Kind::kWrite;
+    return holder_.submit(*this);
+  }
+  if (code != StatusCode::kOk) pending_.code = code;
+  start_followers(code == StatusCode::kOk);
+  write.data = {};
+  owner_.on_piece_completion(*this);
+}
+
+// It decrypts what the write stored, because a guest may change a buffer that is being written.
+void Piece::copy_from_write(const Piece& write_piece) {
+  const Write& source = write_piece.write;
+  wire::ReceivedBlocks blocks;
+  for (std::uint32_t index = 0; index < write.extent.block_count; ++index) {
+    blocks[index].data =
+        source.data.get_block(write.extent.first_block - source.extent.first_block + index);
+  }
+  copy_to_request(std::span{blocks}.first(write.extent.block_count));
+}
+
+void Piece::decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
+                          std::byte* destination) {
+  if (block.data.empty()) {
+    std::memset(destination, 0, kBlockBytes);
+  } else {
+    owner_.cipher.decrypt(volume_block, block.data.data(), destination);
+  }
+}
+
+void Piece::encrypt_block(std::uint32_t index, const std::byte* source) {
+  const MutableBytes block = write.data.get_block(index);
+  owner_.cipher.encrypt(offset_bytes_ / kBlockBytes + index, source, block.data());
+  write.checksums[index] = compute_checksum(block);
+}
+
+void Piece::encrypt_request_data() {
+  write.data = owner_.buffer_pool.allocate(write.extent.block_count);
+  for (std::uint32_t index = 0; index < write.extent.block_count; ++index) {
+    const std::uint64_t offset = offset_bytes_ + std::uint64_t{index} * kBlockBytes;
+    MutableBytes source = get_request_data(pending_.request, offset);
+    if (source.size() < kBlockBytes) {
+      source = write.data.get_block(index);
+      gather_request_data(pending_.request, offset, source);
+    }
+    encrypt_block(index, source.data());
+  }
+}
+
+void Piece::copy_to_request(std::span<const wire::ReceivedBlock> blocks) {
+  std::uint64_t offset = offset_bytes_;
+  for (const wire::ReceivedBlock& block : blocks) {
+    const std::uint64_t volume_block = offset / kBlockBytes;
+    const std::uint64_t length = std::min(end_bytes_, (volume_block + 1) * kBlockBytes) - offset;
+    const MutableBytes destination = get_request_data(pending_.request, offset);
+    if (length == kBlockBytes && destination.size() >= kBlockBytes) {
+      decrypt_block(volume_block, block, destination.data());
+    } else {
+      std::array<std::byte, kBlockBytes> plaintext;
+      decrypt_block(volume_block, block, plaintext.data());
+      scatter_request_data(pending_.request, offset, {&plaintext[offset % kBlockBytes], length});
+    }
+    offset += length;
+  }
+}
+
+void Piece::modify_block(const wire::ReceivedBlock& block) {
+  // Trimming part of a block that holds nothing must not allocate it.
+  if (operation_ == Operation::kTrim && block.data.empty()) return;
+  write.extent.kind = ExtentKind::kData;
+  write.data = owner_.buffer_pool.allocate(1);
+  std::byte* const plaintext = write.data.get_bytes().data();
+  decrypt_block(offset_bytes_ / kBlockBytes, block, plaintext);
+  std::byte* const range = plaintext + offset_bytes_ % kBlockBytes;
+  if (operation_ == Operation::kTrim) {
+    std::memset(range, 0, end_bytes_ - offset_bytes_);
+  } else {
+    gather_request_data(pending_.request, offset_bytes_, {range, end_bytes_ - offset_bytes_});
+  }
+  encrypt_block(0, plaintext);
+}
+
+}  // namespace keel::client

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/base/bytes.h"
+#include "keel/request.h"
+
+// Access to a request's data, which may be in several buffers. Offsets are those in the volume.
+
+namespace keel::client {
+
+inline MutableBytes get_request_data(const Request& request, std::uint64_t offset_bytes) {
+  return request.get_data(offset_bytes - request.offset_bytes);
+}
+
+inline void gather_request_data(const Request& request, std::uint64_t offset_bytes,
+                                MutableBytes destination) {
+  for (std::size_t copied_bytes = 0; copied_bytes < destination.size();) {
+    const Bytes part = get_request_data(request, offset_bytes + copied_bytes);
+    const std::size_t byte_count = std::min(part.size(), destination.size() - copied_bytes);
+    std::memcpy(&destination[copied_bytes], part.data(), byte_count);
+    copied_bytes += byte_count;
+  }
+}
+
+inline void scatter_request_data(const Request& request, std::uint64_t offset_bytes, Bytes source) {
+  for (std::size_t copied_bytes = 0; copied_bytes < source.size();) {
+    const MutableBytes part = get_request_data(request, offset_bytes + copied_bytes);
+    const std::size_t byte_count = std::min(part.size(), source.size() - copied_bytes);
+    std::memcpy(part.data(), &source[copied_bytes], byte_count);
+    copied_bytes += byte_count;
+  }
+}
+
+}  // namespace keel::client

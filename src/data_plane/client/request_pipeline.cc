@@ -1,0 +1,392 @@
+#include "data_plane/client/request_pipeline.h"
+
+#include <algorithm>
+
+#include "data_plane/qos/usage.h"
+
+namespace keel::client {
+namespace {
+
+// The core's time for one slice: a write is encrypted once and sent twice.
+constexpr Duration kSliceCost = 1us;
+constexpr Duration kReadBlockCost = 1us;
+constexpr Duration kWriteBlockCost = 2us;
+
+// Pieces that have passed the submission gate and wait for credit or a view leave together after a
+// stall. With the gate's burst, this much of the caps stays within 5% of a second.
+constexpr Duration kUnsentTimeMax = 20ms;
+
+constexpr Duration kRetryDelayMin = 100us;
+constexpr std::chrono::microseconds kOverloadRetryDelay = 1ms;
+
+bool has_data(const Request& request) {
+  return request.operation == Operation::kRead || request.operation == Operation::kWrite;
+}
+
+std::uint32_t get_transfer_bytes(const Request& request) {
+  return has_data(request) ? request.length_bytes : 0;
+}
+
+std::uint32_t count_blocks(std::uint32_t transfer_bytes) {
+  return std::max<std::uint32_t>(1, divide_rounding_up(transfer_bytes, kBlockBytes));
+}
+
+bool is_small(const Request& request) {
+  return request.length_bytes <=
+         (qos::ArrivalCurve::kSmallBlockCountMax - 1) * std::uint64_t{kBlockBytes};
+}
+
+// Interleaving keeps a range contiguous within each stripe, so each needs at most one piece.
+std::uint32_t count_pieces(const StripeLayout& layout, std::uint64_t offset_bytes,
+                           std::uint64_t length_bytes) {
+  const std::uint64_t chunk_count =
+      divide_rounding_up(offset_bytes + length_bytes, kChunkBytes) - offset_bytes / kChunkBytes;
+  return std::min<std::uint64_t>(chunk_count, layout.stripe_count);
+}
+
+// Returns the 4 KiB equivalents of `request`. One without data costs one for each of its stripes.
+std::uint32_t count_blocks(const StripeLayout& layout, const Request& request) {
+  return has_data(request) ? count_blocks(request.length_bytes)
+                           : count_pieces(layout, request.offset_bytes, request.length_bytes);
+}
+
+// The next part of a request that passes the gate and the scheduler as one.
+struct Slice {
+  std::uint64_t offset_bytes = 0;
+  std::uint64_t length_bytes = 0;
+  std::uint32_t request_count = 0;  // One for the first slice.
+  std::uint32_t transfer_bytes = 0;
+};
+
+Slice get_next_slice(const PendingRequest& pending) {
+  const Request& request = pending.request;
+  const std::uint64_t offset = request.offset_bytes + pending.issued_bytes;
+  std::uint64_t length = request.length_bytes - pending.issued_bytes;
+  if (has_data(request))
+    length = std::min<std::uint64_t>(length, kChunkBytes - offset % kChunkBytes);
+  if (request.operation == Operation::kWrite || request.operation == Operation::kTrim) {
+    if (offset % kBlockBytes != 0) {
+      length = std::min<std::uint64_t>(length, kBlockBytes - offset % kBlockBytes);
+    } else if (length > kBlockBytes) {
+      length -= length % kBlockBytes;
+    }
+  }
+  return {.offset_bytes = offset,
+          .length_bytes = length,
+          .request_count = pending.issued_bytes == 0 ? 1U : 0U,
+          .transfer_bytes = static_cast<std::uint32_t>(has_data(request) ? length : 0)};
+}
+
+}  // namespace
+
+RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& lease,
+                                 const VolumeOptions& options,
+                                 std::deque<replication::Holder>& holders,
+                                 VolumeAccounting& accounting)
+    : PieceOwner(lease, context.buffer_pool),
+      context_(context),
+      holders_(holders),
+      accounting_(accounting),
+      options_(options),
+      is_read_only_(lease.stripes.front().capability.is_read_only != 0),
+      base_snapshots_(lease.base_snapshots),
+      size_bytes_(lease.size_bytes),
+      active_block_count_max_(2 * wire::kCreditWindowMax * layout.stripe_count),
+      submission_gate_(lease.stripes.front().capability.qos, qos::CapGate::kSubmissionBurst),
+      submission_timer_([this] { schedule_next_slice(); }),
+      completion_gate_(lease.stripes.front().capability.qos, qos::CapGate::kCompletionBurst),
+      completion_timer_([this] { release_completions(); }) {
+  set_settings(lease.stripes.front().capability.qos);
+}
+
+RequestPipeline::~RequestPipeline() {
+  discard_pieces();
+  while (!issued_.empty()) context_.requests.destroy(issued_.front());
+}
+
+void RequestPipeline::set_settings(const qos::Settings& settings) {
+  arrival_curve_.set_settings(settings);
+  for (qos::CapGate* gate : {&submission_gate_, &completion_gate_}) {
+    gate->set_settings(options_.skips_pacing ? qos::Settings{} : settings);
+  }
+  if (!gated_.empty()) context_.timers.schedule(completion_timer_, kImmediately);
+  if (std::exchange(settings_, settings) != settings) {
+    // These passed the gate at the old caps, so no shard may count them against the new ones.
+    for (Piece& piece : active_pieces_) piece.clear_cap_flags();
+  }
+  // The gates enforce the caps, so the core's scheduler only orders.
+  context_.scheduler.set_policy(
+      flow_,
+      {.settings = {.reservation_iops = settings.reservation_iops, .weight = settings.weight}},
+      context_.timers.get_time());
+  link_once(context_.woken_pipelines, *this);
+}
+
+void RequestPipeline::set_p99_budget(Duration budget) {
+  tier_priority_ = qos::get_tier_priority(budget);
+  accounting_.set_p99_budget(budget);
+}
+
+void RequestPipeline::discard_bursts() {
+  submission_gate_.discard_burst(context_.timers.get_time());
+  completion_gate_.discard_burst(context_.timers.get_time());
+}
+
+void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
+  are_writes_blocked_ = are_writes_blocked;
+  if (are_writes_blocked) link_once(context_.woken_pipelines, *this);
+}
+
+Status RequestPipeline::submit(Request& request) {
+  if (!is_valid(request)) return {StatusCode::kInvalidArgument};
+  if (const Status status = check_backlog(request); !status.is_ok()) {
+    accounting_.record_busy();
+    // The curve measures the offered load.
+    arrival_curve_.record_request(count_blocks(layout, request), is_small(request),
+                                  context_.core.get_time());
+    // The application cannot submit, and so learn of a refusal, while its thread polls.
+    context_.core.request_short_steps();
+    return status;
+  }
+  PendingRequest& pending = context_.requests.create(request);
+  if (request.operation == Operation::kBlockStatus) {
+    pending.base_snapshot = find_base_snapshot(request);
+    pending.allocation_map = std::make_unique<AllocationMap>(pending.base_snapshot != nullptr);
+  }
+  queued_.push_back(pending);
+  pending.backlog_block_count = backlog_block_count_ += count_blocks(layout, request);
+  ++request_count_;
+  ++queued_request_count_;
+  queued_bytes_ += get_transfer_bytes(request);
+  link_once(context_.woken_pipelines, *this);
+  return {};
+}
+
+const wire::BaseSnapshot* RequestPipeline::find_base_snapshot(const Request& request) const {
+  const auto found = std::ranges::find(base_snapshots_, SnapshotId{request.base_snapshot_id},
+                                       &wire::BaseSnapshot::snapshot_id);
+  return found == base_snapshots_.end() ? nullptr : &*found;
+}
+
+bool RequestPipeline::is_valid(const Request& request) const {
+  if (request.operation == Operation::kBlockStatus) {
+    if (request.base_snapshot_id != 0 && find_base_snapshot(request) == nullptr) return false;
+  } else if (is_read_only_ && request.operation != Operation::kRead) {
+    return false;
+  }
+  return request.operation <= Operation::kBlockStatus && request.length_bytes > 0 &&
+         request.offset_bytes < size_bytes_ &&
+         request.length_bytes <= size_bytes_ - request.offset_bytes &&
+         (!has_data(request) ||
+          (request.data != nullptr && request.length_bytes <= kTransferBytesMax));
+}
+
+// Returns whether `request` does not conform, and would wait too long for others than its own caps.
+bool RequestPipeline::is_overloaded(const Request& request) const {
+  return options_.bounds_latency && backlog_block_count_ > backlog_limit_.get_block_count() &&
+         arrival_curve_.get_conforming_time(is_small(request)) > context_.core.get_time();
+}
+
+Status RequestPipeline::check_backlog(const Request& request) const {
+  if (is_overloaded(request)) return {StatusCode::kBusy, kOverloadRetryDelay};
+  const Duration wait = queued_.empty()
+                            ? Duration{}
+                            : submission_gate_.get_drain_time(queued_request_count_, queued_bytes_);
+  if (request_count_ < options_.request_count_max && wait <= options_.queue_deadline) return {};
+  // By then a good part of the backlog has left, so that the retry is likely to be accepted.
+  const Duration delay = std::max({kRetryDelayMin, wait / 16, wait - options_.queue_deadline});
+  return {StatusCode::kBusy, std::chrono::ceil<std::chrono::microseconds>(delay)};
+}
+
+bool RequestPipeline::has_filled_windows(unsigned window_count) const {
+  return active_block_count_ >= window_count * active_block_count_max_ ||
+         submission_gate_.get_drain_time(issued_request_count_,
+                                         std::uint64_t{active_block_count_} * kBlockBytes) >=
+             window_count * qos::kInFlightTimeMax ||
+         submission_gate_.get_drain_time(unsent_request_count,
+                                         std::uint64_t{unsent_block_count} * kBlockBytes) >=
+             window_count * kUnsentTimeMax;
+}
+
+// Blocked writes fill the window, so the first request that is not a write gets a second window.
+// Returns whether that request is now the first in the queue.
+bool RequestPipeline::overtake_blocked_writes() {
+  if (!are_writes_blocked_ || has_filled_windows(2)) return false;
+  const auto next = std::find_if(queued_.begin(), queued_.end(), [](const PendingRequest& pending) {
+    return pending.request.operation != Operation::kWrite;
+  });
+  const auto overlaps_next = [&](const PendingRequest& earlier) {
+    const Request& write = earlier.request;
+    return write.offset_bytes < next->request.offset_bytes + next->request.length_bytes &&
+           next->request.offset_bytes < write.offset_bytes + write.length_bytes;
+  };
+  if (next == queued_.end() || std::any_of(queued_.begin(), next, overlaps_next)) return false;
+  queued_.splice(queued_.begin(), queued_, next);
+  return true;
+}
+
+// Returns whether the next slice must wait. A conforming one never does.
+bool RequestPipeline::must_wait_for_network() const {
+  return congestion_window_.is_full(active_block_count_) && !are_writes_blocked_ &&
+         !queued_.front().is_conforming;
+}
+
+// A submission does not know the time, so a request arrives with the poll that follows it.
+void RequestPipeline::record_arrivals() {
+  auto next = queued_.end();
+  while (next != queued_.begin() && !std::prev(next)->timeline.has_arrived()) --next;
+  for (; next != queued_.end(); ++next) {
+    accounting_.record_arrival(next->timeline);
+    next->is_conforming = arrival_curve_.record_request(
+        count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
+    if (next->is_conforming) context_.core.request_short_steps();
+  }
+}
+
+void RequestPipeline::schedule_next_slice() {
+  record_arrivals();
+  if (is_scheduled_ || queued_.empty()) return;
+  if (has_filled_windows(1) && !overtake_blocked_writes()) return;
+  if (must_wait_for_network()) return;
+  const TimePoint now = context_.timers.get_time();
+  const Slice slice = get_next_slice(queued_.front());
+  const TimePoint release_time =
+      submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
+  accounting_.set_gate_closed(release_time > now);
+  if (release_time > now) return context_.timers.schedule(submission_timer_, release_time);
+  submission_gate_.charge(slice.request_count, slice.transfer_bytes, now);
+
+  const Request& request = queued_.front().request;
+  block_count = has_data(request) ? count_blocks(slice.transfer_bytes)
+                                  : count_pieces(layout, slice.offset_bytes, slice.length_bytes);
+  cost = kSliceCost +
+         block_count * (request.operation == Operation::kRead ? kReadBlockCost : kWriteBlockCost);
+  priority = queued_.front().is_conforming ? tier_priority_ : qos::Priority::kBulk;
+  is_scheduled_ = true;
+  context_.scheduler.enqueue(flow_, *this, now);
+}
+
+void RequestPipeline::issue_slice() {
+  is_scheduled_ = false;
+  PendingRequest& pending = queued_.front();
+  const Slice slice = get_next_slice(pending);
+  const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
+  const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
+  for (std::uint32_t index = 0; index < piece_count; ++index) {
+    const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
+    Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
+                                          slice.offset_bytes, slice.length_bytes);
+    if (slice.request_count > 0 && index == 0) piece.mark_first_part();
+    piece.priority = priority;
+    if (!pending.is_conforming)
+      piece.slack_us = slack_.get_duration(context_.get_saturation_time()) / 1us;
+    ++pending.piece_count;
+    active_block_count_ += piece.get_transfer_block_count();
+    active_pieces_.push_back(piece);
+    overlaps_.add(piece);
+  }
+  pending.issued_bytes += slice.length_bytes;
+  queued_bytes_ -= slice.transfer_bytes;
+  if (pending.issued_bytes == pending.request.length_bytes) {
+    accounting_.record_issue(pending.timeline);
+    issued_.push_back(take_front(queued_));
+    --queued_request_count_;
+    ++issued_request_count_;
+  }
+  schedule_next_slice();
+}
+
+void RequestPipeline::on_piece_sent() {
+  if (!queued_.empty() && !is_scheduled_) link_once(context_.woken_pipelines, *this);
+}
+
+void RequestPipeline::record_reply(const Piece& piece) {
+  slack_.record_queue_time(piece.shard_times.queue_us * 1us);
+  congestion_window_.record_completion({.block_count = piece.get_transfer_block_count(),
+                                        .send_time = piece.send_time,
+                                        .congestion = piece.get_holder().get_congestion()},
+                                       active_block_count_, context_.timers.get_time());
+}
+
+void RequestPipeline::on_piece_completion(Piece& piece) {
+  PendingRequest& pending = piece.get_pending_request();
+  overlaps_.remove(piece);
+  if (!pending.is_conforming && piece.send_time != kNever) record_reply(piece);
+  active_block_count_ -= piece.get_transfer_block_count();
+  if (active_block_count_ == 0) slack_ = {};
+  const bool is_last_piece =
+      --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
+  if (is_last_piece) {
+    accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
+    const RequestTimeline& timeline = pending.timeline;
+    backlog_limit_.record_completion(pending.backlog_block_count,
+                                     timeline.service_end_time - timeline.arrival_time -
+                                         timeline.times.own_cap - timeline.times.failover);
+  }
+  context_.pieces.destroy(piece);
+  if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
+  if (!is_last_piece) return;
+  pending.unlink();
+  --issued_request_count_;
+  gated_.push_back(pending);
+  release_completions();
+}
+
+// After a stall, the requests in flight complete together. This gate spreads them, so that no
+// window exceeds the caps at completion either; at other times it holds nothing. It charges whole
+// requests, because the application sees no byte of one before its last piece.
+void RequestPipeline::release_completions() {
+  const TimePoint now = context_.timers.get_time();
+  // The replies that passed the gate before a stall of the core are sent only after it.
+  const Duration stall_time = context_.core.get_stall_time();
+  completion_gate_.exclude_time(stall_time - std::exchange(excluded_stall_time_, stall_time), now);
+  while (!gated_.empty()) {
+    const std::uint32_t byte_count = get_transfer_bytes(gated_.front().request);
+    const TimePoint release_time = completion_gate_.get_release_time(1, byte_count);
+    if (release_time > now) return context_.timers.schedule(completion_timer_, release_time);
+    completion_gate_.charge(1, byte_count, now);
+    accounting_.record_completion(gated_.front().request, gated_.front().timeline);
+    complete_request(gated_.front());
+  }
+}
+
+void RequestPipeline::complete_request(PendingRequest& pending) {
+  Request& request = pending.request;
+  const Status status{pending.code};
+  if (pending.allocation_map && status.is_ok()) {
+    request.extents =
+        pending.allocation_map->get_extents(request.offset_bytes, request.length_bytes);
+  }
+  context_.requests.destroy(pending);
+  backlog_block_count_ -= count_blocks(layout, request);
+  if (--request_count_ == 0 && idle_timer_ != nullptr) {
+    context_.timers.schedule(*std::exchange(idle_timer_, nullptr), kImmediately);
+  }
+  request.on_completion(status);
+}
+
+// A write may thus take effect twice. No later write or read of its blocks has completed.
+void RequestPipeline::resubmit_pieces() {
+  service_counters = {};
+  for (Piece& piece : active_pieces_) piece.resubmit();
+}
+
+void RequestPipeline::fail_requests(StatusCode code) {
+  discard_pieces();
+  while (!issued_.empty()) {
+    issued_.front().code = code;
+    complete_request(issued_.front());
+  }
+}
+
+// Afterwards every request is in issued_.
+void RequestPipeline::discard_pieces() {
+  if (std::exchange(is_scheduled_, false)) {
+    context_.scheduler.cancel(flow_, *this, context_.timers.get_time());
+  }
+  while (!active_pieces_.empty()) context_.pieces.destroy(active_pieces_.front());
+  issued_.splice(issued_.begin(), gated_);
+  issued_.splice(issued_.end(), queued_);
+}
+
+}  // namespace keel::client

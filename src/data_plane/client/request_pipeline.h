@@ -1,0 +1,112 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "data_plane/client/backlog_limit.h"
+#include "data_plane/client/batching_slack.h"
+#include "data_plane/client/congestion_window.h"
+#include "data_plane/client/engine_context.h"
+#include "data_plane/client/overlap_tracker.h"
+#include "data_plane/qos/arrival_curve.h"
+#include "data_plane/qos/cap_gate.h"
+
+namespace keel::client {
+
+// The path of one volume's requests through the client:
+//
+//   queue -> submission gate -> the core's scheduler -> pieces -> holders -> completion gate
+//
+// The pipeline itself is the scheduler's request: it stands for the next slice of its first
+// request.
+class RequestPipeline final : public qos::ScheduledRequest,
+                              public ListNode<RequestPipeline>,
+                              public PieceOwner {
+ public:
+  RequestPipeline(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
+                  std::deque<replication::Holder>& holders, VolumeAccounting& accounting);
+  ~RequestPipeline() override;
+
+  std::uint64_t get_size_bytes() const { return size_bytes_; }
+  void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
+  void set_settings(const qos::Settings& settings);
+  void set_p99_budget(Duration budget);
+  // The previous holder may have used the gates' bursts until now.
+  void discard_bursts();
+  // While writes wait for space indefinitely, other requests may overtake them.
+  void set_writes_blocked(bool are_writes_blocked);
+
+  Status submit(Request& request);
+  std::uint32_t get_request_count() const { return request_count_; }
+  bool is_idle() const { return request_count_ == 0; }
+  // Schedules `timer` when the pipeline next becomes idle.
+  void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
+  // Call it once the holders have been replaced by those of a new lease.
+  void resubmit_pieces();
+  // Completes every request with `code`. The holders must have been stopped.
+  void fail_requests(StatusCode code);
+
+  // Enters the scheduler if the first request can proceed.
+  void schedule_next_slice();
+  // Called when the scheduler dispatches the pipeline.
+  void issue_slice();
+
+ private:
+  void on_piece_sent() override;
+  void on_piece_completion(Piece& piece) override;
+
+  bool is_valid(const Request& request) const;
+  const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
+  Status check_backlog(const Request& request) const;
+  bool is_overloaded(const Request& request) const;
+  void record_arrivals();
+  bool has_filled_windows(unsigned window_count) const;
+  bool overtake_blocked_writes();
+  bool must_wait_for_network() const;
+  void record_reply(const Piece& piece);
+  void release_completions();
+  void complete_request(PendingRequest& pending);
+  void discard_pieces();
+
+  EngineContext& context_;
+  std::deque<replication::Holder>& holders_;
+  VolumeAccounting& accounting_;
+  const VolumeOptions options_;
+  const bool is_read_only_;
+  const std::vector<wire::BaseSnapshot> base_snapshots_;
+  std::uint64_t size_bytes_;
+  // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.
+  const std::uint32_t active_block_count_max_;
+
+  IntrusiveList<PendingRequest, PendingRequest> queued_;  // Not yet split completely.
+  IntrusiveList<PendingRequest, PendingRequest> issued_;
+  IntrusiveList<PendingRequest, PendingRequest> gated_;  // Waiting for the completion gate.
+  std::uint32_t request_count_ = 0;
+  std::uint32_t queued_request_count_ = 0;
+  std::uint32_t issued_request_count_ = 0;
+  std::uint64_t queued_bytes_ = 0;
+  std::uint64_t backlog_block_count_ = 0;  // Of all incomplete requests.
+
+  qos::Settings settings_;
+  qos::CapGate submission_gate_;
+  Timer submission_timer_;
+  qos::Flow flow_;
+  qos::ArrivalCurve arrival_curve_;
+  qos::Priority tier_priority_{};
+  BacklogLimit backlog_limit_;
+  BatchingSlack slack_;
+  CongestionWindow congestion_window_;
+  bool is_scheduled_ = false;
+  bool are_writes_blocked_ = false;
+
+  IntrusiveList<Piece, Piece> active_pieces_;
+  std::uint32_t active_block_count_ = 0;
+  OverlapTracker overlaps_;
+
+  qos::CapGate completion_gate_;
+  Duration excluded_stall_time_{};
+  Timer completion_timer_;
+  Timer* idle_timer_ = nullptr;
+};
+
+}  // namespace keel::client

@@ -1,0 +1,241 @@
+#include "data_plane/client/volume.h"
+
+#include <algorithm>
+
+#include "data_plane/wire/view_id.h"
+
+namespace keel::client {
+namespace {
+
+// The flush only spares the next holder some work, so a detach does not wait long for it.
+constexpr Duration kFlushTimeout = 1s;
+constexpr auto kHandoverRetryDelay = 1ms;
+
+}  // namespace
+
+using replication::Holder;
+
+LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
+                           const VolumeOptions& options, VolumeObserver& observer)
+    : context_(context),
+      observer_(observer),
+      holder_name_(lease.holder),
+      timer_([this] { step(); }),
+      read_lease_(context.read_lease_duration),
+      accounting_(context.timers, observer, lease.volume_id),
+      pipeline_(context, lease, options, holders_, accounting_),
+      granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
+      report_{.volume_id = lease.volume_id} {
+  if (!lease.stripes.front().attach_epoch) report_.attach_epoch = lease.lease_epoch;
+  start_lease(lease);
+  if (lease.is_standby) stop_lease(/*is_standby=*/true);
+  update_report();
+}
+
+void LeasedVolume::start_lease(const wire::Lease& lease) {
+  report_.lease_epoch = lease.lease_epoch;
+  suspension_.reset();
+  apply_settings(lease.stripes.front());
+  HolderObserver& holder_observer = *this;
+  for (std::size_t index = 0; index < lease.stripes.size(); ++index) {
+    const wire::StripeGrant& grant = lease.stripes[index];
+    settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
+    if (index == holders_.size()) {
+      holders_.emplace_back(context_.holders, holder_observer, pipeline_.service_counters,
+                            read_lease_, grant);
+      continue;
+    }
+    // The new holder has the old one's address, to which the pieces refer.
+    holders_[index].add_counters(earlier_counters_);
+    std::destroy_at(&holders_[index]);
+    std::construct_at(&holders_[index], context_.holders, holder_observer,
+                      pipeline_.service_counters, read_lease_, grant);
+  }
+  set_exclusive_time(lease.is_takeover ? kNever : kImmediately);
+  last_snapshot_id_ = {};
+  update_grants(lease.stripes);
+}
+
+void LeasedVolume::stop_lease(bool is_standby) {
+  for (Holder& holder : holders_) holder.stop();
+  suspension_ = {holder_name_, is_standby};
+  if (state_ != VolumeState::kDetaching)
+    state_ = is_standby ? VolumeState::kStandby : VolumeState::kAttaching;
+}
+
+void LeasedVolume::suspend() {
+  if (is_stopped() || suspension_) return;
+  stop_lease(/*is_standby=*/false);
+  on_stripe_change();
+}
+
+void LeasedVolume::resume(const wire::Lease& lease) {
+  if (is_stopped()) return;
+  stop_lease(/*is_standby=*/false);
+  start_lease(lease);
+  pipeline_.resubmit_pieces();
+  update_report();
+  on_stripe_change();
+}
+
+Status LeasedVolume::submit(Request& request) {
+  if (is_fenced_) return {StatusCode::kFenced};
+  if (state_ == VolumeState::kDetaching || is_stopped()) return {StatusCode::kDetached};
+  if (state_ == VolumeState::kStandby) {
+    on_stripe_change();
+  } else if (is_handover_requested_) {
+    return {StatusCode::kBusy, kHandoverRetryDelay};
+  }
+  return pipeline_.submit(request);
+}
+
+void LeasedVolume::start_detach(Duration timeout) {
+  if (state_ == VolumeState::kDetaching || is_stopped()) return;
+  state_ = VolumeState::kDetaching;
+  detach_timeout_ = timeout;
+  pipeline_.set_idle_timer(timer_);
+  on_stripe_change();
+}
+
+HolderStatistics LeasedVolume::get_statistics() const {
+  HolderStatistics statistics{accounting_.get_totals()};
+  statistics.pending_request_count = pipeline_.get_request_count();
+  replication::HolderCounters counters = earlier_counters_;
+  for (const Holder& holder : holders_) holder.add_counters(counters);
+  statistics.failover_count = counters.failover_count;
+  statistics.hedged_read_count = counters.hedged_read_count;
+  statistics.bypass_count = counters.bypass_count;
+  statistics.is_report_delayed = std::ranges::any_of(holders_, &Holder::is_report_delayed);
+  return statistics;
+}
+
+void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
+  for (const wire::StripeGrant& grant : grants) {
+    const wire::Capability& capability = grant.capability;
+    if (capability.volume_id != report_.volume_id ||
+        capability.lease_epoch != report_.lease_epoch ||
+        capability.stripe_index >= holders_.size()) {
+      continue;
+    }
+    holders_[capability.stripe_index].update_grant(grant);
+    start_snapshot(grant);
+    if (grant.volume_size_bytes > granted_sizes_bytes_[capability.stripe_index]) {
+      granted_sizes_bytes_[capability.stripe_index] = grant.volume_size_bytes;
+      on_stripe_change();
+    }
+    if (capability.issued_revision > settings_revision_) apply_settings(grant);
+  }
+}
+
+void LeasedVolume::apply_settings(const wire::StripeGrant& grant) {
+  settings_revision_ = grant.capability.issued_revision;
+  pipeline_.set_settings(grant.capability.qos);
+  pipeline_.set_p99_budget(grant.p99_budget_us * 1us);
+  is_handover_requested_ = grant.is_handover_requested && report_.attach_epoch;
+  if (is_handover_requested_) on_stripe_change();
+}
+
+// The markers are queued at one instant. So if a write is in the snapshot, so are all that
+// completed before its submission, on any stripe. A stripe that loses its marker loses all later
+// writes too, so the next holder's marker, which precedes its writes, completes the same snapshot.
+void LeasedVolume::start_snapshot(const wire::StripeGrant& grant) {
+  if (grant.last_snapshot_id <= last_snapshot_id_) return;
+  last_snapshot_id_ = grant.last_snapshot_id;
+  if (!grant.is_snapshot_pending || is_stopped()) return;
+  for (Holder& holder : holders_) holder.start_snapshot(last_snapshot_id_);
+}
+
+void LeasedVolume::fence() {
+  if (is_stopped()) return;
+  is_fenced_ = true;
+  on_stripe_change();
+}
+
+void LeasedVolume::set_exclusive_time(TimePoint time) {
+  exclusive_time_ = time;
+  for (Holder& holder : holders_) holder.set_first_write_time(time);
+}
+
+void LeasedVolume::step() {
+  if (is_stopped()) return;
+  check_fencing();
+  if (is_fenced_) {
+    stop(VolumeState::kFenced, StatusCode::kFenced);
+  } else if (suspension_) {
+    suspension_->has_requests = suspension_->is_standby && !pipeline_.is_idle();
+  } else {
+    step_lease();
+  }
+  if (state_ == VolumeState::kDetaching) continue_detach();
+  pipeline_.set_writes_blocked(std::ranges::any_of(holders_, &Holder::is_witness_full));
+  const bool has_report_changed = update_report();
+  const std::uint64_t size_bytes = std::ranges::min(granted_sizes_bytes_);
+  const bool has_grown = size_bytes > pipeline_.get_size_bytes();
+  pipeline_.set_size_bytes(size_bytes);
+  if (std::exchange(notified_state_, state_) != state_ || has_report_changed || has_grown) {
+    observer_.on_volume_change();
+  }
+}
+
+// A later lease on behalf of this attachment is a repair's, and only interrupts the requests.
+void LeasedVolume::check_fencing() {
+  for (const Holder& holder : holders_) {
+    if (!holder.is_fenced()) continue;
+    is_fenced_ |= wire::get_attach_epoch(holder.get_fencing_view_id()) != report_.attach_epoch;
+    if (!suspension_) stop_lease(/*is_standby=*/false);
+  }
+}
+
+void LeasedVolume::step_lease() {
+  const TimePoint now = context_.timers.get_time();
+  // A previous holder can renew its read lease through any one stripe.
+  if (exclusive_time_ == kNever && std::ranges::all_of(holders_, &Holder::has_promises))
+    set_exclusive_time(now + read_lease_.get_takeover_delay());
+  if (exclusive_time_ > now) context_.timers.schedule(timer_, exclusive_time_);
+  if (state_ == VolumeState::kAttaching) {
+    pipeline_.discard_bursts();  // Some stripes serve before the last one has taken over.
+    if (std::ranges::all_of(holders_, &Holder::has_taken_over)) state_ = VolumeState::kAttached;
+  }
+  if (!is_handover_requested_) return;
+  pipeline_.is_idle() ? stop_lease(/*is_standby=*/true) : pipeline_.set_idle_timer(timer_);
+}
+
+void LeasedVolume::continue_detach() {
+  const TimePoint now = context_.timers.get_time();
+  TimePoint deadline = detach_deadline_.value_or(now + detach_timeout_);
+  if (pipeline_.is_idle() && !std::exchange(is_flushing_, true)) {
+    deadline = std::min(deadline, suspension_ ? now : now + kFlushTimeout);
+    for (Holder& holder : holders_) holder.start_flush();
+  }
+  detach_deadline_ = deadline;
+  if (now < deadline && !std::ranges::all_of(holders_, &Holder::is_flushed)) {
+    return context_.timers.schedule(timer_, deadline);
+  }
+  // If this holder's own wait has not ended, its predecessor may still read.
+  report_.is_releasable = exclusive_time_ <= now;
+  ++report_.report_number;
+  stop(VolumeState::kDetached, StatusCode::kDetached);
+}
+
+void LeasedVolume::stop(VolumeState state, StatusCode code) {
+  for (Holder& holder : holders_) holder.stop();
+  pipeline_.fail_requests(code);
+  accounting_.stop();
+  state_ = state;
+}
+
+bool LeasedVolume::update_report() {
+  const bool is_exclusive = exclusive_time_ <= context_.timers.get_time();
+  if (std::ranges::equal(report_.stripes, holders_, {}, {}, &Holder::get_report) &&
+      report_.is_exclusive == is_exclusive && report_.suspension == suspension_) {
+    return false;
+  }
+  report_.is_exclusive = is_exclusive;
+  report_.suspension = suspension_;
+  report_.stripes.clear();
+  for (const Holder& holder : holders_) report_.stripes.push_back(holder.get_report());
+  ++report_.report_number;
+  return true;
+}
+
+}  // namespace keel::client

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "data_plane/client/request_pipeline.h"
+
+namespace keel::client {
+
+// The life cycle of one attachment: its leases and their holders, its state and its report to the
+// controller.
+class LeasedVolume final : public AttachedVolume, private replication::HolderObserver {
+ public:
+  LeasedVolume(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
+               VolumeObserver& observer);
+
+  Status submit(Request& request) override;
+  void start_detach(Duration timeout) override;
+  VolumeState get_state() const override { return state_; }
+  std::uint64_t get_size_bytes() const override { return pipeline_.get_size_bytes(); }
+  Duration get_p99_budget() const override { return accounting_.get_p99_budget(); }
+  HolderStatistics get_statistics() const override;
+  wire::LeaseReport get_report() const override { return report_; }
+  void update_grants(std::span<const wire::StripeGrant> grants) override;
+  void fence() override;
+  void suspend() override;
+  void resume(const wire::Lease& lease) override;
+
+ private:
+  void on_stripe_change() override { context_.timers.schedule(timer_, kImmediately); }
+
+  bool is_stopped() const {
+    return state_ == VolumeState::kDetached || state_ == VolumeState::kFenced;
+  }
+  void start_lease(const wire::Lease& lease);
+  void stop_lease(bool is_standby);
+  void apply_settings(const wire::StripeGrant& grant);
+  void start_snapshot(const wire::StripeGrant& grant);
+  void set_exclusive_time(TimePoint time);
+  void step();
+  void check_fencing();
+  void step_lease();
+  void continue_detach();
+  void stop(VolumeState state, StatusCode code);
+  // Returns whether the report changed.
+  bool update_report();
+
+  EngineContext& context_;
+  VolumeObserver& observer_;
+  const std::string holder_name_;
+  Timer timer_;
+  replication::ReadLease read_lease_;
+  std::deque<replication::Holder> holders_;
+  VolumeAccounting accounting_;
+  RequestPipeline pipeline_;
+
+  VolumeState state_ = VolumeState::kAttaching;
+  VolumeState notified_state_ = VolumeState::kAttaching;
+  bool is_fenced_ = false;
+  bool is_handover_requested_ = false;
+  std::optional<wire::Suspension> suspension_;
+  replication::HolderCounters earlier_counters_;  // Under the attachment's earlier leases.
+  TimePoint exclusive_time_ = kNever;             // From then on, no previous holder reads.
+  Revision settings_revision_{};
+  SnapshotId last_snapshot_id_{};
+  std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
+  Duration detach_timeout_{};
+  std::optional<TimePoint> detach_deadline_;
+  bool is_flushing_ = false;
+  wire::LeaseReport report_;
+};
+
+}  // namespace keel::client

@@ -1,0 +1,84 @@
+#include "data_plane/qos/core_scheduler.h"
+
+namespace keel::qos {
+namespace {
+
+constexpr unsigned kTimersPerPollMax = 32;
+// After this much more urgent work, the job with the earliest deadline gets a step whatever its
+// priority. Checkpoints and handshakes are bulk, and conforming requests depend on them.
+constexpr Duration kPreemptionCostMax = 4 * CoreScheduler::kStepCost;
+// A lower tier waits this long for a tighter one before they take turns.
+constexpr Duration kTierDelayMax = 100us;
+// A shorter stall and the completion gate's burst together stay within 5% of a second.
+constexpr Duration kStallTimeMin = 14ms;
+
+}  // namespace
+
+void CoreScheduler::schedule(Job& job, Priority priority, Duration delay) {
+  const Job::Key key{priority, get_time() + delay};
+  if (job.is_linked() && job.key_ <= key) return;
+  job.unlink();
+  job.key_ = key;
+  jobs_.insert(job);
+}
+
+bool CoreScheduler::run_timers(TimePoint now) {
+  if (std::exchange(has_postponed_jobs_, false) && now - get_time() > kStallTimeMin)
+    stall_time_ += now - get_time();
+  timers_.set_time(now);
+  return timers_.run_due_timers(kTimersPerPollMax);
+}
+
+bool CoreScheduler::run_jobs() {
+  if (jobs_.empty()) return false;
+  is_poll_ended_ = false;
+  // The last step may start just below this bound, so a poll takes about one whole step on average.
+  const Duration cost_max = get_step_scale() * kStepCost / 2;
+  for (Duration cost{}; cost < cost_max && !jobs_.empty() && !is_poll_ended_;) {
+    Job& job = select_job();
+    job.unlink();
+    const Duration step_cost = job.run_step_();
+    cost += step_cost;
+    preemption_cost_ += step_cost;
+  }
+  has_postponed_jobs_ = !jobs_.empty();
+  return true;
+}
+
+bool CoreScheduler::poll(TimePoint now) {
+  const bool has_run_timers = run_timers(now);
+  return run_jobs() || has_run_timers;
+}
+
+// On a nearly saturated core, the tightest tier would take all the time with unbatched requests. So
+// a lower tier that has waited takes every other step, which costs the tighter one a bounded delay.
+Job& CoreScheduler::select_job() {
+  Job& first = *jobs_.begin();
+  const bool may_yield = !std::exchange(has_yielded_, false);
+  if (first.key_.priority == jobs_.rbegin()->key_.priority) {
+    preemption_cost_ = {};
+    return first;
+  }
+  if (preemption_cost_ >= kPreemptionCostMax) {
+    preemption_cost_ = {};
+    return find_earliest_job(/*includes_bulk=*/true);
+  }
+  Job& earliest = find_earliest_job(/*includes_bulk=*/false);
+  has_yielded_ = may_yield && earliest.key_.deadline + kTierDelayMax < first.key_.deadline;
+  return has_yielded_ ? earliest : first;
+}
+
+Job& CoreScheduler::find_earliest_job(bool includes_bulk) {
+  const auto is_before = [](Priority priority, const Job& job) {
+    return priority < job.key_.priority;
+  };
+  auto earliest = jobs_.begin();
+  for (auto next = earliest;
+       next != jobs_.end() && (includes_bulk || next->key_.priority != Priority::kBulk);
+       next = jobs_.upper_bound(next->key_.priority, is_before)) {
+    if (next->key_.deadline < earliest->key_.deadline) earliest = next;
+  }
+  return *earliest;
+}
+
+}  // namespace keel::qos

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+#include <functional>
+#include <utility>
+
+#include "common/base/timer_queue.h"
+#include "common/io/poller.h"
+#include "data_plane/qos/priority.h"
+
+namespace keel::qos {
+
+// A recurring use of a core's CPU, such as reading one socket. Destroying it cancels it.
+class Job : public boost::intrusive::set_base_hook<
+                boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  // `run_step` does a bounded amount of work and returns its estimated CPU time. It may schedule or
+  // destroy the job.
+  explicit Job(std::function<Duration()> run_step) : run_step_(std::move(run_step)) {}
+
+  bool operator<(const Job& other) const { return key_ < other.key_; }
+
+ private:
+  friend class CoreScheduler;
+
+  struct Key {
+    Priority priority{};
+    TimePoint deadline;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  std::function<Duration()> run_step_;
+  Key key_;
+};
+
+// Shares the CPU of one core of a shard, a client or an agent, and holds the core's time and
+// timers. Jobs run by priority, and within a priority by deadline. A deadline only orders: the core
+// never waits for one. See journal/core-scheduler.md.
+class CoreScheduler final : public io::Poller {
+ public:
+  // The CPU time between two looks at the sockets and the device, beside conforming requests.
+  static constexpr Duration kStepCost = 20us;
+  // While the core has other work, bulk input collects for this long, and output for twice as long.
+  static constexpr Duration kBatchDelay = 200us;
+
+  TimerQueue& get_timers() { return timers_; }
+  TimePoint get_time() const { return timers_.get_time(); }
+  // Returns the total time for which the core was descheduled while jobs were waiting.
+  Duration get_stall_time() const { return stall_time_; }
+
+  // Has `job` run one step, unless it is already scheduled to do so sooner.
+  void schedule(Job& job, Priority priority, Duration delay = {});
+
+  // Keeps steps short for a while, because a request may arrive that must not wait.
+  void request_short_steps() { short_steps_end_ = get_time() + kShortStepsDuration; }
+  bool has_short_steps() const { return get_time() < short_steps_end_; }
+  // Returns the multiple of kStepCost that a step may take. Longer steps need fewer system calls.
+  unsigned get_step_scale() const { return has_short_steps() ? 1 : kLongStepScale; }
+
+  // No further job runs before the driver has polled the device and read the time again. Every job
+  // that receives input calls this, because leases need a time that is later than the input.
+  void end_poll() { is_poll_ended_ = true; }
+
+  // The two halves of poll(). Each returns whether it had work.
+  bool run_timers(TimePoint now);
+  bool run_jobs();
+
+  bool poll(TimePoint now) override;
+  TimePoint get_next_deadline() const override {
+    return jobs_.empty() ? timers_.get_next_deadline() : kImmediately;
+  }
+
+ private:
+  static constexpr Duration kShortStepsDuration = 500ms;
+  static constexpr unsigned kLongStepScale = 4;
+
+  Job& select_job();
+  Job& find_earliest_job(bool includes_bulk);
+
+  TimerQueue timers_;
+  boost::intrusive::multiset<Job, boost::intrusive::constant_time_size<false>> jobs_;
+  Duration preemption_cost_{};  // Of the steps since a less urgent job last had a turn.
+  TimePoint short_steps_end_;
+  Duration stall_time_{};
+  bool has_postponed_jobs_ = false;  // In the last poll.
+  bool has_yielded_ = false;         // To a lower tier, in the last step.
+  bool is_poll_ended_ = false;
+};
+
+}  // namespace keel::qos

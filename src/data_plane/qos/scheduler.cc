@@ -1,0 +1,386 @@
+#include "data_plane/qos/scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/assert.h"
+#include "common/base/geometry.h"
+
+namespace keel::qos {
+namespace {
+
+// How much unused reservation or limit a flow keeps. It absorbs the bursts of Poisson arrivals
+// below the reservation, and it exceeds the bursts of both cap gates.
+constexpr Duration kCredit = 100ms;
+// Pauses that are shorter than an iteration of the polling loop add up, instead of each taking one.
+constexpr Duration kPauseCredit = 200us;
+// A light flow resumes this soon after the heavier ones have stopped.
+constexpr Duration kScaledPauseMax = 50ms;
+
+// How far service outside a phase can postpone that phase. The bounds keep a false counter from
+// overflowing a tag, and past excess from starving a volume whose load moves. The first is below
+// the margin of one second, so the window in which the load moves still meets the reservation.
+// A large reservation gets less, and so keeps most of that margin for stalls.
+constexpr Duration kShiftedDebtMax = 40ms;
+constexpr Duration kShiftedDebtMin = 5ms;
+constexpr std::uint64_t kShiftedDebtRequestCount = 64;
+constexpr Duration kLimitDebtMax = 1s;
+constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
+
+// Shifted reservations can exceed a shard's capacity. One dispatch by weight follows this many of
+// theirs, so that a volume without a reservation is slow then, and not stalled.
+constexpr std::uint32_t kShiftedRunLengthMax = 32;
+
+// Conforming requests go ahead of base shares for this long. That covers their bursts. If it is not
+// enough, skew has put more on the shard than it can serve, and the tags alone decide.
+constexpr Duration kBaseDelayMax = 20ms;
+// A tag of conforming_heap_ has the priority above a counter of this many bits.
+constexpr unsigned kTurnBitCount = 46;
+
+// A view change repeats a stripe's writes in flight. At a low reservation that alone would take
+// most of a second, so this much of it is not charged to the reservation.
+constexpr double kViewChangeBlocksPerSecond = 128;
+constexpr Duration kViewChangeCredit = 4s;
+
+// The dispatches of one iteration share `now`. They get distinct times in this range before it,
+// because a heap does not keep equal tags in order.
+constexpr Duration kTurnTimeRange = 1us;
+
+// Virtual time per nanosecond of cost at weight 1. It resolves kWeightMax to 0.1%.
+constexpr std::uint64_t kWeightScale = std::uint64_t{1} << 20;
+
+// The cost that a flow below its weighted share may use ahead of backlogged flows. Without it, each
+// of its Poisson bursts would be spread over several rounds of all of them.
+constexpr Duration kCreditPerWeight = 640us;
+constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
+
+std::uint64_t to_tag(TimePoint time) { return time.time_since_epoch().count(); }
+
+Duration get_shifted_debt_max(const RateTag& tag, const ScheduledRequest& request) {
+  return std::clamp(tag.get_duration(kShiftedDebtRequestCount * request.block_count),
+                    kShiftedDebtMin, kShiftedDebtMax);
+}
+
+UsageMeter::Charge get_charge(const ScheduledRequest& request) {
+  return {.is_first_part = request.is_first_part,
+          .whole_block_count = request.has_whole_blocks ? request.block_count : 0,
+          .is_replicated = request.is_replicated};
+}
+
+template <typename Heap>
+TimePoint get_first_time(const Heap& heap) {
+  return heap.is_empty() ? kNever : TimePoint{Duration{heap.get_first_tag()}};
+}
+
+}  // namespace
+
+FlowPolicy make_shard_policy(const Settings& settings, double share,
+                             std::uint32_t replica_cost_percent) {
+  // The gates count a request's bytes, but a shard sees whole blocks: an unaligned request has up
+  // to two partial blocks, each of which may be read and then written.
+  constexpr std::uint64_t kPaddingBytesMax = 4 * kBlockBytes;
+  FlowPolicy policy{share * static_cast<double>(settings.reservation_iops), settings, share};
+  policy.replica_cost_percent = replica_cost_percent;
+  if (settings.algorithm != Algorithm::kKeel) policy.base_iops = 0;
+  if (settings.limit_bytes_per_second != 0) {
+    policy.padding_bytes_per_second = settings.limit_iops * kPaddingBytesMax;
+  }
+  return policy;
+}
+
+void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) {
+  if (flow.weight_scale_ != 0 && policy == flow.policy_) return;
+  const Settings& settings = policy.settings;
+  flow.policy_ = policy;
+  flow.base_tag_.set_rate(kReservationMargin * policy.base_iops * policy.replica_cost_percent);
+  flow.shifted_tag_.set_rate(kReservationMargin * settings.reservation_iops);
+  flow.view_change_tag_.set_rate(kViewChangeBlocksPerSecond);
+  flow.request_limit_tag_.set_rate(settings.limit_iops);
+  flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second + policy.padding_bytes_per_second);
+  flow.meter_.set_settings(settings, policy.stripe_share, now);
+  flow.weight_scale_ = kWeightScale / std::clamp<std::uint64_t>(settings.weight, 1, kWeightMax);
+
+  // Debts were computed at the previous rates.
+  for (RateTag* tag :
+       {&flow.base_tag_, &flow.shifted_tag_, &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
+    tag->cancel_debt_after(now);
+  }
+  flow.weight_tag_ = virtual_time_;
+  schedule_flow(flow, now, now);
+}
+
+void Scheduler::reset_counters(Flow& flow) {
+  flow.delta_ = {};
+  flow.rho_ = {};
+  flow.request_count_ = {};
+  flow.restriction_ = {};
+  flow.meter_.take_usage();
+}
+
+void Scheduler::set_restriction(Flow& flow, const Restriction& restriction, TimePoint now) {
+  const Restriction combined{
+      .is_confined = restriction.is_confined || flow.restriction_.is_confined,
+      .is_demoted = restriction.is_demoted};
+  if (std::exchange(flow.restriction_, combined) != combined) schedule_flow(flow, now, now);
+}
+
+void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
+  KEEL_ASSERT(flow.weight_scale_ != 0);
+  const bool was_empty = flow.is_empty();
+  check_base_shares(now);
+  flow.get_queue(request).push_back(request);
+  add_queued_blocks(flow, request.block_count);
+  request.arrival_index = arrival_count_++;
+  flow.meter_.record_arrival(get_charge(request));
+  // The last request carries the freshest counters, so they are charged now and not at its
+  // dispatch. A flow that is already in the heaps moves at its next dispatch.
+  if (algorithm_ != Algorithm::kMclock) charge_remote_service(flow, request, now);
+  if (was_empty && algorithm_ != Algorithm::kKeel) {
+    for (RateTag* tag : {&flow.shifted_tag_, &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
+      tag->charge(0, now);  // Forfeits the credit.
+    }
+  }
+  if (&flow.get_first_request() == &request) schedule_flow(flow, now - kCredit, now);
+}
+
+void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
+  const bool was_first = &flow.get_first_request() == &request;
+  request.unlink();
+  add_queued_blocks(flow, -std::int64_t{request.block_count});
+  if (was_first) schedule_flow(flow, now, now);
+}
+
+void Scheduler::pause(Flow& flow, Duration duration, TimePoint now) {
+  flow.pause_end_ = std::max(flow.pause_end_, now - kPauseCredit) + duration;
+}
+
+Duration Scheduler::scale_pause(const Flow& flow, Duration duration, TimePoint now) {
+  if (duration == Duration{}) return duration;
+  if (flow.weight_scale_ <= paused_weight_scale_ || now >= paused_weight_end_) {
+    paused_weight_scale_ = flow.weight_scale_;
+    paused_weight_end_ = now + kScaledPauseMax;
+  }
+  const Duration scaled = duration * flow.weight_scale_ / paused_weight_scale_;
+  return std::max(duration, std::min(scaled, kScaledPauseMax));
+}
+
+ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
+  if (get_first_time(base_heap_) <= now) {
+    return dispatch_first_request(base_heap_.get_first(), Phase::kBase, now);
+  }
+  if (last_phase == Phase::kBase) return nullptr;
+  if (get_first_time(shifted_heap_) <= now) {
+    return dispatch_first_request(shifted_heap_.get_first(), Phase::kShifted, now);
+  }
+  if (get_first_time(surplus_heap_) <= now) {
+    Flow& flow = surplus_heap_.get_first();
+    const Phase phase = flow.restriction_.is_demoted ? Phase::kShifted : Phase::kBase;
+    return dispatch_first_request(flow, phase, now);
+  }
+  return last_phase == Phase::kWeight ? dispatch_by_weight(now) : nullptr;
+}
+
+ScheduledRequest* Scheduler::dispatch_starved(TimePoint now) {
+  return shifted_run_length_ >= kShiftedRunLengthMax ? dispatch_by_weight(now) : nullptr;
+}
+
+ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
+  shifted_run_length_ = 0;
+  while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
+  if (weight_heap_.is_empty()) return nullptr;
+  if (is_before(virtual_time_, weight_heap_.get_first_tag())) {
+    virtual_time_ = weight_heap_.get_first_tag();
+  }
+  return dispatch_first_request(weight_heap_.get_first(), Phase::kWeight, now);
+}
+
+Priority Scheduler::get_first_priority(TimePoint now) const {
+  if (conforming_heap_.is_empty()) return Priority::kBulk;
+  if (now - base_served_time_ > kBaseDelayMax && get_first_time(base_heap_) <= now)
+    return Priority::kBulk;
+  return conforming_heap_.get_first().get_first_request().priority;
+}
+
+// The request is charged to the most urgent phase in which its flow is due.
+ScheduledRequest* Scheduler::dispatch_conforming(TimePoint now) {
+  if (get_first_priority(now) == Priority::kBulk) return nullptr;
+  Flow& flow = conforming_heap_.get_first();
+  const auto is_due = [now](const RateTag& tag) { return tag.has_rate() && tag.get_time() <= now; };
+  const Phase shared_phase = is_due(flow.shifted_tag_) ? Phase::kShifted : Phase::kWeight;
+  return dispatch_first_request(flow, is_due(flow.base_tag_) ? Phase::kBase : shared_phase, now);
+}
+
+void Scheduler::check_base_shares(TimePoint now) {
+  if (get_first_time(base_heap_) > now) base_served_time_ = now;
+}
+
+TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
+  TimePoint time = get_first_time(base_heap_);
+  if (last_phase >= Phase::kShifted) {
+    time = std::min({time, get_first_time(shifted_heap_), get_first_time(surplus_heap_)});
+  }
+  if (last_phase == Phase::kWeight) {
+    time = weight_heap_.is_empty() ? std::min(time, get_first_time(limited_heap_)) : kImmediately;
+  }
+  return std::max(time, kImmediately);
+}
+
+void Scheduler::add_queued_blocks(Flow& flow, std::int64_t block_count) {
+  flow.queued_block_count_ += block_count;
+  if (flow.is_competing_) backlog_block_count_ += block_count;
+}
+
+void Scheduler::set_competing(Flow& flow, bool is_competing) {
+  if (flow.is_competing_) backlog_block_count_ -= flow.queued_block_count_;
+  flow.is_competing_ = is_competing;
+  if (is_competing) backlog_block_count_ += flow.queued_block_count_;
+}
+
+std::uint64_t Scheduler::get_weight_credit(const Flow& flow) const {
+  if (algorithm_ != Algorithm::kKeel) return 0;
+  return std::min(kCreditPerWeight.count() * kWeightScale,
+                  kWeightCreditMax.count() * flow.weight_scale_);
+}
+
+// Counters only ever postpone the tags of their own flow, and never its base tag.
+void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& request,
+                                      TimePoint now) const {
+  const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta);
+  // A reservation is a minimum of the volume's total. With rho, a saturated shard would owe a
+  // volume what it already gets by weight elsewhere. See journal/reservable-iops.md.
+  const std::uint64_t reserved_block_count =
+      algorithm_ == Algorithm::kKeel ? block_count : flow.rho_.advance_to(request.counters.rho);
+  if (reserved_block_count > 0) {
+    flow.shifted_tag_.charge_until(reserved_block_count,
+                                   now + get_shifted_debt_max(flow.shifted_tag_, request));
+  }
+  // After a stall of this shard the counters jump, which would delay a client that paces.
+  if (algorithm_ == Algorithm::kDmclock) {
+    flow.request_limit_tag_.charge_until(
+        flow.request_count_.advance_to(request.counters.request_count), now + kLimitDebtMax);
+    flow.byte_limit_tag_.charge_until(block_count * kBlockBytes, now + kLimitDebtMax);
+  }
+  if (block_count > 0) {
+    // The volume's remote blocks are assumed to cost as much as those of this request.
+    const Duration cost_per_block = request.cost / std::max(request.block_count, 1U);
+    add_weight_debt(flow, cost_per_block * static_cast<std::int64_t>(block_count), request.cost);
+  }
+}
+
+ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, TimePoint now) {
+  ScheduledRequest& request = flow.get_first_request();
+  request.unlink();
+  add_queued_blocks(flow, -std::int64_t{request.block_count});
+  request.phase = phase;
+  const std::uint32_t block_count = request.block_count;
+  const TimePoint earliest_start = now - kCredit;
+
+  const bool is_exempt = request.is_view_change && flow.view_change_tag_.get_time() <= now;
+  if (is_exempt) flow.view_change_tag_.charge(block_count, now - kViewChangeCredit);
+  if (phase == Phase::kBase && !is_exempt) {
+    const std::uint64_t cost_percent =
+        request.is_replicated ? flow.policy_.replica_cost_percent : 100;
+    flow.base_tag_.charge(block_count * cost_percent, earliest_start);
+    // The base share is part of the reservation, but is served even while the shifted tag is ahead.
+    flow.shifted_tag_.cancel_debt_after(now + get_shifted_debt_max(flow.shifted_tag_, request));
+  }
+  if (phase != Phase::kWeight && !is_exempt) {
+    flow.shifted_tag_.charge(block_count, earliest_start);
+    flow.rho_.record_local_service(block_count);
+  }
+  if (phase == Phase::kShifted) {
+    shifted_run_length_ += algorithm_ == Algorithm::kKeel;
+    flow.meter_.record_shifted_service(block_count, request.is_replicated);
+  }
+  if (flow.restriction_.is_confined) flow.meter_.charge_share(get_charge(request), now);
+  flow.request_limit_tag_.charge(request.is_first_part, earliest_start);
+  flow.request_count_.record_local_service(request.is_first_part);
+  flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes,
+                              now - flow.policy_.limit_credit);
+  flow.delta_.record_local_service(block_count);
+  // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
+  add_weight_debt(flow, request.cost, request.cost);
+
+  turn_time_ = std::clamp(turn_time_ + 1ns, now - kTurnTimeRange, now);
+  schedule_flow(flow, turn_time_, now);
+  check_base_shares(now);
+  // Service that nobody competed for leaves no debt.
+  if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_ + get_weight_credit(flow);
+  return &request;
+}
+
+// Returns when the limits of `flow` allow its first request.
+TimePoint Scheduler::get_limit_time(Flow& flow) {
+  TimePoint time = flow.byte_limit_tag_.get_time();
+  if (flow.restriction_.is_confined) time = std::max(time, flow.meter_.get_share_release_time());
+  if (flow.get_first_request().is_first_part)
+    time = std::max(time, flow.request_limit_tag_.get_time());
+  return time;
+}
+
+// Puts `flow` at the positions of its first request in all heaps.
+//
+// In the reserved phases, its position is no earlier than `earliest_time`. That is `now` for a flow
+// that was just served, so flows with credit take turns and yield to one that was idle. In plain
+// tag order, a burst with more credit would run to its end first. See journal/scheduler.md.
+void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now) {
+  set_competing(flow, false);
+  conforming_heap_.remove(flow);
+  if (flow.is_empty() || algorithm_ == Algorithm::kFifo) {
+    base_heap_.remove(flow);
+    shifted_heap_.remove(flow);
+    surplus_heap_.remove(flow);
+    weight_heap_.remove(flow);
+    limited_heap_.remove(flow);
+    if (!flow.is_empty()) weight_heap_.set_tag(flow, flow.get_first_request().arrival_index);
+    return;
+  }
+
+  const TimePoint limit_time = get_limit_time(flow);
+  if (limit_time > now) earliest_time = limit_time;
+  const TimePoint weight_time = std::max(limit_time, flow.pause_end_);
+  if (weight_time <= now) {
+    schedule_by_weight(flow);
+  } else {
+    weight_heap_.remove(flow);
+    limited_heap_.set_tag(flow, to_tag(weight_time));
+  }
+
+  const auto schedule_reserved = [&](auto& heap, const RateTag* tag, TimePoint time_min) {
+    if (tag != nullptr && tag->has_rate()) {
+      heap.set_tag(flow, to_tag(std::max(tag->get_time(), time_min)));
+    } else {
+      heap.remove(flow);
+    }
+  };
+  const bool is_demoted = flow.restriction_.is_demoted;
+  if (!flow.conforming_requests_.empty() && limit_time <= now && !is_demoted) {
+    const std::uint64_t priority = to_integer(flow.get_first_request().priority);
+    const std::uint64_t turn = conforming_turn_count_++ % (std::uint64_t{1} << kTurnBitCount);
+    conforming_heap_.set_tag(flow, priority << kTurnBitCount | turn);
+  }
+  schedule_reserved(base_heap_, &flow.base_tag_,
+                    std::max(earliest_time, flow.shifted_tag_.get_time()));
+  schedule_reserved(shifted_heap_, is_demoted ? nullptr : &flow.shifted_tag_, earliest_time);
+  schedule_reserved(surplus_heap_, is_demoted ? &flow.shifted_tag_ : &flow.base_tag_,
+                    earliest_time);
+}
+
+void Scheduler::schedule_by_weight(Flow& flow) {
+  set_competing(flow, true);
+  limited_heap_.remove(flow);
+  add_weight_debt(flow, Duration::zero(), flow.get_first_request().cost);
+  weight_heap_.set_tag(flow, flow.weight_tag_);
+}
+
+// Advances the weight tag by `cost`, and then keeps it between the flow's credit before the virtual
+// time and a bounded number of requests of `request_cost` after it.
+void Scheduler::add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const {
+  const Duration cost_max = kWeightDebtRequestCountMax * request_cost;
+  const std::uint64_t tag =
+      flow.weight_tag_ + std::min(cost, cost_max).count() * flow.weight_scale_;
+  flow.weight_tag_ = std::clamp(tag, virtual_time_ - get_weight_credit(flow),
+                                virtual_time_ + cost_max.count() * flow.weight_scale_, is_before);
+}
+
+}  // namespace keel::qos

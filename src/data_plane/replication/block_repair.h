@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+
+#include "data_plane/replication/stripe_group.h"
+
+namespace keel::replication {
+
+// Has members that report corrupt blocks pull them from the other members, in rounds. A round tries
+// each source for each such member.
+class BlockRepair {
+ public:
+  // Identifies the moment at which a corrupt block was found.
+  enum class Ticket : std::uint64_t {};
+
+  explicit BlockRepair(StripeGroup& group) : group_(group) {}
+
+  // Returns whether reads of corrupt blocks are worth repeating: a round has ended, or no member
+  // reports such blocks any more.
+  bool step();
+  void handle_reply(const wire::Frame& frame);
+  void handle_reset(const MemberLink& link);
+  void abandon_attempt();
+
+  bool is_running() const { return is_running_; }
+  Ticket get_ticket() const { return Ticket{started_round_count_}; }
+  // Whether a round has started since `ticket` and has asked every member that still exists. A
+  // block that is still corrupt then is lost.
+  bool is_exhausted(Ticket ticket) const { return last_exhaustive_round_ > to_integer(ticket); }
+
+  // Returns the body of a kSync or kRepair with which `target` pulls from `source_slot`.
+  wire::PullRequest make_pull_request(const MemberLink& target, std::uint32_t source_slot) const;
+
+ private:
+  static constexpr std::uint32_t kAttemptCount = wire::kMemberCount * wire::kMemberCount;
+
+  bool has_corrupt_member() const;
+  bool is_gone(const MemberLink& link) const;
+  MemberLink& get_target() const { return group_.get_link(attempt_index_ / wire::kMemberCount); }
+  void start_attempt();
+  void end_attempt(bool has_asked_source);
+
+  StripeGroup& group_;
+  bool is_running_ = false;
+  bool is_exhaustive_ = false;
+  std::uint32_t attempt_index_ = 0;  // Each target has kMemberCount consecutive ones.
+  std::uint64_t pending_request_id_ = 0;
+  std::uint64_t last_request_id_ = 0;
+  std::uint64_t started_round_count_ = 0;
+  std::uint64_t last_exhaustive_round_ = 0;
+  TimePoint next_round_time_;
+  TimePoint replaced_silence_start_ = kNever;  // Of the member that the candidate replaces.
+  Backoff round_backoff_{20ms, 2s};
+};
+
+}  // namespace keel::replication

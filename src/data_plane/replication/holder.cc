@@ -1,0 +1,432 @@
+#include "data_plane/replication/holder.h"
+
+#include <algorithm>
+
+#include "data_plane/transport/connection_pool.h"
+
+namespace keel::replication {
+namespace {
+
+using wire::MessageType;
+
+// A clean stripe without I/O closes its channels after this time.
+constexpr Duration kIdleTimeout = 30s;
+
+constexpr Duration kInspectionInterval = 1s;
+
+// How long I/O waits for a member's sync while a pair exists that needs none. It doubles with each
+// abandoned view, so that a rejoin also succeeds on slow media or a slow network.
+constexpr Duration kRejoinTimeoutMin = 30ms;
+constexpr Duration kRejoinTimeoutMax = 4s;
+
+// A pair is as slow as its slower member, so a failover must remove all members of a worse kind.
+// Where all members are slow now and then, leaving each in turn would keep the stripe degraded.
+bool justifies_failover(const PairDefects& present, const PairDefects& best) {
+  if (best.unhealthy_count > 0) return best.dead_count == 0 && present.dead_count > 0;
+  return present.unhealthy_count > 0 || (best.often_slow_count == 0 && present.slow_count > 0);
+}
+
+}  // namespace
+
+Holder::Holder(HolderContext& context, HolderObserver& observer,
+               const qos::ServiceCounters& counters, ReadLease& read_lease,
+               const wire::StripeGrant& grant)
+    : context_(context),
+      observer_(observer),
+      timer_([this] { request_step(); }),
+      group_(context.connection_pool, *this, timer_, counters, grant),
+      repair_(group_),
+      recovery_(group_, repair_),
+      bypass_(group_, context.buffer_pool, context.hedge_budget),
+      reads_(group_, repair_, read_lease, context.hedge_budget),
+      writes_(group_, recovery_, bypass_),
+      snapshots_([this](StripeOperation& operation) { submit(operation); },
+                 [this] { request_step(); }),
+      takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
+      rejoin_timeout_(kRejoinTimeoutMin) {
+  request_step();
+}
+
+void Holder::submit(StripeOperation& operation) {
+  if (operation.kind == StripeOperation::Kind::kWrite) {
+    writes_.enqueue(operation);
+  } else {
+    reads_.enqueue(operation);
+  }
+  if (operation.is_conforming()) context_.hedge_budget.record_conforming_request();
+  activity_time_ = group_.get_time();
+  needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left();
+  link_once(context_.runnable, *this);
+}
+
+void Holder::run() {
+  if (is_stopped_ || is_fenced()) return;
+  if (std::exchange(needs_step_, false)) step();
+  if (is_view_broken_) return;
+  if (const auto slot = group_.find_stalled_replica()) bypass_replica(*slot);
+  if (view_change_) return view_change_->send_requests();
+  // Reads and writes take turns at the credit that they share.
+  for (bool has_started = true; has_started;) {
+    has_started = reads_.start_next();
+    has_started |= !reads_.has_barrier() && writes_.start_next();
+  }
+}
+
+void Holder::add_counters(HolderCounters& sum) const {
+  sum.failover_count += failover_count_;
+  sum.hedged_read_count += reads_.get_hedge_count();
+  sum.bypass_count += bypass_.get_start_count();
+}
+
+double Holder::get_congestion() const {
+  double congestion = 0;
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    congestion = std::max(congestion, group_.get_link(slot).channel.get_congestion());
+  }
+  return congestion;
+}
+
+void Holder::update_grant(const wire::StripeGrant& grant) {
+  const wire::StripeGrant& current = group_.get_grant();
+  if (is_stopped_ || grant.capability.lease_epoch != current.capability.lease_epoch ||
+      grant.capability.issued_revision < current.capability.issued_revision ||
+      grant.membership_version < current.membership_version) {
+    return;
+  }
+  const bool has_new_membership = grant.membership_version > current.membership_version;
+  if (has_new_membership) {
+    // The requested swap was conditional on the old version, so its outcome is now definite.
+    group_.is_swap_requested = false;
+    if (group_.pair.is_joint) abandon_joint_view();
+    repair_.abandon_attempt();
+    bypass_.stop();
+    if (!view_change_) recovery_.restart();
+    // The controller replaces any member of a read-only stripe, also one of the pair.
+    for (std::uint32_t slot = 0; grant.capability.is_read_only != 0 && slot < wire::kMemberCount;
+         ++slot) {
+      if (grant.capability.members[slot] != current.capability.members[slot])
+        on_reset(group_.get_link(slot));
+    }
+  }
+  // An idle stripe changes its pair too, or its next request would wait for a stopped node.
+  const bool must_change_pair = grant.avoided_slot && group_.pair.contains(*grant.avoided_slot);
+  group_.set_grant(grant);
+  needs_connection_ = !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
+                                                 has_new_membership || must_change_pair);
+  request_step();
+}
+
+void Holder::set_first_write_time(TimePoint time) {
+  writes_.set_first_write_time(time);
+  request_step();
+}
+
+void Holder::start_flush() {
+  is_flush_requested_ = true;
+  is_flushed_ = report_.is_clean && !group_.is_connected();
+  request_step();
+}
+
+void Holder::stop() {
+  report_.member_progress.emplace();
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    report_.member_progress->push_back(group_.get_link(slot).get_progress(group_.settled_through));
+  is_stopped_ = true;
+  if (std::exchange(report_delay_end_, {})) update_report();
+  bypass_.stop();
+  timer_.cancel();
+  view_change_.reset();
+  reads_.clear();
+  writes_.clear();
+  group_.disconnect();
+}
+
+void Holder::request_step() {
+  needs_step_ = true;
+  link_once(context_.runnable, *this);
+}
+
+void Holder::step() {
+  if (!writes_.has_sequences_left()) return on_fenced(group_.view_id);
+  if (!group_.is_connected()) {
+    if (!std::exchange(needs_connection_, false) && reads_.is_idle() && writes_.is_idle()) {
+      return update_report();
+    }
+    activity_time_ = group_.get_time();
+    group_.connect();
+  }
+  inspect_members();
+  if (takeover_) step_takeover();
+  if (!takeover_) {
+    check_view();
+    if (repair_.step()) reads_.retry_corrupt();
+  }
+  if (is_serving()) {
+    reads_.hedge_late_reads();
+    // After an idle period, a view is still accepted while its channels open again.
+    const std::optional<Pair> pair =
+        bypass_.is_active() ? bypass_.choose_return_pair() : recovery_.step();
+    if (pair && group_.is_usable(*pair)) propose_view(*pair);
+  }
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    const TimePoint retry_time = group_.get_link(slot).retry_time;
+    if (retry_time > group_.get_time()) group_.step_at(retry_time);
+  }
+  // The witness learns from any message of a clean view that it may drop its blocks.
+  MemberLink& witness = group_.get_link(wire::kWitnessSlot);
+  if (is_serving() && group_.pair.is_clean() && witness.committed_view_id != group_.view_id) {
+    witness.clean_view_id = group_.view_id;
+    group_.renew(witness, wire::kFlagCommit | wire::kFlagCleanView);
+  }
+  const bool is_witness_full = !group_.pair.is_clean() && witness.is_full;
+  if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
+    observer_.on_stripe_change();
+  }
+  update_report();
+  check_idle();
+}
+
+// Any reply says whether the member has corrupt blocks. The grant does not change if a scrub finds
+// another block directly after a repair, so the holder asks for as long as the grant says so.
+//
+// It also asks while the stripe is degraded, because only an unanswered request reveals a silent
+// pair member, and the reader of a snapshot may wait for the failover to sync the stale replica.
+void Holder::inspect_members() {
+  if (!group_.get_grant().needs_inspection && group_.pair.is_clean()) return;
+  if (group_.get_time() >= inspection_time_) {
+    activity_time_ = group_.get_time();
+    inspection_time_ = activity_time_ + kInspectionInterval;
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      group_.renew(group_.get_link(slot));
+    }
+  }
+  group_.step_at(inspection_time_);
+}
+
+void Holder::step_takeover() {
+  auto writes = takeover_->step();
+  if (!writes) return;
+  takeover_.reset();
+  writes_.adopt(std::move(*writes));
+  observer_.on_stripe_change();
+}
+
+void Holder::check_view() {
+  if (bypass_.has_failed()) {
+    bypass_.stop();
+    record_failover();
+  }
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    is_view_broken_ |= group_.get_link(slot).is_lost;
+  }
+  const std::optional<Pair> best = group_.choose_pair();
+  if (!best) return;
+
+  const PairDefects defects = group_.count_defects(group_.pair);
+  const PairDefects best_defects = group_.count_defects(*best);
+  if (is_view_broken_ || justifies_failover(defects, best_defects)) {
+    if (has_served_) record_failover();
+    propose_view(*best);
+  } else if (view_change_ && best_defects.unhealthy_count == 0 &&
+             best_defects.stale_count < defects.stale_count) {
+    const TimePoint deadline = view_change_->get_start_time() + rejoin_timeout_;
+    if (group_.get_time() < deadline) return group_.step_at(deadline);
+    rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
+    propose_view(*best);
+  }
+}
+
+void Holder::bypass_replica(std::uint32_t slot) {
+  const Pair pair = group_.make_pair(slot);
+  if (view_change_) {
+    // The replica may stall again while it returns.
+    if (bypass_.find_missed_writes(slot) && group_.is_usable(pair)) propose_view(pair);
+    return;
+  }
+  const qos::Priority priority = writes_.get_waiting_priority();
+  if (priority == qos::Priority::kBulk || !bypass_.try_start(slot, priority)) return;
+  if (report_.is_clean && !report_delay_end_)
+    report_delay_end_ = group_.get_time() + Bypass::kDurationMax;
+  propose_view(pair);
+}
+
+void Holder::record_failover() {
+  ++failover_count_;
+  recovery_.handle_failover();
+  report_delay_end_.reset();
+}
+
+void Holder::propose_view(Pair pair) {
+  is_view_broken_ = false;
+  recovery_.restart();
+  reads_.retry_in_flight();
+  view_change_.emplace(group_, writes_, recovery_, bypass_, pair);
+}
+
+// The links change slots, so the replies of this view must not count any more.
+void Holder::abandon_joint_view() {
+  group_.view_id = get_successor(group_.view_id);
+  group_.pair.is_joint = false;
+  view_change_.reset();
+  is_view_broken_ = true;
+}
+
+void Holder::enter_accepted_view(TimePoint proposal_time) {
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    reads_.extend_lease(group_.get_link(slot), proposal_time);
+  }
+  // A witness that missed the takeover may have dropped adopted writes. Their second copy is then
+  // in the stale replica's tail, which a repair reads only once delta_base has settled it.
+  group_.delta_base = std::max(group_.delta_base, view_change_->get_delta_base());
+  view_change_.reset();
+  view_start_time_ = group_.get_time();
+  if (!std::exchange(has_served_, true)) observer_.on_stripe_change();
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    group_.get_link(slot).is_current = group_.pair.contains(slot);
+  }
+  if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
+  bypass_.handle_accepted_view();
+  writes_.acknowledge(qos::Phase::kWeight, {});
+  recovery_.handle_accepted_view();
+}
+
+void Holder::check_idle() {
+  const TimePoint idle_time = activity_time_ + kIdleTimeout;
+  const bool is_idle =
+      is_serving() && !bypass_.is_active() && reads_.is_idle() && writes_.is_idle();
+  if (is_flush_requested_) {
+    if (!is_flushed_ && is_idle && flush_members()) {
+      is_flushed_ = true;
+      observer_.on_stripe_change();
+    }
+  } else if (group_.get_time() < idle_time) {
+    group_.step_at(idle_time);
+  } else if (!is_idle || !report_.is_clean || repair_.is_running() ||
+             group_.get_grant().capability.has_candidate()) {
+    group_.step_at(group_.get_time() + kIdleTimeout);
+  } else if (flush_members()) {
+    group_.disconnect();
+  }
+}
+
+// Returns whether the pair has settled everything durably, and a reachable witness knows that it is
+// not needed.
+bool Holder::flush_members() {
+  bool is_flushed = true;
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    MemberLink& link = group_.get_link(slot);
+    if (link.committed_through >= group_.settled_through) continue;
+    is_flushed = false;
+    group_.renew(link, wire::kFlagCommit);
+  }
+  const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
+  return is_flushed && (!group_.pair.is_clean() || witness.committed_view_id == group_.view_id ||
+                        !witness.is_healthy(group_.get_time()));
+}
+
+void Holder::update_report() {
+  wire::StripeReport report{.is_available = is_serving(),
+                            .excluded_slot = group_.pair.excluded_slot,
+                            .snapshot = snapshots_.get_summary()};
+  if (group_.is_swap_requested)
+    report.swap_membership_version = group_.get_grant().membership_version;
+  report.is_clean = is_serving() && group_.pair.is_clean() &&
+                    group_.get_link(wire::kWitnessSlot).committed_view_id == group_.view_id;
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    const MemberLink& link = group_.get_link(slot);
+    if (link.is_lost) report.lost_member_ids.push_back(link.member_id);
+    if (slot < wire::kMemberCount) report.is_clean &= !link.is_lost && !link.has_corrupt_blocks;
+  }
+  if (report.is_clean) report_delay_end_.reset();
+  if (report_delay_end_ && group_.get_time() < *report_delay_end_)
+    return group_.step_at(*report_delay_end_);
+  if (report == report_) return;
+  report_ = std::move(report);
+  observer_.on_stripe_change();
+}
+
+void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
+  if (is_fenced()) return;
+  const wire::FrameHeader& header = frame.header;
+  reads_.record_shard_time(link, header.shard_time_ns);
+  // The reply has returned credit.
+  if (view_change_ || reads_.has_queued() || writes_.has_queued())
+    link_once(context_.runnable, *this);
+  switch (header.type) {
+    case MessageType::kPromise:
+    case MessageType::kReadTail:
+      if (takeover_ && link.slot < wire::kMemberCount) takeover_->handle_reply(link, frame);
+      return request_step();
+    case MessageType::kRenew:
+      handle_renewal(link, header);
+      return request_step();
+    case MessageType::kRepair:
+      repair_.handle_reply(frame);
+      return request_step();
+    case MessageType::kForward:
+      return;  // A forwarded write only shortens the next sync, so its failure does not matter.
+    default:
+      if (header.view_id != group_.view_id || handle_view_reply(link, frame)) return;
+      group_.penalize(link);
+      is_view_broken_ |= group_.pair.contains(link.slot);
+  }
+}
+
+TimePoint Holder::get_send_time(const wire::FrameHeader& header) const {
+  return std::min(TimePoint{Duration{header.request_id}}, group_.get_time());
+}
+
+void Holder::handle_renewal(MemberLink& link, const wire::FrameHeader& header) {
+  link.is_renewing = false;
+  if (header.result == wire::Result::kStaleView) return;
+  if (header.result != wire::Result::kOk) return group_.penalize(link);
+  reads_.extend_lease(link, get_send_time(header));
+  if ((header.flags & wire::kFlagCommit) != 0) {
+    link.committed_view_id = header.view_id;
+    link.committed_through = header.settled_through;
+  }
+}
+
+bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  if (header.type == MessageType::kSync) {
+    request_step();
+    if (!recovery_.handle_sync_reply(frame)) return true;
+    if (!view_change_) return header.result == wire::Result::kOk;
+  }
+  if (!group_.pair.contains(link.slot)) return false;
+  if (header.result == wire::Result::kNoSpace) writes_.record_refusal();
+  if (view_change_) {
+    if (is_view_broken_) return true;
+    if (!view_change_->handle_reply(link, frame)) return false;
+    if (view_change_->is_accepted()) enter_accepted_view(view_change_->get_start_time());
+    if (header.type == MessageType::kAccept) request_step();
+    return true;
+  }
+  if (header.type == MessageType::kRead || header.type == MessageType::kList) {
+    return reads_.handle_reply(link, frame);
+  }
+  const auto status = wire::read_body<wire::MemberStatus>(frame);
+  if (header.type != MessageType::kAppend || header.result != wire::Result::kOk || !status) {
+    return false;
+  }
+  reads_.extend_lease(link, get_send_time(header));
+  writes_.record_stored(link.slot, status->last_sequence);
+  writes_.acknowledge(header.phase, header.shard_times);
+  return true;
+}
+
+void Holder::on_reset(MemberLink& link) {
+  if (takeover_) takeover_->handle_reset(link);
+  repair_.handle_reset(link);
+  recovery_.handle_reset(link);
+  is_view_broken_ |= group_.pair.contains(link.slot);
+  request_step();
+}
+
+void Holder::on_fenced(ViewId promised_view_id) {
+  fencing_view_id_ = std::max(fencing_view_id_, promised_view_id);
+  observer_.on_stripe_change();
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "data_plane/replication/read_path.h"
+#include "data_plane/replication/snapshot_taker.h"
+#include "data_plane/replication/takeover.h"
+#include "data_plane/replication/view_change.h"
+#include "data_plane/replication/write_path.h"
+
+namespace keel::replication {
+
+class Holder;
+
+// What the holders of one core share.
+struct HolderContext {
+  transport::ConnectionPool& connection_pool;
+  BufferPool& buffer_pool;
+  // Holders that may have something to send. The core calls Holder::run on each, and unlinks it.
+  IntrusiveList<Holder, Holder> runnable;
+  HedgeBudget hedge_budget{};
+};
+
+struct HolderCounters {
+  std::uint64_t failover_count = 0;
+  std::uint64_t hedged_read_count = 0;
+  std::uint64_t bypass_count = 0;
+};
+
+class HolderObserver {
+ public:
+  virtual ~HolderObserver() = default;
+
+  // The holder's report, is_fenced, has_promises, has_taken_over, is_flushed or is_witness_full may
+  // have changed. The observer must not call the holder's mutating functions from here.
+  virtual void on_stripe_change() = 0;
+};
+
+// The lease holder's side of one stripe, and the only proposer of its views. It fails over without
+// the control plane. docs/replication.md states the rules.
+class Holder final : public ListNode<Holder>, private LinkObserver {
+ public:
+  // `counters` and `read_lease` are the volume's.
+  Holder(HolderContext& context, HolderObserver& observer, const qos::ServiceCounters& counters,
+         ReadLease& read_lease, const wire::StripeGrant& grant);
+
+  // Queues `operation`. Overlapping writes take effect in the order of submission.
+  void submit(StripeOperation& operation);
+  // Sends what it can. The core's time must have been read after the application submitted the
+  // queued reads, because the read lease is checked against it.
+  void run();
+
+  // The snapshot holds every write that has completed, and none that is submitted later.
+  void start_snapshot(SnapshotId snapshot_id) { snapshots_.start_snapshot(snapshot_id); }
+
+  void update_grant(const wire::StripeGrant& grant);
+  const wire::StripeReport& get_report() const { return report_; }
+  bool is_report_delayed() const { return report_delay_end_.has_value(); }
+  void add_counters(HolderCounters& sum) const;
+  // When I/O resumed after the last takeover, failover or rejoin.
+  TimePoint get_view_start_time() const { return view_start_time_; }
+  // Returns that of the more congested path to the pair. See transport::CongestionDetector.
+  double get_congestion() const;
+
+  // No previous holder can renew its read lease through this stripe any more.
+  bool has_promises() const { return !takeover_; }
+  // New writes wait until this call, and then until `time`, from which no previous holder reads.
+  void set_first_write_time(TimePoint time);
+  // No further write of a previous holder can take effect. That takes an accepted view: after the
+  // promises alone, a later holder could still adopt a write that reached the third member.
+  bool has_taken_over() const { return has_served_; }
+  // Another holder has taken over, or this lease has used all its sequences.
+  bool is_fenced() const { return fencing_view_id_ != ViewId{}; }
+  ViewId get_fencing_view_id() const { return fencing_view_id_; }
+  // Writes wait until the stale replica rejoins or the witness has space again.
+  bool is_witness_full() const { return is_witness_full_; }
+
+  // Has the members settle their tails durably, so that the next holder has nothing to adopt.
+  void start_flush();
+  bool is_flushed() const { return is_flushed_; }
+
+  // Closes the channels and forgets all operations, without completing them.
+  void stop();
+
+ private:
+  void on_reply(MemberLink& link, const wire::Frame& frame) override;
+  void on_reset(MemberLink& link) override;
+  void on_link_change() override { request_step(); }
+  void on_fenced(ViewId promised_view_id) override;
+
+  bool is_serving() const { return !takeover_ && !view_change_ && !is_view_broken_; }
+  void request_step();
+  // Everything but reads and writes. It runs after each event that is not a successful reply to
+  // one.
+  void step();
+  void inspect_members();
+  void step_takeover();
+  void check_view();
+  void bypass_replica(std::uint32_t slot);
+  void record_failover();
+  void propose_view(Pair pair);
+  void abandon_joint_view();
+  void check_idle();
+  bool flush_members();
+  void update_report();
+
+  // Returns the time that a kRenew or kAppend, and so its reply, carries as its request_id.
+  TimePoint get_send_time(const wire::FrameHeader& header) const;
+  void handle_renewal(MemberLink& link, const wire::FrameHeader& header);
+  // Returns false if a working member does not give this reply.
+  bool handle_view_reply(MemberLink& link, const wire::Frame& frame);
+  void enter_accepted_view(TimePoint proposal_time);
+
+  HolderContext& context_;
+  HolderObserver& observer_;
+  Timer timer_;
+  StripeGroup group_;
+  BlockRepair repair_;
+  Recovery recovery_;
+  Bypass bypass_;
+  ReadPath reads_;
+  WritePath writes_;
+  SnapshotTaker snapshots_;
+  std::unique_ptr<Takeover> takeover_;
+  std::optional<ViewChange> view_change_;
+
+  // A request of the current view was lost or refused. Nothing is resent within a view.
+  bool is_view_broken_ = true;
+  bool needs_step_ = true;
+  bool needs_connection_ = true;
+  bool has_served_ = false;
+  bool is_stopped_ = false;
+  bool is_flush_requested_ = false;
+  bool is_flushed_ = false;
+  bool is_witness_full_ = false;
+  ViewId fencing_view_id_{};
+  TimePoint view_start_time_;
+  TimePoint activity_time_;
+  TimePoint inspection_time_;
+  Duration rejoin_timeout_;
+  std::uint64_t failover_count_ = 0;
+  wire::StripeReport report_;
+  // Since a bypass, report_ stays as it was until the stripe is clean again, or until this time.
+  std::optional<TimePoint> report_delay_end_;
+};
+
+}  // namespace keel::replication

@@ -1,0 +1,99 @@
+#include "data_plane/replication/member.h"
+
+#include <utility>
+
+namespace keel::replication {
+namespace {
+
+using wire::Result;
+
+bool fits_tail(std::size_t write_count, std::uint32_t block_count, const Extent& extent) {
+  return write_count < kTailWriteCountMax &&
+         block_count + extent.get_data_block_count() <= kTailBlockCountMax;
+}
+
+// Twice the volume's limit, because the member may not have heard of the latest deletions.
+bool has_room_for_snapshot(const store::MemberStore& store, const Extent& extent) {
+  return extent.kind != ExtentKind::kSnapshot ||
+         store.get_snapshot_count() < 2 * std::size_t{kSnapshotCountMax};
+}
+
+}  // namespace
+
+wire::MemberStatus Member::get_status() const {
+  return {.promised_view_id = get_state().promised_view_id,
+          .accepted_view_id = get_state().accepted_view_id,
+          .last_sequence = get_last_sequence()};
+}
+
+bool Member::apply_header(const wire::FrameHeader& header) {
+  const MemberState& state = get_state();
+  const bool is_new_view = header.view_id > state.promised_view_id;
+  if (is_new_view) {
+    store_.raise_promise(header.view_id);
+    if (std::exchange(staging_, {}).write_count > 0) store_.discard_staged();
+  }
+  if (header.delta_base > state.settled_through) store_.settle(header.delta_base);
+  if (header.settled_through > state.settled_through) store_.settle(header.settled_through);
+  if (header.delta_base > state.delta_base) store_.raise_delta_base(header.delta_base);
+  return is_new_view;
+}
+
+Result Member::append(ViewId view_id, Sequence previous_sequence, Write write) {
+  if (view_id != get_state().accepted_view_id || previous_sequence != get_last_sequence()) {
+    return Result::kBehind;
+  }
+  if (write.extent.sequence <= previous_sequence || !has_room_for_snapshot(store_, write.extent) ||
+      !fits_tail(store_.get_tail_size(), store_.get_tail_block_count(), write.extent)) {
+    return Result::kInvalid;
+  }
+  return store_.append(std::move(write)) ? Result::kOk : Result::kNoSpace;
+}
+
+Result Member::stage(ViewId view_id, Write write) {
+  const Extent extent = write.extent;
+  if (view_id == get_state().accepted_view_id || extent.sequence <= staging_.last_sequence ||
+      !has_room_for_snapshot(store_, extent) ||
+      !fits_tail(staging_.write_count, staging_.block_count, extent)) {
+    return Result::kInvalid;
+  }
+  if (!store_.stage(std::move(write))) return Result::kNoSpace;
+  ++staging_.write_count;
+  staging_.block_count += extent.get_data_block_count();
+  staging_.last_sequence = extent.sequence;
+  return Result::kOk;
+}
+
+Result Member::accept(const wire::FrameHeader& header, std::uint64_t staged_write_count) {
+  // A repeated accept must not discard the writes that were appended since the first.
+  if (header.view_id == get_state().accepted_view_id) return Result::kOk;
+  if (staged_write_count != staging_.write_count) return Result::kInvalid;
+  if (get_state().settled_through < header.settled_through) return Result::kBehind;
+  store_.accept_view(header.view_id);
+  staging_ = {};
+  return Result::kOk;
+}
+
+void Member::leave_pair(ViewId view_id) {
+  const ViewId accepted_view_id = get_state().accepted_view_id;
+  if (view_id > accepted_view_id && store_.get_tail_size() > 0 && staging_.write_count == 0) {
+    store_.accept_view(accepted_view_id);
+  }
+}
+
+Result Member::check_read(const wire::FrameHeader& header) const {
+  if (is_witness()) return Result::kInvalid;
+  return get_state().settled_through < header.settled_through ? Result::kBehind : Result::kOk;
+}
+
+Result Member::check_pull(Sequence after_sequence) const {
+  return is_witness() && after_sequence < get_state().delta_base ? Result::kBehind : Result::kOk;
+}
+
+Sequence Member::get_last_sequence() const {
+  const std::size_t tail_size = store_.get_tail_size();
+  return tail_size == 0 ? get_state().settled_through
+                        : store_.get_tail_extent(tail_size - 1).sequence;
+}
+
+}  // namespace keel::replication

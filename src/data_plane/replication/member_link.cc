@@ -1,0 +1,113 @@
+#include "data_plane/replication/member_link.h"
+
+#include <algorithm>
+
+#include "data_plane/transport/connection_pool.h"
+
+namespace keel::replication {
+namespace {
+
+using wire::MessageType;
+
+constexpr Duration kSlowRecurrenceTime = 10s;
+
+}  // namespace
+
+MemberLink::MemberLink(transport::ConnectionPool& pool, LinkObserver& observer,
+                       LeaseEpoch lease_epoch, MemberId id)
+    : member_id(id),
+      channel(pool, *this),
+      timers_(pool.get_timers()),
+      observer_(observer),
+      lease_epoch_(lease_epoch) {}
+
+bool MemberLink::is_often_slow(TimePoint now) const {
+  return is_slow() || now < slow_time_ + kSlowRecurrenceTime;
+}
+
+wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {
+  // A witness discards its tail when it leaves the pair.
+  const Sequence last_sequence =
+      slot == wire::kWitnessSlot ? committed_through : confirmed_.last_sequence;
+  return std::max(earlier_progress, {member_id, confirmed_.accepted_view_id,
+                                     std::min(last_sequence, settled_through)});
+}
+
+bool MemberLink::has_space_for(const Extent& extent) const {
+  if (!is_full || extent.kind == ExtentKind::kSnapshot) return true;
+  const bool is_large = extent.block_count >= wire::kLargeTrimBlockCount;
+  return extent.kind == ExtentKind::kTrim &&
+         (reply_flags & (is_large ? wire::kFlagNoTrims : wire::kFlagNoSmallTrims)) == 0;
+}
+
+void MemberLink::on_reply(const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  record_flags(header.flags);
+  // A shard that has restarted may have another clock.
+  if (header.type == MessageType::kOpen || header.result == wire::Result::kLeaseEnded)
+    shard_clock.restart({header.shard_time_ns, reply_time});
+  if (header.type == MessageType::kOpen || header.result == wire::Result::kStaleView) {
+    const auto status = wire::read_body<wire::MemberStatus>(frame).value_or(wire::MemberStatus{});
+    if (get_epoch(status.promised_view_id) > lease_epoch_)
+      return observer_.on_fenced(status.promised_view_id);
+    if (header.type == MessageType::kOpen) {
+      is_lost |= has_rolled_back(header, status);
+      return observer_.on_link_change();
+    }
+  }
+  if (header.result == wire::Result::kOk) record_confirmation(frame);
+  if (!is_lost) observer_.on_reply(*this, frame);
+}
+
+void MemberLink::on_reset() {
+  is_renewing = false;
+  observer_.on_reset(*this);
+}
+
+void MemberLink::record_flags(std::uint8_t flags) {
+  reply_time = timers_.get_time();
+  reply_flags = flags;
+  const bool reports_full = (flags & wire::kFlagFull) != 0;
+  // Writes wait for a full witness.
+  if (is_slow() || (reports_full && slot == wire::kWitnessSlot)) slow_time_ = reply_time;
+  if (std::exchange(is_full, reports_full) != reports_full) observer_.on_link_change();
+  const bool reports_corrupt_blocks = (flags & wire::kFlagCorruptBlocks) != 0;
+  if (std::exchange(has_corrupt_blocks, reports_corrupt_blocks) != reports_corrupt_blocks) {
+    observer_.on_link_change();
+  }
+}
+
+void MemberLink::record_confirmation(const wire::Frame& frame) {
+  const wire::FrameHeader& header = frame.header;
+  switch (header.type) {
+    case MessageType::kAccept:
+    case MessageType::kAppend:
+      if (const auto status = wire::read_body<wire::MemberStatus>(frame)) {
+        confirmed_.accepted_view_id = status->accepted_view_id;
+        confirmed_.last_sequence = status->last_sequence;
+      }
+      [[fallthrough]];
+    case MessageType::kSync:
+      confirmed_settled_through_ = std::max(confirmed_settled_through_, header.settled_through);
+      [[fallthrough]];
+    case MessageType::kPromise:
+    case MessageType::kRenew:
+      confirmed_.promised_view_id = std::max(confirmed_.promised_view_id, header.view_id);
+      return;
+    default:
+      return;
+  }
+}
+
+bool MemberLink::has_rolled_back(const wire::FrameHeader& header,
+                                 const wire::MemberStatus& status) const {
+  const Sequence last_sequence =
+      confirmed_.accepted_view_id < clean_view_id ? Sequence{} : confirmed_.last_sequence;
+  const wire::MemberProgress progress{member_id, status.accepted_view_id, status.last_sequence};
+  return progress < earlier_progress || status.promised_view_id < confirmed_.promised_view_id ||
+         header.settled_through < confirmed_settled_through_ ||
+         std::pair{status.accepted_view_id, status.last_sequence} <
+             std::pair{confirmed_.accepted_view_id, last_sequence};
+}
+
+}  // namespace keel::replication

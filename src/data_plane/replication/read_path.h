@@ -1,0 +1,80 @@
+#pragma once
+
+#include <algorithm>
+#include <bitset>
+#include <vector>
+
+#include "data_plane/replication/hedge_budget.h"
+#include "data_plane/replication/stripe_group.h"
+#include "data_plane/replication/stripe_operation.h"
+
+namespace keel::replication {
+
+// The reads and listings of one stripe: the read lease, the choice of a replica, hedges and
+// retries.
+class ReadPath {
+ public:
+  ReadPath(StripeGroup& group, BlockRepair& repair, ReadLease& lease, HedgeBudget& budget)
+      : group_(group), repair_(repair), lease_(lease), budget_(budget) {}
+
+  void enqueue(StripeOperation& operation) {
+    queued_.push_back(operation);
+    barrier_count_ += operation.is_barrier ? 1 : 0;
+  }
+  bool has_barrier() const { return barrier_count_ > 0; }
+  bool has_queued() const { return !queued_.empty(); }
+  bool is_idle() const {
+    return queued_.empty() && awaiting_repair_.empty() &&
+           std::ranges::none_of(in_flight_, &SentRead::operation);
+  }
+
+  // Sends the first queued read if it can, and returns whether it did. Requires an accepted view.
+  bool start_next();
+  // Also sends the conforming reads that wait for a late replica to the other one. Requires an
+  // accepted view.
+  void hedge_late_reads();
+  std::uint64_t get_hedge_count() const { return hedge_count_; }
+  // Requires a reply in the current view. Returns false if a working member does not give it.
+  [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
+  // Records that `link` had no later holder's promise at `send_time`.
+  void extend_lease(MemberLink& link, TimePoint send_time) const;
+  void record_shard_time(MemberLink& link, std::uint64_t shard_time_ns) const {
+    link.shard_clock.record_reading({shard_time_ns, group_.get_time()}, lease_);
+  }
+
+  void retry_in_flight();
+  void retry_corrupt();
+  void clear();
+
+ private:
+  struct SentRead {
+    StripeOperation* operation = nullptr;  // Null from the first reply on.
+    std::bitset<2> unanswered_slots;
+  };
+
+  void send_read(MemberLink& replica, std::uint32_t request_id);
+  bool can_serve(const MemberLink& replica, const StripeOperation& operation) const;
+  std::optional<std::uint64_t> get_lease_end_ns(const MemberLink& replica) const {
+    return replica.shard_clock.get_lease_end_ns(lease_, group_.get_time());
+  }
+  void renew_ended_lease();
+  void renew_lease_early(const MemberLink& read_replica);
+  MemberLink* choose_replica(const StripeOperation& operation);
+  bool handle_first_reply(StripeOperation& operation, MemberLink& link, const wire::Frame& frame);
+  void complete_read(StripeOperation& operation, StatusCode code, qos::Phase phase);
+  void handle_corruption(StripeOperation& operation, const MemberLink& link);
+
+  StripeGroup& group_;
+  BlockRepair& repair_;
+  ReadLease& lease_;
+  HedgeBudget& budget_;
+  OperationList queued_;
+  OperationList awaiting_repair_;
+  std::vector<SentRead> in_flight_;  // By request_id, which is unique within a view.
+  std::vector<std::uint32_t> free_ids_;
+  std::uint32_t preferred_slot_ = 0;
+  std::uint32_t barrier_count_ = 0;
+  std::uint64_t hedge_count_ = 0;
+};
+
+}  // namespace keel::replication

@@ -1,0 +1,174 @@
+#include "data_plane/replication/recovery.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+namespace {
+
+// The delay between a failover and the rejoin doubles while failovers recur.
+constexpr Duration kRejoinDelayMin = 50ms;
+constexpr Duration kRejoinDelayMax = 8s;
+constexpr Duration kStablePeriod = 10s;
+// Spreads the handshakes of the many stripes that see one node return.
+constexpr Duration kStartJitter = 100ms;
+
+// After a sync this small, the last one takes a few round trips, and I/O can wait for it.
+constexpr std::uint64_t kShortSyncExtentCount = 512;
+constexpr std::uint64_t kShortSyncBlockCount = 64;
+// If syncs do not get shorter, try the view change anyway: the holder abandons a slow one.
+constexpr std::uint32_t kSyncCountMax = 16;
+
+// A member that is catching up paces the writes, so it may be slow only if the pair is no better.
+bool can_catch_up(const StripeGroup& group, const MemberLink& link) {
+  return link.is_available(group.get_time()) &&
+         (!link.is_slow() || group.count_defects(group.pair).often_slow_count > 0);
+}
+
+}  // namespace
+
+std::optional<Pair> Recovery::step() {
+  if (target_ != nullptr && !can_catch_up(group_, *target_)) restart();
+  if (group_.is_swap_requested) return rejoin_during_swap();
+
+  const wire::Capability& capability = group_.get_grant().capability;
+  const Pair pair = group_.pair;
+  const std::optional<std::uint32_t> avoided_slot = group_.get_grant().avoided_slot;
+  if (capability.has_candidate() && can_catch_up(group_, group_.get_link(wire::kCandidateSlot))) {
+    // Only the member outside the pair is replaced, so that the pair is a majority of the old and
+    // of the new membership.
+    if (capability.replaced_slot == wire::kWitnessSlot) {
+      group_.is_swap_requested = pair.is_clean();
+    } else if ((pair.is_clean() && !avoided_slot) ||
+               pair.excluded_slot == capability.replaced_slot) {
+      return replace_replica(capability.replaced_slot);
+    }
+  }
+  if (pair.is_clean()) return avoided_slot ? leave_out_member(*avoided_slot) : std::nullopt;
+  // Writes wait for a full witness, which only a rejoin empties.
+  if (pair.excluded_slot == avoided_slot && !group_.get_link(wire::kWitnessSlot).is_full) {
+    if (target_ != nullptr) restart();
+    return std::nullopt;
+  }
+  return rejoin(group_.get_link(pair.excluded_slot));
+}
+
+// A replica that is being replaced stays out, but one that has failed since the request returns.
+std::optional<Pair> Recovery::rejoin_during_swap() {
+  const Pair pair = group_.pair;
+  if (pair.is_clean() || !pair.is_joint) return std::nullopt;
+  return rejoin(group_.get_link(pair.excluded_slot));
+}
+
+std::optional<Pair> Recovery::leave_out_member(std::uint32_t slot) const {
+  const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
+  if (slot == wire::kWitnessSlot || !can_catch_up(group_, witness) || witness.is_full)
+    return std::nullopt;
+  return group_.make_pair(slot);
+}
+
+std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
+  const std::uint32_t source_slot = 1 - replaced_slot;
+  if (!continue_sync(group_.get_link(wire::kCandidateSlot), source_slot)) return std::nullopt;
+  if (group_.pair.is_clean()) {
+    if (group_.get_link(wire::kWitnessSlot).is_available(group_.get_time())) {
+      return group_.make_pair(replaced_slot);
+    }
+  } else if (synced_through_ >= fill_through_) {
+    group_.is_swap_requested = true;
+  } else {
+    start_next_sync(source_slot);
+  }
+  return std::nullopt;
+}
+
+std::optional<Pair> Recovery::rejoin(MemberLink& replica) {
+  const std::uint32_t source_slot = 1 - replica.slot;
+  if (!can_catch_up(group_, replica) || !continue_sync(replica, source_slot)) {
+    return std::nullopt;
+  }
+  const bool is_short = last_sync_.listed_extent_count <= kShortSyncExtentCount &&
+                        last_sync_.pulled_block_count <= kShortSyncBlockCount;
+  if (is_short || sync_count_ >= kSyncCountMax) return group_.make_pair(wire::kWitnessSlot);
+  start_next_sync(source_slot);
+  return std::nullopt;
+}
+
+bool Recovery::continue_sync(MemberLink& target, std::uint32_t source_slot) {
+  if (target_ == &target) return !is_syncing_;
+  if (target_ != nullptr) restart();
+  const TimePoint now = group_.get_time();
+  if (start_time_ == TimePoint{})
+    start_time_ = now + draw_duration(group_.get_random(), kStartJitter);
+  const TimePoint start_time = std::max(start_time_, stable_time_ - kStablePeriod);
+  if (now < start_time) {
+    group_.step_at(start_time);
+  } else {
+    start_time_ = {};
+    target_ = &target;
+    start_next_sync(source_slot);
+  }
+  return false;
+}
+
+void Recovery::start_next_sync(std::uint32_t source_slot) {
+  is_syncing_ = true;
+  send_sync(*target_, source_slot, 0);
+}
+
+void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags) {
+  source_slot_ = source_slot;
+  wire::PullRequest request = repair_.make_pull_request(target, source_slot);
+  if (repair_.is_exhausted(corrupt_ticket_)) {
+    request.lost_block = corrupt_block_;
+    request.lost_corruption_id = corruption_id_;
+  }
+  group_.send(target,
+              {.type = wire::MessageType::kSync, .flags = flags, .request_id = ++sync_request_id_},
+              {get_object_bytes(request)});
+}
+
+bool Recovery::handle_sync_reply(const wire::Frame& frame) {
+  if (frame.header.request_id != sync_request_id_) return false;
+  const auto reply = wire::read_body<wire::PullReply>(frame).value_or(wire::PullReply{});
+  if (frame.header.result == wire::Result::kCorrupt) {
+    group_.get_link(source_slot_).has_corrupt_blocks = true;
+    corrupt_block_ = reply.corrupt_block;
+    if (std::exchange(corruption_id_, reply.corruption_id) != reply.corruption_id) {
+      corrupt_ticket_ = repair_.get_ticket();
+    }
+  } else if (frame.header.result == wire::Result::kOk) {
+    corrupt_block_ = wire::kNoBlock;
+  } else if (frame.header.result == wire::Result::kSourceFailed) {
+    // Only an unanswered request reveals a silent source, and a clone may wait for this stripe.
+    group_.renew(group_.get_link(source_slot_));
+  }
+  is_syncing_ = false;
+  if (frame.header.result != wire::Result::kOk) {
+    restart();
+  } else if (target_ != nullptr) {
+    ++sync_count_;
+    last_sync_ = reply;
+    synced_through_ = frame.header.settled_through;
+  }
+  return true;
+}
+
+void Recovery::restart() {
+  target_ = nullptr;
+  is_syncing_ = false;
+  sync_count_ = 0;
+  ++sync_request_id_;
+}
+
+void Recovery::handle_failover() {
+  const TimePoint now = group_.get_time();
+  rejoin_delay_ =
+      now < stable_time_ ? std::min(2 * rejoin_delay_, kRejoinDelayMax) : kRejoinDelayMin;
+  stable_time_ = now + rejoin_delay_ + kStablePeriod;
+}
+
+void Recovery::handle_reset(const MemberLink& link) {
+  if (&link == target_) restart();
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "common/base/intrusive_list.h"
+#include "data_plane/replication/block_repair.h"
+#include "data_plane/wire/messages.h"
+#include "keel/status.h"
+
+namespace keel::replication {
+
+// One read, write, trim or listing of consecutive blocks of a stripe. Its submitter keeps it alive
+// until on_completion or Holder::stop, and never has two in flight that overlap, unless both are
+// reads or both are writes. Callbacks may submit operations.
+class StripeOperation : public ListNode<StripeOperation> {
+ public:
+  enum class Kind : std::uint8_t {
+    kRead,
+    kList,
+    kWrite,
+    kLeaseCheck,  // A read that has its data already, so a replica only checks the read lease.
+  };
+
+  virtual ~StripeOperation() = default;
+
+  // One of these precedes the successful completion of kRead and kList. No block is kCorrupt.
+  virtual void on_blocks(std::span<const wire::ReceivedBlock> /*blocks*/) {}
+  virtual void on_list(const wire::ReceivedList& /*list*/) {}
+  // `code` is kOk, kNoSpace or kCorrupt. `phase` is that in which the shard served the operation.
+  virtual void on_completion(StatusCode code, qos::Phase phase) = 0;
+
+  bool is_conforming() const { return priority != qos::Priority::kBulk; }
+
+  Kind kind = Kind::kRead;
+  qos::Priority priority = qos::Priority::kBulk;
+  std::uint16_t slack_us = 0;  // See wire::FrameHeader.
+  // A read that may overlap queued writes, and precedes them: none starts until it completes.
+  bool is_barrier = false;
+  // The range of any kind of operation, and the data of a write. The holder sets the sequence
+  // of a write. A listing leaves out the blocks up to its sequence.
+  Write write;
+  // For on_completion: when the holder last sent the operation, and the times in its last reply.
+  TimePoint send_time = kNever;
+  wire::ShardTimes shard_times{};
+
+  // Called whenever the operation is sent. Only the first call returns wire::kFlagFirstPart and
+  // wire::kFlagWholeBlocks.
+  virtual std::uint8_t take_cap_flags() { return 0; }
+
+ private:
+  friend class ReadPath;
+
+  std::uint8_t corrupt_slot_mask_ = 0;
+  std::array<wire::CorruptionId, 2> corruption_ids_{};  // The last one from each replica.
+  std::optional<BlockRepair::Ticket> repair_ticket_;
+};
+
+using OperationList = IntrusiveList<StripeOperation, StripeOperation>;
+
+}  // namespace keel::replication

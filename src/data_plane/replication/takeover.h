@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "data_plane/replication/stripe_group.h"
+
+namespace keel::replication {
+
+// Fences the previous holder of a stripe and recovers its history: collects promises from at least
+// two members, and reads the writes that may have been acknowledged but are not known to be
+// settled.
+class Takeover {
+ public:
+  Takeover(StripeGroup& group, BufferPool& buffer_pool)
+      : group_(group), buffer_pool_(buffer_pool) {}
+
+  // Once the history is recovered, stores it in the group and returns the unsettled writes.
+  std::optional<std::vector<Write>> step();
+
+  void handle_reply(MemberLink& link, const wire::Frame& frame);
+  void handle_reset(const MemberLink& link);
+
+ private:
+  struct Promise {
+    Sequence settled_through{};
+    Sequence delta_base{};
+    ViewId accepted_view_id{};
+    std::vector<Extent> tail;
+
+    bool has_in_tail(Sequence sequence) const;
+  };
+  struct MemberProgress {
+    bool is_waiting = false;  // For the reply to kPromise or kReadTail.
+    std::optional<Promise> promise;
+    Sequence unreadable_sequence{};  // The last write that this member failed to return.
+  };
+  struct History {
+    Sequence settled_through{};
+    Sequence delta_base{};
+    std::vector<Extent> tail;
+    std::vector<Write> writes;  // The prefix of `tail` that has been read.
+  };
+
+  void request_promises();
+  bool has_enough_promises();
+  History choose_history() const;
+  // Returns whether every write of the history has been read.
+  bool read_tail(History& history);
+  void handle_tail_write(MemberLink& link, const wire::Frame& frame, History& history);
+
+  StripeGroup& group_;
+  BufferPool& buffer_pool_;
+  std::array<MemberProgress, wire::kMemberCount> members_;
+  TimePoint third_promise_deadline_ = kNever;
+  TimePoint retry_time_;
+  std::optional<History> history_;
+};
+
+}  // namespace keel::replication

@@ -1,0 +1,99 @@
+#include "data_plane/replication/view_change.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+
+using wire::MessageType;
+using wire::Result;
+
+ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery,
+                       const Bypass& bypass, Pair pair)
+    : group_(group),
+      writes_(writes),
+      recovery_(recovery),
+      start_time_(group.get_time()),
+      priority_(bypass.get_priority()) {
+  group.view_id = get_successor(group.view_id);
+  group.pair = pair;
+  writes.begin_view();
+  for (const std::uint32_t slot : pair.get_slots()) {
+    members_[slot].missed_writes = bypass.find_missed_writes(slot);
+    members_[slot].next_write = writes.get_unsettled().begin();
+  }
+}
+
+void ViewChange::send_requests() {
+  for (const std::uint32_t slot : group_.pair.get_slots()) {
+    MemberLink& link = group_.get_link(slot);
+    if (members_[slot].step == Step::kStaging && stage_writes(link))
+      send_accept(link, Step::kAccepting);
+  }
+}
+
+bool ViewChange::stage_writes(MemberLink& link) {
+  MemberProgress& member = members_[link.slot];
+  while (member.is_replaying() || member.next_write != writes_.get_unsettled().end()) {
+    if (!link.channel.has_credit()) return false;
+    const Write& write = member.is_replaying() ? (*member.missed_writes)[member.staged_write_count]
+                                               : member.next_write++->write;
+    group_.send_write(link, {.type = MessageType::kStage, .priority = priority_}, write);
+    ++member.staged_write_count;
+  }
+  return true;
+}
+
+void ViewChange::send_accept(MemberLink& link, Step step) {
+  MemberProgress& member = members_[link.slot];
+  member.step = step;
+  wire::FrameHeader header =
+      group_.complete_header({.type = MessageType::kAccept, .priority = priority_});
+  // The member checks that it has everything before the staged writes.
+  if (member.missed_writes) header.settled_through = header.delta_base;
+  link.channel.send(header, {get_object_bytes(wire::AcceptRequest{member.staged_write_count})});
+}
+
+bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {
+  MemberProgress& member = members_[link.slot];
+  const wire::FrameHeader& header = frame.header;
+  if (header.type == MessageType::kAccept && header.result == Result::kBehind &&
+      member.step == Step::kAccepting) {
+    link.is_current = false;
+    member.step = Step::kBehind;
+    return start_next_sync();
+  }
+  if (header.result != Result::kOk) return false;
+  if (header.type == MessageType::kSync) {
+    send_accept(link, Step::kAcceptingAfterSync);
+    return start_next_sync();
+  }
+  if (header.type == MessageType::kAccept) {
+    const auto status = wire::read_body<wire::MemberStatus>(frame);
+    if (!status) return false;
+    writes_.record_stored(link.slot, status->last_sequence);
+    delta_base_ = std::max(delta_base_, header.delta_base);
+    member.step = Step::kAccepted;
+    link.is_current = true;
+  }
+  return true;
+}
+
+bool ViewChange::start_next_sync() {
+  const auto behind = std::ranges::find(members_, Step::kBehind, &MemberProgress::step);
+  if (behind == members_.end()) return true;
+  MemberLink& link = group_.get_link(behind - members_.begin());
+  const std::uint32_t source_slot = group_.pair.get_partner(group_.get_role_slot(link));
+  if (members_[source_slot].step == Step::kSyncing) return false;
+  if (std::ranges::count(members_, Step::kSyncing, &MemberProgress::step) > 0) return true;
+  behind->step = Step::kSyncing;
+  recovery_.send_sync(link, source_slot, wire::kFlagUrgent);
+  return true;
+}
+
+bool ViewChange::is_accepted() const {
+  return std::ranges::all_of(group_.pair.get_slots(), [&](std::uint32_t slot) {
+    return members_[slot].step == Step::kAccepted;
+  });
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "data_plane/replication/recovery.h"
+#include "data_plane/replication/write_path.h"
+
+namespace keel::replication {
+
+// Has both members of a proposed pair replace their tails with the holder's unsettled writes. A
+// member that is behind first syncs from the other one.
+//
+// The tail of a bypassed replica also has the writes that it missed. It then differs from the other
+// member only in not knowing that those are settled, which the next header tells it.
+class ViewChange {
+ public:
+  // Proposes `pair` under the group's next view_id. The unsettled writes must not change until the
+  // view is accepted or abandoned.
+  ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, const Bypass& bypass,
+             Pair pair);
+
+  // Sends what the members' credit allows.
+  void send_requests();
+  // Requires a reply in this view from a member of the pair. Returns false if the view has failed.
+  [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
+
+  bool is_accepted() const;
+  TimePoint get_start_time() const { return start_time_; }
+  // Returns the highest delta_base of a member that has accepted.
+  Sequence get_delta_base() const { return delta_base_; }
+
+ private:
+  enum class Step : std::uint8_t {
+    kStaging,
+    kAccepting,
+    kBehind,
+    kSyncing,
+    kAcceptingAfterSync,
+    kAccepted
+  };
+
+  struct MemberProgress {
+    Step step = Step::kStaging;
+    std::shared_ptr<const Bypass::MissedWrites> missed_writes;  // Null unless it is bypassed.
+    OperationList::const_iterator next_write;
+    std::uint64_t staged_write_count = 0;
+
+    bool is_replaying() const {
+      return missed_writes && staged_write_count < missed_writes->size();
+    }
+  };
+
+  // Returns whether all writes are staged.
+  bool stage_writes(MemberLink& link);
+  void send_accept(MemberLink& link, Step step);
+  // Members sync one at a time. Returns false if the source is behind too.
+  bool start_next_sync();
+
+  StripeGroup& group_;
+  WritePath& writes_;
+  Recovery& recovery_;
+  const TimePoint start_time_;
+  const qos::Priority priority_;
+  Sequence delta_base_{};
+  std::array<MemberProgress, wire::kSlotCount> members_;
+};
+
+}  // namespace keel::replication

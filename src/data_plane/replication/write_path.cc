@@ -1,0 +1,191 @@
+#include "data_plane/replication/write_path.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+namespace {
+
+// How long a member's report that it is full is believed.
+constexpr Duration kFullReportLifetime = 10ms;
+// A store frees a trim's blocks with its next checkpoint, which starts within a second. A write
+// that follows the trim waits for that.
+constexpr Duration kTrimReclaimTimeout = 1500ms;
+
+}  // namespace
+
+WritePath::WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass)
+    : group_(group),
+      recovery_(recovery),
+      bypass_(bypass),
+      last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {}
+
+void WritePath::adopt(std::vector<Write> writes) {
+  const wire::StripeGrant& grant = group_.get_grant();
+  snapshots_through_ = grant.last_snapshot_id == SnapshotId{} ? grant.capability.origin.sequence
+                                                              : group_.settled_through;
+  for (Write& write : writes) {
+    ++unsettled_write_count_;
+    unsettled_block_count_ += write.extent.get_data_block_count();
+    adopted_.emplace_back().write = std::move(write);
+    unsettled_.push_back(adopted_.back());
+  }
+}
+
+bool WritePath::has_sequences_left() const {
+  return (to_integer(last_assigned_) & kEpochCounterMax) != kEpochCounterMax;
+}
+
+qos::Priority WritePath::get_waiting_priority() const {
+  if (is_idle()) return qos::Priority::kBulk;
+  return (queued_.empty() ? unsettled_ : queued_).back().priority;
+}
+
+bool WritePath::start_next() {
+  if (queued_.empty() || !has_sequences_left()) return false;
+  StripeOperation& operation = queued_.front();
+  Extent& extent = operation.write.extent;
+  // A marker changes nothing that a previous holder can read.
+  if (group_.get_time() < first_write_time_ && extent.kind != ExtentKind::kSnapshot) {
+    group_.step_at(first_write_time_);
+    return false;
+  }
+  if (!has_window(extent)) return false;
+  if (!operation.is_conforming() && !bypass_.admits_bulk_writes()) return false;
+  const auto slots = group_.pair.get_slots();
+  for (const std::uint32_t slot : slots) {
+    MemberLink& link = group_.get_link(slot);
+    if (!link.is_full) continue;
+    if (!link.has_space_for(extent)) return handle_full(link);
+    // A full member has no room for a window of trims.
+    if (extent.kind == ExtentKind::kTrim && !unsettled_.empty()) return false;
+  }
+
+  const Sequence previous_sequence =
+      unsettled_.empty() ? group_.settled_through : unsettled_.back().write.extent.sequence;
+  extent.sequence = last_assigned_ = get_successor(last_assigned_);
+  operation.send_time = group_.get_time();
+  unsettled_.push_back(take_front(queued_));
+  ++unsettled_write_count_;
+  unsettled_block_count_ += extent.get_data_block_count();
+  const std::uint8_t flags = operation.take_cap_flags();
+  for (const std::uint32_t slot : slots) {
+    group_.send_write(group_.get_link(slot),
+                      {.type = wire::MessageType::kAppend,
+                       .flags = flags,
+                       .request_id = wire::to_nanoseconds(operation.send_time),
+                       .priority = operation.priority,
+                       .slack_us = operation.slack_us},
+                      operation.write, previous_sequence);
+  }
+  return true;
+}
+
+bool WritePath::has_window(const Extent& extent) const {
+  const auto has_credit = [&](std::uint32_t slot) {
+    return group_.get_link(slot).channel.has_credit();
+  };
+  // A member that is catching up paces the writes too, or it might never finish.
+  const MemberLink* const forward_target = recovery_.get_forward_target();
+  return unsettled_write_count_ < kTailWriteCountMax &&
+         unsettled_block_count_ + extent.get_data_block_count() <= kTailBlockCountMax &&
+         std::ranges::all_of(group_.pair.get_slots(), has_credit) &&
+         (forward_target == nullptr || forward_target->channel.has_credit());
+}
+
+// Space is checked before a write has a sequence, because withdrawing it takes a view change.
+// Members keep room for the writes that are already in flight.
+bool WritePath::handle_full(MemberLink& link) {
+  const TimePoint expiry_time = link.reply_time + kFullReportLifetime;
+  if (group_.get_time() >= expiry_time) {
+    group_.renew(link);
+    return false;
+  }
+  // A full witness empties when the stale replica rejoins, so the write waits, unless that replica
+  // has no space either.
+  const bool is_witness = group_.get_role_slot(link) == wire::kWitnessSlot;
+  MemberLink& excluded = group_.get_link(group_.pair.excluded_slot);
+  if (is_witness && excluded.is_full && excluded.is_available(group_.get_time())) {
+    return handle_full(excluded);
+  }
+  if (is_witness || link.is_reclaiming() ||
+      group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
+    group_.step_at(expiry_time);
+    return promote_trim();
+  }
+  // Writes complete in order, so that a read behind this one has no earlier write to wait for.
+  if (!unsettled_.empty()) return promote_trim();
+  take_front(queued_).on_completion(StatusCode::kNoSpace, qos::Phase::kWeight);
+  return true;
+}
+
+bool WritePath::promote_trim() {
+  const auto trim = std::find_if(queued_.begin(), queued_.end(), [&](const auto& operation) {
+    return std::ranges::all_of(group_.pair.get_slots(), [&](std::uint32_t slot) {
+      return group_.get_link(slot).has_space_for(operation.write.extent);
+    });
+  });
+  const auto overlaps_trim = [&](const StripeOperation& earlier) {
+    return earlier.write.extent.first_block < trim->write.extent.get_end_block() &&
+           trim->write.extent.first_block < earlier.write.extent.get_end_block();
+  };
+  if (trim == queued_.end() || std::any_of(queued_.begin(), trim, overlaps_trim)) return false;
+  queued_.splice(queued_.begin(), queued_, trim);
+  return true;
+}
+
+// A withdrawn write fails or is sequenced again only once both members have accepted the view,
+// after which no takeover adopts its old sequence. An adopted write may have been acknowledged, and
+// stays.
+void WritePath::begin_view() {
+  stored_through_ = {};
+  if (!std::exchange(has_refusal_, false)) return;
+  while (!unsettled_.empty() &&
+         get_epoch(unsettled_.back().write.extent.sequence) == get_epoch(last_assigned_)) {
+    StripeOperation& operation = unsettled_.back();
+    unsettled_.pop_back();
+    --unsettled_write_count_;
+    unsettled_block_count_ -= operation.write.extent.get_data_block_count();
+    queued_.push_front(operation);
+  }
+}
+
+void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
+  stored_through_[slot] = std::max(stored_through_[slot], last_sequence);
+}
+
+void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_times) {
+  const auto slots = group_.pair.get_slots();
+  Sequence stored_by_all = stored_through_[slots.front()];
+  for (const std::uint32_t slot : slots)
+    stored_by_all = std::min(stored_by_all, stored_through_[slot]);
+  bool has_trimmed = false;
+  while (!unsettled_.empty() && unsettled_.front().write.extent.sequence <= stored_by_all) {
+    StripeOperation& operation = take_front(unsettled_);
+    --unsettled_write_count_;
+    unsettled_block_count_ -= operation.write.extent.get_data_block_count();
+    group_.settled_through = operation.write.extent.sequence;
+    bypass_.record_settled_write(operation.write);
+    has_trimmed |= operation.write.extent.kind == ExtentKind::kTrim;
+    if (operation.write.extent.kind == ExtentKind::kSnapshot) {
+      snapshots_through_ = group_.settled_through;
+    } else if (MemberLink* const target = recovery_.get_forward_target()) {
+      group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write,
+                        snapshots_through_);
+    }
+    operation.shard_times = shard_times;
+    operation.on_completion(StatusCode::kOk, phase);
+  }
+  if (group_.pair.is_clean()) group_.delta_base = group_.settled_through;
+  if (!has_trimmed) return;
+  last_trim_time_ = group_.get_time();
+  // A trim frees nothing until the members know that it is settled.
+  if (!unsettled_.empty()) return;
+  for (const std::uint32_t slot : slots) group_.renew(group_.get_link(slot), wire::kFlagCommit);
+}
+
+void WritePath::clear() {
+  queued_.clear();
+  unsettled_.clear();
+}
+
+}  // namespace keel::replication

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <vector>
+
+#include "data_plane/replication/bypass.h"
+#include "data_plane/replication/recovery.h"
+#include "data_plane/replication/stripe_group.h"
+#include "data_plane/replication/stripe_operation.h"
+
+namespace keel::replication {
+
+// The writes and trims of one stripe: assigns sequences, sends each write to both members of the
+// pair, and acknowledges in sequence order. Only a view change withdraws a sequence.
+class WritePath {
+ public:
+  WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass);
+
+  // Starts with the unsettled writes of earlier holders.
+  void adopt(std::vector<Write> writes);
+  void set_first_write_time(TimePoint time) { first_write_time_ = time; }
+
+  void enqueue(StripeOperation& operation) { queued_.push_back(operation); }
+  bool has_queued() const { return !queued_.empty(); }
+  bool is_idle() const { return queued_.empty() && unsettled_.empty(); }
+  bool has_sequences_left() const;
+  // Returns the priority of the newest incomplete write, or kBulk if there is none.
+  qos::Priority get_waiting_priority() const;
+  const OperationList& get_unsettled() const { return unsettled_; }
+
+  // Sends or fails the first queued write if it can, and returns whether it did. Requires an
+  // accepted view.
+  bool start_next();
+
+  // Forgets what the members have stored, because a new view replaces their tails.
+  void begin_view();
+  // A member has refused a write for lack of space. The next view then leaves out this holder's own
+  // unsettled writes, which return to the queue, so that they do not block reads and trims.
+  void record_refusal() { has_refusal_ = true; }
+  void record_stored(std::uint32_t slot, Sequence last_sequence);
+  // Settles the writes that both members have stored. Requires an accepted view.
+  void acknowledge(qos::Phase phase, const wire::ShardTimes& shard_times);
+
+  void clear();
+
+ private:
+  struct AdoptedWrite final : StripeOperation {
+    void on_completion(StatusCode /*code*/, qos::Phase /*phase*/) override { write.data = {}; }
+  };
+
+  bool has_window(const Extent& extent) const;
+  // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
+  bool handle_full(MemberLink& link);
+  // Moves the first queued trim or marker that has space ahead of the waiting writes, unless it
+  // overlaps one.
+  bool promote_trim();
+
+  StripeGroup& group_;
+  Recovery& recovery_;
+  Bypass& bypass_;
+  OperationList queued_;
+  OperationList unsettled_;
+  std::uint32_t unsettled_write_count_ = 0;
+  std::uint32_t unsettled_block_count_ = 0;
+  bool has_refusal_ = false;
+  Sequence last_assigned_;
+  Sequence snapshots_through_{};  // No settled snapshot marker is above it.
+  std::array<Sequence, wire::kSlotCount> stored_through_{};
+  TimePoint first_write_time_ = kNever;
+  TimePoint last_trim_time_;
+  std::list<AdoptedWrite> adopted_;
+};
+
+}  // namespace keel::replication

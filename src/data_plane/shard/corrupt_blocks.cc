@@ -1,0 +1,100 @@
+#include "data_plane/shard/corrupt_blocks.h"
+
+#include <algorithm>
+
+namespace keel::shard {
+namespace {
+
+// Lost ranges are rounded to 128 MiB, which bounds their count. A repair lists the exact blocks.
+constexpr std::uint64_t kLostRangeBlockCount = 32768;
+
+}  // namespace
+
+std::vector<std::uint64_t> CorruptBlocks::select_batch(std::uint64_t first_block) const {
+  std::vector<std::uint64_t> blocks;
+  for (auto entry = entries_.lower_bound({first_block, {}});
+       entry != entries_.end() && blocks.size() < kChunkBlockCount;
+       entry = entries_.lower_bound({blocks.back() + 1, {}})) {
+    blocks.push_back(entry->first.first);
+  }
+  return blocks;
+}
+
+std::optional<BlockRange> CorruptBlocks::find_lost_range(std::uint64_t first_block) const {
+  const auto range = lost_ranges_.upper_bound(first_block);
+  if (range == lost_ranges_.end()) return std::nullopt;
+  return BlockRange{std::max(range->second, first_block), range->first};
+}
+
+void CorruptBlocks::record_read(store::ReadOperation& read) {
+  for (std::uint32_t index = 0; index < read.block_count; ++index) {
+    const std::pair key{read.block_indexes[index], read.layer};
+    BlockInfo& info = read.blocks[index];
+    if (info.state != BlockState::kCorrupt) {
+      if (!entries_.empty()) entries_.erase(key);
+      if (info.state == BlockState::kLost) {
+        add_lost_range({key.first, key.first + 1});
+        info = wire::make_corrupt_block_info(info.sequence, loss_id_);
+      }
+      continue;
+    }
+    // The next scrub finds a forgotten block again.
+    if (entries_.size() == kEntryCountMax && !entries_.contains(key))
+      entries_.erase(entries_.begin());
+    Entry& entry = entries_[key];
+    if (entry.sequence != info.sequence) entry = {info.sequence, allocate_id()};
+    info = wire::make_corrupt_block_info(info.sequence, entry.id);
+  }
+}
+
+std::optional<wire::CorruptionId> CorruptBlocks::record_list(const store::ListOperation& list) {
+  std::optional<wire::CorruptionId> id;
+  for (const Extent& extent : list.extents) {
+    if (extent.kind != ExtentKind::kLost) continue;
+    add_lost_range({extent.first_block, extent.get_end_block()});
+    id = loss_id_;
+  }
+  return id;
+}
+
+void CorruptBlocks::add_lost_range(BlockRange range) {
+  range.first_block -= range.first_block % kLostRangeBlockCount;
+  range.end_block =
+      divide_rounding_up(range.end_block, kLostRangeBlockCount) * kLostRangeBlockCount;
+  for (auto known = lost_ranges_.lower_bound(range.first_block);
+       known != lost_ranges_.end() && known->second <= range.end_block;
+       known = lost_ranges_.erase(known)) {
+    const auto [end_block, first_block] = *known;
+    if (first_block <= range.first_block && range.end_block <= end_block) return;
+    range = {std::min(range.first_block, first_block), std::max(range.end_block, end_block)};
+  }
+  lost_ranges_[range.end_block] = range.first_block;
+  renew_loss_id();
+}
+
+void CorruptBlocks::forget_lost_range(const BlockRange& range) {
+  const auto known = lost_ranges_.lower_bound(range.end_block);
+  if (known == lost_ranges_.end() || known->second > range.first_block) return;
+  const auto [end_block, first_block] = *known;
+  lost_ranges_.erase(known);
+  if (first_block < range.first_block) lost_ranges_[range.first_block] = first_block;
+  if (range.end_block < end_block) lost_ranges_[end_block] = range.end_block;
+}
+
+void CorruptBlocks::record_repair(const Extent& extent, Sequence layer) {
+  auto entry = entries_.lower_bound({extent.first_block, {}});
+  while (entry != entries_.end() && entry->first.first < extent.get_end_block()) {
+    const bool is_repaired =
+        entry->first.second == layer && entry->second.sequence <= extent.sequence;
+    entry = is_repaired ? entries_.erase(entry) : std::next(entry);
+  }
+}
+
+void CorruptBlocks::forget_deleted_layers(const store::MemberStore& store) {
+  absl::erase_if(entries_, [&](const auto& entry) {
+    const Sequence layer = entry.first.second;
+    return layer != kLiveLayer && store.select_snapshot(layer).sequence != layer;
+  });
+}
+
+}  // namespace keel::shard

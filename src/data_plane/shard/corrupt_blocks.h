@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "data_plane/store/member_store.h"
+#include "data_plane/wire/messages.h"
+
+namespace keel::shard {
+
+struct BlockRange {
+  std::uint64_t first_block = 0;
+  std::uint64_t end_block = 0;
+};
+
+// The settled blocks of one member that await repair: those whose data failed its last read, and
+// the ranges in which some layer has blocks that were lost with a map page.
+class CorruptBlocks {
+ public:
+  // `first_id` should differ from the identifiers that the member used before a restart.
+  explicit CorruptBlocks(wire::CorruptionId first_id) : last_id_(first_id) {}
+
+  bool is_empty() const { return entries_.empty() && lost_ranges_.empty(); }
+  // Returns up to kChunkBlockCount blocks from `first_block` on that are corrupt in any layer.
+  std::vector<std::uint64_t> select_batch(std::uint64_t first_block) const;
+  // Returns the first lost range, without its blocks below `first_block`.
+  std::optional<BlockRange> find_lost_range(std::uint64_t first_block) const;
+
+  // Also gives each corrupt or lost block in `read` the state kCorrupt, and its CorruptionId in
+  // place of the checksum.
+  void record_read(store::ReadOperation& read);
+  // Returns nothing if `list` has no lost extent.
+  std::optional<wire::CorruptionId> record_list(const store::ListOperation& list);
+  // Forgets the blocks for which `extent` is at least as new as the corrupt version.
+  void record_repair(const Extent& extent, Sequence layer);
+  // After some lost blocks were repaired, the failure of the others is not yet final.
+  void renew_loss_id() { loss_id_ = allocate_id(); }
+  void forget_lost_range(const BlockRange& range);
+  void forget_deleted_layers(const store::MemberStore& store);
+
+ private:
+  static constexpr std::size_t kEntryCountMax = 4096;
+
+  struct Entry {
+    Sequence sequence{};
+    wire::CorruptionId id{};
+  };
+
+  wire::CorruptionId allocate_id() { return last_id_ = get_successor(last_id_); }
+  void add_lost_range(BlockRange range);
+
+  absl::btree_map<std::pair<std::uint64_t, Sequence>, Entry> entries_;  // By block and layer.
+  // The first block of each range, by its end. No two ranges overlap or touch.
+  absl::btree_map<std::uint64_t, std::uint64_t> lost_ranges_;
+  wire::CorruptionId loss_id_{};  // Of all lost blocks. It changes when the ranges grow.
+  wire::CorruptionId last_id_;
+};
+
+}  // namespace keel::shard

@@ -1,0 +1,106 @@
+#include "data_plane/shard/dispatcher.h"
+
+#include <utility>
+
+namespace keel::shard {
+namespace {
+
+// The CPU time of starting a task. It bounds a step whose tasks never fill the device queue.
+constexpr Duration kTaskCost = 1250ns;
+
+}  // namespace
+
+void Dispatcher::enqueue(qos::Flow& flow, Task& task) {
+  task.flow_ = &flow;
+  scheduler_.enqueue(flow, task, core_.get_time());
+  if (task.priority != qos::Priority::kBulk) core_.request_short_steps();
+}
+
+void Dispatcher::start_task(qos::ScheduledRequest& request) {
+  auto& task = static_cast<Task&>(request);
+  task.flow_ = nullptr;
+  task.is_outstanding_ = true;
+  device_queue_.add(task.cost, task.priority != qos::Priority::kBulk);
+  task.run();
+}
+
+void Dispatcher::release(Task& task) {
+  if (task.flow_ != nullptr) {
+    scheduler_.cancel(*std::exchange(task.flow_, nullptr), task, core_.get_time());
+  } else if (std::exchange(task.is_outstanding_, false)) {
+    device_queue_.remove(task.cost, task.priority != qos::Priority::kBulk);
+  }
+}
+
+void Dispatcher::wait_for_commit(CommitWaiter& waiter) {
+  waiter.commit_index_ = store_.request_commit();
+  commit_waiters_.push_back(waiter);
+}
+
+bool Dispatcher::has_durable_waiter() const {
+  return !commit_waiters_.empty() &&
+         commit_waiters_.front().commit_index_ <= store_.get_durable_index();
+}
+
+// A refused write costs its volume a view change, so tasks wait until growth succeeds or fails.
+std::optional<qos::Phase> Dispatcher::get_last_phase() const {
+  if (store_.is_waiting_for_growth()) return std::nullopt;
+  using enum qos::DeviceQueue::Depth;
+  const auto bulk_depth = batching_policy_.may_batch(core_.get_time()) ? kBatching : kNormal;
+  return device_queue_.get_last_phase(core_.has_short_steps() ? kShort : bulk_depth,
+                                      get_media_cost());
+}
+
+Duration Dispatcher::get_media_cost() const {
+  const auto [reads, writes] = store_.get_device_load();
+  return std::max(
+      reads.request_count * cost_model_.media_read + writes.request_count * cost_model_.media_write,
+      reads.block_count * cost_model_.media_read_per_block +
+          writes.block_count * cost_model_.media_write_per_block);
+}
+
+bool Dispatcher::complete_commits() {
+  const bool has_work = has_durable_waiter();
+  while (has_durable_waiter()) take_front(commit_waiters_).on_commit();
+  return has_work;
+}
+
+bool Dispatcher::can_start_conforming_task() const {
+  return scheduler_.get_first_priority(core_.get_time()) != qos::Priority::kBulk &&
+         device_queue_.has_conforming_room() && !store_.is_waiting_for_growth();
+}
+
+TimePoint Dispatcher::get_bulk_start_time() const {
+  if (scheduler_.get_next_dispatch_time() == kNever) return kNever;
+  const auto last_phase = get_last_phase();
+  return last_phase ? scheduler_.get_next_dispatch_time(*last_phase) : kNever;
+}
+
+bool Dispatcher::start_tasks() {
+  Duration cost{};
+  for (; cost < qos::CoreScheduler::kStepCost && can_start_conforming_task(); cost += kTaskCost)
+    start_task(*scheduler_.dispatch_conforming(core_.get_time()));
+  if (!bulk_job_.is_linked() && get_bulk_start_time() <= core_.get_time())
+    core_.schedule(bulk_job_, qos::Priority::kBulk);
+  return cost > Duration{};
+}
+
+Duration Dispatcher::start_bulk_tasks() {
+  core_.end_poll();
+  Duration cost{};
+  for (; cost < core_.get_step_scale() * qos::CoreScheduler::kStepCost; cost += kTaskCost) {
+    const auto last_phase = get_last_phase();
+    if (!last_phase) break;
+    qos::ScheduledRequest* request = scheduler_.dispatch_starved(core_.get_time());
+    if (request == nullptr) request = scheduler_.dispatch(core_.get_time(), *last_phase);
+    if (request == nullptr) break;
+    start_task(*request);
+  }
+  return cost;
+}
+
+TimePoint Dispatcher::get_next_deadline() const {
+  return has_durable_waiter() || can_start_conforming_task() ? kImmediately : get_bulk_start_time();
+}
+
+}  // namespace keel::shard

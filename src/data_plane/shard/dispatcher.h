@@ -1,0 +1,83 @@
+#pragma once
+
+#include "common/base/intrusive_list.h"
+#include "common/base/timer_queue.h"
+#include "data_plane/qos/core_scheduler.h"
+#include "data_plane/qos/device_queue.h"
+#include "data_plane/qos/scheduler.h"
+#include "data_plane/shard/batching_policy.h"
+#include "data_plane/store/store.h"
+
+namespace keel::shard {
+
+// Work that uses the shard's media or CPU, and therefore waits for the scheduler.
+class Task : public qos::ScheduledRequest {
+ public:
+  virtual ~Task() = default;
+
+  // From here until Dispatcher::release, the task's cost counts as outstanding in the device.
+  virtual void run() = 0;
+
+ private:
+  friend class Dispatcher;
+
+  qos::Flow* flow_ = nullptr;  // While the task is queued.
+  bool is_outstanding_ = false;
+};
+
+class CommitWaiter : public ListNode<CommitWaiter> {
+ public:
+  virtual ~CommitWaiter() = default;
+  virtual void on_commit() = 0;
+
+ private:
+  friend class Dispatcher;
+
+  store::CommitIndex commit_index_{};
+};
+
+// The only way to a shard's store: starts conforming tasks, and the others in tag order, while the
+// device queue has room, and reports group commits.
+class Dispatcher {
+ public:
+  Dispatcher(store::Store& store, qos::CoreScheduler& core, const qos::CostModel& cost_model)
+      : store_(store), core_(core), cost_model_(cost_model), device_queue_(cost_model) {}
+
+  qos::Scheduler& get_scheduler() { return scheduler_; }
+  BatchingPolicy& get_batching_policy() { return batching_policy_; }
+
+  // `flow` must outlive the task's time in the queue.
+  void enqueue(qos::Flow& flow, Task& task);
+  // Withdraws a queued task, or returns the cost of one that has run. Otherwise does nothing.
+  void release(Task& task);
+
+  // Calls waiter.on_commit from a later poll, once all mutations so far are durable.
+  void wait_for_commit(CommitWaiter& waiter);
+
+  // Each returns whether it did any work.
+  bool complete_commits();
+  // Starts the conforming tasks, and schedules a job for the others.
+  bool start_tasks();
+
+  TimePoint get_next_deadline() const;
+
+ private:
+  Duration start_bulk_tasks();
+  void start_task(qos::ScheduledRequest& request);
+  bool can_start_conforming_task() const;
+  TimePoint get_bulk_start_time() const;
+  bool has_durable_waiter() const;
+  std::optional<qos::Phase> get_last_phase() const;
+  Duration get_media_cost() const;
+
+  store::Store& store_;
+  qos::CoreScheduler& core_;
+  const qos::CostModel cost_model_;
+  qos::Scheduler scheduler_;
+  qos::DeviceQueue device_queue_;
+  BatchingPolicy batching_policy_;
+  qos::Job bulk_job_{[this] { return start_bulk_tasks(); }};
+  IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.
+};
+
+}  // namespace keel::shard

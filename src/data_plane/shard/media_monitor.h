@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/time.h"
+
+namespace keel::shard {
+
+// Rates a shard's device by the age of its oldest request. Every reply carries the rating.
+class MediaMonitor {
+ public:
+  // The device is slow if one request takes `slow_threshold`, or if most take far longer than
+  // `usual_latency`.
+  MediaMonitor(Duration slow_threshold, Duration usual_latency);
+
+  // Returns wire::kFlagHungMedia, wire::kFlagSlowMedia or zero.
+  std::uint8_t check(TimePoint oldest_request_time, TimePoint now);
+  TimePoint get_next_deadline() const;
+
+ private:
+  void sample_request(TimePoint oldest_request_time, TimePoint now);
+
+  const Duration slow_threshold_;
+  const Duration late_threshold_;
+  TimePoint slow_end_;
+  TimePoint hung_end_;
+
+  TimePoint sampled_request_time_ = kNever;
+  TimePoint next_sample_time_;
+  int late_score_ = 0;  // Late samples less timely ones.
+  bool is_mostly_late_ = false;
+};
+
+}  // namespace keel::shard

@@ -1,0 +1,44 @@
+#include "data_plane/shard/origin.h"
+
+namespace keel::shard {
+namespace {
+
+bool is_parent_replica(const MemberRecord& parent, const MemberRecord& clone) {
+  return parent.volume_id == clone.origin.volume_id && parent.role == MemberRole::kReplica &&
+         parent.stripe_index == clone.stripe_index;
+}
+
+}  // namespace
+
+bool lacks_origin(const store::MemberStore& member) {
+  const MemberRecord& record = member.get_record();
+  return record.role == MemberRole::kReplica &&
+         member.get_state().settled_through < record.origin.sequence;
+}
+
+void fork_from_origin(store::Store& store, store::MemberStore& member) {
+  if (!lacks_origin(member)) return;
+  const Origin& origin = member.get_record().origin;
+  for (store::MemberStore* const parent : store.list_members()) {
+    if (!is_parent_replica(parent->get_record(), member.get_record())) continue;
+    // The snapshot is complete, even if its holder never told this replica.
+    parent->settle(origin.sequence);
+    member.fork_from(*parent);
+    if (!lacks_origin(member)) return;
+  }
+}
+
+store::MemberStore* find_snapshot_replica(store::Store& store, store::MemberStore& member,
+                                          Sequence sequence) {
+  if (member.select_snapshot(sequence).sequence == sequence) return &member;
+  if (sequence > member.get_record().origin.sequence) return nullptr;
+  for (store::MemberStore* const parent : store.list_members()) {
+    if (is_parent_replica(parent->get_record(), member.get_record()) &&
+        parent->select_snapshot(sequence).sequence == sequence) {
+      return parent;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace keel::shard

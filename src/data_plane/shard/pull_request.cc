@@ -1,0 +1,219 @@
+#include "data_plane/shard/pull_request.h"
+
+#include <algorithm>
+
+#include "common/base/checksum.h"
+
+namespace keel::shard {
+namespace {
+
+using wire::MessageType;
+using wire::Result;
+
+constexpr Duration kOpenTimeout = 2s;
+
+}  // namespace
+
+PullRequest::PullRequest(Session& session, const wire::FrameHeader& header)
+    : Request(session, header),
+      timer_([this] { step(); }),
+      channel_(session.context.peer_pool, *this) {
+  for (Transfer& transfer : transfers_) transfer.request = this;
+}
+
+PullRequest::~PullRequest() {
+  for (Transfer& transfer : transfers_) get_context().pull_pacer.release(transfer);
+}
+
+void PullRequest::start(const wire::Frame& frame) {
+  // Its buffers count as credit, so a client cannot start pulls without bound.
+  const std::uint32_t credit = transfers_.size() * kChunkBlockCount;
+  if (!admit(wire::BodyReader{frame.body}.read(body_), credit)) return;
+  source_ = make_source_target();
+  if ((header_.flags & wire::kFlagUrgent) != 0) return open_channel();
+  get_context().pull_admission.enqueue(*this);
+}
+
+// The ticket belongs to the session's present capability, which may change before the admission.
+transport::ChannelTarget PullRequest::make_source_target() const {
+  const wire::PullScope scope = wire::get_pull_scope(header_);
+  const wire::Digest signature =
+      wire::sign_capability(session_->context.options.node_key, session_->capability);
+  return {
+      .endpoint = body_.source_endpoint,
+      .member_id = body_.source_id,
+      .capability = session_->capability,
+      .signature = wire::mask_pull_ticket(body_.masked_ticket, signature, body_.source_id, scope),
+      .pull_scope = scope};
+}
+
+void PullRequest::open_channel() {
+  ShardContext& context = get_context();
+  channel_.open(source_);
+  open_deadline_ = context.timers.get_time() + kOpenTimeout;
+  request_step();
+}
+
+void PullRequest::step() {
+  if (const Result result = check_member(); result != Result::kOk) set_result(result);
+  if (session_->connection == nullptr || has_source_failed()) set_result(Result::kSourceFailed);
+  if (result_ || channel_.is_open()) get_context().pull_admission.release(*this);
+  if (!result_ && channel_.is_open()) advance();
+  if (!result_) return;
+
+  channel_.close();
+  const auto is_storing = [](const Transfer& transfer) {
+    return transfer.state == Transfer::State::kStoring;
+  };
+  if (has_pending_operation() || std::ranges::any_of(transfers_, is_storing)) return;
+  if (*result_ == Result::kStaleView) return finish_with_status(*result_);
+  session_->copy_member_state(header_);
+  if (reply_state_) header_.settled_through = reply_state_->settled_through;
+  finish(*result_, {get_object_bytes(reply_)});
+}
+
+bool PullRequest::has_source_failed() {
+  if (result_) return false;
+  if (channel_.is_open()) return channel_.get_health() == transport::Health::kSilent;
+  // The connection may be in its backoff after an earlier failure, so kSilent is not final yet.
+  TimerQueue& timers = get_context().timers;
+  timers.schedule(timer_, open_deadline_);
+  return timers.get_time() >= open_deadline_ || channel_.get_health() == transport::Health::kGone;
+}
+
+void PullRequest::set_result(Result result) {
+  if (result_) return;
+  result_ = result;
+  request_step();
+}
+
+bool PullRequest::can_pull() const {
+  return std::ranges::count(transfers_, Transfer::State::kFree, &Transfer::state) > 0;
+}
+
+bool PullRequest::is_pulling() const {
+  return std::ranges::count(transfers_, Transfer::State::kFree, &Transfer::state) <
+         std::ssize(transfers_);
+}
+
+void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
+                              const wire::PullBlocksRequest& body) {
+  Transfer& transfer = *std::ranges::find(transfers_, Transfer::State::kFree, &Transfer::state);
+  transfer.state = Transfer::State::kRequested;
+  transfer.blocks.assign(blocks.begin(), blocks.end());
+  transfer.body = body;
+  if ((header_.flags & wire::kFlagUrgent) != 0) return transfer.send_request();
+  get_context().pull_pacer.enqueue(transfer, blocks.size());
+}
+
+void PullRequest::Transfer::send_request() {
+  if (request->result_) return;
+  request->send_to_source(
+      {.type = MessageType::kPullBlocks,
+       .credit = static_cast<std::uint8_t>(blocks.size()),
+       .request_id = static_cast<std::uint64_t>(this - request->transfers_.data())},
+      {get_object_bytes(body), std::as_bytes(std::span{blocks})});
+}
+
+// The pull repeats the holder's header, so the source settles that far even if the holder's own
+// message to it is still on its way.
+void PullRequest::send_to_source(wire::FrameHeader header, std::initializer_list<Bytes> body) {
+  header.flags = header_.flags & wire::kFlagUrgent;
+  header.view_id = header_.view_id;
+  header.settled_through = header_.settled_through;
+  header.delta_base = header_.delta_base;
+  channel_.send(header, body);
+}
+
+void PullRequest::on_reply(const wire::Frame& frame) {
+  request_step();
+  const wire::FrameHeader& header = frame.header;
+  if (result_ || header.type == MessageType::kOpen || check_member() != Result::kOk) return;
+  if (header.view_id != header_.view_id) return set_result(Result::kSourceFailed);
+  // After a witness has refused, its delta_base lets the next sync start high enough.
+  get_member().get_protocol().apply_header(header);
+  if (header.result != Result::kOk) return set_result(Result::kSourceFailed);
+  if (header.type == MessageType::kPullList) return handle_list_reply(frame);
+  if (header.type != MessageType::kPullBlocks || header.request_id >= transfers_.size() ||
+      transfers_[header.request_id].state != Transfer::State::kRequested) {
+    return set_result(Result::kSourceFailed);
+  }
+  handle_blocks(transfers_[header.request_id], frame);
+}
+
+void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
+  wire::ReceivedBlocks blocks;
+  const std::size_t count = transfer.blocks.size();
+  if (!wire::parse_blocks(frame, count, blocks)) return set_result(Result::kSourceFailed);
+  const qos::CostModel& cost_model = get_context().options.cost_model;
+  transfer.cost = {};
+  // Consecutive data blocks of one write are stored as one.
+  for (std::size_t first = 0, end = 1; first < count; first = end++) {
+    const BlockInfo& info = blocks[first].info;
+    while (end < count && info.state == BlockState::kData &&
+           blocks[end].info.state == BlockState::kData &&
+           blocks[end].info.sequence == info.sequence &&
+           transfer.blocks[end] == transfer.blocks[end - 1] + 1) {
+      ++end;
+    }
+    if (info.sequence == Sequence{} ||
+        (info.state == BlockState::kCorrupt &&
+         !handle_corrupt_source(transfer.blocks[first], wire::CorruptionId{info.checksum}))) {
+      continue;
+    }
+    transfer.writes.push_back(make_write(transfer.blocks[first], {&blocks[first], end - first}));
+    transfer.cost += cost_model.cpu_write.get_cost(end - first);
+  }
+  // The store gives the blocks consecutive addresses, so they share a device request.
+  transfer.cost = std::max(transfer.cost, cost_model.get_write_cost(count));
+  reply_.pulled_block_count += count;
+  transfer.state = Transfer::State::kStoring;
+  transfer.block_count = count;
+  get_context().enqueue_background(get_member(), get_flow(), transfer);
+}
+
+Write PullRequest::make_write(std::uint64_t first_block,
+                              std::span<const wire::ReceivedBlock> blocks) {
+  const BlockInfo& info = blocks.front().info;
+  Write write{.extent = {info.sequence, first_block, blocks.size()}};
+  if (info.state == BlockState::kZero) {
+    write.extent.kind = ExtentKind::kTrim;
+  } else if (info.state == BlockState::kCorrupt) {
+    write.data = get_context().buffer_pool.allocate(1);
+    std::ranges::fill(write.data.get_bytes(), std::byte{});
+    write.checksums[0] = ~compute_checksum(write.data.get_bytes());
+  } else {
+    write.data =
+        get_context().buffer_pool.copy({blocks.front().data.data(), blocks.size() * kBlockBytes});
+    std::ranges::transform(blocks, write.checksums.begin(),
+                           [](const wire::ReceivedBlock& block) { return block.info.checksum; });
+    write.is_verified = true;
+  }
+  return write;
+}
+
+void PullRequest::Transfer::run() {
+  for (Write& write : writes) {
+    if (request->get_member().is_deleted()) break;
+    request->get_context().statistics.synced_bytes += write.data.get_bytes().size();
+    if (!request->store_write(std::move(write))) request->set_result(Result::kNoSpace);
+  }
+  writes.clear();
+  if (!request->get_member().is_deleted()) {
+    request->get_context().charge_write(request->get_flow(), request->get_member(), *this);
+  }
+  // While growth lags, the space that is left is for the volumes' reserved writes.
+  ShardContext& context = request->get_context();
+  if (phase != qos::Phase::kWeight)
+    context.pull_pacer.pause(block_count * context.store.get_growth_delay());
+  context.dispatcher.wait_for_commit(*this);
+}
+
+void PullRequest::Transfer::on_commit() {
+  request->get_context().dispatcher.release(*this);
+  request->get_context().pull_pacer.release(*this);
+  state = State::kFree;
+  request->request_step();
+}
+
+}  // namespace keel::shard

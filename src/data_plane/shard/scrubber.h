@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "data_plane/shard/background_operation.h"
+
+namespace keel::shard {
+
+// Reads all data and metadata of the store in a continuous cycle, so that a corrupt block is found
+// while the other copy is still good. The member's holder learns of it from any reply, or from the
+// controller. The rate follows from the amount of data and scrub_interval, and the store keeps the
+// position across restarts.
+class Scrubber {
+ public:
+  explicit Scrubber(ShardContext& context);
+
+ private:
+  void verify_checkpoint_page();
+
+  void continue_pass();
+  void take_listing();
+  void update_rate();
+  void save_position();
+  // Selects the first layer at or after position_, in a cycle. Returns false if none exists.
+  bool select_layer();
+  bool select_member();
+  // Both return the cost of the operation, in blocks.
+  std::uint32_t list_next_blocks();
+  std::uint32_t read_next_blocks();
+
+  ShardContext& context_;
+  Timer checkpoint_timer_{[this] { verify_checkpoint_page(); }};
+  Timer timer_{[this] { continue_pass(); }};
+  qos::Flow flow_;
+  Duration time_per_block_{};
+  TimePoint next_operation_time_;
+  TimePoint next_update_time_;  // Of the rate and the saved position.
+
+  store::ScrubPosition position_;  // Of the next listing.
+  std::deque<MemberId> remaining_member_ids_;
+  std::shared_ptr<HostedMember> member_;
+  Sequence listed_layer_ = kLiveLayer;
+  bool has_listing_ = false;
+  std::deque<std::uint64_t> unread_blocks_;
+  BackgroundOperation<store::ListOperation> list_{context_, timer_};
+  BackgroundOperation<store::ReadOperation> read_{context_, timer_};
+};
+
+}  // namespace keel::shard

@@ -1,0 +1,57 @@
+#include "data_plane/shard/session.h"
+
+namespace keel::shard {
+namespace {
+
+// Scattered trims may add map pages and free nothing. They leave a part of the reserve to the large
+// trims and the other members that can still free space.
+std::uint8_t get_trim_flags(const store::StoreUsage& usage, const HostedMember& member) {
+  if (usage.trim_block_count == 0) return wire::kFlagNoSmallTrims | wire::kFlagNoTrims;
+  const std::uint64_t kept_block_count =
+      std::min(member.full_trim_count, usage.trim_reserve_block_count / 2);
+  return usage.trim_block_count <= kept_block_count ? wire::kFlagNoSmallTrims : 0;
+}
+
+}  // namespace
+
+void Session::copy_member_state(wire::FrameHeader& header) const {
+  const MemberState state = has_member() ? member->get_protocol().get_state() : MemberState{};
+  header.settled_through = state.settled_through;
+  header.delta_base = state.delta_base;
+}
+
+void Session::send_reply(wire::FrameHeader header, wire::Result result,
+                         std::initializer_list<Bytes> body, transport::Segments data,
+                         const wire::ShardTimes& times, qos::Priority priority) const {
+  if (connection == nullptr) return;
+  header.result = result;
+  header.shard_time_ns = wire::to_nanoseconds(context.timers.get_time());
+  header.shard_times = times;
+  header.credit_window = context.members.get_credit_window();
+  header.shard_times.backlog_block_count =
+      context.dispatcher.get_scheduler().get_backlog_block_count();
+  header.flags = (header.flags & wire::kFlagCommit) | context.media_flags;
+  if (has_member()) {
+    if (context.members.is_full(*member)) {
+      header.flags |= wire::kFlagFull | get_trim_flags(context.store.get_usage(), *member);
+      // A witness can be full by its quota while other members keep writing.
+      if (!member->get_protocol().is_witness() && context.store.reclaim_space()) {
+        header.flags |= wire::kFlagReclaiming;
+      }
+    } else {
+      member->full_trim_count = 0;
+    }
+    if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
+  }
+  if (result == wire::Result::kBusy) ++context.statistics.busy_count;
+  connection->send(header, body, data, priority);
+}
+
+void Session::send_status(wire::FrameHeader header, wire::Result result,
+                          qos::Priority priority) const {
+  copy_member_state(header);
+  const auto status = has_member() ? member->get_protocol().get_status() : wire::MemberStatus{};
+  send_reply(header, result, {get_object_bytes(status)}, {}, {}, priority);
+}
+
+}  // namespace keel::shard

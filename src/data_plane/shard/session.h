@@ -1,0 +1,42 @@
+#pragma once
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <memory>
+
+#include "data_plane/shard/shard_context.h"
+
+namespace keel::shard {
+
+// The shard's end of a channel. Requests keep it alive after the channel closes.
+struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
+  Session(ShardContext& shard_context, transport::Connection& client_connection)
+      : context(shard_context), connection(&client_connection) {}
+
+  bool has_member() const { return member && !member->is_deleted(); }
+
+  void close() { connection = nullptr; }
+
+  // Stores the member's settled_through and delta_base in `header`.
+  void copy_member_state(wire::FrameHeader& header) const;
+  // Answers the request of `header`, with the member state that `header` holds.
+  void send_reply(wire::FrameHeader header, wire::Result result,
+                  std::initializer_list<Bytes> body = {}, transport::Segments data = {},
+                  const wire::ShardTimes& times = {},
+                  qos::Priority priority = qos::Priority::kBulk) const;
+  // Answers the request of `header` with the member's present state and status.
+  void send_status(wire::FrameHeader header, wire::Result result,
+                   qos::Priority priority = qos::Priority::kBulk) const;
+
+  ShardContext& context;
+  transport::Connection* connection;  // Null once the channel has closed.
+  // These are set once the capability is verified.
+  std::shared_ptr<HostedMember> member;
+  wire::Capability capability;
+  wire::PullScope pull_scope;
+  std::uint64_t stripe_block_count = 0;
+};
+
+using SessionPointer = boost::intrusive_ptr<Session>;
+
+}  // namespace keel::shard

@@ -1,0 +1,175 @@
+#include "data_plane/shard/shard.h"
+
+#include <algorithm>
+#include <map>
+
+#include "data_plane/shard/client_connection.h"
+#include "data_plane/shard/media_monitor.h"
+#include "data_plane/shard/scrubber.h"
+
+namespace keel::shard {
+namespace {
+
+constexpr Duration kAcceptCost = 10us;
+
+constexpr qos::FlowPolicy kHandshakePolicy{
+    .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
+
+// A limit that equals the reservation must still leave a margin for it. Margin and credit together
+// keep every second within 1.05 times the limit.
+constexpr double kRecoveryLimitMargin = 1.02;
+constexpr Duration kRecoveryLimitCredit = 15ms;
+
+// Holders send no reads to slow media, so only the shard's own show whether it has recovered.
+constexpr Duration kSlowMediaProbeInterval = 50ms;
+
+class PollingShard final : public Shard, private io::SocketObserver {
+ public:
+  PollingShard(std::unique_ptr<io::Listener> listener, io::Network& network, store::Store& store,
+               BufferPool& buffer_pool, const ShardOptions& options)
+      : context_(network, store, buffer_pool, options),
+        listener_(std::move(listener)),
+        scrubber_(context_),
+        media_monitor_(options.slow_media_threshold,
+                       options.cost_model.saturation_cost + options.cost_model.batching_cost) {
+    listener_->set_observer(*this);
+    set_policy(context_.handshake_flow, kHandshakePolicy);
+    set_recovery_budget(options.recovery_budget);
+  }
+
+  // The store commits the writes that a poll has started as one group.
+  bool poll(TimePoint now) override {
+    if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
+    bool has_worked = context_.core.run_timers(now);
+    has_worked |= context_.store.poll_requests(now);
+    if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
+    has_worked |= context_.dispatcher.complete_commits();
+    has_worked |= context_.dispatcher.start_tasks();
+    if (!store_job_.is_linked() && context_.store.get_background_deadline() <= now)
+      context_.core.schedule(store_job_, qos::Priority::kBulk);
+    if (context_.core.run_jobs()) {
+      has_worked = true;
+      if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
+      context_.dispatcher.start_tasks();
+    }
+    if (has_worked) context_.store.poll_requests(now);
+    check_media(now);
+    return has_worked;
+  }
+
+  TimePoint get_next_deadline() const override {
+    if (context_.store.get_status() != store::StoreStatus::kReady) {
+      return listener_ ? kImmediately : kNever;
+    }
+    return std::min({context_.store.get_next_deadline(), context_.core.get_next_deadline(),
+                     context_.dispatcher.get_next_deadline(), media_monitor_.get_next_deadline()});
+  }
+
+  void reconcile_members(const MemberList& list) override { context_.members.reconcile(list); }
+
+  std::vector<qos::LeaseUsage> take_usage() override { return context_.members.take_usage(); }
+  void restrict_lease(const qos::LeaseRestriction& lease) override {
+    context_.members.restrict_lease(lease);
+  }
+
+  void set_recovery_budget(const RecoveryBudget& budget) override {
+    const double reservation_iops = static_cast<double>(budget.reservation_iops);
+    const double limit_iops =
+        std::max(static_cast<double>(budget.limit_iops), kRecoveryLimitMargin * reservation_iops);
+    context_.pull_pacer.set_rate(limit_iops);
+    set_policy(context_.recovery_flow,
+               {.base_iops = reservation_iops,
+                .settings = {.reservation_iops = budget.reservation_iops,
+                             .limit_bytes_per_second =
+                                 static_cast<std::uint64_t>(limit_iops * kBlockBytes)},
+                .limit_credit = kRecoveryLimitCredit});
+  }
+
+  void set_queried_volumes(std::vector<VolumeId> volume_ids) override {
+    queried_volume_ids_ = std::move(volume_ids);
+  }
+
+  void set_witness_space(std::uint64_t size_bytes) override {
+    context_.members.set_witness_space(size_bytes);
+  }
+
+  bool is_protecting() const override { return context_.core.has_short_steps(); }
+
+  ShardStatistics get_statistics() const override {
+    ShardStatistics statistics = context_.statistics;
+    statistics.time_us = context_.timers.get_time().time_since_epoch() / 1us;
+    statistics.corrupt_page_count = context_.store.get_corrupt_page_count();
+    statistics.corrupt_member_ids = context_.members.list_corrupt_members();
+    statistics.member_sizes = context_.members.sum_member_sizes();
+    for (const VolumeId volume_id : queried_volume_ids_) {
+      if (const auto time = context_.members.find_holder_request_time(volume_id)) {
+        const std::uint64_t silence_ms = (context_.timers.get_time() - *time) / 1ms;
+        statistics.holder_silences.push_back({volume_id, silence_ms});
+      }
+    }
+    return statistics;
+  }
+
+  ReservedDemand measure_demand() override { return context_.members.measure_demand(); }
+
+ private:
+  void on_readable() override { context_.core.schedule(accept_job_, qos::Priority::kBulk); }
+
+  Duration run_checkpoint_step() {
+    context_.core.end_poll();
+    context_.store.poll(context_.core.get_time());
+    return qos::CoreScheduler::kStepCost;
+  }
+
+  void set_policy(qos::Flow& flow, const qos::FlowPolicy& policy) {
+    context_.dispatcher.get_scheduler().set_policy(flow, policy, context_.timers.get_time());
+  }
+
+  void check_media(TimePoint now) {
+    context_.media_flags = media_monitor_.check(context_.store.get_oldest_request_time(), now);
+    if (context_.media_flags != 0)
+      context_.timers.schedule(probe_timer_, now + kSlowMediaProbeInterval);
+  }
+
+  Duration accept_connection() {
+    if (auto socket = listener_->accept()) {
+      const std::uint64_t number = ++accepted_count_;
+      connections_.try_emplace(number, context_, router_, std::move(socket), *datagram_port_,
+                               wire::derive_challenge(context_.options.random_seed, number),
+                               [this, number] { connections_.erase(number); });
+    }
+    return kAcceptCost;
+  }
+
+  // A failed store completes nothing, so its clients should fail over at once.
+  bool close_connections() {
+    listener_.reset();
+    connections_.clear();
+    datagram_port_.reset();
+    return false;
+  }
+
+  ShardContext context_;
+  RequestRouter router_;
+  std::unique_ptr<io::Listener> listener_;
+  std::optional<transport::DatagramPort> datagram_port_{
+      std::in_place, context_.core, listener_->open_datagram_socket(), wire::Sender::kShard};
+  std::vector<VolumeId> queried_volume_ids_;
+  std::uint64_t accepted_count_ = 0;
+  std::map<std::uint64_t, ClientConnection> connections_;
+  Scrubber scrubber_;
+  MediaMonitor media_monitor_;
+  qos::Job accept_job_{[this] { return accept_connection(); }};
+  qos::Job store_job_{[this] { return run_checkpoint_step(); }};
+  Timer probe_timer_{[this] { context_.store.probe_device(); }};
+};
+
+}  // namespace
+
+std::unique_ptr<Shard> create_shard(std::unique_ptr<io::Listener> listener, io::Network& network,
+                                    store::Store& store, BufferPool& buffer_pool,
+                                    const ShardOptions& options) {
+  return std::make_unique<PollingShard>(std::move(listener), network, store, buffer_pool, options);
+}
+
+}  // namespace keel::shard

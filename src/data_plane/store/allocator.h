@@ -1,0 +1,125 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "data_plane/store/io_queue.h"
+
+namespace keel::store {
+
+// Allocates device blocks, grows the device, and accounts for free space.
+//
+// A block is *used* from its allocation until it may be overwritten. It is also *mapped* while a
+// map tree, or garbage detached from one, points to it. Only checkpoints change the mapped bits,
+// and only those are stored: recovery finds all other used blocks in the checkpoint and the log.
+class Allocator {
+ public:
+  static constexpr std::uint32_t kRegionWordCount = kBlockBytes / sizeof(std::uint64_t);
+  static constexpr std::uint32_t kRegionBlockCount = kBlockBytes * 8;
+  using Bitmap = std::array<std::uint64_t, kRegionWordCount>;
+
+  // The blocks that one bitmap page describes.
+  struct Region {
+    Bitmap used{};  // Also set for blocks that the allocator does not manage.
+    Bitmap mapped{};
+    std::uint32_t free_count = 0;
+    bool is_dirty = false;  // `mapped` differs from the page at `pointer`.
+    BlockPointer pointer;   // Without an address if no block is mapped.
+  };
+
+  explicit Allocator(IoQueue& io_queue) : io_queue_(io_queue) {}
+
+  // Must come first. Throws a Failure if the log's segments are invalid.
+  void open(const Superblock& superblock);
+
+  // Allocation never fails. Only metadata beyond the fixed reserve can get an address above the
+  // device's present size; its writer waits.
+  Address allocate();
+  // Prefers consecutive addresses.
+  void allocate(std::span<BlockPointer> pointers);
+  // Returns zero if the log is large enough for the device, or if no run is free.
+  Address allocate_log_segment();
+  // Has the log grow by one step ahead of the device, up to its size on a device at the size limit.
+  void request_larger_log();
+  // Returns the size that the log would have without such requests.
+  std::uint64_t get_nominal_log_block_count() const;
+
+  // Frees a block that the present state no longer references, after the next checkpoint.
+  void release(Address address) { released_.push_back(address); }
+  void start_checkpoint() { retired_.swap(released_); }
+  // Frees a block that the running checkpoint does not reference, after that checkpoint.
+  void retire(Address address) { retired_.push_back(address); }
+  // Frees up to `count_max` retired blocks. Returns whether any remain.
+  bool free_retired(std::size_t count_max);
+
+  void set_mapped(Address address);
+  // Also retires the block. Throws a Failure unless it is mapped.
+  void clear_mapped(Address address);
+  std::size_t get_region_count() const { return regions_.size(); }
+  Region& get_region(std::size_t index) { return *regions_[index]; }
+
+  // For recovery. Both throw a Failure if a block is outside the data area or already used.
+  void claim(Address address);
+  void load_region(std::size_t index, BlockPointer pointer, const Bitmap& mapped);
+
+  // Withholds space from data, for staged writes and for copies of buckets.
+  void adjust_reservation(std::int64_t block_count) { reserved_count_ += block_count; }
+  // The map pages that accepted updates may add. Each withholds two blocks: itself and a copy.
+  void adjust_page_demand(std::int64_t page_count) { page_demand_ += page_count; }
+  std::uint64_t get_page_demand() const { return page_demand_; }
+  // As many blocks as there are map pages are withheld too, so that a checkpoint can copy them all.
+  void adjust_map_page_count(std::int64_t page_count) { map_page_count_ += page_count; }
+  std::uint64_t get_map_page_count() const { return map_page_count_; }
+  StoreUsage get_usage() const;
+
+  // Keeps the device larger than the used space. Throws a Failure if an allocated address lies
+  // beyond the device's size limit.
+  void grow_device();
+  bool has_new_demand() const;  // Since the last grow_device().
+  bool is_waiting_for_growth() const;
+  Duration get_write_delay() const;
+
+ private:
+  std::uint64_t get_used_count() const { return end_address_ - free_count_; }
+  std::uint64_t& get_used_word(std::uint64_t word_index) {
+    return regions_[word_index / kRegionWordCount]->used[word_index % kRegionWordCount];
+  }
+  std::uint64_t get_committed_count() const {
+    return get_used_count() + reserved_count_ + map_page_count_ + page_demand_;
+  }
+  std::uint64_t get_demand() const { return get_committed_count() + page_demand_; }
+  std::uint64_t get_overhead_count() const { return kLogAddress + log_block_count_; }
+  std::uint64_t count_missing_log_blocks(std::uint64_t device_block_count) const;
+  std::uint64_t count_usable_blocks(std::uint64_t device_block_count) const;
+  std::uint64_t count_free_blocks(std::uint64_t device_block_count) const;
+  std::uint64_t get_headroom() const;
+  std::uint64_t get_target_block_count() const;
+  void extend(std::uint64_t end_address);
+  void mark_used(std::uint64_t word_index, std::uint64_t mask);
+  void mark_free(std::uint64_t word_index, std::uint64_t mask);
+  Address allocate_run(std::uint32_t block_count);
+
+  IoQueue& io_queue_;
+  std::vector<std::unique_ptr<Region>> regions_;
+  std::uint64_t first_address_ = 0;
+  std::uint64_t end_address_ = 0;  // Of the managed blocks.
+  std::uint64_t free_count_ = 0;   // Among the managed blocks.
+  std::uint64_t log_block_count_ = 0;
+  std::uint64_t requested_log_block_count_ = 0;
+  std::uint64_t log_segment_block_count_ = 0;
+  std::uint64_t reserved_count_ = 0;
+  std::uint64_t page_demand_ = 0;
+  std::uint64_t map_page_count_ = 0;
+  std::uint64_t requested_block_count_ = 0;
+  std::uint64_t planned_demand_ = 0;
+  // Next-fit positions. Single blocks fill the holes that a search for a run passes over.
+  std::uint64_t block_word_index_ = 0;
+  std::uint64_t run_word_index_ = 0;
+  std::deque<Address> released_;
+  std::deque<Address> retired_;
+};
+
+}  // namespace keel::store

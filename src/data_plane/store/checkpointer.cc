@@ -1,0 +1,294 @@
+#include "data_plane/store/checkpointer.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "data_plane/store/codec.h"
+#include "data_plane/store/superblock.h"
+#include "data_plane/store/write_delay.h"
+
+namespace keel::store {
+namespace {
+
+constexpr Duration kCheckpointDelay = 1s;
+// For each block of the log, which bounds the space that replaced blocks occupy, and for each page
+// of the cache, which bounds the memory of the deltas.
+constexpr std::uint64_t kUpdateCountPerPage = 8;
+constexpr std::uint64_t kDeltaPageCountMin = 4096;
+constexpr std::uint64_t kEarlyUpdateCountMin = 4096;
+// Batches of TreeMerger::collect_garbage per checkpoint.
+constexpr unsigned kGarbageBatchCountMin = 4;
+constexpr unsigned kGarbageBatchCountMax = 512;
+constexpr std::size_t kFreeBatchSize = 64;
+
+}  // namespace
+
+// ---- When ----
+
+bool Checkpointer::needs_timer() const {
+  return is_scheduled_ ||
+         (garbage_deadline_ == kNever && store_.member_context.changes.has_garbage);
+}
+
+// Whether free space might run out before a checkpoint has returned what the updates replaced.
+bool Checkpointer::is_space_short() const {
+  const std::uint64_t recoverable_count =
+      store_.member_context.changes.update_count + 2 * store_.allocator.get_page_demand();
+  return store_.allocator.get_usage().free_block_count < 2 * recoverable_count + kChunkBlockCount;
+}
+
+// The log blocks in use, and those that other volumes' commits will use while the dirty map pages
+// are written. Half a log of pages needs no allowance: that is the map of a densely written device.
+std::uint64_t Checkpointer::count_committed_log_blocks() const {
+  const LogWriter& log = store_.log_writer;
+  const std::uint64_t page_count =
+      store_.member_context.changes.dirty_leaf_count + frozen_leaf_count_;
+  return log.get_used_block_count() + page_count - std::min(page_count, log.get_block_count() / 2);
+}
+
+std::uint64_t Checkpointer::get_update_count_target() const {
+  return kUpdateCountPerPage * std::min(store_.allocator.get_nominal_log_block_count(),
+                                        std::max(store_.cache.get_capacity(), kDeltaPageCountMin));
+}
+
+TimePoint Checkpointer::get_deadline() const {
+  const Changes& changes = store_.member_context.changes;
+  const LogWriter& log = store_.log_writer;
+  // While growth delays writers, returning the replaced blocks is the faster way to space.
+  const bool can_relieve_growth =
+      changes.update_count >= std::max(get_update_count_target() / 16, kEarlyUpdateCountMin) &&
+      store_.allocator.get_write_delay() > Duration{};
+  const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
+                      changes.update_count >= get_update_count_target() || can_relieve_growth ||
+                      changes.has_slow_delta || !store_.garbage.empty() ||
+                      (changes.update_count > 0 && is_space_short());
+  return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
+}
+
+bool Checkpointer::reclaim_space() {
+  const Changes& changes = store_.member_context.changes;
+  const bool has_changes = changes.update_count > 0 || changes.has_garbage;
+  if (has_changes) request_checkpoint();
+  return has_changes || !store_.garbage.empty() || !store_.runner.is_idle();
+}
+
+void Checkpointer::import_blocks(ImportOperation& operation) {
+  tree_importer_.enqueue(operation);
+  request_checkpoint();
+}
+
+void Checkpointer::poll(TimePoint now) {
+  if (std::exchange(is_scheduled_, false)) idle_deadline_ = now + kCheckpointDelay;
+  if (needs_timer()) garbage_deadline_ = now + kCheckpointDelay;
+  if (!store_.runner.is_idle() || get_deadline() > now) return;
+  // Lone writes take a log block each. See journal/lone-requests.md.
+  const LogWriter& log = store_.log_writer;
+  if (now - std::exchange(start_time_, now) < kCheckpointDelay &&
+      2 * log.get_used_block_count() >= log.get_block_count())
+    store_.allocator.request_larger_log();
+  store_.runner.start(write_checkpoint());
+}
+
+unsigned Checkpointer::get_pace() const {
+  // One step for each used sixteenth of the log beyond nine. A checkpoint starts at eight.
+  const LogWriter& log = store_.log_writer;
+  const std::uint64_t sixteenth_count = 16 * log.get_used_block_count() / log.get_block_count();
+  const std::uint64_t log_pace = std::clamp<std::uint64_t>(sixteenth_count, 9, 14) - 8;
+  // Or one for each third of the updates that start the next checkpoint.
+  const std::uint64_t third_count =
+      3 * store_.member_context.changes.update_count / get_update_count_target();
+  return std::max(log_pace, std::min<std::uint64_t>(third_count, 6));
+}
+
+// The last eighth of the log is for reserved writes.
+Duration Checkpointer::get_write_delay() const {
+  const LogWriter& log = store_.log_writer;
+  const std::uint64_t target = get_update_count_target();
+  return std::max(
+      compute_write_delay(store_.member_context.changes.update_count, target, 2 * target),
+      compute_write_delay(16 * count_committed_log_blocks(), 11 * log.get_block_count(),
+                          14 * log.get_block_count()));
+}
+
+// ---- How ----
+
+Task Checkpointer::write_checkpoint() {
+  is_scheduled_ = false;
+  idle_deadline_ = garbage_deadline_ = kNever;
+  const LogPosition position = store_.log_writer.seal();
+  const StoreState state = store_.state;
+  frozen_leaf_count_ = store_.member_context.changes.dirty_leaf_count;
+  store_.directory.start_checkpoint();
+  store_.allocator.start_checkpoint();
+  tree_importer_.start_checkpoint();
+
+  for (std::size_t index = 0; index < store_.directory.get_bucket_count(); ++index) {
+    if (store_.directory.get_bucket(index).flags.is_in_checkpoint) co_await write_bucket(index);
+    co_await store_.runner.charge(kItemCost);
+  }
+  frozen_leaf_count_ = 0;
+  co_await collect_garbage();
+  co_await write_bitmap();
+  co_await write_share_counts();
+  co_await write_root(state);
+
+  while (store_.cache.has_unwritten_pages() || !store_.log_writer.is_flushed(position)) {
+    co_await store_.runner.wait();
+  }
+  co_await advance_log(position);
+  store_.superblock.root = store_.root_chain.head;
+  co_await write_superblock(store_);
+  store_.log_writer.truncate(store_.superblock);
+  // Until its group is durable, the log writer answers reads of an address from memory.
+  while (store_.log_writer.get_durable_position() < position) co_await store_.runner.wait();
+  tree_importer_.complete_operations();
+  co_await free_retired_blocks();
+}
+
+Task Checkpointer::write_bucket(std::size_t bucket_index) {
+  Bucket& bucket = store_.directory.get_bucket(bucket_index);
+  chain_bytes_.clear();
+  for (std::size_t member_index = 0; member_index < bucket.members.size();) {
+    Member& member = *bucket.members[member_index];
+    const Member::Image* image = member.get_image();
+    if (image == nullptr) break;  // The remaining members are younger than the checkpoint.
+    co_await tree_merger_.merge_member(bucket, member_index);
+    co_await tree_importer_.import_into(member);
+    const Duration cost = kLookupCost + kPageCost * image->encoding.size() / kBlockBytes;
+    if (image->layers.empty()) {
+      store_.directory.destroy_deleted_member(bucket_index, member_index);
+    } else {
+      append_bytes(chain_bytes_, image->encoding);
+      for (const auto& [layer, snapshot_id, sequence] : image->layers) {
+        const StoredLayer stored{layer->get_root(), sequence, layer->get_merged_block_count(),
+                                 snapshot_id, layer->has_repairs};
+        append_bytes(chain_bytes_, get_object_bytes(stored));
+      }
+      ++member_index;
+    }
+    co_await store_.runner.charge(cost);
+  }
+  bucket.flags.is_in_checkpoint = false;
+  co_await write_chain(bucket.chain);
+}
+
+// Leaves the rest of the garbage to later checkpoints when commits or writes need this one to end.
+Task Checkpointer::collect_garbage() {
+  const LogWriter& log = store_.log_writer;
+  const std::uint64_t initial_log_use = log.get_used_block_count();
+  for (unsigned count = 0; count < kGarbageBatchCountMax && !store_.garbage.empty(); ++count) {
+    if (count >= kGarbageBatchCountMin && (log.is_filling(initial_log_use) || is_space_short()))
+      break;
+    co_await tree_merger_.collect_garbage();
+  }
+}
+
+Task Checkpointer::write_bitmap() {
+  for (std::size_t index = 0; index < store_.allocator.get_region_count(); ++index) {
+    Allocator::Region& region = store_.allocator.get_region(index);
+    co_await store_.runner.charge(region.is_dirty ? kPageCost : kItemCost);
+    if (!std::exchange(region.is_dirty, false)) continue;
+    co_await replace_table_page(region.pointer, get_object_bytes(region.mapped));
+  }
+}
+
+Task Checkpointer::write_share_counts() {
+  for (std::size_t index = 0; index < store_.share_counts.get_page_count(); ++index) {
+    ShareCounts::Page& page = store_.share_counts.get_page(index);
+    co_await store_.runner.charge(page.is_dirty ? kPageCost : kItemCost);
+    if (!std::exchange(page.is_dirty, false)) continue;
+    co_await replace_table_page(page.pointer, get_object_bytes(*page.counts));
+    if (page.pointer.address == 0) page.counts.reset();
+  }
+}
+
+Task Checkpointer::replace_table_page(BlockPointer& pointer, Bytes bytes) {
+  static constexpr std::array<std::byte, kBlockBytes> kZeros{};
+  if (pointer.address != 0) retire_page(std::exchange(pointer, {}).address);
+  if (std::memcmp(bytes.data(), kZeros.data(), kBlockBytes) == 0) co_return;
+  while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
+  pointer = store_.cache.write(store_.allocator.allocate(), store_.buffer_pool.copy(bytes));
+}
+
+Task Checkpointer::write_root(StoreState state) {
+  const RootHeader header{.state = state,
+                          .map_page_count = store_.allocator.get_map_page_count(),
+                          .bitmap_page_count = store_.allocator.get_region_count(),
+                          .share_page_count = store_.share_counts.get_page_count(),
+                          .bucket_count = store_.directory.get_bucket_count(),
+                          .garbage_count = store_.garbage.size()};
+  chain_bytes_.clear();
+  append_bytes(chain_bytes_, get_object_bytes(header));
+  for (std::size_t index = 0; index < header.bitmap_page_count; ++index) {
+    append_bytes(chain_bytes_, get_object_bytes(store_.allocator.get_region(index).pointer));
+    co_await store_.runner.charge(kItemCost);
+  }
+  for (std::size_t index = 0; index < header.share_page_count; ++index) {
+    append_bytes(chain_bytes_, get_object_bytes(store_.share_counts.get_page(index).pointer));
+    co_await store_.runner.charge(kItemCost);
+  }
+  for (std::size_t index = 0; index < header.bucket_count; ++index) {
+    append_bytes(chain_bytes_, get_object_bytes(store_.directory.get_bucket(index).chain.head));
+    co_await store_.runner.charge(kItemCost);
+  }
+  for (const Subtree& subtree : store_.garbage) {
+    append_bytes(chain_bytes_, get_object_bytes(subtree));
+    co_await store_.runner.charge(kItemCost);
+  }
+  append_bytes(chain_bytes_, get_object_bytes(store_.scrub_position));
+  co_await write_chain(store_.root_chain);
+}
+
+// Replaces `chain` with chain_bytes_, last page first, because each page holds the next's checksum.
+Task Checkpointer::write_chain(Chain& chain) {
+  for (const BlockPointer& page : chain.pages) retire_page(page.address);
+  chain.pages.clear();
+  chain.head = {};
+
+  for (std::size_t end = chain_bytes_.size(); end > 0;) {
+    while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
+    const std::size_t start = (end - 1) / kChainPayloadBytesMax * kChainPayloadBytesMax;
+    const ChainHeader header{.next = chain.head, .payload_bytes = end - start};
+    Buffer page = store_.buffer_pool.allocate(1);
+    std::byte* bytes = page.get_bytes().data();
+    std::memset(bytes, 0, kBlockBytes);
+    std::memcpy(bytes, &header, sizeof(header));
+    std::memcpy(bytes + sizeof(header), chain_bytes_.data() + start, header.payload_bytes);
+    chain.head = store_.cache.write(store_.allocator.allocate(), std::move(page));
+    chain.pages.push_back(chain.head);
+    end = start;
+    co_await store_.runner.charge(kPageCost);
+  }
+}
+
+// Moves the segments below `position` to the end of the log, and adds new ones. Later positions
+// keep their address, so the log writer continues meanwhile.
+Task Checkpointer::advance_log(LogPosition position) {
+  Superblock& superblock = store_.superblock;
+  const std::span segments{superblock.log_segments.data(), superblock.log_segment_count};
+  std::rotate(
+      segments.begin(),
+      segments.begin() + std::min(superblock.get_log_segment_index(position), segments.size()),
+      segments.end());
+  superblock.checkpoint_position = position;
+  while (const Address address = store_.allocator.allocate_log_segment()) {
+    superblock.log_segments[superblock.log_segment_count++] = address;
+    co_await store_.runner.charge(kPageCost);
+  }
+}
+
+void Checkpointer::retire_page(Address address) {
+  store_.allocator.retire(address);
+  store_.cache.evict(address);
+}
+
+Task Checkpointer::free_retired_blocks() {
+  store_.reader.start_epoch();
+  while (store_.reader.is_previous_epoch_active()) co_await store_.runner.wait();
+  co_await tree_merger_.evict_replaced_pages();
+  while (store_.allocator.free_retired(kFreeBatchSize)) {
+    co_await store_.runner.charge(kFreeBatchSize * kItemCost);
+  }
+}
+
+}  // namespace keel::store

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "data_plane/store/components.h"
+#include "data_plane/store/tree_importer.h"
+
+namespace keel::store {
+
+// Saves the exact state of the store at one log position, while mutations continue. A checkpoint
+// truncates the log, and frees the blocks that were replaced before it started.
+class Checkpointer {
+ public:
+  explicit Checkpointer(Components& store) : store_(store), tree_merger_(store) {}
+
+  // Has a checkpoint start a second after the last call, so that an idle store frees its replaced
+  // blocks, and so that recovery can tell corruption of the last commit from a torn write.
+  void schedule() { is_scheduled_ = true; }
+  // Has a checkpoint start as soon as none is running.
+  void request_checkpoint() { garbage_deadline_ = kImmediately; }
+  bool reclaim_space();
+  void import_blocks(ImportOperation& operation);
+
+  // Returns when the next checkpoint is due, provided that none is running.
+  TimePoint get_deadline() const;
+  // Starts a checkpoint if one is due and none is running.
+  void poll(TimePoint now);
+
+  // Returns 1, or up to 6 as the checkpoint falls behind: a full log would stop all commits.
+  unsigned get_pace() const;
+  Duration get_write_delay() const;
+
+ private:
+  bool needs_timer() const;
+  bool is_space_short() const;
+  std::uint64_t count_committed_log_blocks() const;
+  std::uint64_t get_update_count_target() const;
+
+  Task write_checkpoint();
+  Task write_bucket(std::size_t bucket_index);
+  Task collect_garbage();
+  Task write_bitmap();
+  Task write_share_counts();
+  // Points `pointer` to a copy of `bytes`, or to no page if they are all zero.
+  Task replace_table_page(BlockPointer& pointer, Bytes bytes);
+  Task write_root(StoreState state);
+  Task write_chain(Chain& chain);
+  Task advance_log(LogPosition position);
+  void retire_page(Address address);
+  Task free_retired_blocks();
+
+  Components& store_;
+  TreeMerger tree_merger_;
+  TreeImporter tree_importer_{store_, tree_merger_};
+  std::vector<std::byte> chain_bytes_;   // The input of write_chain.
+  std::uint64_t frozen_leaf_count_ = 0;  // Dirty, while the running checkpoint merges them.
+  bool is_scheduled_ = false;
+  TimePoint start_time_;  // Of the last checkpoint.
+  TimePoint idle_deadline_ = kNever;
+  TimePoint garbage_deadline_ = kNever;
+};
+
+}  // namespace keel::store

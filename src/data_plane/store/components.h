@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/base/config.h>
+
+#include <deque>
+#include <memory_resource>
+
+#include "data_plane/store/directory.h"
+#include "data_plane/store/share_counts.h"
+
+namespace keel::store {
+
+// The parts and the state of one store, which recovery fills and checkpoints save.
+struct Components {
+  Components(io::Device& device, BufferPool& pool, std::uint64_t map_cache_bytes)
+      : buffer_pool(pool),
+        io_queue(device, failure_latch),
+        cache(io_queue, pool, failure_latch, map_cache_bytes) {}
+
+  BufferPool& buffer_pool;
+  FailureLatch failure_latch;
+  IoQueue io_queue;
+  PageCache cache;
+  Allocator allocator{io_queue};
+  ShareCounts share_counts;
+  LogWriter log_writer{io_queue, buffer_pool};
+  Reader reader{io_queue, buffer_pool, cache, log_writer};
+  // For the deltas and the tails.
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  // Abseil's B-tree frees its nodes partly poisoned, so a pool cannot reuse them.
+  std::pmr::memory_resource& memory = *std::pmr::new_delete_resource();
+#else
+  std::pmr::unsynchronized_pool_resource memory{
+      {.largest_required_pool_block = kLeafEntryCount * sizeof(Version)}};
+#endif
+  MemberContext member_context{allocator, log_writer, reader, &memory};
+  Directory directory{member_context};
+
+  StoreState state;
+  ScrubPosition scrub_position;
+  Superblock superblock;
+  Address stale_superblock_address = 0;  // The copy to overwrite first.
+  Chain root_chain;
+  std::deque<Subtree> garbage;  // Subtrees that no map references, whose blocks are still mapped.
+
+  TaskRunner runner;  // Last, because a suspended task holds pins.
+};
+
+}  // namespace keel::store

@@ -1,0 +1,106 @@
+#include "data_plane/store/io_queue.h"
+
+#include <algorithm>
+
+namespace keel::store {
+
+void IoQueue::add(Transfer& transfer, IoKind kind, Address address, MutableBytes blocks) {
+  for (std::size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
+    add_block(transfer, kind, address++, blocks.subspan(offset, kBlockBytes));
+  }
+}
+
+void IoQueue::add_block(Transfer& transfer, IoKind kind, Address address, MutableBytes block) {
+  const bool is_adjacent =
+      open_request_ != nullptr && &open_request_->transfer == &transfer &&
+      open_request_->block_count < kRequestBlockCountMax &&
+      open_request_->offset_bytes / kBlockBytes + open_request_->block_count == address;
+  if (!is_adjacent) {
+    flush();
+    open_request_ = &request_pool_.create(*this, transfer, kind);
+    open_request_->is_write = kind == IoKind::kWrite;
+    open_request_->offset_bytes = std::uint64_t{address} * kBlockBytes;
+    ++transfer.request_count_;
+  }
+
+  Request& request = *open_request_;
+  ++request.block_count;
+  if (is_adjacent) {
+    MutableBytes& segment = request.segment_storage[request.segment_count - 1];
+    if (segment.data() + segment.size() == block.data()) {
+      segment = {segment.data(), segment.size() + kBlockBytes};
+      return;
+    }
+  }
+  request.segment_storage[request.segment_count++] = block;
+}
+
+void IoQueue::flush() {
+  if (open_request_ == nullptr) return;
+  Request& request = *std::exchange(open_request_, nullptr);
+  request.segments = {request.segment_storage.data(), request.segment_count};
+  outstanding_requests_.push_back(request);
+  add_load(request, 1);
+  device_.submit(request);
+}
+
+Task IoQueue::transfer_blocks(TaskRunner& runner, IoKind kind, Address address,
+                              MutableBytes blocks) {
+  Transfer transfer;
+  add(transfer, kind, address, blocks);
+  flush();
+  while (!transfer.is_done()) co_await runner.wait();
+}
+
+void IoQueue::complete(Request& request, bool is_success) {
+  if (!is_success && request.kind == IoKind::kDataRead) {
+    for (const MutableBytes segment : request.segments) {
+      std::fill(segment.begin(), segment.end(), std::byte{0xdb});
+    }
+  } else if (!is_success) {
+    failure_latch_.report(
+        {StoreStatus::kFailed,
+         fmt::format("device {} failed at offset_bytes={} with block_count={}; check the device "
+                     "and restart the node",
+                     request.is_write ? "write" : "read", request.offset_bytes,
+                     request.block_count)});
+  }
+  Transfer& transfer = request.transfer;
+  transfer.has_failed_request_ |= !is_success;
+  add_load(request, -1);
+  request_pool_.destroy(request);
+  has_completion_ = true;
+  if (--transfer.request_count_ == 0) transfer.on_done();
+}
+
+void IoQueue::add_load(const Request& request, int sign) {
+  DeviceLoad::Direction& load = request.is_write ? load_.writes : load_.reads;
+  load.request_count += sign;
+  load.block_count += sign * request.block_count;
+}
+
+IoQueue::Size IoQueue::read_size() const {
+  const auto count_blocks = [](std::uint64_t size_bytes) {
+    return std::min(size_bytes / kBlockBytes, kDeviceBlockCountMax);
+  };
+  const std::uint64_t block_count = count_blocks(device_.get_size_bytes());
+  return {block_count, std::max(block_count, count_blocks(device_.get_size_limit_bytes()))};
+}
+
+void IoQueue::stamp_requests(TimePoint now) {
+  for (auto request = outstanding_requests_.rbegin();
+       request != outstanding_requests_.rend() && request->submission_time == kNever; ++request) {
+    request->submission_time = now;
+  }
+}
+
+bool IoQueue::needs_poll() const {
+  return has_completion_ || read_size() != size_ ||
+         (!outstanding_requests_.empty() && outstanding_requests_.back().submission_time == kNever);
+}
+
+TimePoint IoQueue::get_oldest_request_time() const {
+  return outstanding_requests_.empty() ? kNever : outstanding_requests_.front().submission_time;
+}
+
+}  // namespace keel::store

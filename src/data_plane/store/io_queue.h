@@ -1,0 +1,110 @@
+#pragma once
+
+#include <array>
+#include <utility>
+
+#include "common/base/intrusive_list.h"
+#include "common/base/object_pool.h"
+#include "common/io/device.h"
+#include "data_plane/store/failure.h"
+#include "data_plane/store/format.h"
+#include "data_plane/store/task.h"
+
+namespace keel::store {
+
+// A set of device requests that completes as a whole.
+class Transfer {
+ public:
+  virtual ~Transfer() = default;
+
+  bool is_done() const { return request_count_ == 0; }
+  std::uint32_t get_request_count() const { return request_count_; }
+  bool has_failed_request() const { return has_failed_request_; }
+
+ private:
+  friend class IoQueue;
+
+  // Called from Device::poll when the last request has completed. It may destroy the transfer.
+  virtual void on_done() {}
+
+  std::uint32_t request_count_ = 0;
+  bool has_failed_request_ = false;
+};
+
+enum class IoKind : std::uint8_t {
+  kWrite,         // An error fails the store.
+  kMetadataRead,  // An error fails the store.
+  kDataRead,      // An error overwrites the destination, which then fails its checksum.
+};
+
+// The store's access to its device. Merges adjacent blocks of a transfer into vectored requests.
+class IoQueue {
+ public:
+  IoQueue(io::Device& device, FailureLatch& failure_latch)
+      : device_(device), failure_latch_(failure_latch) {}
+
+  // Adds `blocks` at `address` to `transfer`. The last request waits for flush().
+  void add(Transfer& transfer, IoKind kind, Address address, MutableBytes blocks);
+  void flush();
+  // Transfers `blocks` from a background task.
+  Task transfer_blocks(TaskRunner& runner, IoKind kind, Address address, MutableBytes blocks);
+
+  // Returns whether a request has completed since the last call.
+  bool take_completion_flag() { return std::exchange(has_completion_, false); }
+  // Sets the submission time of the requests that were submitted since the last call.
+  void stamp_requests(TimePoint now);
+  bool needs_poll() const;
+  TimePoint get_oldest_request_time() const;
+
+  const DeviceLoad& get_load() const { return load_; }
+
+  // The device's size and its limit, as of the last update_size(), which returns whether they
+  // changed.
+  std::uint64_t get_block_count() const { return size_.block_count; }
+  std::uint64_t get_block_count_limit() const { return size_.block_count_limit; }
+  bool update_size() {
+    const Size old_size = std::exchange(size_, read_size());
+    return size_ != old_size;
+  }
+  void request_block_count(std::uint64_t count) { device_.request_size(count * kBlockBytes); }
+
+ private:
+  static constexpr std::size_t kRequestBlockCountMax = 16;
+
+  struct Request : io::DeviceRequest, ListNode<> {
+    Request(IoQueue& owner, Transfer& parent, IoKind io_kind)
+        : queue(owner), transfer(parent), kind(io_kind) {}
+    void on_completion(bool is_success) override { queue.complete(*this, is_success); }
+
+    IoQueue& queue;
+    Transfer& transfer;
+    IoKind kind;
+    std::uint32_t block_count = 0;
+    std::uint32_t segment_count = 0;
+    TimePoint submission_time = kNever;
+    std::array<MutableBytes, kRequestBlockCountMax> segment_storage;
+  };
+
+  struct Size {
+    std::uint64_t block_count = 0;
+    std::uint64_t block_count_limit = 0;
+
+    bool operator==(const Size&) const = default;
+  };
+
+  Size read_size() const;
+  void add_load(const Request& request, int sign);
+  void add_block(Transfer& transfer, IoKind kind, Address address, MutableBytes block);
+  void complete(Request& request, bool is_success);
+
+  io::Device& device_;
+  FailureLatch& failure_latch_;
+  Size size_ = read_size();
+  DeviceLoad load_;
+  ObjectPool<Request> request_pool_;
+  IntrusiveList<Request> outstanding_requests_;  // In submission order.
+  Request* open_request_ = nullptr;
+  bool has_completion_ = false;
+};
+
+}  // namespace keel::store

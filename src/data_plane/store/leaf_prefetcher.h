@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "data_plane/store/components.h"
+
+namespace keel::store {
+
+// The most page reads that a checkpoint has outstanding.
+inline constexpr std::size_t kPageLoadCountMax = 6;
+
+// Loads the leaves that a checkpoint merges next, several at a time.
+class LeafPrefetcher {
+ public:
+  explicit LeafPrefetcher(Components& store) : store_(store) {}
+
+  // Starts at `key` of `layer`, and continues with the members after the one at `member_index`.
+  Task load_leaves(Layer& layer, Key key, Bucket& bucket, std::size_t member_index);
+
+ private:
+  struct Lookup {
+    TreeCursor cursor;
+    Key key;
+  };
+
+  Task start_lookups(Layer& layer, Key key, VolumeId volume_id);
+  Task advance_lookups(std::size_t waiting_count_max);
+
+  Components& store_;
+  std::vector<Lookup> lookups_;
+  std::size_t leaf_budget_ = 0;
+};
+
+}  // namespace keel::store

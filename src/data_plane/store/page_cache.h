@@ -1,0 +1,168 @@
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <boost/intrusive/unordered_set.hpp>
+#include <deque>
+#include <vector>
+
+#include "common/base/buffer_pool.h"
+#include "data_plane/store/io_queue.h"
+
+namespace keel::store {
+
+// Caches metadata pages by address. A page never changes once it has an address, so the cache has
+// no dirty state: it can evict any page that is not pinned or being transferred.
+//
+// Each volume that has cached pages has an equal quota. Pages within a quota are evicted last,
+// unless they have long been unused, so a scan replaces its own pages and not its neighbors'.
+class PageCache {
+  struct Page;
+
+  enum class PageState : std::uint8_t {
+    kLoadingCheckpointPage,
+    kLoadingMapPage,
+    kCorrupt,
+    // In the remaining states, the page's data is valid.
+    kUnwritten,
+    kStored,
+    kVerifying,
+    kRewriting,
+  };
+
+ public:
+  // Keeps a page in memory.
+  class Pin {
+   public:
+    Pin() = default;
+    Pin(Pin&& other) noexcept : page_(std::exchange(other.page_, nullptr)) {}
+    Pin& operator=(Pin&& other) noexcept {
+      std::swap(page_, other.page_);
+      return *this;
+    }
+    ~Pin() {
+      if (page_ != nullptr) --page_->pin_count;
+    }
+
+    bool has_page() const { return page_ != nullptr; }
+    // A map page that is neither loading nor loaded is corrupt or unreadable.
+    bool is_loading() const { return page_->state < PageState::kCorrupt; }
+    bool is_loaded() const { return page_->state > PageState::kCorrupt; }
+    bool is_verifying() const { return page_->state >= PageState::kVerifying; }
+    // Both require is_loaded().
+    Bytes get_bytes() const { return page_->data.get_bytes(); }
+    template <typename T>
+    const T& get() const {
+      return *reinterpret_cast<const T*>(get_bytes().data());
+    }
+
+   private:
+    friend class PageCache;
+
+    explicit Pin(Page& page) : page_(&page) { ++page.pin_count; }
+
+    Page* page_ = nullptr;
+  };
+
+  PageCache(IoQueue& io_queue, BufferPool& buffer_pool, FailureLatch& failure_latch,
+            std::uint64_t capacity_bytes);
+
+  std::size_t get_capacity() const { return capacity_; }
+
+  std::uint64_t get_corrupt_page_count() const { return corrupt_page_count_; }
+
+  // Both return the page, and start to read it unless it is cached. A checkpoint page that is
+  // corrupt or unreadable fails the store.
+  Pin load_map_page(BlockPointer pointer, VolumeId volume_id) {
+    return load(pointer, volume_id, PageState::kLoadingMapPage);
+  }
+  Pin load_checkpoint_page(BlockPointer pointer) {
+    return load(pointer, VolumeId{}, PageState::kLoadingCheckpointPage);
+  }
+  // Reads a cached page from the device, and writes it again if that copy is corrupt. The caller
+  // keeps the address from being reused while pin.is_verifying().
+  void start_verification(const Pin& pin);
+  // Caches `data`, one block, and queues it for writing to `address`.
+  BlockPointer write(Address address, Buffer data, VolumeId volume_id = {});
+  void evict(Address address);
+
+  // Submits queued pages in small requests, of which `pace` times a few may be outstanding.
+  void submit_writes(unsigned pace);
+  bool is_write_queue_full() const { return unwritten_count_ >= kUnwrittenCountMax; }
+  bool has_unwritten_pages() const { return unwritten_count_ > 0; }
+  bool is_unwritten(Address address) const;
+
+ private:
+  static constexpr std::size_t kUnwrittenCountMax = 48;
+  static constexpr std::size_t kWriteRequestCountPerPace = 4;
+  static constexpr std::size_t kWritePageCountMax = 8;
+
+  using HashNode = boost::intrusive::unordered_set_base_hook<>;
+
+  struct Page : Transfer, ListNode<>, HashNode {
+    Page(PageCache& owner, BlockPointer page_pointer, Buffer page_data, std::uint32_t& account)
+        : cache(owner),
+          pointer(page_pointer),
+          data(std::move(page_data)),
+          volume_page_count(account),
+          use_time(owner.insertion_count_) {}
+    void on_done() override { cache.finish_transfer(*this); }
+
+    PageCache& cache;
+    BlockPointer pointer;
+    Buffer data;
+    Buffer device_copy;  // In state kVerifying.
+    std::uint32_t& volume_page_count;
+    std::uint64_t use_time;  // The cache's insertion count.
+    std::uint32_t pin_count = 0;
+    PageState state = PageState::kUnwritten;
+    std::uint8_t failed_read_count = 0;
+  };
+
+  struct PageWrite : Transfer {
+    explicit PageWrite(PageCache& owner) : cache(owner) {}
+    void on_done() override { cache.finish_write(*this); }
+
+    PageCache& cache;
+    boost::container::static_vector<Pin, kWritePageCountMax> pins;
+  };
+
+  struct AddressOfPage {
+    using type = Address;
+    Address operator()(const Page& page) const { return page.pointer.address; }
+  };
+  // Its bucket count is fixed, because a rehash would stall the core.
+  using PageTable =
+      boost::intrusive::unordered_set<Page, boost::intrusive::key_of_value<AddressOfPage>,
+                                      boost::intrusive::power_2_buckets<true>>;
+
+  Pin load(BlockPointer pointer, VolumeId volume_id, PageState loading_state);
+  Page& insert(BlockPointer pointer, Buffer data, VolumeId volume_id);
+  void evict_one_page();
+  void remove(Page& page);
+  void start_transfer(Page& page, PageState state);
+  void finish_transfer(Page& page);
+  void finish_load(Page& page);
+  void finish_write(PageWrite& write);
+
+  IoQueue& io_queue_;
+  BufferPool& buffer_pool_;
+  FailureLatch& failure_latch_;
+  std::size_t capacity_;
+  ObjectPool<Page> page_pool_;
+  std::vector<PageTable::bucket_type> hash_buckets_;
+  PageTable page_table_;
+  IntrusiveList<Page> eviction_queue_;  // All pages, in the order of their next probe.
+  std::size_t page_count_ = 0;
+  std::uint64_t insertion_count_ = 0;
+  // By volume_id modulo the size. Volumes that collide count as one.
+  std::array<std::uint32_t, 4093> volume_page_counts_{};
+  std::size_t volume_count_ = 0;  // Of those that have pages.
+  ObjectPool<PageWrite> write_pool_;
+  std::deque<Pin> write_queue_;
+  std::size_t write_request_count_ = 0;
+  std::size_t unwritten_count_ = 0;
+  std::uint64_t corrupt_page_count_ = 0;
+};
+
+}  // namespace keel::store

@@ -1,0 +1,195 @@
+#include "data_plane/store/store.h"
+
+#include "data_plane/store/checkpoint_verifier.h"
+#include "data_plane/store/checkpointer.h"
+#include "data_plane/store/codec.h"
+#include "data_plane/store/components.h"
+#include "data_plane/store/recovery.h"
+
+namespace keel::store {
+namespace {
+
+// The shard serves nothing during recovery.
+constexpr unsigned kRecoveryPace = 3;
+
+class DeviceStore final : public Store {
+ public:
+  DeviceStore(io::Device& device, BufferPool& buffer_pool, const StoreOptions& options)
+      : store_(device, buffer_pool, options.map_cache_bytes),
+        checkpointer_(store_),
+        probe_buffer_(buffer_pool.allocate(1)) {
+    store_.runner.start(recover_or_format(store_, options));
+  }
+
+  StoreStatus get_status() const override {
+    if (const Failure* failure = store_.failure_latch.get_failure()) return failure->status;
+    return is_open_ ? StoreStatus::kReady : StoreStatus::kOpening;
+  }
+  std::string get_error() const override {
+    const Failure* failure = store_.failure_latch.get_failure();
+    return failure == nullptr ? "" : failure->what();
+  }
+
+  StoreId get_store_id() const override { return store_.superblock.store_id; }
+  StoreUsage get_usage() const override { return store_.allocator.get_usage(); }
+  bool reclaim_space() override { return checkpointer_.reclaim_space(); }
+  bool is_waiting_for_growth() const override { return store_.allocator.is_waiting_for_growth(); }
+  Duration get_write_delay() const override {
+    return std::max(get_growth_delay(), checkpointer_.get_write_delay());
+  }
+  Duration get_growth_delay() const override { return store_.allocator.get_write_delay(); }
+  DeviceLoad get_device_load() const override { return store_.io_queue.get_load(); }
+  TimePoint get_oldest_request_time() const override {
+    return store_.io_queue.get_oldest_request_time();
+  }
+  void probe_device() override {
+    if (!probe_.is_done()) return;
+    store_.io_queue.add(probe_, IoKind::kDataRead, Address{0}, probe_buffer_.get_bytes());
+    store_.io_queue.flush();
+  }
+
+  std::uint64_t count_checkpoint_pages() const override { return verifier_.count_pages(); }
+  void verify_checkpoint_page() override { verifier_.verify_next_page(); }
+  std::uint64_t get_corrupt_page_count() const override {
+    return store_.cache.get_corrupt_page_count() + verifier_.get_corrupt_page_count();
+  }
+  ScrubPosition get_scrub_position() const override { return store_.scrub_position; }
+  void set_scrub_position(const ScrubPosition& position) override {
+    store_.scrub_position = position;
+    store_.log_writer.add_record({.type = RecordType::kSetScrubPosition},
+                                 get_object_bytes(position));
+  }
+
+  std::uint64_t get_generation() const override { return store_.state.generation; }
+  void set_generation(std::uint64_t generation) override {
+    store_.state.generation = generation;
+    store_.log_writer.add_record({.type = RecordType::kSetGeneration, .value = generation});
+  }
+
+  Revision get_reconciled_revision() const override { return store_.state.reconciled_revision; }
+  void set_reconciled_revision(Revision revision) override {
+    store_.state.reconciled_revision = revision;
+    store_.log_writer.add_record(
+        {.type = RecordType::kSetReconciledRevision, .value = to_integer(revision)});
+  }
+
+  std::vector<MemberStore*> list_members() override { return store_.directory.list_members(); }
+  MemberStore* find_member(MemberId member_id) override {
+    return store_.directory.find_member(member_id);
+  }
+
+  MemberStore& create_member(const MemberRecord& record) override {
+    store_.log_writer.add_record({.type = RecordType::kCreateMember, .member_id = record.member_id},
+                                 get_object_bytes(encode_member_record(record)));
+    return store_.directory.create_member(record);
+  }
+
+  void delete_member(MemberId member_id) override {
+    if (find_member(member_id) == nullptr) return;
+    store_.log_writer.add_record({.type = RecordType::kDeleteMember, .member_id = member_id});
+    store_.directory.delete_member(member_id);
+  }
+
+  void import_blocks(ImportOperation& operation) override {
+    checkpointer_.import_blocks(operation);
+  }
+
+  CommitIndex request_commit() override {
+    schedule_checkpoint();
+    return store_.log_writer.request_commit();
+  }
+  CommitIndex get_durable_index() const override { return store_.log_writer.get_durable_index(); }
+
+  bool poll(TimePoint now) override { return try_poll(now, /*includes_background=*/true); }
+  bool poll_requests(TimePoint now) override {
+    return try_poll(now, /*includes_background=*/false);
+  }
+
+  TimePoint get_next_deadline() const override {
+    if (has_failed()) return kNever;
+    if (store_.io_queue.needs_poll() || store_.reader.has_work() || store_.log_writer.has_work()) {
+      return kImmediately;
+    }
+    if (is_open_ && store_.allocator.has_new_demand()) return kImmediately;
+    return get_background_deadline();
+  }
+  TimePoint get_background_deadline() const override {
+    if (store_.runner.is_runnable()) return kImmediately;
+    return store_.runner.is_idle() ? checkpointer_.get_deadline() : kNever;
+  }
+
+ private:
+  bool has_failed() const { return store_.failure_latch.get_failure() != nullptr; }
+
+  void schedule_checkpoint() {
+    if (std::exchange(store_.member_context.changes.has_member_change, false)) {
+      checkpointer_.schedule();
+    }
+  }
+
+  bool try_poll(TimePoint now, bool includes_background) {
+    if (has_failed()) return false;
+    try {
+      const bool has_worked = poll_components(now, includes_background);
+      store_.io_queue.stamp_requests(now);
+      return has_worked;
+    } catch (const Failure& failure) {
+      store_.failure_latch.report(failure);
+      return true;
+    }
+  }
+
+  bool poll_components(TimePoint now, bool includes_background) {
+    const bool is_resized = store_.io_queue.update_size();
+    const bool has_completion = store_.io_queue.take_completion_flag();
+    if (has_completion) store_.reader.check_waiting_jobs();
+
+    bool has_worked = is_resized || has_completion;
+    if (store_.reader.has_work()) {
+      store_.reader.poll();
+      has_worked = true;
+    }
+    if (store_.log_writer.has_work()) {
+      store_.log_writer.poll();
+      has_worked = true;
+    }
+    // Whatever a background task waits for is one of the events above.
+    if (has_worked) store_.runner.wake();
+    if (has_failed()) return true;
+
+    if (includes_background) has_worked |= poll_background(now);
+    if (is_open_ && (is_resized || store_.allocator.has_new_demand())) {
+      store_.allocator.grow_device();
+    }
+    return has_worked;
+  }
+
+  bool poll_background(TimePoint now) {
+    if (is_open_) checkpointer_.poll(now);
+    if (!store_.runner.is_runnable()) return false;
+    const unsigned pace = is_open_ ? checkpointer_.get_pace() : kRecoveryPace;
+    store_.runner.run_slice(pace);
+    store_.cache.submit_writes(pace);
+    if (!is_open_ && store_.runner.is_idle()) {
+      is_open_ = true;
+      schedule_checkpoint();
+    }
+    return true;
+  }
+
+  Components store_;
+  Checkpointer checkpointer_;
+  CheckpointVerifier verifier_{store_, checkpointer_};
+  Buffer probe_buffer_;
+  Transfer probe_;
+  bool is_open_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_store(io::Device& device, BufferPool& buffer_pool,
+                                  const StoreOptions& options) {
+  return std::make_unique<DeviceStore>(device, buffer_pool, options);
+}
+
+}  // namespace keel::store

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "data_plane/store/components.h"
+
+namespace keel::store {
+
+enum class DeviceContents : std::uint8_t { kBlank, kStore, kDamagedStore, kUnsupportedStore };
+
+// Sets `contents`. For kStore and kUnsupportedStore, also sets store.superblock.
+Task read_superblock(Components& store, DeviceContents& contents);
+
+// Writes store.superblock to both copies in turn. A crash leaves one of them valid, and after a
+// completed update either copy alone is current.
+Task write_superblock(Components& store);
+
+bool is_valid_superblock(Bytes block);
+
+}  // namespace keel::store

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "data_plane/store/delta.h"
+#include "data_plane/store/page_cache.h"
+
+namespace keel::store {
+
+// Looks up keys in one version of a map's tree, whose pages the caller keeps from being reused. It
+// pins the page that it last reached, so it makes progress however small the cache is.
+class TreeCursor {
+ public:
+  TreeCursor(PageCache& cache, const Subtree& root, VolumeId volume_id,
+             bool verifies_cached_pages = false)
+      : cache_(&cache),
+        root_(root),
+        volume_id_(volume_id),
+        verifies_cached_pages_(verifies_cached_pages) {}
+
+  // Returns the run at `key`, or nothing if a page must load first: then call it again, with the
+  // same arguments, once !is_waiting(). Versions below `sequence_min` read as never written, which
+  // spares their pages. The keys of a corrupt page read as lost.
+  std::optional<Run> find_run(Key key, Sequence sequence_min);
+
+  bool is_waiting() const {
+    return page_.has_page() &&
+           (page_.is_loading() || (verifies_cached_pages_ && page_.is_verifying()));
+  }
+
+  // Returns the lowest key from `key` on that the current page does not show to be below
+  // `sequence_min`. Requires !is_waiting().
+  Key skip_older(Key key, Sequence sequence_min) const;
+
+ private:
+  bool is_in_page(Key key) const {
+    return page_.has_page() && key - page_first_key_ < get_span(page_level_);
+  }
+  const MapEntry& get_page_entry(Key key) const {
+    // The entries come first in both kinds of page.
+    return page_.get<LeafPage>().entries[(key - page_first_key_) >> get_span_bits(page_level_ - 1)];
+  }
+
+  PageCache* cache_;
+  Subtree root_;
+  VolumeId volume_id_;
+  bool verifies_cached_pages_;
+  PageCache::Pin page_;
+  Sequence page_sequence_{};
+  unsigned page_level_ = 0;
+  Key page_first_key_ = 0;
+};
+
+}  // namespace keel::store

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "data_plane/store/leaf_prefetcher.h"
+
+namespace keel::store {
+
+// Does a checkpoint's work on map trees: merges frozen deltas by copy-on-write, and frees garbage.
+class TreeMerger {
+ public:
+  explicit TreeMerger(Components& store) : store_(store) {}
+
+  // Gives each layer in the member's image a tree that includes its frozen delta, and empties that
+  // delta. Destroys the deleted layers.
+  Task merge_member(Bucket& bucket, std::size_t member_index);
+  // Frees the blocks that a few pages of store.garbage point to.
+  Task collect_garbage();
+  // Evicts the replaced pages from the cache. Call it once no operation uses an old tree.
+  Task evict_replaced_pages();
+
+ private:
+  friend class TreeImporter;  // It changes trees with the same steps.
+
+  Task merge_layer(Layer& layer, Sequence dropped_through);
+  void set_root(Subtree root);
+  Task raise_root(Subtree& root, unsigned level);
+
+  bool prune(Subtree& subtree, Key first_key);
+  // Sets `page` to the children of `subtree`, with references of its own. `old_page` pins the page
+  // of `subtree`, if it has one. If no other tree shared that page, the caller must free or keep
+  // it.
+  Task copy_page(Subtree& subtree, PageCache::Pin& old_page, Buffer& page, bool& was_exclusive);
+  Task merge_page(Subtree& subtree, Key first_key);
+  Task merge_children(InteriorPage& page, unsigned child_level, Key first_key);
+  Duration merge_leaf(LeafPage& page, Key first_key);
+  void discard_corrupt_page(Subtree& subtree);
+  bool unshare_page(const Subtree& subtree, const Buffer& page);
+  void replace_block(MapEntry& entry, const MapEntry& replacement);
+  void replace_page(Subtree& subtree, Bytes old_page, Buffer page);
+
+  void add_reference(const MapEntry& entry);
+  // Each drops one reference, and frees what has none left.
+  void release_block(const MapEntry& entry);
+  void release_subtree(const Subtree& subtree);
+
+  MapEntry write_page(Buffer page, Sequence sequence_max);
+  void free_page(Address address);
+  Duration free_garbage_page(const Subtree& subtree, const PageCache::Pin& page);
+
+  Components& store_;
+  LeafPrefetcher prefetcher_{store_};
+  std::deque<Address> replaced_pages_;
+  // Of the member that is being merged.
+  Bucket* bucket_ = nullptr;
+  std::size_t member_index_ = 0;
+  VolumeId volume_id_{};
+  Member::Image* image_ = nullptr;
+  // Of the layer that is being merged.
+  Layer* layer_ = nullptr;
+  const Delta* delta_ = nullptr;
+  Sequence dropped_through_{};
+  std::uint64_t added_block_count_ = 0;
+};
+
+}  // namespace keel::store

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "common/base/backoff.h"
+#include "common/base/intrusive_list.h"
+#include "common/base/timer_queue.h"
+#include "data_plane/transport/connection.h"
+#include "data_plane/transport/lateness_detector.h"
+#include "data_plane/transport/traffic_class.h"
+#include "data_plane/wire/messages.h"
+
+namespace keel::transport {
+
+class ConnectionPool;
+class ShardConnection;
+
+struct ChannelTarget {
+  Endpoint endpoint;
+  MemberId member_id{};
+  wire::Capability capability;
+  wire::Digest signature{};  // A pull has its ticket here.
+  wire::PullScope pull_scope{};
+};
+
+// An observer may close its own channel in a callback, but no other, and may not destroy any.
+class ChannelObserver {
+ public:
+  virtual ~ChannelObserver() = default;
+
+  // Any reply, including the one to kOpen that makes the channel open.
+  virtual void on_reply(const wire::Frame& frame) = 0;
+  // The channel was open and is not any more. Its unanswered requests will never be answered.
+  virtual void on_reset() = 0;
+  // The channel's Health may have changed, a stall has ended, or its Lateness has risen while it
+  // has unanswered requests.
+  virtual void on_health_change() = 0;
+};
+
+// From best to worst.
+enum class Health : std::uint8_t {
+  kGood,       // Nothing is known against the member.
+  kSlow,       // The shard keeps stalling for less than the ping timeout, or reports slow media.
+  kHungMedia,  // The shard answers, and reports that its device does not.
+  kSilent,     // The shard missed a ping timeout, or the last connection to it failed.
+  kGone,       // The shard answers, and does not have the member or rejects the capability.
+};
+
+// A client's ordered, flow-controlled stream of requests to one member. From open() to close(), it
+// reconnects by itself, and moves to the connection of its TrafficClass without a reset.
+class Channel : public ListNode<Channel> {
+ public:
+  Channel(ConnectionPool& pool, ChannelObserver& observer);
+  ~Channel();
+
+  // Calling it again with the same endpoint and member replaces the capability without a reset.
+  void open(const ChannelTarget& target);
+  void close();
+
+  bool is_open() const { return is_open_; }
+  Health get_health() const;
+  Lateness get_lateness() const;
+  // See MediaTimeEstimate. Recording requires is_open().
+  Duration get_media_time() const;
+  void record_media_time(Duration sample);
+  std::uint32_t get_used_credit() const { return used_credit_; }
+  // Returns the blocks that have recently waited in the shard's scheduler, for all its clients.
+  std::uint32_t get_shard_backlog() const;
+  // See CongestionDetector.
+  double get_congestion() const;
+  bool has_credit() const { return is_open_ && used_credit_ < credit_window_ && !is_draining(); }
+
+  // Requires is_open(). The caller checks has_credit() before a request that moves data.
+  void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Bytes data = {});
+
+ private:
+  friend class ShardConnection;
+
+  // Opens the channel's next connection, while the channel still uses its present one.
+  struct Successor;
+
+  void send_open();
+  void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data);
+  bool handle_reply(const wire::Frame& frame);
+  void handle_disconnect();
+  void reset();
+  void classify_request(const wire::FrameHeader& header);
+  bool is_draining() const;
+  void move_if_drained();
+  void cancel_move();
+
+  ConnectionPool& pool_;
+  ChannelObserver& observer_;
+  ShardConnection* connection_ = nullptr;
+  std::uint32_t id_ = 0;  // Zero until kOpen is sent. It changes with each reset.
+  std::uint32_t used_credit_ = 0;
+  std::uint32_t credit_window_ = wire::kCreditWindowMin;
+  bool is_open_ = false;
+  bool is_refused_ = false;
+  std::uint32_t drain_blocker_count_ = 0;  // Unanswered requests that I/O must not wait for.
+  TrafficClass traffic_class_ = TrafficClass::kDefault;
+  TrafficClassifier classifier_;
+  std::unique_ptr<Successor> successor_;  // Null until the first move.
+  ChannelTarget target_;
+  Backoff open_backoff_{10ms, 1s};
+  Timer open_timer_;
+};
+
+}  // namespace keel::transport

@@ -1,0 +1,287 @@
+#include "data_plane/transport/connection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "data_plane/transport/transfer_cost.h"
+
+namespace keel::transport {
+namespace {
+
+using qos::CoreScheduler;
+using qos::Priority;
+using wire::MessageType;
+
+// What one short step receives: a packet, and the frame that it ends in.
+constexpr std::size_t kStepReceiveBytes = 68 << 10;
+constexpr std::size_t kReceiveBytesMax = 2 * kStepReceiveBytes;
+
+// A batch of this many frames is due, which keeps the peer supplied when frames are small.
+constexpr std::uint32_t kBatchFrameCountMax = 30;
+constexpr Duration kProbeInterval = 1s;
+// While a ping in a datagram is unanswered, a retransmission is requested after doubling delays.
+// The request after the longest one is in the stream.
+constexpr Duration kPingRetryDelayMax = 4ms;
+
+// Other frames are rare, and failure detection and failover wait for them.
+bool is_batchable(MessageType type) {
+  using enum MessageType;
+  return type == kRead || type == kAppend || type == kForward || type == kPullBlocks;
+}
+
+// These are frequent, and their prompt reply shows a loss. A shard that pauses for a moment gets
+// queries from hundreds of clients at once, which over TCP would prolong the pause many times.
+bool may_use_datagram(MessageType type) {
+  using enum MessageType;
+  return type == kRead || type == kAppend || type == kRenew || type == kRetransmit || type == kPing;
+}
+
+}  // namespace
+
+ConnectionContext::ConnectionContext(CoreScheduler& core_scheduler)
+    : scheduler(core_scheduler),
+      receive_buffer(
+          std::make_unique_for_overwrite<std::byte[]>(wire::kFrameBytesMax + kReceiveBytesMax)) {}
+
+Connection::Connection(ConnectionContext& context, std::size_t unsent_bytes_max)
+    : scheduler_(context.scheduler),
+      receive_buffer_(context.receive_buffer.get()),
+      unsent_bytes_max_(unsent_bytes_max) {}
+
+void Connection::attach_socket(std::unique_ptr<io::Socket> socket) {
+  socket_ = std::move(socket);
+  socket_->set_observer(*this);
+}
+
+void Connection::attach_port(DatagramPort& port, const wire::Challenge& challenge,
+                             const Endpoint& peer) {
+  DatagramPort::Receiver& receiver = *this;
+  route_.emplace(port, receiver, challenge, peer);
+  next_probe_time_ = kImmediately;
+}
+
+void Connection::disconnect() {
+  socket_.reset();
+  route_.reset();
+  receive_job_.unlink();
+  send_job_.unlink();
+  ping_retry_timer_.cancel();
+  unread_input_time_ = kNever;
+  partial_frame_.clear();
+  received_frame_count_ = missing_frame_index_ = 0;
+  output_ = {};
+  batch_ = {};
+  is_socket_full_ = may_send_datagrams_ = false;
+  is_receiving_ = true;
+  on_disconnect();
+}
+
+bool Connection::is_waiting_for_core() const {
+  return receive_job_.is_linked() || (route_ && route_->get_port().has_backlog()) ||
+         (send_job_.is_linked() && scheduler_.get_time() - batch_.start_time > 2 * kSlackMax);
+}
+
+// ---- Input ----
+
+void Connection::record_request_priority(Priority priority) {
+  input_priority_.record(priority, scheduler_.get_time());
+}
+
+// A socket that the last step did not empty is due at once. A backlog then moves on to the tag
+// scheduler, instead of waiting in the sockets in arrival order. See journal/reservable-iops.md.
+void Connection::on_readable() {
+  if (receive_job_.is_linked()) return;
+  const bool may_wait = input_priority_.get() == Priority::kBulk && unread_input_time_ == kNever;
+  unread_input_time_ = std::min(unread_input_time_, scheduler_.get_time());
+  scheduler_.schedule(receive_job_, input_priority_.get(),
+                      may_wait ? CoreScheduler::kBatchDelay : 0ns);
+}
+
+Duration Connection::get_input_age() const {
+  return std::max(scheduler_.get_time() - unread_input_time_, Duration{});
+}
+
+Duration Connection::receive_stream() {
+  scheduler_.end_poll();
+  const std::size_t byte_count_max =
+      std::min(scheduler_.get_step_scale() * kStepReceiveBytes, kReceiveBytesMax);
+  const std::size_t partial_bytes = partial_frame_.size();
+  io::TransferResult result = socket_->receive({receive_buffer_ + partial_bytes, byte_count_max});
+  if (result.byte_count > 0) {
+    if (is_shard()) suspend_datagrams();
+    on_receive(/*is_datagram=*/false);
+    std::ranges::copy(partial_frame_, receive_buffer_);
+    Bytes input{receive_buffer_, partial_bytes + result.byte_count};
+    result.is_closed |= !handle_frames(input);
+    partial_frame_.assign(input.begin(), input.end());
+  }
+  if (result.byte_count < byte_count_max) unread_input_time_ = kNever;
+  if (result.is_closed) disconnect();
+  return get_receive_cost(result.byte_count);
+}
+
+void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) {
+  if (header.is_probe != 0) {
+    may_send_datagrams_ = !is_shard();
+    if (is_shard()) route_->send_probe();
+  } else if (header.frame_index > received_frame_count_) {
+    if (std::exchange(missing_frame_index_, received_frame_count_) != received_frame_count_)
+      request_retransmission();
+  } else if (header.frame_index == received_frame_count_ && is_receiving_) {
+    may_send_datagrams_ |= is_shard();
+    on_receive(/*is_datagram=*/true);
+    if (!handle_frames(payload) || !payload.empty()) disconnect();
+  }
+}
+
+bool Connection::handle_frames(Bytes& input) {
+  wire::Frame frame;
+  const wire::FrameHeader& header = frame.header;
+  while (wire::BodyReader{input}.read(frame.header)) {
+    if (header.get_body_bytes() > wire::kBodyBytesMax ||
+        header.data_block_count > kChunkBlockCount) {
+      return false;
+    }
+    const std::size_t data_offset = sizeof(header) + header.get_body_bytes();
+    const std::size_t data_bytes = header.get_data_bytes();
+    if (input.size() < data_offset + data_bytes) break;
+    if (compute_frame_checksum(input.first(data_offset)) != header.checksum) return false;
+    frame.body = input.subspan(sizeof(header), header.get_body_bytes());
+    frame.data = input.subspan(data_offset, data_bytes);
+    input = input.subspan(data_offset + data_bytes);
+    if (!handle_frame(frame)) return false;
+  }
+  return true;
+}
+
+bool Connection::handle_frame(const wire::Frame& frame) {
+  // The kHello of another protocol version may have no frame numbers.
+  if (frame.header.type != MessageType::kHello) {
+    const auto distance =
+        static_cast<std::int32_t>(frame.header.frame_index - received_frame_count_);
+    if (distance < 0) return true;  // The stream repeats a datagram that has arrived.
+    if (distance > 0 || !output_.record_acknowledgment(frame.header.received_frame_count))
+      return false;
+  }
+  ++received_frame_count_;
+  const bool is_ping = frame.header.type == MessageType::kPing;
+  const bool is_retransmit = frame.header.type == MessageType::kRetransmit;
+  if (is_ping) ping_retry_timer_.cancel();
+  if ((is_retransmit || (is_ping && is_shard())) && output_.has_unacknowledged_datagrams()) {
+    batch_.due_bytes = output_.peek_stream().size();
+    batch_.priority = input_priority_.get();
+    schedule_output();
+  }
+  return is_retransmit || on_frame(frame);
+}
+
+void Connection::retry_ping() {
+  request_retransmission();
+  if (ping_retry_delay_ >= kPingRetryDelayMax || !may_send_datagrams_ || !output_.fits_datagram()) {
+    batch_.needs_stream = true;
+  } else {
+    scheduler_.get_timers().schedule(ping_retry_timer_,
+                                     scheduler_.get_time() + (ping_retry_delay_ *= 2));
+  }
+}
+
+// ---- Output ----
+
+void Connection::send(const wire::FrameHeader& header, std::initializer_list<Bytes> body,
+                      Segments data, Priority priority) {
+  if (!socket_) return;
+  output_.add_frame(header, body, data, received_frame_count_);
+  const TimePoint now = scheduler_.get_time();
+  batch_.start_time = std::min(batch_.start_time, now);
+  batch_.slack_end = std::min({batch_.slack_end, now + header.slack_us * 1us, now + kSlackMax});
+  batch_.priority = std::min(batch_.priority, priority);
+  const bool is_own_ping = header.type == MessageType::kPing && !is_shard();
+  batch_.has_ping |= is_own_ping;
+  // A bulk ping measures the stream, and finds a connection that the shard no longer has.
+  batch_.needs_stream |=
+      !may_use_datagram(header.type) || (is_own_ping && priority == Priority::kBulk);
+  if (priority != Priority::kBulk || !is_batchable(header.type))
+    batch_.due_bytes = output_.get_unsent_bytes();
+  schedule_output();
+  update_read_interest();
+}
+
+void Connection::schedule_output() {
+  if (is_socket_full_ || output_.get_unsent_bytes() == 0) return;
+  const TimePoint now = scheduler_.get_time();
+  if (batch_.priority != Priority::kBulk) {
+    // The rest of a burst that is ready now goes first, and shares the packet.
+    scheduler_.schedule(send_job_, batch_.priority, 2 * CoreScheduler::kStepCost);
+  } else if (batch_.due_bytes > 0 || output_.get_unsent_bytes() >= kPacketBytes) {
+    scheduler_.schedule(send_job_, Priority::kBulk);
+  } else if (now < batch_.slack_end) {
+    scheduler_.get_timers().schedule(slack_timer_, batch_.slack_end);
+  } else {
+    const bool is_full = output_.get_unsent_frame_count() >= kBatchFrameCountMax;
+    const Duration delay = batch_.start_time + 2 * CoreScheduler::kBatchDelay - now;
+    scheduler_.schedule(send_job_, Priority::kBulk, is_full ? 0ns : std::max(delay, 0ns));
+  }
+}
+
+Duration Connection::send_output() {
+  if (!may_send_datagrams_ || batch_.needs_stream || !output_.fits_datagram()) return send_stream();
+  const auto [frame_index, frames] = output_.take_datagram();
+  route_->send_frames(frame_index, frames);
+  if (batch_.has_ping) {
+    ping_retry_delay_ = std::min(get_reply_timeout(), kPingRetryDelayMax);
+    scheduler_.get_timers().schedule(ping_retry_timer_, scheduler_.get_time() + ping_retry_delay_);
+  }
+  batch_ = {};
+  on_datagram_sent();
+  return get_send_cost(frames.size());
+}
+
+Duration Connection::send_stream() {
+  const TimePoint now = scheduler_.get_time();
+  if (route_ && !is_shard() && !may_send_datagrams_ && now >= next_probe_time_) {
+    next_probe_time_ = now + kProbeInterval;
+    route_->send_probe();
+  }
+  // Repeated datagrams come first, so the end of the due frames is counted from the end.
+  const bool has_due_frames = batch_.due_bytes > 0;
+  const std::size_t waiting_bytes = output_.get_unsent_bytes() - batch_.due_bytes;
+  const Bytes bytes = output_.peek_stream();
+  const std::size_t remainder =
+      has_due_frames || bytes.size() < kPacketBytes ? 0 : bytes.size() % kPacketBytes;
+  const std::size_t byte_count =
+      std::min(bytes.size() - remainder, scheduler_.get_step_scale() * kPacketBytes);
+  const io::TransferResult result = socket_->send(bytes.first(byte_count));
+  if (result.is_closed) {
+    disconnect();
+    return get_send_cost(0);
+  }
+  output_.consume_stream(result.byte_count);
+  is_socket_full_ = result.byte_count < byte_count;
+
+  const std::size_t unsent_bytes = output_.get_unsent_bytes();
+  if (unsent_bytes == 0) {
+    batch_ = {};
+  } else if (has_due_frames && unsent_bytes > waiting_bytes) {
+    batch_.due_bytes = unsent_bytes - waiting_bytes;
+  } else {
+    batch_ = {.start_time = now, .slack_end = now + (batch_.slack_end - batch_.start_time)};
+  }
+  schedule_output();
+  update_read_interest();
+  return get_send_cost(result.byte_count);
+}
+
+void Connection::on_writable() {
+  is_socket_full_ = false;
+  schedule_output();
+}
+
+void Connection::update_read_interest() {
+  const bool should_receive = output_.get_unsent_bytes() <= unsent_bytes_max_;
+  if (should_receive == is_receiving_) return;
+  is_receiving_ = should_receive;
+  unread_input_time_ = kNever;
+  socket_->set_read_interest(should_receive);
+}
+
+}  // namespace keel::transport

@@ -1,0 +1,86 @@
+#include "data_plane/transport/output_queue.h"
+
+#include <utility>
+
+#include "common/base/checksum.h"
+#include "data_plane/wire/datagram.h"
+
+namespace keel::transport {
+
+std::uint32_t compute_frame_checksum(Bytes header_and_body) {
+  return compute_checksum(header_and_body.subspan(sizeof(wire::FrameHeader::checksum)));
+}
+
+void OutputQueue::add_frame(wire::FrameHeader header, std::initializer_list<Bytes> body,
+                            Segments data, std::uint64_t received_frame_count) {
+  const auto append = [this](Bytes bytes) {
+    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+  };
+  header.frame_index = frame_count_++;
+  header.received_frame_count = received_frame_count;
+  std::size_t body_bytes = 0;
+  std::size_t data_bytes = 0;
+  for (const Bytes segment : body) body_bytes += segment.size();
+  for (const Bytes segment : data) data_bytes += segment.size();
+  header.set_body_bytes(body_bytes);
+  header.data_block_count = data_bytes / kBlockBytes;
+
+  const std::size_t frame_offset = bytes_.size();
+  append(get_object_bytes(header));
+  for (const Bytes segment : body) append(segment);
+  const std::uint32_t checksum = compute_frame_checksum(Bytes{bytes_}.subspan(frame_offset));
+  std::memcpy(&bytes_[frame_offset], &checksum, sizeof(checksum));
+  for (const Bytes segment : data) append(segment);
+}
+
+bool OutputQueue::record_acknowledgment(std::uint32_t frame_count) {
+  const std::uint32_t increase =
+      frame_count - static_cast<std::uint32_t>(acknowledged_frame_count_);
+  if (increase > sent_frame_count_ - acknowledged_frame_count_) return false;
+  std::uint64_t index = std::max(acknowledged_frame_count_, stream_frame_count_);
+  acknowledged_frame_count_ += increase;
+  // Usually everything is acknowledged, and the frames, which have left the cache, need no look.
+  std::size_t byte_count = acknowledged_frame_count_ == sent_frame_count_ ? datagram_bytes_ : 0;
+  for (wire::FrameHeader header; index < acknowledged_frame_count_ && byte_count < datagram_bytes_;
+       ++index) {
+    std::memcpy(&header, &bytes_[begin_ + byte_count], sizeof(header));
+    byte_count += sizeof(header) + header.get_body_bytes() + header.get_data_bytes();
+  }
+  datagram_bytes_ -= byte_count;
+  if (byte_count > 0) discard_bytes(byte_count);
+  return true;
+}
+
+bool OutputQueue::fits_datagram() const {
+  return stream_bytes_ == 0 && acknowledged_frame_count_ >= stream_frame_count_ &&
+         frame_count_ - acknowledged_frame_count_ <= kWindowFrameCount &&
+         bytes_.size() - begin_ <= kWindowBytes &&
+         sizeof(wire::DatagramHeader) + get_unsent_bytes() <= wire::kDatagramBytesMax;
+}
+
+OutputQueue::Datagram OutputQueue::take_datagram() {
+  const Bytes frames = Bytes{bytes_}.last(get_unsent_bytes());
+  datagram_bytes_ += frames.size();
+  return {std::exchange(sent_frame_count_, frame_count_), frames};
+}
+
+Bytes OutputQueue::peek_stream() {
+  datagram_bytes_ = 0;
+  stream_bytes_ = bytes_.size() - begin_;
+  stream_frame_count_ = sent_frame_count_ = frame_count_;
+  return Bytes{bytes_}.last(stream_bytes_);
+}
+
+void OutputQueue::consume_stream(std::size_t byte_count) {
+  stream_bytes_ -= byte_count;
+  discard_bytes(byte_count);
+}
+
+// Moving the rest down only after half has been discarded keeps the copying linear.
+void OutputQueue::discard_bytes(std::size_t byte_count) {
+  begin_ += byte_count;
+  if (2 * begin_ >= bytes_.size())
+    bytes_.erase(bytes_.begin(), bytes_.begin() + std::exchange(begin_, 0));
+}
+
+}  // namespace keel::transport

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <vector>
+
+#include "data_plane/wire/frame.h"
+
+namespace keel::transport {
+
+using Segments = std::span<const Bytes>;
+
+// The frames that a connection has yet to send, and those that it may have to send again.
+//
+// Frames are numbered, and the receiver takes them in order from the stream or from datagrams. Two
+// rules spare it any reordering: a datagram is sent only when everything that went into the stream
+// is acknowledged, and the stream resumes with the first frame that is not acknowledged.
+class OutputQueue {
+ public:
+  // Copies the frame, and fills in its sizes, numbers and checksum.
+  void add_frame(wire::FrameHeader header, std::initializer_list<Bytes> body, Segments data,
+                 std::uint64_t received_frame_count);
+  // Returns false if the peer acknowledges a frame that it cannot have.
+  [[nodiscard]] bool record_acknowledgment(std::uint32_t frame_count);
+
+  std::size_t get_unsent_bytes() const { return bytes_.size() - begin_ - datagram_bytes_; }
+  std::uint64_t get_unsent_frame_count() const { return frame_count_ - sent_frame_count_; }
+  bool has_unacknowledged_datagrams() const { return datagram_bytes_ > 0; }
+
+  struct Datagram {
+    std::uint64_t frame_index = 0;
+    Bytes frames;  // Valid until the next change of the queue.
+  };
+  bool fits_datagram() const;
+  // Requires fits_datagram(). Returns all unsent frames.
+  Datagram take_datagram();
+
+  // Commits all frames to the stream, and returns those of their bytes that it has not taken.
+  Bytes peek_stream();
+  void consume_stream(std::size_t byte_count);
+
+ private:
+  // The unacknowledged datagrams of a connection stay below TCP's initial window at an MTU of
+  // 9,000, so they need no congestion control. More traffic than this also fills TCP's packets.
+  static constexpr std::size_t kWindowFrameCount = 16;
+  static constexpr std::size_t kWindowBytes = 48 << 10;
+
+  void discard_bytes(std::size_t byte_count);
+
+  // From begin_ on: either stream_bytes_ or datagram_bytes_, and then the frames of neither.
+  std::vector<std::byte> bytes_;
+  std::size_t begin_ = 0;
+  std::size_t stream_bytes_ = 0;
+  std::size_t datagram_bytes_ = 0;
+
+  std::uint64_t frame_count_ = 0;
+  std::uint64_t sent_frame_count_ = 0;
+  std::uint64_t stream_frame_count_ = 0;  // Up to the last frame that is committed to the stream.
+  std::uint64_t acknowledged_frame_count_ = 0;
+};
+
+// Returns the value of FrameHeader::checksum.
+std::uint32_t compute_frame_checksum(Bytes header_and_body);
+
+}  // namespace keel::transport

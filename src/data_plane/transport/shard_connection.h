@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "data_plane/transport/channel.h"
+#include "data_plane/transport/congestion_detector.h"
+#include "data_plane/transport/failure_detector.h"
+#include "data_plane/transport/lateness_detector.h"
+#include "data_plane/transport/media_time_estimate.h"
+
+namespace keel::transport {
+
+struct ConnectionKey {
+  Endpoint endpoint;
+  TrafficClass traffic_class = TrafficClass::kDefault;
+
+  auto operator<=>(const ConnectionKey&) const = default;
+};
+
+// The client's end of a connection to a shard, shared by channels. While it has channels, it
+// reconnects with backoff and tracks the shard's health for all of them.
+class ShardConnection final : public Connection {
+ public:
+  ShardConnection(ConnectionPool& pool, const ConnectionKey& key);
+
+  void add_channel(Channel& channel);
+  void remove_channel(Channel& channel);
+
+  Health get_health() const { return health_; }
+  Lateness get_lateness() const { return lateness_detector_.get_lateness(); }
+  std::uint32_t get_backlog() const;
+  MediaTimeEstimate& get_media_time() { return media_time_; }
+  CongestionDetector& get_congestion_detector() { return congestion_detector_; }
+  bool is_established() const { return is_established_; }
+  const wire::Challenge& get_challenge() const { return challenge_; }
+
+  // Returns a new channel_id, whose replies go to `channel` until it is unregistered.
+  std::uint32_t register_channel(Channel& channel);
+  void unregister_channel(std::uint32_t channel_id);
+  void reassign_channel(std::uint32_t channel_id, Channel& channel) {
+    channels_by_id_[channel_id] = &channel;
+  }
+
+  void record_request(std::uint32_t credit);
+  void record_reply(std::uint32_t credit);
+  void record_bulk_request(std::uint32_t block_count);
+  void record_priority_request(VolumeId volume_id);
+  // Whether a recent priority request was the last one, and came from another volume.
+  bool has_priority_neighbor(VolumeId volume_id) const;
+
+ private:
+  void on_receive(bool is_datagram) override;
+  void on_datagram_sent() override;
+  Duration get_reply_timeout() const override { return lateness_detector_.get_timeout(); }
+  bool on_frame(const wire::Frame& frame) override;
+  void on_disconnect() override;
+
+  bool handle_hello(const wire::Frame& frame);
+  bool handle_ping_reply(const wire::Frame& frame);
+  void connect();
+  void start_checks();
+  void check_liveness();
+  void expect_prompt_reply();
+  void check_lateness();
+  void send_ping(qos::Priority priority = qos::Priority::kBulk);
+  void set_health(Health health);
+  void notify_channels();
+
+  ConnectionPool& pool_;
+  const ConnectionKey key_;
+  IntrusiveList<Channel, Channel> channels_;
+  absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
+  std::uint32_t last_channel_id_ = 0;
+  std::uint64_t unanswered_credit_ = 0;
+  VolumeId priority_volume_id_{};
+  TimePoint priority_request_time_;
+
+  bool is_established_ = false;
+  bool has_reported_version_ = false;
+  wire::Challenge challenge_{};
+  Health health_ = Health::kGood;
+  std::uint32_t backlog_block_count_ = 0;
+  TimePoint backlog_time_;
+  FailureDetector detector_;
+  PingTimeout::Round counted_round_{};
+  CongestionDetector congestion_detector_;
+  std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
+  Duration probe_interval_{};
+  Backoff connect_backoff_{20ms, 1s};
+  MediaTimeEstimate media_time_;
+  LatenessDetector lateness_detector_;
+  bool has_ping_stalled_ = false;
+  bool has_unanswered_datagram_ = false;
+  unsigned datagram_timeout_count_ = 0;  // Since the last datagram arrived.
+  Timer lateness_timer_{[this] { check_lateness(); }};
+  Timer connect_timer_;
+  Timer check_timer_;
+  Timer probe_timer_;
+  Timer release_timer_;
+};
+
+}  // namespace keel::transport

@@ -1,0 +1,68 @@
+#include "data_plane/wire/capability.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "common/base/assert.h"
+
+namespace keel::wire {
+namespace {
+
+Digest compute_hmac(const Digest& key, Bytes message) {
+  Digest digest;
+  KEEL_ASSERT(HMAC(EVP_sha256(), key.data(), key.size(),
+                   reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                   digest.data(), nullptr) != nullptr);
+  return digest;
+}
+
+}  // namespace
+
+// The intermediate key keeps a node's name from ever being taken for a capability.
+NodeKey derive_node_key(const ClusterSecret& secret, std::string_view node_name) {
+  constexpr std::string_view kLabel = "node keys";
+  return compute_hmac(compute_hmac(secret, std::as_bytes(std::span{kLabel})),
+                      std::as_bytes(std::span{node_name}));
+}
+
+Digest sign_capability(const Digest& key, const Capability& capability) {
+  return compute_hmac(key, get_object_bytes(capability));
+}
+
+Digest derive_pull_ticket(const Digest& signature, const PullScope& scope) {
+  // A shard chooses its challenges, so no proof may equal a ticket.
+  static_assert(sizeof(PullScope) != sizeof(Challenge));
+  return compute_hmac(signature, get_object_bytes(scope));
+}
+
+Digest mask_pull_ticket(const Digest& ticket, const Digest& target_signature, MemberId source_id,
+                        const PullScope& scope) {
+  const struct {
+    MemberId source_id;
+    PullScope scope;
+  } nonce{source_id, scope};
+  Digest result = compute_hmac(target_signature, get_object_bytes(nonce));
+  std::ranges::transform(result, ticket, result.begin(), std::bit_xor<std::uint8_t>{});
+  return result;
+}
+
+Digest compute_proof(const Digest& signature, const Challenge& challenge) {
+  return compute_hmac(signature, get_object_bytes(challenge));
+}
+
+bool verify_proof(const Digest& signature, const Challenge& challenge, const Digest& proof) {
+  const Digest expected_proof = compute_proof(signature, challenge);
+  return CRYPTO_memcmp(expected_proof.data(), proof.data(), proof.size()) == 0;
+}
+
+Challenge derive_challenge(const Digest& seed, std::uint64_t connection_number) {
+  const Digest digest = compute_hmac(seed, get_object_bytes(connection_number));
+  Challenge challenge;
+  std::copy_n(digest.begin(), challenge.size(), challenge.begin());
+  return challenge;
+}
+
+}  // namespace keel::wire

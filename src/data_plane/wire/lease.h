@@ -1,0 +1,139 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/endpoint.h"
+#include "data_plane/wire/capability.h"
+
+// What a lease holder and the controller tell each other. The holder repeats its report, and the
+// controller answers each report with the current grants, so either may be lost or duplicated.
+
+namespace keel::wire {
+
+// What a member had stored durably when a holder stopped. A member that later has a lower view, or
+// a lower sequence in the same view, has lost acknowledged writes.
+struct MemberProgress {
+  MemberId member_id{};
+  ViewId accepted_view_id{};
+  Sequence last_sequence{};
+
+  auto operator<=>(const MemberProgress&) const = default;
+};
+
+struct StripeGrant {
+  Capability capability;
+  Digest signature{};  // Under the cluster secret. It proves a claim after a restore.
+  std::array<Digest, kSlotCount> member_signatures{};  // Each under the key of the member's node.
+  std::array<Endpoint, kSlotCount> endpoints{};
+  // Rises whenever capability.members changes: with a swap, and with a new or cancelled candidate.
+  // Slots below kMemberCount change only through a swap that the current holder requested, unless
+  // the stripe is read-only.
+  std::uint64_t membership_version = 0;
+  // The controller has heard that a member holds corrupt blocks. An idle holder then contacts it.
+  bool needs_inspection = false;
+  // It never decreases. The holder may use it once the grants of all stripes have it.
+  std::uint64_t volume_size_bytes = 0;
+  // The member whose node is in maintenance. The holder leaves it out of the pair while it can.
+  std::optional<std::uint32_t> avoided_slot;
+  std::uint64_t p99_budget_us = 0;  // The holder counts the requests that take longer.
+  // The volume's newest snapshot, even if it is deleted, and whether the holder is to take it. It
+  // stays pending, also in later leases, until one report has it on every stripe or it is deleted.
+  SnapshotId last_snapshot_id{};
+  bool is_snapshot_pending = false;
+  std::vector<MemberProgress> member_progress{};  // From the last holder that reported it.
+  // The attachment on whose behalf the lease is held, unless the lease is that of its attach.
+  std::optional<LeaseEpoch> attach_epoch{};
+  // The attachment in standby has requests, so the holder is to complete its own and stand by.
+  bool is_handover_requested = false;
+
+  bool operator==(const StripeGrant&) const = default;
+};
+
+using VolumeKey = std::array<std::uint8_t, 64>;  // AES-256-XTS
+
+// A snapshot of the volume, or one of its parent that is no newer than its origin.
+struct BaseSnapshot {
+  SnapshotId snapshot_id{};
+  std::vector<Sequence> sequences;  // By stripe.
+  std::string name{};
+};
+
+// The result of an attach.
+struct Lease {
+  VolumeId volume_id{};
+  LeaseEpoch lease_epoch{};
+  std::uint64_t size_bytes = 0;  // A multiple of 512.
+  VolumeKey volume_key{};
+  // Whether a previous holder may still read, so that the first write must wait for its read lease.
+  // False only for a new volume, and if the previous holder has stopped after its own wait.
+  bool is_takeover = false;
+  std::vector<StripeGrant> stripes;
+  std::string holder;
+  std::string volume_name;
+  std::string tenant;
+  std::vector<BaseSnapshot> base_snapshots{};  // For Request::base_snapshot_id.
+  bool is_standby = false;  // Its epoch only names the attachment, and its grants are not signed.
+
+  bool is_read_only() const {
+    return !stripes.empty() && stripes.front().capability.is_read_only != 0;
+  }
+};
+
+struct StripeReport {
+  // Both replicas are current, the witness has dropped its blocks, and no corruption is known.
+  bool is_clean = false;
+  // The stripe has an accepted view and serves I/O.
+  bool is_available = false;
+  // Members that lost state which they had confirmed, or that their store no longer has.
+  std::vector<MemberId> lost_member_ids;
+  // Asks to swap the candidate in, if and only if the lease epoch and this membership_version are
+  // still current. The holder repeats it until it receives a grant with a higher version.
+  std::optional<std::uint64_t> swap_membership_version;
+  std::uint32_t excluded_slot = kWitnessSlot;  // The member that the pair leaves out.
+  // The last snapshot that this holder has taken. It is durable on two nodes.
+  SnapshotSummary snapshot{};
+  std::optional<std::vector<MemberProgress>> member_progress{};  // Once the holder has stopped.
+
+  bool operator==(const StripeReport&) const = default;
+};
+
+// The holder has stopped using its lease, and its attachment continues.
+struct Suspension {
+  std::string holder;
+  // It has completed all that it sent, so another attachment may have the lease. Otherwise a repair
+  // or a restore has ended the lease, and the holder asks for the next one.
+  bool is_standby = false;
+  bool has_requests = false;  // In standby: it asks for the lease.
+
+  bool operator==(const Suspension&) const = default;
+};
+
+struct LeaseReport {
+  VolumeId volume_id{};
+  LeaseEpoch lease_epoch{};
+  // Orders the reports of one lease, so that a delayed one does not replace a newer one. It rises
+  // when any other field changes.
+  std::uint64_t report_number = 0;
+  // The holder has stopped all I/O, and any wait for the previous holder has ended: the next holder
+  // need not wait. Only the report of a detach sets it.
+  bool is_releasable = false;
+  std::vector<StripeReport> stripes;
+  std::optional<LeaseEpoch> attach_epoch{};  // Names the attachment. A repair has none.
+  bool is_exclusive = false;                 // Any wait for the previous holder has ended.
+  std::optional<Suspension> suspension{};
+
+  // Returns the snapshot that every stripe reports, or zero if they differ.
+  SnapshotId get_complete_snapshot_id() const {
+    const SnapshotId id = stripes.empty() ? SnapshotId{} : stripes.front().snapshot.snapshot_id;
+    for (const StripeReport& stripe : stripes)
+      if (stripe.snapshot.snapshot_id != id) return {};
+    return id;
+  }
+  bool operator==(const LeaseReport&) const = default;
+};
+
+}  // namespace keel::wire

@@ -1,2 +1,0 @@
-keel_add_library(dev keel_agent keel_config keel_control keel_reactor keel_setup
-                 nlohmann_json::nlohmann_json)

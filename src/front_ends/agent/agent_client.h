@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/config/client_config.h"
+#include "front_ends/agent/protocol.h"
+
+namespace keel::agent {
+
+enum class AttachmentState : std::uint8_t {
+  kAttaching,  // Waits for a controller, or for the previous holder to be fenced.
+  kAttached,
+  kFenced,   // Another holder has the volume. All I/O fails.
+  kStandby,  // The other host of a live migration has the lease. A request fetches it.
+};
+
+// Returns "attaching", "attached", "fenced" or "standby".
+std::string_view to_string(AttachmentState state);
+
+struct AttachmentInfo {
+  std::string volume_name;
+  std::string tenant;
+  // "nbd+unix:///?socket=PATH", or the path of the vhost-user socket. It is the same for each
+  // attach of the volume through this agent.
+  std::string uri;
+  std::uint64_t size_bytes = 0;
+  AttachmentState state = AttachmentState::kAttaching;
+  std::uint32_t core_index = 0;
+  std::uint32_t connection_count = 0;
+  std::uint64_t failover_count = 0;
+};
+
+struct AttachOptions {
+  bool is_forced = false;
+  Protocol protocol = Protocol::kNbd;
+  bool is_standby = false;
+};
+
+void to_json(nlohmann::json& json, const AttachmentInfo& info);
+void from_json(const nlohmann::json& json, AttachmentInfo& info);
+
+// Calls the agent on this host. Each method blocks, and throws Error: with kUnavailable if no agent
+// listens on `control_socket`, and otherwise with the code that the agent or the controller gave.
+class AgentClient {
+ public:
+  // `caller` gives the token, which must be a host's, and the tenant of the volumes.
+  AgentClient(std::filesystem::path control_socket, const config::ClientConfig& caller);
+
+  // Returns when the previous holder is fenced. Attaching an attached volume returns the same URI.
+  // Throws kConflict if the volume is attached elsewhere and the attach is not forced, or if it is
+  // attached here with the other protocol.
+  AttachmentInfo attach_volume(const std::string& volume_name,
+                               const AttachOptions& options = {}) const;
+
+  // Makes an attached volume reachable over TCP until its detach. The URI is "nbds://...", and
+  // names a file on this host with the pre-shared key.
+  AttachmentInfo export_over_tcp(const std::string& volume_name) const;
+
+  // Closes the volume's connections and releases its lease. Throws kNotFound if this agent has
+  // not attached the volume, and kConflict if it has connections and `force` is false.
+  void detach_volume(const std::string& volume_name, bool force) const;
+
+  // Those of all tenants, sorted by volume_name.
+  std::vector<AttachmentInfo> list_attachments() const;
+
+ private:
+  // Sends a POST request if there is a `body`, and otherwise a GET request.
+  nlohmann::json call_agent(const char* route, const nlohmann::json& body) const;
+  nlohmann::json make_selector(const std::string& volume_name) const;
+
+  std::filesystem::path control_socket_;
+  std::string token_;
+  std::string tenant_;
+};
+
+}  // namespace keel::agent

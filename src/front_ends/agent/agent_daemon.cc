@@ -1,0 +1,39 @@
+#include "front_ends/agent/agent_daemon.h"
+
+#include "common/logging/log.h"
+#include "control_plane/metrics/metrics_server.h"
+#include "front_ends/agent/agent_metrics.h"
+#include "front_ends/agent/attachment_manager.h"
+#include "front_ends/agent/control_server.h"
+#include "front_ends/agent/tls/gateway.h"
+
+namespace keel::agent {
+
+struct AgentDaemon::Components {
+  explicit Components(const AgentConfig& config)
+      : manager(config),
+        control_server(config.control_socket, config.controller_access, manager),
+        metrics_server(config.metrics_listen, [this](metrics::MetricSet& metrics) {
+          add_agent_metrics(metrics, manager.sample_volumes());
+        }) {
+    if (config.nbd_listen)
+      gateway.emplace(*config.nbd_listen,
+                      std::bind_front(&AttachmentManager::find_export_access, &manager));
+  }
+
+  AttachmentManager manager;
+  ControlServer control_server;
+  metrics::MetricsServer metrics_server;
+  std::optional<tls::Gateway> gateway;
+};
+
+AgentDaemon::AgentDaemon(const AgentConfig& config)
+    : components_(std::make_unique<Components>(config)) {
+  logging::log_info("the agent is ready",
+                    {{"agent", config.name}, {"control_socket", config.control_socket.native()}});
+}
+
+// The manager stops first, because the control server waits for the attaches in progress.
+AgentDaemon::~AgentDaemon() { components_->manager.stop(); }
+
+}  // namespace keel::agent

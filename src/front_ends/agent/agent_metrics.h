@@ -1,0 +1,13 @@
+#pragma once
+
+#include <span>
+
+#include "control_plane/metrics/metric_set.h"
+#include "front_ends/agent/volume_sample.h"
+
+namespace keel::agent {
+
+// Adds a fixed number of series for each attached volume. docs/monitoring.md lists them.
+void add_agent_metrics(metrics::MetricSet& metrics, std::span<const VolumeSample> volumes);
+
+}  // namespace keel::agent

@@ -1,0 +1,76 @@
+#include "front_ends/agent/attachment.h"
+
+namespace keel::agent {
+
+Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
+                       ExportEnvironment& environment)
+    : core_(core), record_(record) {
+  core_.run([&] {
+    volume_ = std::make_unique<ExportedVolume>(core, std::move(booking), record, environment,
+                                               size_bytes_);
+  });
+}
+
+void Attachment::save_name(const StateStore& state_store, const std::string& volume_name) {
+  record_.volume_name = volume_name;
+  core_.run([&] {
+    if (volume_) volume_->set_name(volume_name);
+  });
+  state_store.save_record(record_);
+}
+
+void Attachment::save_size(const StateStore& state_store) {
+  record_.size_bytes = size_bytes_;
+  state_store.save_record(record_);
+  recorded_size_bytes_ = record_.size_bytes;
+}
+
+void Attachment::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
+  needs_lease_ = false;
+  record_.lease_epoch = lease.lease_epoch;
+  core_.run([&] {
+    if (volume_) volume_->hold_lease(lease_manager, lease);
+  });
+}
+
+void Attachment::fence() {
+  needs_lease_ = false;
+  core_.run([this] {
+    if (volume_) volume_->fence();
+  });
+}
+
+std::optional<Error> Attachment::detach() {
+  auto promise = std::make_shared<std::promise<std::optional<Error>>>();
+  auto result = promise->get_future();
+  core_.run([&] {
+    if (!volume_) throw Error(StatusCode::kUnavailable, "the agent is stopping; detach again");
+    volume_->start_detach(
+        [promise](const std::optional<Error>& error) { promise->set_value(error); });
+  });
+  result.wait();
+  close();
+  return result.get();
+}
+
+void Attachment::close() {
+  needs_lease_ = false;
+  core_.run([this] { volume_.reset(); });
+}
+
+void Attachment::wait_until_attached(Duration timeout) const {
+  const std::shared_future<void> completion = core_.run(
+      [this] { return volume_ ? volume_->get_attach_completion() : std::shared_future<void>{}; });
+  if (completion.valid()) completion.wait_for(timeout);
+}
+
+std::optional<VolumeSample> Attachment::get_sample() const {
+  return core_.run(
+      [this] { return volume_ ? std::optional{volume_->get_sample()} : std::nullopt; });
+}
+
+std::optional<AttachmentInfo> Attachment::get_info() const {
+  return core_.run([this] { return volume_ ? std::optional{volume_->get_info()} : std::nullopt; });
+}
+
+}  // namespace keel::agent

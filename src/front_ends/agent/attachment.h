@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "front_ends/agent/exported_volume.h"
+
+namespace keel::agent {
+
+// The control threads' handle to an ExportedVolume. Each method blocks until the volume's core has
+// run it. The const methods may be called at any time, and the others by one thread at a time.
+class Attachment {
+ public:
+  Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
+             ExportEnvironment& environment);
+  ~Attachment() { close(); }
+
+  // Only its tenant, volume_id and protocol may be read while another thread changes the
+  // attachment.
+  const AttachmentRecord& get_record() const { return record_; }
+  VolumeId get_volume_id() const { return record_.volume_id; }
+  void set_lock_id(const std::string& lock_id) { record_.lock_id = lock_id; }
+  void save_name(const StateStore& state_store, const std::string& volume_name);
+  // Returns whether the volume has grown beyond the size in the record.
+  bool has_grown() const { return size_bytes_ != recorded_size_bytes_; }
+  void save_size(const StateStore& state_store);
+
+  // Whether neither hold_lease, fence nor close has been called.
+  bool needs_lease() const { return needs_lease_; }
+  void hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease);
+  void fence();
+
+  // Releases the lease and closes. Returns the error if no controller confirmed the release.
+  std::optional<Error> detach();
+  // Stops serving the volume at once, and keeps the lease.
+  void close();
+
+  // Both return nothing after close().
+  std::optional<VolumeSample> get_sample() const;
+  std::optional<AttachmentInfo> get_info() const;
+  // Waits until the state is not kAttaching, the attachment is closed, or `timeout` has passed.
+  void wait_until_attached(Duration timeout) const;
+
+ private:
+  Core& core_;
+  AttachmentRecord record_;
+  std::atomic<std::uint64_t> size_bytes_{record_.size_bytes};
+  std::atomic<std::uint64_t> recorded_size_bytes_{record_.size_bytes};
+  std::atomic<bool> needs_lease_{true};
+  std::unique_ptr<ExportedVolume> volume_;  // Belongs to the core's thread.
+};
+
+}  // namespace keel::agent

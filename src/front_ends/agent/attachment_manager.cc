@@ -1,0 +1,459 @@
+#include "front_ends/agent/attachment_manager.h"
+
+#include <absl/random/random.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/logging/log.h"
+#include "common/reactor/thread.h"
+#include "front_ends/agent/export_address.h"
+
+namespace keel::agent {
+namespace {
+
+constexpr auto kAttachTimeout = 60s;
+constexpr int kResumeDelayMillisecondsMax = 1000;
+// Concurrent resumptions share the commits of etcd and of the file system.
+constexpr std::size_t kResumeThreadCount = 8;
+
+std::filesystem::path create_socket_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  create_directories(directory, error);
+  if (error) reactor::throw_system_error("create", directory.native(), error.value());
+  return absolute(directory);
+}
+
+constexpr Duration kSizeCheckInterval = 250ms;
+
+// Also keeps the calling thread, and the threads that it starts later, off the cores' CPUs.
+std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
+  const bool is_pinned = !config.cpus.empty();
+  std::vector<std::unique_ptr<Core>> cores(is_pinned ? config.cpus.size() : config.core_count);
+  for (std::uint32_t index = 0; index < cores.size(); ++index) {
+    cores[index] = std::make_unique<Core>(
+        index, is_pinned ? std::optional{config.cpus[index]} : std::nullopt, config.ping_timeout);
+  }
+  reactor::set_allowed_cpus(reactor::get_background_cpus(config.cpus));
+  return cores;
+}
+
+AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease,
+                             Protocol protocol, const StateStore& state_store) {
+  AttachmentRecord record{volume_name.name,
+                          lease.volume_id,
+                          lease.lease_epoch,
+                          lease.size_bytes,
+                          volume_name.tenant,
+                          lease.is_read_only(),
+                          lease.stripes.front().capability.qos.reservation_iops};
+  for (const auto& [name, id] : leases::list_base_snapshots(lease))
+    record.base_snapshot_names[id] = name;
+  record.protocol = protocol;
+  record.lock_id = state_store.get_lock_id();
+  return record;
+}
+
+[[noreturn]] void throw_not_attached(const VolumeName& volume_name) {
+  throw Error(StatusCode::kNotFound,
+              fmt::format("volume {} is not attached through this agent", to_string(volume_name)));
+}
+
+void check_protocol(const Attachment& attachment, const VolumeName& volume_name,
+                    Protocol expected) {
+  if (attachment.get_record().protocol == expected) return;
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("volume {} is attached {} --vhost; detach it first to change its protocol",
+                  to_string(volume_name), expected == Protocol::kNbd ? "with" : "without"));
+}
+
+void check_no_connections(const Attachment& attachment, const VolumeName& volume_name) {
+  // The core may not have seen yet that a client has just closed its connection.
+  constexpr Duration kDisconnectTimeout = 2s;
+  const TimePoint deadline = BootClock::now() + kDisconnectTimeout;
+  while (const auto count = attachment.get_info().value_or(AttachmentInfo{}).connection_count) {
+    if (BootClock::now() >= deadline) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("volume {} is in use, with connection_count={}; stop its "
+                              "clients, or use --force to disconnect them",
+                              to_string(volume_name), count));
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+}  // namespace
+
+// Excludes other operations on one name or one volume. A thread may lock one name, and then one
+// volume at a time.
+class AttachmentManager::VolumeLock {
+ public:
+  VolumeLock(AttachmentManager& manager, LockKey key) : manager_(manager), key_(std::move(key)) {
+    std::unique_lock lock(manager_.mutex_);
+    manager_.condition_.wait(lock, [this] { return manager_.locked_keys_.insert(key_).second; });
+  }
+  VolumeLock(const VolumeLock&) = delete;
+  ~VolumeLock() {
+    const std::lock_guard lock(manager_.mutex_);
+    manager_.locked_keys_.erase(key_);
+    manager_.condition_.notify_all();
+  }
+
+ private:
+  AttachmentManager& manager_;
+  LockKey key_;
+};
+
+AttachmentManager::AttachmentManager(const AgentConfig& config)
+    : nbd_listen_(config.nbd_listen),
+      state_store_(config.state_directory),
+      cores_(start_cores(config)),
+      admission_(cores_.size(), config.core_capacity_iops),
+      export_environment_{create_socket_directory(config.socket_directory)},
+      control_client_({.controller_urls = config.controller_access.controller_urls,
+                       .token = config.controller_access.token,
+                       .ca_file = config.controller_access.ca_file}),
+      lease_client_(control_client_,
+                    fmt::format("agent@{}/{}", config.name, state_store_.get_agent_id())),
+      lease_manager_(control_client_) {
+  for (const AttachmentRecord& record : state_store_.load_records())
+    add_attachment(record, admission_.restore_volume(record.reservation_iops, record.protocol));
+  background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    resume_all_attachments(stop_token);
+    save_sizes(stop_token);
+  });
+}
+
+AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
+                                                const AttachOptions& options) {
+  const std::shared_ptr<Attachment> attachment = ensure_attachment(volume_name, options);
+  // Without the VolumeLock, so that a detach can end the wait.
+  attachment->wait_until_attached(kAttachTimeout);
+  const std::optional<AttachmentInfo> info = attachment->get_info();
+  if (!info) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("volume {} was detached, or the agent stopped, during the attach",
+                            to_string(volume_name)));
+  }
+  if (info->state == AttachmentState::kFenced) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("another holder took volume {} during the attach", to_string(volume_name)));
+  }
+  if (info->state == AttachmentState::kAttaching) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("the nodes of volume {} did not confirm the attach within {} s, "
+                            "and the agent keeps trying; check `keel cluster status`, then attach "
+                            "again or detach",
+                            to_string(volume_name), kAttachTimeout.count()));
+  }
+  return *info;
+}
+
+AttachmentInfo AttachmentManager::export_over_tcp(const VolumeName& volume_name) {
+  if (!nbd_listen_) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the volume is only on its Unix socket, because the agent's configuration has no "
+                "nbd_listen; set it to an address and a port");
+  }
+  const VolumeId volume_id = resolve_name(volume_name).value_or(VolumeId{});
+  const VolumeLock lock(*this, volume_id);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
+  std::optional<AttachmentInfo> info = attachment ? attachment->get_info() : std::nullopt;
+  if (!info) throw_not_attached(volume_name);
+  check_protocol(*attachment, volume_name, Protocol::kNbd);
+  info->uri =
+      format_tcp_uri(*nbd_listen_, volume_id, state_store_.create_pre_shared_key(volume_id));
+  return *info;
+}
+
+std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
+    const std::string& identity) const {
+  const std::optional<VolumeId> volume_id = parse_identity(identity);
+  const auto key = volume_id ? state_store_.find_pre_shared_key(*volume_id) : std::nullopt;
+  if (!key) return std::nullopt;
+  return tls::ExportAccess{
+      *key, get_socket_path(export_environment_.socket_directory, *volume_id, Protocol::kNbd)};
+}
+
+void AttachmentManager::detach_volume(const VolumeName& volume_name, bool force) {
+  const VolumeLock name_lock(*this, volume_name);
+  const std::optional<VolumeId> volume_id = resolve_name(volume_name);
+  if (volume_id && try_detach_volume(volume_name, *volume_id, force)) return;
+  for (const VolumeId deleted_id : list_volume_ids(volume_name))
+    if (try_detach_volume(volume_name, deleted_id, force)) return;
+  throw_not_attached(volume_name);
+}
+
+bool AttachmentManager::try_detach_volume(const VolumeName& volume_name, VolumeId volume_id,
+                                          bool force) {
+  const VolumeLock lock(*this, volume_id);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
+  if (attachment == nullptr)
+    return lease_client_.release_unused_lease(volume_name.tenant, volume_id);
+  if (!force) check_no_connections(*attachment, volume_name);
+  if (attachment->needs_lease()) resume_attachment(*attachment);
+  // The record goes first: if it outlived the lease, a restart would attach the volume again.
+  state_store_.remove_record(volume_id);
+  remove_attachment(*attachment);
+  if (const std::optional<Error> error = attachment->detach()) {
+    throw Error(error->get_code(),
+                fmt::format("volume {} is no longer exported, but its lease was not released; "
+                            "detach it again: {}",
+                            to_string(volume_name), error->what()));
+  }
+  logging::log_info("detached a volume",
+                    {{"tenant", volume_name.tenant}, {"volume", volume_name.name}});
+  return true;
+}
+
+std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
+  std::vector<AttachmentInfo> infos;
+  for (const auto& attachment : get_attachments()) {
+    if (auto info = attachment->get_info()) infos.push_back(std::move(*info));
+  }
+  std::ranges::sort(infos, {}, &AttachmentInfo::volume_name);
+  return infos;
+}
+
+std::vector<VolumeSample> AttachmentManager::sample_volumes() const {
+  std::vector<VolumeSample> samples;
+  for (const auto& attachment : get_attachments()) {
+    if (auto sample = attachment->get_sample()) samples.push_back(std::move(*sample));
+  }
+  return samples;
+}
+
+void AttachmentManager::stop() {
+  background_thread_.request_stop();
+  control_client_.cancel_calls();
+  for (const auto& attachment : get_attachments()) {
+    const VolumeLock lock(*this, attachment->get_volume_id());
+    attachment->close();
+  }
+}
+
+std::optional<VolumeId> AttachmentManager::resolve_name(const VolumeName& volume_name) {
+  const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
+  std::optional<api::VolumeInfo> volume;
+  try {
+    volume = lease_client_.find_volume(volume_name);
+  } catch (const Error&) {
+    if (recorded_ids.size() != 1) throw;
+    return recorded_ids.front();
+  }
+  for (const VolumeId volume_id : recorded_ids) {
+    if (volume && volume->volume_id == volume_id) continue;
+    if (const auto renamed = lease_client_.find_volume(volume_name.tenant, volume_id))
+      rename_attachment(volume_id, renamed->name);
+  }
+  if (!volume) return std::nullopt;
+  rename_attachment(volume->volume_id, volume->name);
+  return volume->volume_id;
+}
+
+void AttachmentManager::rename_attachment(VolumeId volume_id, const std::string& name) {
+  const VolumeLock volume_lock(*this, volume_id);
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
+  if (attachment == nullptr || attachment->get_record().volume_name == name) return;
+  {
+    const std::lock_guard lock(mutex_);
+    entries_.at(volume_id).volume_name.name = name;
+  }
+  attachment->save_name(state_store_, name);
+}
+
+std::vector<VolumeId> AttachmentManager::list_volume_ids(const VolumeName& volume_name) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<VolumeId> volume_ids;
+  for (const auto& [volume_id, entry] : entries_)
+    if (entry.volume_name == volume_name) volume_ids.push_back(volume_id);
+  return volume_ids;
+}
+
+std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeName& volume_name,
+                                                                 const AttachOptions& options) {
+  const VolumeLock name_lock(*this, volume_name);
+  const std::optional<VolumeId> volume_id = resolve_name(volume_name);
+  const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
+  std::optional<VolumeLock> lock;
+  if (volume_id) lock.emplace(*this, *volume_id);
+  std::shared_ptr<Attachment> previous = volume_id ? find_attachment(*volume_id) : nullptr;
+  if (previous != nullptr) {
+    if (previous->needs_lease()) resume_attachment(*previous);
+    if (has_current_lease(*previous, options)) {
+      check_protocol(*previous, volume_name, options.protocol);
+      return previous;
+    }
+  } else if (get_attachments().size() >= kAttachmentCountMax) {
+    throw Error(
+        StatusCode::kInsufficientCapacity,
+        fmt::format("this agent has its maximum of {} volumes; detach one", kAttachmentCountMax));
+  }
+
+  // Admission comes first, because a forced attach must not fence a holder and then be refused.
+  const auto volume = lease_client_.find_volume(volume_name);
+  CoreBooking booking =
+      admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol);
+  const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
+  if (!lock) lock.emplace(*this, lease.volume_id);
+  close_attachment(lease.volume_id);  // Its pre-shared key stays valid.
+  std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
+  for (const VolumeId deleted_id : recorded_ids) {
+    if (deleted_id == lease.volume_id) continue;
+    lock.emplace(*this, deleted_id);
+    state_store_.remove_record(deleted_id);
+    close_attachment(deleted_id);
+  }
+  return attachment;
+}
+
+bool AttachmentManager::has_current_lease(const Attachment& attachment,
+                                          const AttachOptions& options) const {
+  const std::optional<AttachmentInfo> info = attachment.get_info();
+  if (!info || info->state == AttachmentState::kFenced) return false;
+  if (info->state == AttachmentState::kStandby && options.is_forced) return false;
+  // An idle volume learns of a takeover only with its next report, so the controller decides.
+  try {
+    return lease_client_.is_attached(attachment.get_record());
+  } catch (const Error& error) {
+    if (error.get_code() == StatusCode::kUnavailable) return true;
+    throw;
+  }
+}
+
+std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease,
+                                                            CoreBooking booking) {
+  const VolumeName volume_name{lease.volume_name, lease.tenant};
+  const AttachmentRecord record =
+      make_record(volume_name, lease, booking->get_protocol(), state_store_);
+  std::shared_ptr<Attachment> attachment;
+  try {
+    state_store_.save_record(record);
+    attachment = add_attachment(record, std::move(booking));
+  } catch (const Error&) {
+    state_store_.remove_record(record.volume_id);
+    lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
+    throw;
+  }
+  attachment->hold_lease(lease_manager_, lease);
+  logging::log_info("attached a volume", {{"tenant", volume_name.tenant},
+                                          {"volume", volume_name.name},
+                                          {"lease_epoch", lease.lease_epoch}});
+  return attachment;
+}
+
+std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRecord& record,
+                                                              CoreBooking booking) {
+  const std::lock_guard lock(mutex_);
+  Core& core = *cores_[booking->get_core_index()];
+  auto attachment =
+      std::make_shared<Attachment>(core, std::move(booking), record, export_environment_);
+  entries_[record.volume_id] = {attachment, record.get_name()};
+  return attachment;
+}
+
+void AttachmentManager::remove_attachment(const Attachment& attachment) {
+  const std::lock_guard lock(mutex_);
+  entries_.erase(attachment.get_volume_id());
+}
+
+void AttachmentManager::close_attachment(VolumeId volume_id) {
+  const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
+  if (attachment == nullptr) return;
+  remove_attachment(*attachment);
+  attachment->close();
+}
+
+std::shared_ptr<Attachment> AttachmentManager::find_attachment(VolumeId volume_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(volume_id);
+  return entry == entries_.end() ? nullptr : entry->second.attachment;
+}
+
+std::vector<std::shared_ptr<Attachment>> AttachmentManager::get_attachments() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Attachment>> attachments;
+  attachments.reserve(entries_.size());
+  for (const auto& [volume_id, entry] : entries_) attachments.push_back(entry.attachment);
+  return attachments;
+}
+
+void AttachmentManager::resume_all_attachments(const std::stop_token& stop_token) {
+  std::array<std::vector<std::shared_ptr<Attachment>>, kResumeThreadCount> batches;
+  for (std::size_t count = 0; const auto& attachment : get_attachments()) {
+    batches[count++ % batches.size()].push_back(attachment);
+  }
+  std::vector<std::jthread> threads;
+  for (const auto& batch : batches) {
+    if (!batch.empty()) threads.emplace_back([&] { resume_attachments(batch, stop_token); });
+  }
+}
+
+void AttachmentManager::resume_attachments(
+    const std::vector<std::shared_ptr<Attachment>>& attachments,
+    const std::stop_token& stop_token) {
+  absl::BitGen random;
+  for (bool has_failed = true; has_failed && !stop_token.stop_requested();) {
+    has_failed = false;
+    for (const auto& attachment : attachments) {
+      VolumeName volume_name;
+      try {
+        const VolumeLock lock(*this, attachment->get_volume_id());
+        volume_name = attachment->get_record().get_name();
+        if (attachment->needs_lease()) resume_attachment(*attachment);
+      } catch (const Error& error) {
+        if (stop_token.stop_requested()) return;
+        logging::log_warning("cannot resume a volume yet", {{"tenant", volume_name.tenant},
+                                                            {"volume", volume_name.name},
+                                                            {"error", error.what()}});
+        has_failed = true;
+        const std::chrono::milliseconds delay{
+            absl::Uniform(random, 0, kResumeDelayMillisecondsMax)};
+        std::unique_lock lock(mutex_);
+        condition_.wait_for(lock, stop_token, delay, [] { return false; });
+      }
+    }
+  }
+}
+
+void AttachmentManager::resume_attachment(Attachment& attachment) {
+  const AttachmentRecord& record = attachment.get_record();
+  const std::optional<wire::Lease> lease =
+      lease_client_.resume_lease(record, record.lock_id == state_store_.get_lock_id());
+  if (!lease) {
+    logging::log_warning("the volume was deleted or has moved to another holder; it stays fenced",
+                         {{"tenant", record.tenant}, {"volume", record.volume_name}});
+    return attachment.fence();
+  }
+  state_store_.save_record(make_record(record.get_name(), *lease, record.protocol, state_store_));
+  attachment.set_lock_id(state_store_.get_lock_id());
+  attachment.hold_lease(lease_manager_, *lease);
+  logging::log_info("resumed a volume", {{"tenant", record.tenant},
+                                         {"volume", record.volume_name},
+                                         {"lease_epoch", lease->lease_epoch}});
+}
+
+void AttachmentManager::save_sizes(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    for (const auto& attachment : get_attachments()) {
+      if (!attachment->has_grown()) continue;
+      const VolumeLock lock(*this, attachment->get_volume_id());
+      const VolumeName volume_name = attachment->get_record().get_name();
+      try {
+        if (find_attachment(attachment->get_volume_id()) == attachment)
+          attachment->save_size(state_store_);
+      } catch (const Error& error) {
+        logging::log_warning("cannot record the size of a volume", {{"tenant", volume_name.tenant},
+                                                                    {"volume", volume_name.name},
+                                                                    {"error", error.what()}});
+      }
+    }
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, kSizeCheckInterval, [] { return false; });
+  }
+}
+
+}  // namespace keel::agent

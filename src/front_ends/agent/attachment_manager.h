@@ -1,0 +1,98 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <thread>
+#include <variant>
+#include <vector>
+
+#include "front_ends/agent/agent_daemon.h"
+#include "front_ends/agent/attachment.h"
+#include "front_ends/agent/core_admission.h"
+#include "front_ends/agent/lease_client.h"
+#include "front_ends/agent/tls/session.h"
+
+namespace keel::agent {
+
+inline constexpr std::size_t kAttachmentCountMax = 4096;
+
+// The agent's attachments, and the cores that serve them. Any number of threads may call it at
+// once; operations on one volume run one at a time. See AgentClient for the operations.
+//
+// A VolumeId identifies an attachment. Its name is only a label, because a rename, a deletion or a
+// restore can give that name to another volume.
+class AttachmentManager {
+ public:
+  // Exports the recorded volumes, and starts to resume their leases in the background.
+  explicit AttachmentManager(const AgentConfig& config);
+  // No other call may be in progress.
+  ~AttachmentManager() { stop(); }
+
+  AttachmentInfo attach_volume(const VolumeName& volume_name, const AttachOptions& options);
+  AttachmentInfo export_over_tcp(const VolumeName& volume_name);
+  void detach_volume(const VolumeName& volume_name, bool force);
+  std::vector<AttachmentInfo> list_attachments() const;
+  std::vector<VolumeSample> sample_volumes() const;
+
+  std::optional<tls::ExportAccess> find_export_access(const std::string& identity) const;
+
+  // Closes every export, keeping its record and its lease, and makes calls in progress end soon.
+  void stop();
+
+ private:
+  using LockKey = std::variant<VolumeName, VolumeId>;
+  class VolumeLock;
+
+  // Returns the volume that has the name now. Afterwards, any other attachment with this name is
+  // that of a deleted volume. If no controller answers, returns the only attachment with the name.
+  std::optional<VolumeId> resolve_name(const VolumeName& volume_name);
+  void rename_attachment(VolumeId volume_id, const std::string& name);
+  std::vector<VolumeId> list_volume_ids(const VolumeName& volume_name) const;
+
+  std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name,
+                                                const AttachOptions& options);
+  bool has_current_lease(const Attachment& attachment, const AttachOptions& options) const;
+  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking);
+  std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record, CoreBooking booking);
+  void remove_attachment(const Attachment& attachment);
+  // Closes any attachment of the volume, whose lease must have ended, and keeps its files.
+  void close_attachment(VolumeId volume_id);
+  // Returns false if the agent has neither an attachment nor a lease of the volume.
+  bool try_detach_volume(const VolumeName& volume_name, VolumeId volume_id, bool force);
+  std::shared_ptr<Attachment> find_attachment(VolumeId volume_id) const;
+  std::vector<std::shared_ptr<Attachment>> get_attachments() const;
+
+  void resume_all_attachments(const std::stop_token& stop_token);
+  void resume_attachments(const std::vector<std::shared_ptr<Attachment>>& attachments,
+                          const std::stop_token& stop_token);
+  void resume_attachment(Attachment& attachment);
+  // A restarted agent exports the recorded sizes, and a client that reconnects needs the current.
+  void save_sizes(const std::stop_token& stop_token);
+
+  std::optional<Endpoint> nbd_listen_;
+  StateStore state_store_;
+  std::vector<std::unique_ptr<Core>> cores_;
+  CoreAdmission admission_;
+  ExportEnvironment export_environment_;
+  api::ControlClient control_client_;
+  LeaseClient lease_client_;
+  leases::LeaseManager lease_manager_;
+
+  struct Entry {
+    std::shared_ptr<Attachment> attachment;
+    VolumeName volume_name;
+  };
+
+  mutable std::mutex mutex_;  // Guards the following. Never held during a call to a controller.
+  std::condition_variable_any condition_;
+  std::set<LockKey> locked_keys_;
+  std::map<VolumeId, Entry> entries_;
+
+  std::jthread background_thread_;
+};
+
+}  // namespace keel::agent

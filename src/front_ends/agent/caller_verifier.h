@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "control_plane/api/control_client.h"
+
+namespace keel::agent {
+
+// Keeps callers of the control socket from acting with the agent's token, unless theirs is also a
+// host's. Thread-safe.
+class CallerVerifier {
+ public:
+  explicit CallerVerifier(const config::ClientConfig& controller_access);
+
+  // Throws Error with kPermissionDenied. It asks a controller about any token but the agent's own.
+  // While none answers, the previous answer holds.
+  void verify_token(const std::string& token);
+
+ private:
+  std::shared_ptr<api::ControlClient> find_client(const security::Sha256& sha256);
+
+  const config::ClientConfig controller_access_;
+  const security::Sha256 own_sha256_;
+  std::mutex mutex_;
+  // The tokens that were accepted last time, each with its open connections.
+  std::map<security::Sha256, std::shared_ptr<api::ControlClient>> clients_;
+};
+
+}  // namespace keel::agent

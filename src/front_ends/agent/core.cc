@@ -1,0 +1,29 @@
+#include "front_ends/agent/core.h"
+
+#include <absl/random/random.h>
+#include <fmt/core.h>
+
+#include "common/reactor/heap.h"
+#include "common/reactor/thread.h"
+#include "control_plane/api/protocol_version.h"
+
+namespace keel::agent {
+
+Core::Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeout)
+    : index_(index),
+      reactor_({.is_spinning = cpu.has_value()}),
+      engine_(client::create_engine(reactor_,
+                                    {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
+                                     .ping_timeout = ping_timeout,
+                                     .on_version_mismatch = api::log_version_mismatch})) {
+  reactor_.add_poller(*engine_);
+  reactor_.add_poller(queue_poller_);
+  thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
+    if (cpu) reactor::prefault_heap();
+    reactor_.run();
+  });
+}
+
+Core::~Core() { reactor_.stop(); }
+
+}  // namespace keel::agent

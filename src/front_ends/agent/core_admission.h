@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "front_ends/agent/protocol.h"
+
+namespace keel::agent {
+
+// Books the reservations of an agent's volumes on its cores, so that both they and the volume
+// counts are even. The unit is one IOPS through vhost-user-blk. Thread-safe. See
+// journal/agent-admission.md.
+class CoreAdmission {
+ private:
+  struct Load {
+    std::atomic<std::uint64_t> booked_iops;
+    std::atomic<std::uint64_t> volume_count;
+  };
+
+ public:
+  // One volume's part of a core, until it is destroyed. No method blocks.
+  class Booking {
+   public:
+    Booking(Load& load, std::size_t core_index, Protocol protocol, std::uint64_t reservation_iops);
+    Booking(const Booking&) = delete;
+    ~Booking();
+
+    std::size_t get_core_index() const { return core_index_; }
+    Protocol get_protocol() const { return protocol_; }
+    // Follows an update of the volume, even beyond the core's capacity.
+    void set_reservation(std::uint64_t reservation_iops);
+
+   private:
+    Load& load_;
+    std::size_t core_index_;
+    Protocol protocol_;
+    std::uint64_t booked_iops_ = 0;
+  };
+
+  // Without a `core_capacity_iops`, the first admission measures it. It must outlive its bookings.
+  CoreAdmission(std::size_t core_count, std::optional<std::uint64_t> core_capacity_iops)
+      : core_capacity_iops_(core_capacity_iops), loads_(core_count) {}
+
+  // Throws Error with kInsufficientCapacity if the reservation fits on no core.
+  std::unique_ptr<Booking> admit_volume(std::uint64_t reservation_iops, Protocol protocol);
+  // For a volume that was attached before a restart, which is never refused.
+  std::unique_ptr<Booking> restore_volume(std::uint64_t reservation_iops, Protocol protocol);
+
+ private:
+  std::unique_ptr<Booking> book_core(std::uint64_t reservation_iops, Protocol protocol,
+                                     std::uint64_t capacity_iops);
+  std::size_t find_least_loaded_core(std::atomic<std::uint64_t> Load::*key) const;
+
+  std::mutex mutex_;  // Serializes new bookings.
+  std::optional<std::uint64_t> core_capacity_iops_;
+  std::vector<Load> loads_;
+};
+
+using CoreBooking = std::unique_ptr<CoreAdmission::Booking>;
+
+}  // namespace keel::agent

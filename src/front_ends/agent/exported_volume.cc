@@ -1,0 +1,117 @@
+#include "front_ends/agent/exported_volume.h"
+
+#include <utility>
+
+#include "front_ends/agent/export_address.h"
+#include "front_ends/nbd/export.h"
+#include "front_ends/vhost/export.h"
+
+namespace keel::agent {
+namespace {
+
+// How often a request checks whether the lease has arrived.
+constexpr auto kLeaseRetryDelay = 10ms;
+// How long a detach waits for requests in flight. They get no reply.
+constexpr Duration kDetachTimeout = 5s;
+constexpr Duration kFailoverLogInterval = 10s;
+
+}  // namespace
+
+ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
+                               ExportEnvironment& environment,
+                               std::atomic<std::uint64_t>& size_bytes)
+    : core_(core),
+      booking_(std::move(booking)),
+      event_log_(environment.event_log),
+      shared_size_bytes_(size_bytes),
+      is_read_only_(record.is_read_only),
+      info_{.volume_name = record.volume_name,
+            .tenant = record.tenant,
+            .size_bytes = record.size_bytes,
+            .core_index = core.get_index()} {
+  const std::filesystem::path socket_path =
+      get_socket_path(environment.socket_directory, record.volume_id, record.protocol);
+  std::unique_ptr<io::Listener> listener = core.get_reactor().listen_unix(socket_path);
+  nbd::Volume& volume = *this;
+  if (record.protocol == Protocol::kNbd) {
+    info_.uri = format_uri(socket_path);
+    export_ = std::make_unique<nbd::Export>(core.get_server(), record.volume_name, volume,
+                                            std::move(listener));
+  } else {
+    info_.uri = socket_path;
+    export_ = std::make_unique<vhost::Export>(
+        core.get_server(), core.get_queue_poller(), environment.unmapper,
+        format_identity(record.volume_id), volume, std::move(listener));
+  }
+  for (const auto& [id, name] : record.base_snapshot_names)
+    recorded_base_snapshots_.push_back({name, id});
+}
+
+void ExportedVolume::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
+  held_volume_.emplace(lease_manager, core_.get_reactor(), core_.get_engine(), lease,
+                       client::VolumeOptions{}, [this] { handle_lease_change(); });
+  handle_lease_change();
+}
+
+void ExportedVolume::fence() { set_state(AttachmentState::kFenced); }
+
+void ExportedVolume::start_detach(leases::HeldVolume::DetachCallback on_detached) {
+  export_->close();
+  if (!held_volume_) return on_detached(std::nullopt);
+  held_volume_->start_detach(kDetachTimeout, std::move(on_detached));
+}
+
+AttachmentInfo ExportedVolume::get_info() const {
+  AttachmentInfo info = info_;
+  info.connection_count = export_->get_connection_count();
+  if (held_volume_) info.failover_count = held_volume_->get_statistics().failover_count;
+  return info;
+}
+
+VolumeSample ExportedVolume::get_sample() const {
+  if (!held_volume_) return {info_};
+  return {info_, held_volume_->get_qos(), held_volume_->get_statistics(),
+          held_volume_->get_activity_history()};
+}
+
+std::span<const Snapshot> ExportedVolume::get_base_snapshots() const {
+  return held_volume_ ? held_volume_->get_base_snapshots() : recorded_base_snapshots_;
+}
+
+Status ExportedVolume::submit(Request& request) {
+  if (held_volume_) return held_volume_->submit(request);
+  return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
+}
+
+void ExportedVolume::handle_lease_change() {
+  shared_size_bytes_ = info_.size_bytes = held_volume_->get_size_bytes();
+  export_->set_qos(held_volume_->get_qos(), held_volume_->get_p99_budget());
+  export_->on_volume_change();
+  booking_->set_reservation(held_volume_->get_qos().reservation_iops);
+  const client::VolumeState state = held_volume_->get_state();
+  if (state == client::VolumeState::kStandby) set_state(AttachmentState::kStandby);
+  if (state == client::VolumeState::kAttaching) set_state(AttachmentState::kAttaching);
+  if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
+  if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);
+  log_failovers();
+}
+
+void ExportedVolume::log_failovers() {
+  const std::uint64_t failover_count = held_volume_->get_statistics().failover_count;
+  if (std::exchange(info_.failover_count, failover_count) == failover_count) return;
+  const TimePoint now = BootClock::now();
+  if (now < next_failover_log_time_) return;
+  next_failover_log_time_ = now + kFailoverLogInterval;
+  event_log_.log_failover(info_);
+}
+
+void ExportedVolume::set_state(AttachmentState state) {
+  if (state == AttachmentState::kFenced) booking_->set_reservation(0);
+  if (state == info_.state) return;
+  if (std::exchange(info_.state, state) == AttachmentState::kAttaching) attach_promise_.set_value();
+  if (state == AttachmentState::kAttaching)
+    attach_completion_ = (attach_promise_ = {}).get_future();
+  if (held_volume_) event_log_.log_state(info_, held_volume_->get_report().lease_epoch);
+}
+
+}  // namespace keel::agent

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <future>
+#include <optional>
+
+#include "control_plane/leases/lease_manager.h"
+#include "front_ends/agent/agent_client.h"
+#include "front_ends/agent/core.h"
+#include "front_ends/agent/core_admission.h"
+#include "front_ends/agent/event_log.h"
+#include "front_ends/agent/state_store.h"
+#include "front_ends/agent/volume_sample.h"
+#include "front_ends/nbd/volume.h"
+#include "front_ends/nbd/volume_export.h"
+#include "front_ends/vhost/shared_memory.h"
+
+namespace keel::agent {
+
+// What all exports of an agent share.
+struct ExportEnvironment {
+  std::filesystem::path socket_directory;
+  vhost::Unmapper unmapper{};
+  EventLog event_log{};
+};
+
+// Joins a volume's export to its lease. It accepts connections before it has a lease, and their
+// requests wait. Only the thread of `core` may construct, use and destroy it.
+class ExportedVolume final : private nbd::Volume {
+ public:
+  // Throws Error if it cannot listen on its socket. It stores each new size in `size_bytes`.
+  ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
+                 ExportEnvironment& environment, std::atomic<std::uint64_t>& size_bytes);
+
+  // Call at most one of these, once.
+  void hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease);
+  void fence();
+
+  // Closes the export, and releases the lease if it has one.
+  void start_detach(leases::HeldVolume::DetachCallback on_detached);
+
+  // The NBD export keeps its name, with which clients may reconnect.
+  void set_name(const std::string& volume_name) { info_.volume_name = volume_name; }
+  AttachmentInfo get_info() const;
+  VolumeSample get_sample() const;
+
+  // Becomes ready when the state leaves kAttaching, or this object is destroyed.
+  std::shared_future<void> get_attach_completion() const { return attach_completion_; }
+
+ private:
+  std::uint64_t get_size_bytes() const override { return info_.size_bytes; }
+  bool is_read_only() const override { return is_read_only_; }
+  std::span<const Snapshot> get_base_snapshots() const override;
+  bool is_fenced() const override { return info_.state == AttachmentState::kFenced; }
+  Status submit(Request& request) override;
+
+  void handle_lease_change();
+  void log_failovers();
+  void set_state(AttachmentState state);
+
+  Core& core_;
+  CoreBooking booking_;
+  EventLog& event_log_;
+  std::atomic<std::uint64_t>& shared_size_bytes_;
+  const bool is_read_only_;
+  std::vector<Snapshot> recorded_base_snapshots_;
+  AttachmentInfo info_;
+  TimePoint next_failover_log_time_;
+  std::promise<void> attach_promise_;
+  std::shared_future<void> attach_completion_{attach_promise_.get_future()};
+  std::unique_ptr<nbd::VolumeExport> export_;
+  // Destroyed before export_, which owns the requests.
+  std::optional<leases::HeldVolume> held_volume_;
+};
+
+}  // namespace keel::agent

@@ -1,0 +1,121 @@
+#include "front_ends/agent/state_store.h"
+
+#include <absl/random/random.h>
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/config/files.h"
+#include "common/logging/log.h"
+#include "control_plane/api/snapshot.h"
+#include "control_plane/security/secrets.h"
+#include "front_ends/agent/export_address.h"
+#include "keel/status.h"
+
+namespace keel::agent {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
+                                   size_bytes, tenant, is_read_only, reservation_iops,
+                                   base_snapshot_names, protocol, lock_id)
+
+namespace {
+
+constexpr std::string_view kRecordExtension = ".attachment";
+constexpr std::string_view kKeyExtension = ".psk";
+
+reactor::FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  create_directories(directory, error);
+  if (error) reactor::throw_system_error("create", directory.native(), error.value());
+  reactor::FileDescriptor descriptor{open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (!descriptor.is_valid()) reactor::throw_system_error("open", directory.native());
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  if (errno != EWOULDBLOCK) reactor::throw_system_error("lock", directory.native());
+  throw Error(StatusCode::kConflict,
+              fmt::format("another agent uses state_directory {}; stop it, or choose another one",
+                          directory.native()));
+}
+
+std::string make_lock_id(const reactor::FileDescriptor& directory) {
+  struct stat status {};
+  if (fstat(directory.get(), &status) != 0) reactor::throw_system_error("stat", "state_directory");
+  return fmt::format("{}:{}:{}", status.st_dev, status.st_ino,
+                     config::read_secret_file("/proc/sys/kernel/random/boot_id"));
+}
+
+std::string load_or_create_agent_id(const std::filesystem::path& path) {
+  if (!exists(path)) {
+    config::write_private_file(
+        path, fmt::format("{:016x}\n", absl::Uniform<std::uint64_t>(absl::BitGen{})));
+  }
+  return config::read_secret_file(path);
+}
+
+}  // namespace
+
+StateStore::StateStore(const std::filesystem::path& directory)
+    : directory_(directory),
+      directory_descriptor_(lock_directory(directory)),
+      agent_id_(load_or_create_agent_id(directory / "agent-id")),
+      lock_id_(make_lock_id(directory_descriptor_)) {}
+
+std::vector<AttachmentRecord> StateStore::load_records() const {
+  std::vector<AttachmentRecord> records;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    if (entry.path().extension() != kRecordExtension) continue;
+    try {
+      auto json = nlohmann::json::parse(config::read_text_file(entry.path()));
+      // The records of release 0.1.0 have neither.
+      json.emplace("protocol", Protocol::kNbd);
+      json.emplace("lock_id", "");
+      AttachmentRecord record = json;
+      api::validate_attachment_name(record.volume_name);
+      records.push_back(std::move(record));
+    } catch (const std::exception& error) {
+      logging::log_error("the record is damaged; attach its volume again",
+                         {{"path", entry.path().native()}, {"error", error.what()}});
+    }
+  }
+  return records;
+}
+
+void StateStore::save_record(const AttachmentRecord& record) const {
+  config::write_private_file(get_path(record.volume_id, kRecordExtension),
+                             nlohmann::json(record).dump());
+}
+
+void StateStore::remove_record(VolumeId volume_id) const {
+  // The key goes first, so that a crash cannot leave it to the next attachment.
+  for (const std::string_view extension : {kKeyExtension, kRecordExtension}) {
+    const std::filesystem::path path = get_path(volume_id, extension);
+    if (unlink(path.c_str()) == 0 ? fsync(directory_descriptor_.get()) != 0 : errno != ENOENT)
+      reactor::throw_system_error("remove", path.native());
+  }
+}
+
+std::filesystem::path StateStore::create_pre_shared_key(VolumeId volume_id) const {
+  std::filesystem::path path = get_path(volume_id, kKeyExtension);
+  if (!find_pre_shared_key(volume_id)) {
+    config::write_private_file(
+        path, fmt::format("{}:{}\n", format_identity(volume_id), security::generate_random_hex()));
+  }
+  return path;
+}
+
+std::optional<std::string> StateStore::find_pre_shared_key(VolumeId volume_id) const try {
+  const std::string line = config::read_secret_file(get_path(volume_id, kKeyExtension));
+  const std::string key = absl::HexStringToBytes(line.substr(line.find(':') + 1));
+  return key.size() == security::kSecretBytes ? std::optional{key} : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+std::filesystem::path StateStore::get_path(VolumeId volume_id, std::string_view extension) const {
+  return directory_ / format_identity(volume_id).append(extension);
+}
+
+}  // namespace keel::agent

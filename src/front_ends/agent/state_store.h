@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/reactor/file_descriptor.h"
+#include "front_ends/agent/protocol.h"
+#include "front_ends/agent/volume_name.h"
+
+namespace keel::agent {
+
+// What the agent needs to export a volume again after a restart, before a controller answers.
+struct AttachmentRecord {
+  std::string volume_name;
+  VolumeId volume_id{};
+  LeaseEpoch lease_epoch{};
+  std::uint64_t size_bytes = 0;
+  std::string tenant = api::kDefaultTenant;
+  bool is_read_only = false;
+  std::uint64_t reservation_iops = 0;  // At the attach. It selects the core.
+  std::map<std::uint32_t, std::string> base_snapshot_names{};  // By id.
+  Protocol protocol = Protocol::kNbd;
+  std::string lock_id{};  // StateStore::get_lock_id in the process that got lease_epoch.
+
+  VolumeName get_name() const { return {volume_name, tenant}; }
+  bool operator==(const AttachmentRecord&) const = default;
+};
+
+// The agent's durable state: its identity, and one file for each attachment. It holds no volume key
+// and no capability. Threads may use it at once for different volumes. Methods throw Error.
+class StateStore {
+ public:
+  // Creates `directory` if it is missing, and locks it. Throws kConflict if another agent has it.
+  explicit StateStore(const std::filesystem::path& directory);
+
+  // Random, and the same for each start with this directory.
+  const std::string& get_agent_id() const { return agent_id_; }
+
+  // Names the lock on the directory in the running kernel. Any other process that has had the same
+  // value has exited. A copy of the directory has another value.
+  const std::string& get_lock_id() const { return lock_id_; }
+
+  // Logs and skips a damaged file, so that it affects no other volume.
+  std::vector<AttachmentRecord> load_records() const;
+
+  // Both are durable when they return.
+  void save_record(const AttachmentRecord& record) const;
+  void remove_record(VolumeId volume_id) const;  // Also removes the pre-shared key.
+
+  // Generates an attachment's key for TLS unless it has one. Returns its file, in the format
+  // "IDENTITY:HEXADECIMAL_KEY" that NBD clients read.
+  std::filesystem::path create_pre_shared_key(VolumeId volume_id) const;
+  // Returns the key's bytes. It does not throw.
+  std::optional<std::string> find_pre_shared_key(VolumeId volume_id) const;
+
+ private:
+  std::filesystem::path get_path(VolumeId volume_id, std::string_view extension) const;
+
+  std::filesystem::path directory_;
+  reactor::FileDescriptor directory_descriptor_;  // Holds the lock.
+  std::string agent_id_;
+  std::string lock_id_;
+};
+
+}  // namespace keel::agent

@@ -1,0 +1,316 @@
+#include "keel/client.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <boost/asio/ip/host_name.hpp>
+#include <future>
+#include <random>
+#include <utility>
+
+#include "common/base/assert.h"
+#include "common/config/client_config.h"
+#include "common/logging/log.h"
+#include "common/reactor/reactor.h"
+#include "control_plane/api/control_client.h"
+#include "control_plane/api/protocol_version.h"
+#include "control_plane/leases/lease_manager.h"
+
+namespace keel {
+namespace {
+
+using client::VolumeState;
+
+// Concurrent attaches share etcd's commits.
+constexpr std::size_t kAttachThreadCountMax = 8;
+constexpr std::uint32_t kRequestCountMax = 1 << 20;
+// Keeps the sum of a time and a caller's timeout from overflowing.
+constexpr std::chrono::hours kTimeoutMax{24 * 365};
+// How often a control operation checks a condition whose change does not wake the reactor.
+constexpr Duration kConditionCheckInterval = 1ms;
+
+template <typename Timeout>
+Duration clamp_timeout(Timeout timeout) {
+  return std::clamp<Timeout>(timeout, Timeout::zero(), kTimeoutMax);
+}
+
+client::VolumeOptions to_volume_options(const AttachOptions& options) {
+  if (options.request_count_max == 0 || options.request_count_max > kRequestCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("request_count_max={} is out of range; expected 1 to {}",
+                            options.request_count_max, kRequestCountMax));
+  }
+  return {.request_count_max = options.request_count_max,
+          .queue_deadline = clamp_timeout(options.queue_deadline),
+          .bounds_latency = true};
+}
+
+// Acquires the leases of several volumes on threads of its own, and stops at the first error.
+class LeaseAcquisition {
+ public:
+  LeaseAcquisition(api::ControlClient& control_client, std::span<const std::string> names,
+                   bool is_forced)
+      : leases_(names.size()) {
+    const std::string holder = fmt::format("pid-{}@{}", getpid(), boost::asio::ip::host_name());
+    const auto acquire_leases = [=, this, &control_client] {
+      try {
+        for (std::size_t index = next_index_++; index < names.size(); index = next_index_++) {
+          leases_[index] = control_client.attach_volume(
+              {.volume_name = names[index], .holder = holder, .is_forced = is_forced});
+        }
+      } catch (const Error&) {
+        next_index_ = names.size();
+        throw;
+      }
+    };
+    while (workers_.size() < std::min(names.size(), kAttachThreadCountMax)) {
+      workers_.push_back(std::async(std::launch::async, acquire_leases));
+    }
+  }
+
+  bool is_finished() const {
+    return std::ranges::all_of(workers_, [](const std::future<void>& worker) {
+      return worker.wait_for(0s) == std::future_status::ready;
+    });
+  }
+
+  // Both require is_finished().
+  const std::optional<wire::Lease>& get_lease(std::size_t index) const { return leases_[index]; }
+  void rethrow_error() {
+    for (std::future<void>& worker : workers_) worker.get();
+  }
+
+ private:
+  std::vector<std::optional<wire::Lease>> leases_;
+  std::atomic<std::size_t> next_index_ = 0;
+  std::vector<std::future<void>> workers_;
+};
+
+}  // namespace
+
+struct Client::State {
+  explicit State(const config::ClientConfig& config)
+      : ping_timeout(config.ping_timeout), control_client(api::make_client_options(config)) {}
+  ~State() { control_client.cancel_calls(); }
+
+  Duration ping_timeout;
+  api::ControlClient control_client;
+  leases::LeaseManager lease_manager{control_client};
+};
+
+struct IoContext::State {
+  State(Client::State& client, const IoContextOptions& options)
+      : client(client),
+        reactor({.is_spinning = options.is_spinning}),
+        engine(client::create_engine(reactor, {.random_seed = std::random_device{}(),
+                                               .ping_timeout = client.ping_timeout,
+                                               .on_version_mismatch = api::log_version_mismatch})) {
+    reactor.add_poller(*engine);
+  }
+
+  void check_outside_completion() const {
+    if (!is_polling) return;
+    throw Error(StatusCode::kInvalidArgument,
+                "attach, detach, poll and wait are not allowed inside a completion callback; call "
+                "them after poll or wait has returned");
+  }
+
+  bool run_once(Duration max_wait) {
+    is_polling = true;
+    const bool has_work = reactor.run_once(max_wait);
+    is_polling = false;
+    return has_work;
+  }
+
+  template <typename Condition>
+  void poll_until(Condition is_true) {
+    while (!is_true()) run_once(kConditionCheckInterval);
+  }
+
+  Client::State& client;
+  reactor::Reactor reactor;
+  std::unique_ptr<client::Engine> engine;
+  bool is_polling = false;
+};
+
+struct Volume::State {
+  State(IoContext::State& context, std::string name, const wire::Lease& lease,
+        const client::VolumeOptions& options)
+      : context(context),
+        name(std::move(name)),
+        volume_id(lease.volume_id),
+        held_volume(context.client.lease_manager, context.reactor, *context.engine, lease,
+                    options) {}
+
+  ~State() {
+    KEEL_ASSERT(!context.is_polling);
+    start_detach(kDetachTimeout);
+    if (const std::optional<Error> error = finish_detach()) {
+      logging::log_warning("the detach failed", {{"error", error->what()}});
+    }
+  }
+
+  // Throws unless the volume has become usable by `deadline`.
+  void wait_until_attached(TimePoint deadline) {
+    context.poll_until([&] {
+      return held_volume.get_state() != VolumeState::kAttaching || BootClock::now() >= deadline;
+    });
+    if (held_volume.get_state() == VolumeState::kAttaching) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("cannot attach volume '{}': fewer than two members of a stripe "
+                              "answered before the timeout; check `keel cluster status`",
+                              name));
+    }
+    if (held_volume.get_state() == VolumeState::kFenced) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("cannot attach volume '{}': its lease was taken meanwhile", name));
+    }
+  }
+
+  void start_detach(std::chrono::milliseconds timeout) {
+    if (std::exchange(is_detach_started, true)) return;
+    held_volume.start_detach(clamp_timeout(timeout), [this](const std::optional<Error>& error) {
+      is_detached = true;
+      if (!error) return;
+      detach_error.emplace(error->get_code(),
+                           fmt::format("volume '{}' has stopped, but its lease may not be "
+                                       "released; the next attach may need force: {}",
+                                       name, error->what()));
+    });
+  }
+
+  // Returns the error of the detach on the first call only.
+  std::optional<Error> finish_detach() {
+    context.poll_until([this] { return is_detached; });
+    return std::exchange(detach_error, std::nullopt);
+  }
+
+  IoContext::State& context;
+  std::string name;
+  VolumeId volume_id;
+  leases::HeldVolume held_volume;
+  bool is_detach_started = false;
+  bool is_detached = false;
+  std::optional<Error> detach_error;
+};
+
+Client::Client(const std::filesystem::path& config_path)
+    : state_(std::make_unique<State>(config_path.empty()
+                                         ? config::load_client_config()
+                                         : config::load_client_config(config_path))) {}
+
+Client::~Client() = default;
+
+Volume::Volume(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Volume::Volume(Volume&& other) noexcept = default;
+Volume& Volume::operator=(Volume&& other) noexcept = default;
+Volume::~Volume() = default;
+
+Status Volume::submit(Request& request) { return state_->held_volume.submit(request); }
+
+void Volume::detach(std::chrono::milliseconds timeout) {
+  state_->context.check_outside_completion();
+  state_->start_detach(timeout);
+  if (const std::optional<Error> error = state_->finish_detach()) throw Error(*error);
+}
+
+void Volume::create_snapshot(const std::string& name) {
+  IoContext::State& context = state_->context;
+  context.check_outside_completion();
+  std::future<void> creation = std::async(std::launch::async, [&] {
+    context.client.control_client.create_snapshot(
+        {.volume_name = state_->name, .name = name, .volume_id = state_->volume_id});
+  });
+  context.poll_until([&] { return creation.wait_for(0s) == std::future_status::ready; });
+  creation.get();
+}
+
+const std::string& Volume::get_name() const { return state_->name; }
+
+bool Volume::is_read_only() const { return state_->held_volume.is_read_only(); }
+
+const std::vector<Snapshot>& Volume::get_base_snapshots() const {
+  return state_->held_volume.get_base_snapshots();
+}
+
+std::uint64_t Volume::get_size_bytes() const { return state_->held_volume.get_size_bytes(); }
+
+VolumeQos Volume::get_qos() const {
+  const qos::Settings& settings = state_->held_volume.get_qos();
+  return {.reservation_iops = settings.reservation_iops,
+          .limit_iops = settings.limit_iops,
+          .limit_bytes_per_second = settings.limit_bytes_per_second,
+          .weight = settings.weight};
+}
+
+VolumeStatistics Volume::get_statistics() const { return state_->held_volume.get_statistics(); }
+
+IoContext::IoContext(Client& client, const IoContextOptions& options)
+    : state_(std::make_unique<State>(*client.state_, options)) {}
+
+IoContext::~IoContext() = default;
+
+Volume IoContext::attach(const std::string& name, const AttachOptions& options) {
+  return std::move(attach_all({&name, 1}, options).front());
+}
+
+std::vector<Volume> IoContext::attach_all(std::span<const std::string> names,
+                                          const AttachOptions& options) {
+  state_->check_outside_completion();
+  const client::VolumeOptions volume_options = to_volume_options(options);
+  LeaseAcquisition acquisition(state_->client.control_client, names, options.is_forced);
+  state_->poll_until([&] { return acquisition.is_finished(); });
+
+  std::vector<Volume> volumes;
+  volumes.reserve(names.size());
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (const std::optional<wire::Lease>& lease = acquisition.get_lease(index)) {
+      volumes.push_back(
+          Volume(std::make_unique<Volume::State>(*state_, names[index], *lease, volume_options)));
+    }
+  }
+  try {
+    acquisition.rethrow_error();
+    const TimePoint deadline = BootClock::now() + clamp_timeout(options.timeout);
+    for (Volume& volume : volumes) volume.state_->wait_until_attached(deadline);
+  } catch (const Error&) {
+    for (Volume& volume : volumes) volume.state_->start_detach(0ms);  // Destructors finish them.
+    throw;
+  }
+  return volumes;
+}
+
+void IoContext::detach_all(std::span<Volume> volumes, std::chrono::milliseconds timeout) {
+  state_->check_outside_completion();
+  for (Volume& volume : volumes) volume.state_->start_detach(timeout);
+  std::optional<Error> first_error;
+  for (Volume& volume : volumes) {
+    std::optional<Error> error = volume.state_->finish_detach();
+    if (!first_error) first_error = std::move(error);
+  }
+  if (first_error) throw Error(*first_error);
+}
+
+bool IoContext::poll() {
+  state_->check_outside_completion();
+  return state_->run_once(Duration::zero());
+}
+
+bool IoContext::wait(std::chrono::nanoseconds timeout) {
+  state_->check_outside_completion();
+  Duration remaining = clamp_timeout(timeout);
+  const TimePoint deadline = BootClock::now() + remaining;
+  do {
+    if (state_->run_once(remaining)) return true;
+    remaining = deadline - BootClock::now();
+  } while (remaining > Duration::zero());
+  return false;
+}
+
+void IoContext::wake() {
+  state_->reactor.post([] {});
+}
+
+}  // namespace keel

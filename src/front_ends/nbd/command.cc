@@ -1,0 +1,249 @@
+#include "front_ends/nbd/command.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace keel::nbd {
+namespace {
+
+// Room for about 2,000 descriptors, which the selected contexts share equally. A client asks again
+// for the rest of its range.
+constexpr std::size_t kBlockStatusPayloadBytes = 16 << 10;
+
+// The source of the writes that fill a range with allocated zeros. It is never modified, so its
+// pages stay mapped to the kernel's zero page.
+std::array<std::byte, 4 << 20> zero_source;
+
+constexpr CommandError kFencedError{
+    ErrorValue::kIo, "the volume's lease has moved to another holder; attach the volume again"};
+
+// Returns nothing for an unknown command.
+std::optional<std::uint16_t> get_allowed_flags(CommandType type, const Extensions& extensions) {
+  switch (type) {
+    case CommandType::kRead:
+      return kCommandFua | (extensions.has_structured_replies ? kCommandDontFragment : 0);
+    case CommandType::kWriteZeroes:
+      return kCommandFua | kCommandNoHole | kCommandFastZero;
+    case CommandType::kBlockStatus:
+      return kCommandFua | kCommandRequestOne;
+    case CommandType::kWrite:
+    case CommandType::kDisconnect:
+    case CommandType::kFlush:
+    case CommandType::kTrim:
+    case CommandType::kCache:
+      return kCommandFua;
+  }
+  return std::nullopt;
+}
+
+std::optional<CommandError> validate_range(const RequestHeader& header, std::uint64_t size_bytes) {
+  const CommandType type = header.get_type();
+  if (type == CommandType::kFlush) {
+    if (header.offset_bytes == 0 && header.length_bytes == 0) return std::nullopt;
+    return CommandError{ErrorValue::kInvalid, "the offset and length of a flush must be zero"};
+  }
+  if (header.length_bytes == 0) return CommandError{ErrorValue::kInvalid, "the length is zero"};
+  if (get_payload_bytes(header) > kTransferBytesMax) {
+    return CommandError{ErrorValue::kInvalid, "the length of a read or write exceeds 32 MiB"};
+  }
+  if (header.offset_bytes > size_bytes || header.length_bytes > size_bytes - header.offset_bytes) {
+    const bool is_write = type == CommandType::kWrite || type == CommandType::kWriteZeroes;
+    return CommandError{is_write ? ErrorValue::kNoSpace : ErrorValue::kInvalid,
+                        "the range extends beyond the end of the volume"};
+  }
+  return std::nullopt;
+}
+
+CommandError translate_error(StatusCode code) {
+  switch (code) {
+    case StatusCode::kFenced:
+      return kFencedError;
+    case StatusCode::kNoSpace:
+      return {ErrorValue::kNoSpace, "a store that holds the range is full"};
+    case StatusCode::kCorrupt:
+      return {ErrorValue::kIo, "every copy of a block fails its checksum; overwrite the block"};
+    case StatusCode::kDetached:
+      return {ErrorValue::kShutdown, "the volume is being detached"};
+    default:
+      return {ErrorValue::kIo, to_string(code)};
+  }
+}
+
+Operation get_operation(const RequestHeader& header) {
+  switch (header.get_type()) {
+    case CommandType::kWrite:
+      return Operation::kWrite;
+    case CommandType::kWriteZeroes:
+      return (header.flags & kCommandNoHole) != 0 ? Operation::kWrite : Operation::kTrim;
+    case CommandType::kTrim:
+      return Operation::kTrim;
+    case CommandType::kBlockStatus:
+      return Operation::kBlockStatus;
+    default:
+      return Operation::kRead;
+  }
+}
+
+bool is_zero_fill(const RequestHeader& header) {
+  return header.get_type() == CommandType::kWriteZeroes && (header.flags & kCommandNoHole) != 0;
+}
+
+std::uint32_t get_extent_state(const VolumeExtent& extent, std::uint32_t context_id) {
+  if (context_id != kAllocationContextId) return extent.is_changed ? kStateDirty : 0;
+  return extent.is_allocated ? 0 : kStateHole | kStateZero;
+}
+
+}  // namespace
+
+std::optional<CommandError> validate_request(const RequestHeader& header,
+                                             const Extensions& extensions, const Volume& volume) {
+  const auto allowed_flags = get_allowed_flags(header.get_type(), extensions);
+  if (!allowed_flags) return CommandError{ErrorValue::kInvalid, "the command type is unknown"};
+  if ((header.flags & ~*allowed_flags) != 0) {
+    return CommandError{ErrorValue::kInvalid, "a flag is not valid for the command type"};
+  }
+  if (header.get_type() == CommandType::kBlockStatus && extensions.context_ids.empty()) {
+    return CommandError{ErrorValue::kInvalid, "no metadata context was selected"};
+  }
+  if (const Operation operation = get_operation(header);
+      (operation == Operation::kWrite || operation == Operation::kTrim) && volume.is_read_only()) {
+    return CommandError{ErrorValue::kPermission, "a snapshot is read-only; clone it to write"};
+  }
+  if (auto error = validate_range(header, volume.get_size_bytes())) return error;
+  if (is_zero_fill(header) && (header.flags & kCommandFastZero) != 0) {
+    return CommandError{ErrorValue::kNotSupported, "allocating zeros is no faster than a write"};
+  }
+  if (volume.is_fenced()) return kFencedError;
+  return std::nullopt;
+}
+
+std::size_t get_payload_bytes(const RequestHeader& header) {
+  switch (header.get_type()) {
+    case CommandType::kRead:
+    case CommandType::kWrite:
+      return header.length_bytes;
+    case CommandType::kBlockStatus:
+      return kBlockStatusPayloadBytes;
+    default:
+      return 0;
+  }
+}
+
+Command::Command(const RequestHeader& header, Payload payload, const Extensions& extensions,
+                 CommandObserver& observer)
+    : header_(header), payload_(std::move(payload)), extensions_(extensions), observer_(observer) {
+  operation = get_operation(header);
+  offset_bytes = header.offset_bytes;
+  if (operation == Operation::kBlockStatus && !extensions.context_ids.empty()) {
+    base_snapshot_id = extensions.context_ids.front();
+  }
+  if (is_zero_fill(header)) {
+    data = zero_source.data();
+    advance_zero_fill();
+  } else {
+    data = get_payload().data();
+    length_bytes = header.length_bytes;
+  }
+}
+
+bool Command::needs_submission() const {
+  return header_.get_type() != CommandType::kFlush && header_.get_type() != CommandType::kCache;
+}
+
+void Command::on_completion(Status status) {
+  if (!status.is_ok()) return fail(translate_error(status.code));
+  if (is_zero_fill(header_) && advance_zero_fill()) return observer_.on_resubmission(*this);
+  if (operation != Operation::kBlockStatus) {
+    encode_success();
+  } else if (advance_block_status()) {
+    return observer_.on_resubmission(*this);
+  }
+  observer_.on_reply(*this);
+}
+
+void Command::fail(const CommandError& error) {
+  const auto value = static_cast<std::uint32_t>(error.value);
+  if (extensions_.has_structured_replies) {
+    const ErrorChunkPrefix prefix{value, error.message.size()};
+    encode_chunk(kChunkError, get_object_bytes(prefix), std::as_bytes(std::span{error.message}));
+  } else {
+    encode_simple_reply(value, {});
+  }
+  observer_.on_reply(*this);
+}
+
+void Command::consume_reply(std::size_t byte_count) {
+  Bytes& part = reply_header_.empty() ? reply_body_ : reply_header_;
+  part = part.subspan(byte_count);
+}
+
+// Moves the Request to the next piece of the range. Returns false if there is none.
+bool Command::advance_zero_fill() {
+  offset_bytes += length_bytes;
+  const std::uint64_t remaining_bytes = header_.offset_bytes + header_.length_bytes - offset_bytes;
+  length_bytes = std::min<std::uint64_t>(remaining_bytes, zero_source.size());
+  return length_bytes > 0;
+}
+
+void Command::encode_success() {
+  if (header_.get_type() != CommandType::kRead) {
+    encode_simple_reply(0, {});
+  } else if (extensions_.has_structured_replies) {
+    // A read is always one chunk, which satisfies kCommandDontFragment.
+    encode_chunk(kChunkOffsetData, get_object_bytes(header_.offset_bytes), get_payload());
+  } else {
+    encode_simple_reply(0, get_payload());
+  }
+}
+
+// Encodes the result, and moves the Request to the next context. Returns false if there is none.
+bool Command::advance_block_status() {
+  const bool is_last = ++context_index_ == extensions_.context_ids.size();
+  append_block_status_chunk(is_last);
+  // The memory limits count only the payload, so a reply that waits must not hold anything else.
+  extents = std::vector<VolumeExtent>{};
+  if (!is_last) base_snapshot_id = extensions_.context_ids[context_index_];
+  return !is_last;
+}
+
+void Command::append_block_status_chunk(bool is_last) {
+  const MutableBytes payload = get_payload();
+  const auto append_object = [&](const auto& object) {
+    std::memcpy(&payload[reply_body_.size()], &object, sizeof(object));
+    reply_body_ = payload.first(reply_body_.size() + sizeof(object));
+  };
+  const BigEndian32 context_id = base_snapshot_id;
+  const std::size_t descriptor_bytes_max =
+      payload.size() / extensions_.context_ids.size() - sizeof(ChunkHeader) - sizeof(context_id);
+  const std::size_t count_max = (header_.flags & kCommandRequestOne) != 0
+                                    ? 1
+                                    : descriptor_bytes_max / sizeof(BlockDescriptor);
+  const std::size_t count = std::min(extents.size(), count_max);
+  append_object(ChunkHeader{.flags = is_last ? kChunkDone : std::uint16_t{0},
+                            .type = kChunkBlockStatus,
+                            .cookie = header_.cookie,
+                            .length_bytes = sizeof(context_id) + count * sizeof(BlockDescriptor)});
+  append_object(context_id);
+  for (const VolumeExtent& extent : std::span{extents}.first(count)) {
+    append_object(BlockDescriptor{extent.length_bytes, get_extent_state(extent, context_id)});
+  }
+}
+
+void Command::encode_simple_reply(std::uint32_t error, Bytes body) {
+  const SimpleReply reply{.error = error, .cookie = header_.cookie};
+  std::memcpy(reply_header_storage_.data(), &reply, sizeof(reply));
+  reply_header_ = Bytes{reply_header_storage_}.first(sizeof(reply));
+  reply_body_ = body;
+}
+
+void Command::encode_chunk(std::uint16_t type, Bytes prefix, Bytes body) {
+  const ChunkHeader chunk{
+      .type = type, .cookie = header_.cookie, .length_bytes = prefix.size() + body.size()};
+  std::memcpy(reply_header_storage_.data(), &chunk, sizeof(chunk));
+  std::memcpy(&reply_header_storage_[sizeof(chunk)], prefix.data(), prefix.size());
+  reply_header_ = Bytes{reply_header_storage_}.first(sizeof(chunk) + prefix.size());
+  reply_body_ = body;
+}
+
+}  // namespace keel::nbd

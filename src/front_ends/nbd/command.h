@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "common/base/intrusive_list.h"
+#include "front_ends/nbd/payload_pool.h"
+#include "front_ends/nbd/protocol.h"
+#include "front_ends/nbd/volume.h"
+#include "keel/request.h"
+
+namespace keel::nbd {
+
+struct CommandError {
+  ErrorValue value;
+  std::string_view message;  // Has static storage duration.
+};
+
+// Returns the error that the protocol prescribes for `header`, if any.
+std::optional<CommandError> validate_request(const RequestHeader& header,
+                                             const Extensions& extensions, const Volume& volume);
+
+// Returns the size of the Payload that a valid request needs.
+std::size_t get_payload_bytes(const RequestHeader& header);
+
+class Command;
+
+class CommandObserver {
+ public:
+  virtual ~CommandObserver() = default;
+
+  // The command has a reply.
+  virtual void on_reply(Command& command) = 0;
+  // The command's Request must be submitted again.
+  virtual void on_resubmission(Command& command) = 0;
+};
+
+// One NBD request from its header to its reply: translates it to a Request, and encodes the result.
+class Command : public Request, public ListNode<> {
+ public:
+  // `extensions` and `observer` must outlive the command.
+  Command(const RequestHeader& header, Payload payload, const Extensions& extensions,
+          CommandObserver& observer);
+
+  // False if the command succeeds without any work, and needs no submission.
+  bool needs_submission() const;
+
+  void on_completion(Status status) override;
+  void fail(const CommandError& error);
+
+  MutableBytes get_payload() const { return payload_.get_bytes(); }
+
+  // Returns the next contiguous part of the reply, or nothing when all of it has been consumed.
+  Bytes peek_reply() const { return reply_header_.empty() ? reply_body_ : reply_header_; }
+  void consume_reply(std::size_t byte_count);
+
+ private:
+  bool advance_zero_fill();
+  void encode_success();
+  bool advance_block_status();
+  void append_block_status_chunk(bool is_last);
+  void encode_simple_reply(std::uint32_t error, Bytes body);
+  void encode_chunk(std::uint16_t type, Bytes prefix, Bytes body);
+
+  RequestHeader header_;
+  Payload payload_;
+  const Extensions& extensions_;
+  CommandObserver& observer_;
+  std::uint32_t context_index_ = 0;  // In extensions_.context_ids.
+
+  std::array<std::byte, sizeof(ChunkHeader) + sizeof(BigEndian64)> reply_header_storage_;
+  Bytes reply_header_;
+  Bytes reply_body_;
+};
+
+}  // namespace keel::nbd

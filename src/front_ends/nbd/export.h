@@ -1,0 +1,36 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+
+#include "common/io/network.h"
+#include "front_ends/nbd/connection.h"
+#include "front_ends/nbd/server.h"
+#include "front_ends/nbd/volume.h"
+#include "front_ends/nbd/volume_export.h"
+
+namespace keel::nbd {
+
+// Serves one volume to the clients of one listener. It gets the same share of the core as any other
+// export, however many connections it has.
+class Export : public VolumeExport, private io::SocketObserver {
+ public:
+  // `name` has at most kStringBytesMax. `server` and `volume` must outlive the export.
+  Export(Server& server, std::string name, Volume& volume, std::unique_ptr<io::Listener> listener);
+
+  void close() override;
+  std::size_t get_connection_count() const override { return connections_.size(); }
+
+ private:
+  std::size_t run_slice(std::size_t slice_bytes) override;
+  void on_readable() override;
+  void accept_connection();
+
+  ExportContext context_;
+  std::unique_ptr<io::Listener> listener_;
+  bool is_listener_ready_ = false;
+  std::list<Connection> connections_;
+};
+
+}  // namespace keel::nbd

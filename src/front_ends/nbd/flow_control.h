@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/base/intrusive_list.h"
+#include "common/base/timer_queue.h"
+#include "front_ends/nbd/command.h"
+#include "front_ends/nbd/server.h"
+#include "front_ends/nbd/volume.h"
+
+namespace keel::nbd {
+
+// What the connections of one export compete for: memory for their requests, and the volume's
+// queue. NBD has no busy error, so a connection that gets neither stops reading its socket. Waiting
+// connections are served in FIFO order, one request each, so none starves.
+class FlowControl {
+ public:
+  struct MemoryTag;
+  struct SubmissionTag;
+
+  // The state of one connection.
+  class Account : public ListNode<MemoryTag>, public ListNode<SubmissionTag> {
+   public:
+    virtual ~Account() = default;
+
+    // The reason why the connection had to stop may be gone.
+    virtual void wake() = 0;
+    // Returns false if the connection has ended, so that a command could overwrite a later one's.
+    virtual bool may_submit() = 0;
+
+    bool has_commands() const { return memory_bytes_ > 0; }
+
+   private:
+    friend class FlowControl;
+
+    std::size_t memory_bytes_ = 0;
+    IntrusiveList<Command> deferred_commands_;
+  };
+
+  FlowControl(Server& server, Volume& volume);
+
+  // Charges `account` for a new command. If it returns false, try again after release() of the same
+  // account or after Account::wake.
+  bool try_reserve(Account& account, std::size_t payload_bytes);
+  void release(Account& account, std::size_t payload_bytes);
+
+  // Gives up the position of `account` among those that wait for memory.
+  void cancel_reservation(Account& account);
+
+  // Submits `command` to the volume: now, or as soon as the volume is not busy.
+  void submit(Account& account, Command& command);
+
+  // Submits the commands that the volume had refused, until it is busy again.
+  void retry_deferred_commands();
+
+ private:
+  bool try_submit(Account& account, Command& command);
+  void wake_next_memory_waiter();
+
+  Server& server_;
+  Volume& volume_;
+  MemoryBudget::Share memory_;  // Waits on behalf of the first of memory_waiters_.
+  IntrusiveList<Account, MemoryTag> memory_waiters_;
+  IntrusiveList<Account, SubmissionTag> submission_waiters_;
+  Timer retry_timer_;
+};
+
+}  // namespace keel::nbd

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "common/base/timer_queue.h"
+#include "keel/request.h"
+
+namespace keel::nbd {
+
+// The storage behind an Export. A completed write must be durable and visible to all later reads:
+// that is what lets the server advertise multi-conn, and answer flush and FUA without any work.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+
+  // It never decreases.
+  virtual std::uint64_t get_size_bytes() const = 0;
+
+  virtual bool is_read_only() const = 0;
+  // The values for Request::base_snapshot_id. Each is offered as a dirty bitmap.
+  virtual std::span<const Snapshot> get_base_snapshots() const = 0;
+
+  // Whether all I/O fails with kFenced. Commands that need no Request then fail too.
+  virtual bool is_fenced() const = 0;
+
+  // Returns kOk if request.on_completion will be called. The range is non-empty and inside the
+  // volume, and has any alignment. After kBusy the server submits the request again.
+  virtual Status submit(Request& request) = 0;
+};
+
+// Runs `timer` when a request that got `busy_status` should be submitted again.
+inline void schedule_retry(TimerQueue& timers, Timer& timer, Status busy_status) {
+  // Keeps a volume that suggests no delay from making the core spin on retries.
+  constexpr Duration kRetryDelayMin = 50us;
+  timers.schedule(timer,
+                  timers.get_time() + std::max<Duration>(busy_status.retry_delay, kRetryDelayMin));
+}
+
+}  // namespace keel::nbd

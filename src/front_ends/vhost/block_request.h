@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "front_ends/nbd/volume.h"
+#include "front_ends/vhost/descriptor_chain.h"
+#include "keel/request.h"
+
+namespace keel::vhost {
+
+// Returns the virtio-blk features of `volume`, and its configuration space.
+std::uint64_t get_block_features(const nbd::Volume& volume);
+virtio_blk_config get_block_config(const nbd::Volume& volume);
+
+// One virtio-blk request: translates its chain to a Request whose data is the guest's own buffers,
+// and writes the result to the chain.
+class BlockRequest : public Request {
+ public:
+  // Throws Error if the chain is malformed, or has no room for a header and a status.
+  static DescriptorChain read_chain(const GuestMemory& memory, Bytes descriptor_table,
+                                    std::uint16_t head);
+  // `chain` must come from read_chain.
+  explicit BlockRequest(DescriptorChain&& chain) : chain_(std::move(chain)) {}
+
+  // Returns the result of a request that needs no submission. Otherwise it sets up the Request.
+  std::optional<StatusCode> prepare(const nbd::Volume& volume, std::string_view serial_number);
+  // Returns the length for the used ring.
+  std::uint32_t write_status(const GuestMemory& memory, StatusCode code) const;
+
+  MutableBytes get_data(std::uint64_t data_offset_bytes) const override;
+
+ private:
+  std::optional<StatusCode> prepare_zeroing(bool is_discard, const nbd::Volume& volume);
+  std::optional<StatusCode> set_range(std::uint64_t sector, std::uint64_t size_bytes,
+                                      const nbd::Volume& volume);
+  std::uint64_t get_status_offset() const { return chain_.writable.get_size_bytes() - 1; }
+
+  DescriptorChain chain_;
+  std::uint32_t output_bytes_ = 0;  // What the device may have written before the status.
+  bool is_zero_fill_ = false;
+  bool is_supported_ = true;
+};
+
+}  // namespace keel::vhost

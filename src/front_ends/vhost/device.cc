@@ -1,0 +1,226 @@
+#include "front_ends/vhost/device.h"
+
+#include <algorithm>
+
+namespace keel::vhost {
+namespace {
+
+constexpr std::uint64_t kProtocolFeatures =
+    make_mask(kProtocolMultipleQueues, kProtocolLogFile, kProtocolReplyAck, kProtocolBackEndChannel,
+              kProtocolConfig, kProtocolInflightFile);
+
+// The payload of the messages that set a queue's event.
+constexpr std::uint64_t kQueueIndexMask = 0xff;
+constexpr std::uint64_t kFlagNoEvent = 0x100;
+
+Message create_inflight_file(InflightDescription description) {
+  description.range = {.size_bytes = description.queue_count * sizeof(InflightLog)};
+  return make_message(MessageType::kGetInflightFile, description)
+      .with_descriptor(create_memory_file("keel-inflight", description.range.size_bytes));
+}
+
+}  // namespace
+
+bool Device::try_quiesce(MessageType type) {
+  if (type != MessageType::kSetMemoryTable && type != MessageType::kGetQueueBase) return true;
+  dispatcher_.pause();
+  if (!dispatcher_.is_idle()) return false;
+  for (Queue& queue : queues_) queue.publish_completions();
+  return true;
+}
+
+std::optional<Message> Device::handle_message(Message message) {
+  std::optional<Message> reply = execute_message(message);
+  if (!reply && (message.flags & kFlagNeedsReply) != 0)
+    reply = make_message(message.type, std::uint64_t{0});
+  if (reply) reply->flags = kFlagReply;
+  return reply;
+}
+
+std::optional<Message> Device::execute_message(Message& message) {
+  switch (message.type) {
+    case MessageType::kGetFeatures:
+      return make_message(message.type, get_offered_features());
+    case MessageType::kGetProtocolFeatures:
+      return make_message(message.type, kProtocolFeatures);
+    case MessageType::kGetQueueCount:
+      return make_message(message.type, std::uint64_t{kQueueCountMax});
+    case MessageType::kGetConfig:
+      return get_config(message.get_object<ConfigHeader>());
+    case MessageType::kGetInflightFile:
+      return create_inflight_file(message.get_object<InflightDescription>());
+    case MessageType::kGetQueueBase:
+      return stop_queue(message.get_object<vhost_vring_state>().index);
+
+    case MessageType::kSetOwner:
+    case MessageType::kSetProtocolFeatures:
+    case MessageType::kSetQueueError:
+      break;
+    case MessageType::kSetFeatures:
+      set_features(message.get_object<std::uint64_t>());
+      break;
+    case MessageType::kSetMemoryTable:
+      set_memory_table(message);
+      break;
+    case MessageType::kSetLogBase:
+      memory_.set_dirty_log(
+          {message.take_descriptor(), message.get_object<FileRange>(), context_.unmapper});
+      return make_message(message.type, std::uint64_t{0});
+    case MessageType::kSetInflightFile:
+      set_inflight_file(message);
+      break;
+    case MessageType::kSetBackEndChannel:
+      back_end_channel_.emplace(message.take_descriptor());
+      break;
+    default:
+      configure_queue(message);
+  }
+  return std::nullopt;
+}
+
+void Device::configure_queue(Message& message) {
+  switch (message.type) {
+    case MessageType::kSetQueueSize: {
+      const auto [index, size] = message.get_object<vhost_vring_state>();
+      get_queue(index).size = size;
+      break;
+    }
+    case MessageType::kSetQueueBase: {
+      const auto [index, base_index] = message.get_object<vhost_vring_state>();
+      get_queue(index).base_index = base_index;
+      break;
+    }
+    case MessageType::kSetQueueEnabled: {
+      const auto [index, is_enabled] = message.get_object<vhost_vring_state>();
+      get_queue(index).is_enabled = is_enabled != 0;
+      get_queue(index).wake();
+      break;
+    }
+    case MessageType::kSetQueueAddresses: {
+      const auto addresses = message.get_object<vhost_vring_addr>();
+      Queue& queue = get_queue(addresses.index);
+      queue.addresses = addresses;
+      if (queue.ring) queue.ring->translate_addresses(addresses);
+      break;
+    }
+    case MessageType::kSetQueueCall: {
+      const auto value = message.get_object<std::uint64_t>();
+      get_queue(value & kQueueIndexMask)
+          .set_call_event((value & kFlagNoEvent) != 0 ? reactor::FileDescriptor{}
+                                                      : message.take_descriptor());
+      break;
+    }
+    case MessageType::kSetQueueKick:
+      start_queue(message.get_object<std::uint64_t>() & kQueueIndexMask, message.take_descriptor());
+      break;
+    default:
+      check_input(false, "message type {} is not supported", static_cast<unsigned>(message.type));
+  }
+}
+
+std::uint64_t Device::get_offered_features() const {
+  return get_block_features(context_.volume) |
+         make_mask(VIRTIO_F_VERSION_1, VIRTIO_RING_F_INDIRECT_DESC, VHOST_F_LOG_ALL,
+                   kFeatureProtocolFeatures);
+}
+
+void Device::set_features(std::uint64_t features) {
+  features_ = features;
+  memory_.set_logging((features & make_mask(VHOST_F_LOG_ALL)) != 0);
+}
+
+void Device::set_memory_table(const Message& message) {
+  const std::size_t region_count = message.get_object<MemoryTableHeader>().region_count;
+  check_input(region_count == message.descriptors.size(),
+              "a memory table has {} regions and {} file descriptors", region_count,
+              message.descriptors.size());
+  std::vector<GuestMemory::Region> regions;
+  for (const reactor::FileDescriptor& file : message.descriptors) {
+    const auto description = message.get_object<RegionDescription>(
+        sizeof(MemoryTableHeader) + regions.size() * sizeof(RegionDescription));
+    regions.push_back(
+        {description,
+         {file, {description.size_bytes, description.file_offset_bytes}, context_.unmapper}});
+  }
+  memory_.set_regions(std::move(regions));
+  for (Queue& queue : queues_) {
+    if (queue.ring) queue.ring->translate_addresses(queue.addresses);
+  }
+  resume_queues();
+}
+
+// A newer front end may know of fields beyond virtio_blk_config, which read as zeros.
+Message Device::get_config(const ConfigHeader& header) {
+  std::array<std::byte, 256> space{};
+  check_input(is_within(header.offset_bytes, header.size_bytes, space.size()),
+              "{} bytes at offset {} exceed the configuration space of {} bytes", header.size_bytes,
+              header.offset_bytes, space.size());
+  const virtio_blk_config config = get_block_config(context_.volume);
+  std::memcpy(space.data(), &config, sizeof(config));
+  announced_size_bytes_ = context_.volume.get_size_bytes();
+  Message reply = make_message(MessageType::kGetConfig, header);
+  std::ranges::copy(std::span{space}.subspan(header.offset_bytes, header.size_bytes),
+                    std::back_inserter(reply.payload));
+  return reply;
+}
+
+void Device::set_inflight_file(Message& message) {
+  check_input(!is_running(), "the inflight file cannot change while a queue is running");
+  const FileRange range = message.get_object<InflightDescription>().range;
+  inflight_logs_ = {message.take_descriptor(), {.size_bytes = range.size_bytes}, context_.unmapper};
+}
+
+Queue& Device::get_queue(std::uint32_t index) {
+  check_input(index < kQueueCountMax, "the queue index is {}; expected less than {}", index,
+              kQueueCountMax);
+  while (queues_.size() <= index)
+    queues_.emplace_back(context_.poller,
+                         [this](Queue& queue) { dispatcher_.add_ready_queue(queue); });
+  return queues_[index];
+}
+
+void Device::start_queue(std::uint32_t index, reactor::FileDescriptor kick_event) {
+  Queue& queue = get_queue(index);
+  queue.set_kick_event(std::move(kick_event));
+  if (!queue.ring) {
+    const MutableBytes logs = inflight_logs_.get_bytes();
+    InflightLog& log = index < logs.size() / sizeof(InflightLog)
+                           ? reinterpret_cast<InflightLog*>(logs.data())[index]
+                           : queue.private_log;
+    queue.ring.emplace(memory_, queue.size, queue.addresses, log);
+  }
+  queue.is_enabled |= (features_ & make_mask(kFeatureProtocolFeatures)) == 0;
+  queue.wake();
+  // QEMU does not read the configuration when it reconnects, or when a migration ends.
+  announce_size();
+}
+
+Message Device::stop_queue(std::uint32_t index) {
+  Queue& queue = get_queue(index);
+  queue.stop();
+  resume_queues();
+  return make_message(MessageType::kGetQueueBase, vhost_vring_state{index, queue.base_index});
+}
+
+bool Device::is_running() const {
+  return std::ranges::any_of(queues_, [](const Queue& queue) { return queue.ring.has_value(); });
+}
+
+void Device::resume_queues() {
+  dispatcher_.resume();
+  for (Queue& queue : queues_) queue.wake();
+}
+
+void Device::announce_size() {
+  const std::uint64_t size_bytes = context_.volume.get_size_bytes();
+  if (size_bytes == announced_size_bytes_ || !back_end_channel_ || !is_running()) return;
+  announced_size_bytes_ = size_bytes;
+  back_end_channel_->send(make_message(kConfigChangeMessage));
+}
+
+void Device::close() {
+  dispatcher_.close();
+  for (Queue& queue : queues_) queue.stop();
+}
+
+}  // namespace keel::vhost

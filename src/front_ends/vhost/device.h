@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "front_ends/vhost/message.h"
+#include "front_ends/vhost/request_dispatcher.h"
+
+namespace keel::vhost {
+
+// The virtio-blk device of one front end: the state that its messages set up.
+class Device {
+ public:
+  explicit Device(DeviceContext& context) : context_(context) {}
+
+  // Handles `message` and returns its reply, if any. A message that invalidates what requests use
+  // must first get true from try_quiesce. Throws Error, after which only close() may follow.
+  std::optional<Message> handle_message(Message message);
+  // Returns whether a message of `type` can be handled now. If not, the device takes no new
+  // request until it is, and asks for a slice when it has completed the others.
+  bool try_quiesce(MessageType type);
+
+  std::size_t run_slice(std::size_t slice_bytes) { return dispatcher_.run_slice(slice_bytes); }
+  // Tells a running guest to read the configuration again, unless it has the volume's size. Throws
+  // Error as handle_message does.
+  void announce_size();
+
+  // Stops the queues. The requests in flight still use the guest's memory, but stay in the
+  // InflightLog, so a front end that reconnects gets them done again.
+  void close();
+  bool has_requests_in_flight() const { return dispatcher_.has_requests_in_flight(); }
+
+ private:
+  std::optional<Message> execute_message(Message& message);
+  std::uint64_t get_offered_features() const;
+  void set_features(std::uint64_t features);
+  void set_memory_table(const Message& message);
+  Message get_config(const ConfigHeader& header);
+  void set_inflight_file(Message& message);
+
+  void configure_queue(Message& message);
+  Queue& get_queue(std::uint32_t index);
+  void start_queue(std::uint32_t index, reactor::FileDescriptor kick_event);
+  Message stop_queue(std::uint32_t index);
+  bool is_running() const;
+  void resume_queues();
+
+  DeviceContext& context_;
+  std::uint64_t features_ = 0;
+  GuestMemory memory_;
+  Mapping inflight_logs_;
+  std::deque<Queue> queues_;
+  RequestDispatcher dispatcher_{context_, memory_};
+  std::optional<MessageSocket> back_end_channel_;
+  std::uint64_t announced_size_bytes_ = 0;
+};
+
+}  // namespace keel::vhost

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/io/network.h"
+#include "front_ends/nbd/volume_export.h"
+#include "front_ends/vhost/device.h"
+
+namespace keel::vhost {
+
+// Serves one volume to one vhost-user front end at a time, and closes other connections at once.
+// The next front end is accepted when the volume has completed the previous one's requests, so
+// none of them can take effect after one of its own.
+class Export final : public nbd::VolumeExport, private io::SocketObserver {
+ public:
+  // `listener` must come from the reactor of `poller`. The references must outlive the export.
+  Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper, std::string serial_number,
+         nbd::Volume& volume, std::unique_ptr<io::Listener> listener);
+  ~Export() override;
+
+  void close() override;
+  void on_volume_change() override { context_.request_slice(); }
+  std::size_t get_connection_count() const override { return session_ == nullptr ? 0 : 1; }
+
+ private:
+  class Session;
+
+  std::size_t run_slice(std::size_t slice_bytes) override;
+  void on_readable() override;
+  void accept_connection();
+
+  DeviceContext context_;
+  std::unique_ptr<io::Listener> listener_;
+  bool is_listener_ready_ = false;
+  std::unique_ptr<Session> session_;
+  reactor::FileDescriptor next_connection_;  // Waits for a closed session_ to finish.
+};
+
+}  // namespace keel::vhost

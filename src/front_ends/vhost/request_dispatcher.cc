@@ -1,0 +1,109 @@
+#include "front_ends/vhost/request_dispatcher.h"
+
+#include "common/logging/log.h"
+
+namespace keel::vhost {
+namespace {
+
+// The CPU time of a queue's turn and of a descriptor, in the unit of a slice.
+constexpr std::size_t kTurnCostBytes = 512;
+constexpr std::size_t kDescriptorCostBytes = 128;
+
+// The volume keeps the ciphertext of a write until it completes. A read takes no buffer.
+std::size_t get_ciphertext_bytes(const Request& request) {
+  return request.operation == Operation::kWrite ? request.length_bytes : 0;
+}
+
+}  // namespace
+
+void RequestDispatcher::add_ready_queue(Queue& queue) {
+  ready_queues_.push_back(queue);
+  if (can_take_request()) context_.request_slice();
+}
+
+std::size_t RequestDispatcher::run_slice(std::size_t slice_bytes) {
+  std::size_t cost = 0;
+  while (cost < slice_bytes && can_take_request()) {
+    Queue& queue = take_front(ready_queues_);
+    try {
+      cost += kTurnCostBytes + serve_queue(queue) * kDescriptorCostBytes;
+    } catch (const Error& error) {
+      queue.has_failed = true;
+      cost += slice_bytes;
+      if (std::exchange(has_logged_error_, true)) break;
+      logging::log_warning("a guest's queue is malformed, and stays stopped until a reset",
+                           {{"volume_id", context_.serial_number}, {"error", error.what()}});
+    }
+  }
+  // The request that waited may be gone, because the guest has changed it or its queue has stopped.
+  if (!needs_memory_) ciphertext_memory_.stop_waiting();
+  if (can_take_request()) context_.request_slice();
+  return cost;
+}
+
+void RequestDispatcher::pause() {
+  is_paused_ = true;
+  ready_queues_.remove_if([this](const Queue& queue) { return !may_serve(queue); });
+}
+
+void RequestDispatcher::close() {
+  is_closed_ = is_paused_ = true;
+  ciphertext_memory_.stop_waiting();
+}
+
+bool RequestDispatcher::may_serve(const Queue& queue) const {
+  return !queue.has_failed &&
+         (queue.ring->has_recovered_request() || (queue.is_enabled && !is_paused_));
+}
+
+// Starts at most one request, and returns its number of descriptors.
+std::size_t RequestDispatcher::serve_queue(Queue& queue) {
+  if (!may_serve(queue)) return 0;
+  Ring& ring = *queue.ring;
+  const std::optional<std::uint16_t> head = ring.peek_request();
+  if (!head) {
+    context_.poller.start_polling(queue);
+    return 0;
+  }
+  DescriptorChain chain = BlockRequest::read_chain(memory_, ring.get_descriptor_table(), *head);
+  const std::size_t descriptor_count = chain.descriptor_count;
+  QueuedRequest& request = requests_.create(std::move(chain), *this, queue, *head);
+  const auto result = request.prepare(context_.volume, context_.serial_number);
+  const Status status = result ? Status{*result} : submit_request(request);
+  if (status.code == StatusCode::kBusy) {
+    requests_.destroy(request);
+    ready_queues_.push_front(queue);
+    return descriptor_count;
+  }
+  ring.take_request(*head);
+  ++request_count_;
+  ciphertext_memory_.charge(get_ciphertext_bytes(request));
+  ready_queues_.push_back(queue);
+  if (result || !status.is_ok()) complete_request(request, status.code);
+  return descriptor_count;
+}
+
+Status RequestDispatcher::submit_request(QueuedRequest& request) {
+  const std::size_t size_bytes = get_ciphertext_bytes(request);
+  needs_memory_ = size_bytes > 0 && !ciphertext_memory_.request_memory(size_bytes);
+  if (needs_memory_) return {StatusCode::kBusy};
+  const Status status = context_.volume.submit(request);
+  if (status.code == StatusCode::kBusy) nbd::schedule_retry(context_.timers, retry_timer_, status);
+  return status;
+}
+
+void RequestDispatcher::end_memory_wait() {
+  if (std::exchange(needs_memory_, false)) context_.request_slice();
+}
+
+void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code) {
+  if (!is_closed_)
+    request.queue.complete_request(request.head, request.write_status(memory_, code));
+  ciphertext_memory_.release(get_ciphertext_bytes(request));
+  end_memory_wait();
+  requests_.destroy(request);
+  const bool was_full = request_count_-- == kRequestCountMax;
+  if (was_full || (is_paused_ && request_count_ == 0)) context_.request_slice();
+}
+
+}  // namespace keel::vhost

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "common/base/object_pool.h"
+#include "common/base/timer_queue.h"
+#include "front_ends/nbd/memory_budget.h"
+#include "front_ends/vhost/block_request.h"
+#include "front_ends/vhost/queue.h"
+
+namespace keel::vhost {
+
+// What an export gives to the device of each front end.
+struct DeviceContext {
+  QueuePoller& poller;
+  TimerQueue& timers;
+  nbd::MemoryBudget& memory_budget;
+  Unmapper* unmapper;  // See Mapping.
+  nbd::Volume& volume;
+  std::string serial_number;
+  std::function<void()> request_slice;  // Called when the device has work.
+};
+
+// Moves the requests of one device from its queues to the volume, one from each queue in turn, and
+// their results back. A request that the volume cannot take stays in its ring, so the guest's
+// backlog takes no memory here.
+class RequestDispatcher {
+ public:
+  static constexpr std::size_t kRequestCountMax = 1024;
+
+  // Both must outlive the dispatcher. So must a queue that has requests in flight, and its ring.
+  RequestDispatcher(DeviceContext& context, const GuestMemory& memory)
+      : context_(context),
+        memory_(memory),
+        retry_timer_(context.request_slice),
+        ciphertext_memory_(context.memory_budget, [this] { end_memory_wait(); }) {}
+
+  void add_ready_queue(Queue& queue);
+  // See nbd::Task.
+  std::size_t run_slice(std::size_t slice_bytes);
+
+  // While it is paused, it takes only recovered requests. Wake the queues after a pause.
+  void pause();
+  void resume() { is_paused_ = false; }
+  // Drops the completions of the requests in flight, so their queues may stop.
+  void close();
+
+  bool has_requests_in_flight() const { return request_count_ > 0; }
+  bool is_idle() const { return request_count_ == 0 && ready_queues_.empty(); }
+
+ private:
+  struct QueuedRequest : BlockRequest {
+    QueuedRequest(DescriptorChain&& chain, RequestDispatcher& owner, Queue& source,
+                  std::uint16_t head_index)
+        : BlockRequest(std::move(chain)), dispatcher(owner), queue(source), head(head_index) {}
+    void on_completion(Status status) override { dispatcher.complete_request(*this, status.code); }
+
+    RequestDispatcher& dispatcher;
+    Queue& queue;
+    std::uint16_t head;
+  };
+
+  bool can_take_request() const {
+    return !ready_queues_.empty() && request_count_ < kRequestCountMax &&
+           !retry_timer_.is_linked() && !needs_memory_;
+  }
+  bool may_serve(const Queue& queue) const;
+  std::size_t serve_queue(Queue& queue);
+  void complete_request(QueuedRequest& request, StatusCode code);
+  Status submit_request(QueuedRequest& request);
+  void end_memory_wait();
+
+  DeviceContext& context_;
+  const GuestMemory& memory_;
+  IntrusiveList<Queue> ready_queues_;
+  ObjectPool<QueuedRequest> requests_;
+  std::size_t request_count_ = 0;
+  Timer retry_timer_;  // Scheduled while the volume is busy.
+  nbd::MemoryBudget::Share ciphertext_memory_;
+  bool needs_memory_ = false;  // For the next request of the first ready queue.
+  bool is_paused_ = false;
+  bool is_closed_ = false;
+  bool has_logged_error_ = false;
+};
+
+}  // namespace keel::vhost

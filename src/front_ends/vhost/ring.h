@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "front_ends/vhost/guest_memory.h"
+
+namespace keel::vhost {
+
+// The requests that a ring has taken and not yet returned. The front end keeps it for the next
+// agent, which may be of a later version, so its layout must not change.
+struct InflightLog {
+  // The used ring's entries before this index are no longer marked in is_in_flight.
+  std::atomic<std::uint16_t> used_index;
+  std::array<std::atomic<std::uint8_t>, kQueueSizeMax> is_in_flight;  // By head.
+};
+static_assert(sizeof(InflightLog) == 1026);
+
+// The device's side of a split virtqueue. A request is named by its head, the index of its first
+// descriptor. The guest may write anything to the rings at any time, and harms only its own I/O.
+class Ring {
+ public:
+  // Continues where `log` and the used ring say that the previous Ring ended, even if its process
+  // crashed. Throws Error for an invalid size or address. `memory` and `log` must outlive the ring.
+  Ring(const GuestMemory& memory, std::uint32_t size, const vhost_vring_addr& addresses,
+       InflightLog& log);
+
+  // Call it when the addresses or the memory's regions have changed. After an Error, only
+  // destruction may follow.
+  void translate_addresses(const vhost_vring_addr& addresses);
+  Bytes get_descriptor_table() const { return descriptor_table_; }
+  std::uint16_t get_available_index() const { return available_index_; }
+
+  bool has_request() const {
+    return has_recovered_request() || load_guest_index() != available_index_;
+  }
+  // Whether a request remains that the previous Ring had taken. Those come first.
+  bool has_recovered_request() const { return !recovered_heads_.empty(); }
+  // Returns the head of the next request. Throws Error if the available ring is malformed.
+  std::optional<std::uint16_t> peek_request();
+  // Consumes the result of peek_request().
+  void take_request(std::uint16_t head);
+
+  // The guest sees the completion after the next publish_completions().
+  void complete_request(std::uint16_t head, std::uint32_t written_bytes);
+  // Returns whether the guest asks for an interrupt.
+  bool publish_completions();
+
+  // A request that arrived while kicks were disabled has none, so check has_request() afterwards.
+  void set_kicks_enabled(bool is_enabled);
+
+ private:
+  std::uint16_t load_guest_index() const { return std::atomic_ref{available_->idx}.load(); }
+  std::size_t get_slot(std::uint16_t index) const { return index & (size_ - 1); }
+  void unmark_published_requests();
+  template <typename T>
+  void mark_used_field_dirty(const T& field) const;
+
+  const GuestMemory& memory_;
+  const std::uint32_t size_;
+  InflightLog& log_;
+  Bytes descriptor_table_;
+  vring_avail* available_ = nullptr;
+  vring_used* used_ = nullptr;
+  std::uint64_t used_guest_address_ = 0;
+
+  std::vector<std::uint16_t> recovered_heads_;
+  std::uint16_t available_index_ = 0;  // Of the next request.
+  std::uint16_t guest_index_ = 0;      // A validated result of load_guest_index().
+  std::uint16_t used_index_ = 0;       // Of the next completion.
+};
+
+}  // namespace keel::vhost

@@ -1,0 +1,68 @@
+#include "front_ends/vhost/shared_memory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/reactor/thread.h"
+#include "front_ends/vhost/input_check.h"
+
+namespace keel::vhost {
+namespace {
+
+constexpr std::size_t kFileBytesMax = std::size_t{4} << 40;
+// Bounds how long the kernel holds the lock of the address space, for which a core's mmap waits.
+constexpr std::size_t kRemovalStepBytes = 16 << 20;
+
+}  // namespace
+
+reactor::FileDescriptor create_memory_file(const char* name, std::size_t size_bytes) {
+  reactor::FileDescriptor file{memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING)};
+  if (!file.is_valid() || ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    reactor::throw_system_error("create the memory file", name);
+  }
+  return file;
+}
+
+Unmapper::Unmapper()
+    : thread_(reactor::start_thread("unmapper", std::nullopt, [this] { reactor_.run(); })) {}
+
+void Unmapper::start_removal(MutableBytes mapping) {
+  reactor_.post([mapping] {
+    for (std::size_t offset = 0; offset < mapping.size(); offset += kRemovalStepBytes) {
+      madvise(&mapping[offset], std::min(kRemovalStepBytes, mapping.size() - offset),
+              MADV_DONTNEED);
+    }
+    munmap(mapping.data(), mapping.size());
+  });
+}
+
+Mapping::Mapping(const reactor::FileDescriptor& file, FileRange range, Unmapper* unmapper) {
+  const int seals = fcntl(file.get(), F_GET_SEALS);
+  check_input(seals >= 0 && (seals & F_SEAL_SHRINK) != 0,
+              "the shared memory is not sealed against shrinking; give the guest a "
+              "memory-backend-memfd with share=on");
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) reactor::throw_system_error("inspect", "shared memory");
+  const std::size_t file_bytes = status.st_size;
+  check_input(file_bytes <= kFileBytesMax, "the shared memory has {} bytes; expected at most {}",
+              file_bytes, kFileBytesMax);
+  check_input(is_within(range.offset_bytes, range.size_bytes, file_bytes),
+              "{} bytes at offset {} exceed the shared memory of {} bytes", range.size_bytes,
+              range.offset_bytes, file_bytes);
+
+  // It maps the whole file, because the range need not be aligned to the file's page size.
+  void* const start = mmap(nullptr, file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (start == MAP_FAILED) reactor::throw_system_error("map", "shared memory");
+  madvise(start, file_bytes, MADV_DONTDUMP);
+  file_start_.reset(static_cast<std::byte*>(start), [file_bytes, unmapper](std::byte* address) {
+    if (unmapper != nullptr) return unmapper->start_removal({address, file_bytes});
+    munmap(address, file_bytes);
+  });
+  bytes_ = {file_start_.get() + range.offset_bytes, range.size_bytes};
+}
+
+}  // namespace keel::vhost

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/endpoint.h"
+#include "common/config/client_config.h"
+#include "data_plane/media/device_profile.h"
+#include "data_plane/shard/shard.h"
+
+namespace keel::node {
+
+inline constexpr std::uint64_t kShardBytesMin = std::uint64_t{64} << 20;
+
+enum class MediaKind : std::uint8_t { kFile, kRam };
+
+struct ShardConfig {
+  std::filesystem::path path;
+  std::optional<std::uint64_t> size_bytes;
+  Endpoint endpoint;
+  std::optional<unsigned> cpu;
+};
+
+// The TOML keys; docs/node.md has the details. Paths are relative to the file's directory.
+//
+//   name = "node0"
+//   failure_domain = "rack1"                 # default: the name
+//   controllers = ["http://127.0.0.1:7400"]  # with token_file and ca_file, as in ClientConfig
+//   token_file = "node.token"
+//   media = "file"                           # or "ram", whose paths must be on tmpfs
+//   device_profile = "none"                  # or "nvme" or "flash"
+//   spin = true                              # false: pinned shards too block when idle
+//   capacity_iops = 150000                   # of each shard; default: from the cost model
+//   capacity_iops_min = 0                    # admission may book this much of a slower shard
+//   disk_shard_count = 4                     # if other nodes share the disk: all shards on it
+//   calibration_file = "disk.calibration"    # then the same file for all of them
+//   map_cache = "256MiB"                     # of each shard
+//   heartbeat_interval = "1s"
+//   open_timeout = "60s"                     # how long one store may delay the others at start
+//   scrub_interval = "168h"                  # between the starts of two passes over a store
+//   metrics_listen = "127.0.0.1:7402"        # default: no metrics
+//
+//   [profile]                                # optional: replaces values of the nvme profile
+//   read_latency = "80us"
+//   write_latency = "20us"
+//   channels = 16
+//   bandwidth = "2GiB"
+//
+//   [[shard]]                                # 1 to 256
+//   path = "shard0.store"                    # a file or a block device
+//   size = "100GiB"                          # limit of growth; default: the file system's size
+//   listen = "127.0.0.1:7500"                # as clients reach it; port 0 picks a free port
+//   cpu = 2                                  # default: not pinned, and blocks when idle
+struct NodeConfig {
+  std::string name;
+  std::string failure_domain;
+  config::ClientConfig controller_access;
+  MediaKind media = MediaKind::kFile;
+  std::optional<media::DeviceProfile> device_profile;
+  bool is_spinning = true;
+  std::optional<std::uint64_t> capacity_iops;
+  // Lets a development cluster on a slow disk admit ordinary volumes. It is zero by default,
+  // because the reservations above the measured capacity are not met. See
+  // journal/capacity-calibration.md.
+  std::uint64_t capacity_iops_min = 0;
+  std::size_t disk_shard_count = 1;
+  std::optional<std::filesystem::path> calibration_file;
+  std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;
+  Duration heartbeat_interval = 1s;
+  Duration open_timeout = 1min;
+  Duration scrub_interval = shard::ShardOptions{}.scrub_interval;
+  std::optional<Endpoint> metrics_listen;
+  std::vector<ShardConfig> shards;
+};
+
+// Throws Error with kInvalidArgument.
+NodeConfig load_node_config(const std::filesystem::path& path);
+
+}  // namespace keel::node

@@ -1,0 +1,80 @@
+#include "node/shard_device.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/base/geometry.h"
+#include "data_plane/media/file_device.h"
+#include "data_plane/media/ram_device.h"
+#include "data_plane/store/format.h"
+#include "keel/status.h"
+#include "node/random.h"
+
+namespace keel::node {
+namespace {
+
+// Covers partition tables and the superblocks of file systems and volume managers.
+constexpr unsigned kInspectedBlockCount = 256;
+
+}  // namespace
+
+bool has_store(const NodeConfig& node, const std::filesystem::path& path) {
+  if (node.media == MediaKind::kFile) media::check_durable_path(path);
+  if (is_fifo(path)) reactor::throw_system_error("open", path.native(), ESPIPE);
+  const reactor::FileDescriptor file{open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!file.is_valid() && errno == ENOENT) return false;
+  if (!file.is_valid()) reactor::throw_system_error("open", path.native());
+
+  bool is_blank = true;
+  int read_error = 0;
+  for (unsigned index = 0; index < kInspectedBlockCount; ++index) {
+    std::array<std::uint64_t, kBlockBytes / sizeof(std::uint64_t)> words{};
+    if (pread(file.get(), words.data(), kBlockBytes, off_t{index} * kBlockBytes) < 0)
+      read_error = errno;
+    // Log blocks alone are the remains of a store whose first blocks were erased.
+    if (words[0] == store::kSuperblockMagic || words[0] == store::kLogMagic)
+      return index <= store::kLogAddress || read_error != 0;
+    is_blank &= std::ranges::all_of(words, [](std::uint64_t word) { return word == 0; });
+  }
+  if (read_error != 0) reactor::throw_system_error("read", path.native(), read_error);
+  if (is_blank) return false;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("{} holds data that is not a Keel store: correct the path or, to discard "
+                          "the data, remove the file or zero the device's first 1 MiB",
+                          path.native()));
+}
+
+std::unique_ptr<io::Device> open_device(reactor::Reactor& reactor, const NodeConfig& node,
+                                        const media::DeviceOptions& options) {
+  auto device = node.media == MediaKind::kFile ? media::open_file_device(reactor, options)
+                                               : media::open_ram_device(reactor, options);
+  if (node.device_profile) return apply_profile(std::move(device), *node.device_profile);
+  return device;
+}
+
+store::StoreOptions make_store_options(const NodeConfig& node, bool is_format_forced) {
+  return {.new_store_id = generate_random<StoreId>(),
+          .new_log_salt = generate_random<std::uint64_t>(),
+          .is_format_forced = is_format_forced,
+          .map_cache_bytes = node.map_cache_bytes};
+}
+
+bool format_blank_shard(const NodeConfig& node, const ShardConfig& shard) {
+  if (has_store(node, shard.path)) return false;
+  reactor::Reactor reactor;
+  BufferPool buffer_pool;
+  std::unique_ptr<store::Store> store;  // It outlives the device, which may still use its requests.
+  const auto device = open_device(reactor, node, {shard.path, shard.size_bytes});
+  store = store::open_store(*device, buffer_pool, make_store_options(node, false));
+  reactor.add_poller(*device);
+  reactor.add_poller(*store);
+  while (store->get_status() == store::StoreStatus::kOpening) reactor.run_once(Duration::max());
+  if (store->get_status() == store::StoreStatus::kReady) return true;
+  throw Error(StatusCode::kInternal,
+              fmt::format("cannot format {}: {}", shard.path.native(), store->get_error()));
+}
+
+}  // namespace keel::node

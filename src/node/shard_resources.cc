@@ -1,0 +1,143 @@
+#include "node/shard_resources.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <future>
+
+#include "common/logging/log.h"
+#include "common/reactor/thread.h"
+#include "data_plane/media/calibration.h"
+#include "node/cpu_calibration.h"
+
+namespace keel::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The calibration has warm caches and several requests in each packet. With many clients or on a
+// busy machine, a core that it rates far higher serves about this many. See
+// journal/capacity-calibration.md.
+constexpr std::uint64_t kCoreIopsMax = 200'000;
+
+// Returns the same value for the files of one file system, and for the partitions of one disk.
+std::optional<std::string> identify_disk(const fs::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 && stat(path.parent_path().c_str(), &status) != 0)
+    return std::nullopt;
+  if (!S_ISBLK(status.st_mode)) return std::to_string(status.st_dev);
+  const fs::path entry = fs::weakly_canonical(
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_rdev), minor(status.st_rdev)));
+  return (exists(entry / "partition") ? entry.parent_path() : entry).native();
+}
+
+// Otherwise each file without a size would offer all the free space to admission.
+void split_free_space(std::vector<media::DeviceOptions>& files) {
+  if (files.size() == 1 || is_block_file(files.front().path)) return;
+  const fs::path& path = files.front().path;
+  std::int64_t shared_bytes = space(exists(path) ? path : path.parent_path()).available;
+  std::int64_t sharing_count = 0;
+  for (const media::DeviceOptions& file : files) {
+    std::error_code error;
+    const std::uint64_t size_bytes = file_size(file.path, error);
+    shared_bytes += (error ? 0 : size_bytes) - file.size_limit_bytes.value_or(0);
+    sharing_count += !file.size_limit_bytes;
+  }
+  for (media::DeviceOptions& file : files)
+    if (!file.size_limit_bytes)
+      file.size_limit_bytes = std::max<std::int64_t>(shared_bytes / sharing_count, kShardBytesMin);
+}
+
+// Small group commits add a log block for about every three writes. See journal/file-media.md.
+std::uint64_t get_sustained_iops(qos::CostModel model, const media::MediaCosts& disk_costs) {
+  model.media_write = std::max(model.media_write, disk_costs.write * 4 / 3);
+  return std::min(model.get_capacity_iops(), kCoreIopsMax);
+}
+
+ShardResources build_resources(const NodeConfig& node, const media::DeviceOptions& device_options,
+                               const media::CpuCosts& cpu_costs,
+                               const media::MediaCosts& disk_costs) {
+  std::vector layers{disk_costs};
+  std::uint64_t iops_min = node.capacity_iops ? 0 : node.capacity_iops_min;
+  if (node.device_profile) {
+    // The costs of flash depend on its history, so the shard finds them as it does on a real disk.
+    layers.push_back(node.device_profile->flash
+                         ? media::measure_profile(*node.device_profile)
+                         : media::compute_profile_costs(*node.device_profile));
+    iops_min = std::min(iops_min,
+                        media::build_cost_model({}, {&layers.back(), 1}, {}).get_capacity_iops());
+  }
+  const qos::CostModel model = media::build_cost_model(cpu_costs, layers, node.capacity_iops);
+  const std::uint64_t iops = node.capacity_iops.value_or(get_sustained_iops(model, disk_costs));
+  return {.device_options = device_options,
+          .cost_model = model,
+          .capacity_iops = std::max(iops, iops_min),
+          .overcommitted_iops = std::max(iops, iops_min) - iops};
+}
+
+}  // namespace
+
+struct DiskCalibration {
+  std::mutex mutex;
+  std::optional<media::MediaCosts> costs;
+};
+
+ResourcePlanner::ResourcePlanner(const NodeConfig& node, std::vector<unsigned> background_cpus)
+    : node_(node),
+      allowed_cpus_(reactor::get_allowed_cpus()),
+      background_cpus_(std::move(background_cpus)),
+      cpu_costs_(measure_cpu_costs()) {
+  logging::log_info("measured the CPU time of requests",
+                    {{"read_ns", cpu_costs_.read.per_request.count()},
+                     {"read_block_ns", cpu_costs_.read.per_block.count()},
+                     {"write_ns", cpu_costs_.write.per_request.count()},
+                     {"write_block_ns", cpu_costs_.write.per_block.count()}});
+}
+
+ShardResources ResourcePlanner::determine_resources(std::size_t shard_index) {
+  const ShardConfig& shard = node_.shards[shard_index];
+  const std::optional<std::string> disk_id = identify_disk(shard.path);
+  if (!disk_id) reactor::throw_system_error("open the directory of", shard.path.native());
+  std::vector<media::DeviceOptions> devices;
+  std::size_t device_index = 0;
+  for (const ShardConfig& other : node_.shards) {
+    if (&other == &shard) device_index = devices.size();
+    if (&other == &shard || identify_disk(other.path) == disk_id)
+      devices.push_back({other.path, other.size_bytes, background_cpus_});
+  }
+  split_free_space(devices);
+
+  const std::shared_ptr<DiskCalibration> calibration = get_calibration(*disk_id);
+  media::MediaCosts costs;
+  if (node_.media == MediaKind::kFile) {
+    const std::size_t shard_count = std::max(node_.disk_shard_count, devices.size());
+    const std::scoped_lock lock(calibration->mutex);
+    if (!calibration->costs) calibration->costs = calibrate_disk(devices, shard_count);
+    costs = media::split_costs(*calibration->costs, shard_count);
+  }
+  ShardResources resources = build_resources(node_, devices[device_index], cpu_costs_, costs);
+  resources.calibration = calibration;
+  return resources;
+}
+
+std::shared_ptr<DiskCalibration> ResourcePlanner::get_calibration(const std::string& disk_id) {
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<DiskCalibration> calibration = calibrations_[disk_id].lock();
+  if (!calibration) calibrations_[disk_id] = calibration = std::make_shared<DiskCalibration>();
+  return calibration;
+}
+
+// The calibration's threads must not inherit the single CPU of a pinned shard.
+media::MediaCosts ResourcePlanner::calibrate_disk(const std::vector<media::DeviceOptions>& devices,
+                                                  std::size_t shard_count) const {
+  const fs::path cache_path =
+      node_.calibration_file.value_or(devices.front().path.native() + ".calibration");
+  const auto run_calibration = [&] {
+    reactor::set_allowed_cpus(allowed_cpus_);
+    return media::calibrate_disk(devices, shard_count, cache_path);
+  };
+  return std::async(std::launch::async, run_calibration).get();
+}
+
+}  // namespace keel::node

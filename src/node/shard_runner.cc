@@ -1,0 +1,236 @@
+#include "node/shard_runner.h"
+
+#include <fmt/format.h>
+
+#include "common/logging/log.h"
+#include "common/reactor/socket_setup.h"
+#include "data_plane/shard/inventory.h"
+#include "keel/status.h"
+#include "node/random.h"
+#include "node/shard_device.h"
+
+namespace keel::node {
+namespace {
+
+using api::OfflineCause;
+
+constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
+// The delay before a failed device is opened again doubles with each failure.
+constexpr Duration kRetryDelayMin = 1s;
+constexpr Duration kRetryDelayMax = 1min;
+
+}  // namespace
+
+ShardRunner::ShardRunner(reactor::Reactor& reactor, const NodeConfig& node,
+                         std::uint32_t shard_index, ResourcePlanner& planner)
+    : reactor_(reactor),
+      node_(node),
+      shard_index_(shard_index),
+      path_(node.shards[shard_index].path.native()),
+      planner_(planner),
+      port_reservation_(reactor::reserve_tcp_port(node.shards[shard_index].endpoint)),
+      endpoint_{node.shards[shard_index].endpoint.address,
+                reactor::get_local_port(port_reservation_)},
+      buffer_pool_(kPreallocatedBufferBytes) {}
+
+ShardRunner::~ShardRunner() { close_store(); }
+
+ShardReport ShardRunner::build_opening_report() const {
+  return {.offline = api::OfflineShard{
+              shard_index_, OfflineCause::kFailed, endpoint_,
+              fmt::format("the store at {} is still being opened; check its device", path_)}};
+}
+
+void ShardRunner::request_report(std::promise<ShardReport> promise) {
+  report_promise_ = std::move(promise);
+  if (!offline_) return;
+  send_report();
+  if (BootClock::now() >= retry_time_) open_store(Formatting::kNever);
+}
+
+void ShardRunner::apply_offline_reply(const api::HeartbeatReply& reply) {
+  if (!offline_) return;
+  if (offline_->cause == OfflineCause::kQuarantined && reply.may_format_quarantined) {
+    logging::log_warning(
+        "formatting the quarantined store; its members are rebuilt from other nodes",
+        {{"path", path_}});
+    return open_store(Formatting::kIfPresent);
+  }
+  if (offline_->cause != OfflineCause::kBlank) return;
+  if (reply.may_format_blank) return open_store(Formatting::kIfBlank);
+  if (!std::exchange(has_logged_missing_store_, true))
+    logging::log_error("the store is missing",
+                       {{"shard", shard_index_}, {"error", offline_->reason}});
+}
+
+void ShardRunner::apply_directive(const api::StoreDirective& directive,
+                                  std::uint64_t reported_generation) {
+  // The store may have been closed or replaced since the report.
+  if (store_ == nullptr || store_->get_status() != store::StoreStatus::kReady ||
+      store_->get_store_id() != directive.store_id ||
+      store_->get_generation() < reported_generation) {
+    return;
+  }
+  if (directive.is_refused) {
+    quarantine_store("the controller refused it: " + directive.refusal_reason);
+    return;
+  }
+  needs_inventory_ = directive.needs_inventory;
+  next_generation_ = directive.next_generation;
+  if (shard_ == nullptr && !directive.may_start_serving) return;
+
+  if (shard_ == nullptr) start_serving(directive);
+  shard_->set_recovery_budget(directive.recovery_budget);
+  recovery_budget_ = directive.recovery_budget;
+  shard_->set_witness_space(directive.witness_space_bytes);
+  shard_->set_queried_volumes(directive.queried_volume_ids);
+  if (directive.members) {
+    shard_->reconcile_members(*directive.members);
+  }
+}
+
+bool ShardRunner::poll(TimePoint now) {
+  const bool has_worked = shard_ != nullptr ? shard_->poll(now) : store_->poll(now);
+  const store::StoreStatus status = store_->get_status();
+  if (status == store::StoreStatus::kOpening) return has_worked;
+  if (status == store::StoreStatus::kReady) {
+    is_formatting_ = false;
+    device_->set_latency_sensitive(shard_ != nullptr && shard_->is_protecting());
+    return advance_report() || has_worked;
+  }
+  if (status == store::StoreStatus::kDamaged && !is_formatting_) {
+    quarantine_store("it is damaged: " + store_->get_error());
+    return true;
+  }
+  fail_shard(status == store::StoreStatus::kUnsupported
+                 ? store_->get_error() +
+                       "; it is unchanged; check the path, or run the version of Keel that wrote it"
+                 : store_->get_error() + "; check the device and its free space");
+  return true;
+}
+
+TimePoint ShardRunner::get_next_deadline() const {
+  return shard_ != nullptr ? shard_->get_next_deadline() : store_->get_next_deadline();
+}
+
+void ShardRunner::open_store(Formatting formatting) {
+  is_formatting_ = formatting == Formatting::kIfPresent;
+  try {
+    if (!has_store(node_, path_) && formatting != Formatting::kIfBlank) {
+      retry_time_ = kImmediately;
+      return set_offline(
+          OfflineCause::kBlank,
+          fmt::format("{} holds no store; mount its disk or, if the data is lost, run `keel node "
+                      "format --shard {}` on the node",
+                      path_, shard_index_));
+    }
+    resources_ = planner_.determine_resources(shard_index_);
+    device_ = open_device(reactor_, node_, resources_.device_options);
+  } catch (const std::exception& error) {
+    return fail_shard(error.what());
+  }
+  store_ = store::open_store(*device_, buffer_pool_, make_store_options(node_, is_formatting_));
+  offline_.reset();
+  has_logged_missing_store_ = false;
+  reactor_.add_poller(*device_);
+  reactor_.add_poller(*this);
+}
+
+void ShardRunner::close_store() {
+  if (device_ == nullptr) return;
+  reactor_.remove_poller(*this);
+  reactor_.remove_poller(*device_);
+  shard_.reset();
+  device_.reset();  // Before the store, whose requests the kernel may still be serving.
+  store_.reset();
+  next_generation_ = 0;
+  report_commit_index_.reset();
+}
+
+void ShardRunner::set_offline(OfflineCause cause, std::string reason) {
+  close_store();
+  resources_ = {};
+  offline_ = {shard_index_, cause, endpoint_, std::move(reason)};
+  if (report_promise_) send_report();
+}
+
+void ShardRunner::quarantine_store(std::string_view reason) {
+  logging::log_error(
+      "the store is quarantined: it stays unchanged until the controller confirms that other nodes "
+      "have all its data. To discard it now, stop the node, remove the file or zero the device's "
+      "first 1 MiB, and run `keel node format`",
+      {{"path", path_}, {"reason", reason}});
+  retry_time_ = kNever;
+  set_offline(OfflineCause::kQuarantined,
+              fmt::format("the store at {} is quarantined, because {}", path_, reason));
+}
+
+void ShardRunner::fail_shard(std::string_view reason) {
+  std::string message = fmt::format("cannot use the store at {}: {}", path_, reason);
+  if (!offline_ || offline_->reason != message) {
+    logging::log_error("the shard has failed, and is retried",
+                       {{"shard", shard_index_}, {"error", message}});
+  }
+  retry_delay_ = std::clamp(2 * retry_delay_, kRetryDelayMin, kRetryDelayMax);
+  retry_time_ = BootClock::now() + retry_delay_;
+  set_offline(OfflineCause::kFailed, std::move(message));
+}
+
+void ShardRunner::start_serving(const api::StoreDirective& directive) {
+  shard_ =
+      shard::create_shard(reactor_.listen_tcp(endpoint_).listener, reactor_, *store_, buffer_pool_,
+                          {.node_key = directive.node_key,
+                           .random_seed = generate_random<wire::Digest>(),
+                           .cost_model = resources_.cost_model,
+                           .recovery_budget = directive.recovery_budget,
+                           .scrub_interval = node_.scrub_interval});
+  logging::log_info("serving a store", {{"path", path_},
+                                        {"endpoint", to_string(endpoint_)},
+                                        {"store_id", store_->get_store_id()},
+                                        {"generation", store_->get_generation()},
+                                        {"capacity_iops", build_report().heartbeat.capacity_iops}});
+}
+
+bool ShardRunner::advance_report() {
+  if (!report_promise_) return false;
+  if (next_generation_ > store_->get_generation()) {
+    store_->set_generation(next_generation_);
+    report_commit_index_ = store_->request_commit();
+    return true;
+  }
+  if (report_commit_index_ && store_->get_durable_index() < *report_commit_index_) return false;
+  send_report();
+  return true;
+}
+
+void ShardRunner::send_report() {
+  ShardReport report = build_report();
+  if (shard_ != nullptr) report.heartbeat.demand = shard_->measure_demand();
+  if (store_ != nullptr && needs_inventory_)
+    report.inventory = {store_->get_store_id(), shard::list_inventory(*store_)};
+  report_promise_->set_value(std::move(report));
+  report_promise_.reset();
+  report_commit_index_.reset();
+}
+
+ShardReport ShardRunner::build_report() const {
+  if (offline_) return {.offline = offline_};
+  const store::StoreUsage usage = store_->get_usage();
+  return {.heartbeat =
+              {
+                  .store_id = store_->get_store_id(),
+                  .generation = store_->get_generation(),
+                  .endpoint = endpoint_,
+                  .capacity_iops = resources_.capacity_iops,
+                  .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
+                  .capacity_bytes = usage.capacity_block_count * kBlockBytes,
+                  .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
+                  .reconciled_revision = store_->get_reconciled_revision(),
+                  .statistics = shard_ != nullptr ? shard_->get_statistics() : ShardStatistics{},
+                  .overcommitted_iops = resources_.overcommitted_iops,
+              },
+          .is_serving = shard_ != nullptr,
+          .recovery_budget = recovery_budget_};
+}
+
+}  // namespace keel::node

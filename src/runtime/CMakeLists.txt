@@ -1,1 +1,0 @@
-keel_add_library(runtime keel_client keel_config keel_control keel_reactor keel_logging)

@@ -1,1 +1,0 @@
-keel_add_library(setup keel_config keel_control keel_security nlohmann_json::nlohmann_json)

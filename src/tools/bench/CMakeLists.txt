@@ -1,0 +1,2 @@
+keel_add_library(bench keel_bench_report keel_agent keel_api keel_dev keel_reactor keel_library
+                 CLI11::CLI11 PkgConfig::nbd)

@@ -1,0 +1,359 @@
+#include "tools/bench/runner.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "common/config/units.h"
+#include "common/logging/progress.h"
+#include "common/reactor/thread.h"
+#include "tools/bench/backend.h"
+#include "tools/bench/report/part_file.h"
+#include "tools/bench/report/time_units.h"
+#include "tools/bench/worker_pool.h"
+
+namespace keel::bench {
+namespace {
+
+// How often a wait checks for an interruption.
+constexpr Duration kWaitStep = 50ms;
+// Lets every worker receive a phase before its first request is due.
+constexpr Duration kStartDelay = 20ms;
+// Every live node sends a heartbeat, with its counters, within this time.
+constexpr Duration kHeartbeatDelayMax = 1300ms;
+// The longest that a failover should take.
+constexpr Duration kFailoverStall = 100ms;
+// A part sweeps this many volumes at a time. Hundreds would overflow the queues of its network.
+constexpr std::size_t kPartSweepVolumeCount = 16;
+
+// Returns a CPU for each worker, or none if `cpus` are too few. Sets the affinity that the threads
+// started later inherit, so that none of them preempts a pinned worker.
+std::vector<unsigned> assign_cpus(std::vector<unsigned> cpus, unsigned worker_count) {
+  if (cpus.size() < worker_count) {
+    if (!cpus.empty()) reactor::set_allowed_cpus(cpus);
+    return {};
+  }
+  cpus.resize(worker_count);
+  reactor::set_allowed_cpus(reactor::get_background_cpus(cpus));
+  return cpus;
+}
+
+class Runner {
+ public:
+  Runner(const Scenario& scenario, const RunOptions& options,
+         const std::atomic<bool>& is_interrupted)
+      : scenario_(scenario),
+        options_(options),
+        is_interrupted_(is_interrupted),
+        random_(options.random_seed + options.part.value_or(Part{}).index),
+        report_{.worker_cpus = assign_cpus(options.cpus, scenario.get_worker_count())},
+        backend_(scenario, options) {}
+
+  Report run();
+
+ private:
+  void create_volumes();
+  void start_workers();
+  void sweep_working_set(Operation operation);
+  void overwrite_working_set(const Group& group);
+  void run_prepared_loads();
+  void run_phase(const Phase& phase);
+  Schedule wait_for_start(const Phase& phase) const;
+  const ZipfDistribution* get_offsets(const Group& group);
+  Duration wait_until_healthy(Duration timeout) const;
+  void scale_rates(const Phase& phase);
+  std::vector<FaultReport> inject_faults(const Phase& phase, TimePoint start);
+  std::optional<RecoveryReport> measure_recovery(const std::vector<FaultReport>& faults,
+                                                 const Schedule& schedule);
+  void sleep_until(TimePoint time) const;
+  std::vector<VolumeResult> collect_results();
+  void wait_for_workers();
+  void check_interruption() const;
+  void print_progress(std::string_view step) const;
+
+  const Scenario& scenario_;
+  const RunOptions& options_;
+  const std::atomic<bool>& is_interrupted_;
+  const TimePoint start_time_ = BootClock::now();
+  TimePoint phase_end_;
+  RandomEngine random_;
+  Report report_;
+  Backend backend_;
+  std::vector<VolumePlan> volumes_;
+  std::map<const Group*, ZipfDistribution> offsets_;
+  std::atomic<TimePoint> fault_time_{kNever};
+  std::optional<PartWriter> part_writer_;
+  std::optional<WorkerPool> workers_;
+};
+
+Report Runner::run() {
+  if (options_.part) part_writer_.emplace(options_.part_path, scenario_, *options_.part);
+  report_.interface_name = kInterfaceNames.at(static_cast<std::size_t>(options_.interface));
+  report_.random_seed = options_.random_seed;
+  report_.storage_core_count = backend_.count_storage_cores();
+  print_progress("creating volumes");
+  create_volumes();
+  print_progress("attaching volumes");
+  start_workers();
+  print_progress(fmt::format("prefilling {}", config::format_size(report_.working_set_bytes)));
+  sweep_working_set(Operation::kWrite);
+  for (const Group& group : scenario_.groups) overwrite_working_set(group);
+  if (!scenario_.list_faults().empty()) backend_.take_resync_bytes();  // Earlier ones do not count.
+  for (const Phase& phase : scenario_.phases) {
+    if (report_.error_count == 0) run_phase(phase);
+  }
+  if (report_.error_count == 0) {
+    // Skewed reads rarely reach cold blocks, so a lost write could otherwise go unnoticed.
+    print_progress("reading the working set back");
+    sweep_working_set(Operation::kRead);
+  }
+  if (part_writer_) part_writer_->write_end(report_);
+  print_progress("cleaning up");
+  return report_;
+}
+
+void Runner::create_volumes() {
+  for (VolumePlan& volume : plan_volumes(scenario_, options_.part.value_or(Part{}))) {
+    check_interruption();
+    try {
+      backend_.create_volume(volume);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kInsufficientCapacity) throw;
+      if (report_.refused_volume_count++ == 0) report_.first_refusal = error.what();
+      continue;
+    }
+    validate_load(volume);
+    report_.working_set_bytes += volume.group->working_set_bytes;
+    volumes_.push_back(std::move(volume));
+  }
+  if (volumes_.empty()) throw Error(StatusCode::kInsufficientCapacity, report_.first_refusal);
+  report_.volume_count = volumes_.size();
+  const api::ClusterStatus status = backend_.get_cluster_status();
+  report_.reserved_iops = status.reserved_iops;
+  report_.reservable_iops = status.reservable_iops;
+}
+
+void Runner::start_workers() {
+  report_.worker_count = scenario_.get_worker_count();
+  const bool is_spinning = !report_.worker_cpus.empty();
+  const auto write_order = options_.interface == Interface::kNative
+                               ? BlockLedger::WriteOrder::kSubmission
+                               : BlockLedger::WriteOrder::kUnspecified;
+  workers_.emplace(volumes_, WorkerPool::Options{.worker_count = report_.worker_count,
+                                                 .cpus = report_.worker_cpus,
+                                                 .mixes_groups = options_.mixes_groups,
+                                                 .write_order = write_order});
+  workers_->start_connecting([this, is_spinning](const std::vector<const VolumePlan*>& volumes) {
+    return backend_.create_transport(volumes, is_spinning);
+  });
+  wait_for_workers();
+}
+
+void Runner::sweep_working_set(Operation operation) {
+  const std::size_t batch_size = options_.part ? kPartSweepVolumeCount : volumes_.size();
+  for (std::size_t batch_index = 0; batch_index * batch_size < volumes_.size(); ++batch_index) {
+    workers_->prepare_loads(
+        [&](const VolumePlan& volume) -> std::optional<Workload> {
+          if ((&volume - volumes_.data()) / batch_size != batch_index) return std::nullopt;
+          if (operation == Operation::kWrite && !volume.group->is_prefilled) return std::nullopt;
+          return create_sweep_workload(*volume.group, operation);
+        },
+        random_);
+    run_prepared_loads();
+  }
+}
+
+void Runner::overwrite_working_set(const Group& group) {
+  if (group.overwrite_count == 0) return;
+  print_progress("overwriting group " + group.name);
+  const ZipfDistribution offsets(group.working_set_bytes / group.get_block_bytes(), 0, random_);
+  workers_->prepare_loads(
+      [&](const VolumePlan& volume) -> std::optional<Workload> {
+        if (volume.group != &group) return std::nullopt;
+        return create_overwrite_workload(group, offsets);
+      },
+      random_);
+  run_prepared_loads();
+}
+
+void Runner::run_prepared_loads() {
+  const TimePoint now = BootClock::now();
+  workers_->start_loads({.start = now, .measurement_start = now});
+  collect_results();
+}
+
+void Runner::run_phase(const Phase& phase) {
+  const Duration health_wait = wait_until_healthy(phase.health_timeout);
+  print_progress("phase " + phase.name);
+  scale_rates(phase);
+  workers_->prepare_loads(
+      [&](const VolumePlan& volume) -> std::optional<Workload> {
+        if (!absl::c_linear_search(phase.group_names, volume.group->name)) return std::nullopt;
+        return create_phase_workload(volume, phase, get_offsets(*volume.group), random_);
+      },
+      random_, phase.has_windows ? phase.duration : 0ns);
+  Schedule schedule = wait_for_start(phase);
+  if (!phase.faults.empty()) {
+    schedule.fault_time = &fault_time_;
+    if (!phase.faults.front().restores_node()) schedule.failover_stall = kFailoverStall;
+  }
+  fault_time_ = kNever;
+  phase_end_ = schedule.end;
+  workers_->start_loads(schedule);
+  std::vector<FaultReport> faults = inject_faults(phase, schedule.measurement_start);
+  const std::optional<RecoveryReport> recovery = measure_recovery(faults, schedule);
+
+  if (phase.group_names.empty()) sleep_until(schedule.end);
+  const std::vector<VolumeResult> results = collect_results();
+  if (part_writer_) part_writer_->write_phase(report_, results);
+  PhaseReport report = summarize_phase(phase, results, report_.find_phase(phase.baseline));
+  report.recovery = recovery;
+  report.health_wait = health_wait;
+  report.faults = std::move(faults);
+  report_.phases.push_back(std::move(report));
+}
+
+// A part that is late shortens its warm-up, so that all parts measure the same interval.
+Schedule Runner::wait_for_start(const Phase& phase) const {
+  const TimePoint now = BootClock::now();
+  TimePoint start = now + kStartDelay;
+  if (options_.part) {
+    start = now + (options_.part->start_time - std::chrono::system_clock::now()) +
+            get_phase_offset(scenario_, phase);
+  }
+  const TimePoint measurement_start = start + phase.warm_up;
+  if (measurement_start < now) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("this part is {:.1f} s too late for phase {}; {}",
+                            get_seconds(now - measurement_start), phase.name,
+                            report_.phases.empty()
+                                ? "choose a later --start-at, and check the clock"
+                                : "lower the load, or raise the previous phase's drain"));
+  }
+  sleep_until(start - kStartDelay);
+  return {std::max(start, now), measurement_start, measurement_start + phase.duration};
+}
+
+void Runner::scale_rates(const Phase& phase) {
+  const PhaseReport* reference = report_.find_phase(phase.load_phase);
+  for (VolumePlan& volume : volumes_) {
+    volume.rate_share = phase.rate_share;
+    volume.scaled_rate_iops = 0;
+    if (reference == nullptr || volume.group->is_open_loop() ||
+        !absl::c_linear_search(phase.group_names, volume.group->name)) {
+      continue;
+    }
+    const LoadReport* load = reference->find_volume(volume);
+    if (load == nullptr || load->iops == 0) {
+      throw Error(StatusCode::kInvalidArgument,
+                  fmt::format("phase {}: volume {} completed no request in load_phase={}",
+                              phase.name, volume.get_name(), phase.load_phase));
+    }
+    volume.scaled_rate_iops = phase.load_share * load->iops;
+  }
+}
+
+const ZipfDistribution* Runner::get_offsets(const Group& group) {
+  if (group.is_sequential) return nullptr;
+  const std::uint32_t offset_count = group.working_set_bytes / group.request_bytes;
+  return &offsets_.try_emplace(&group, offset_count, group.block_skew, random_).first->second;
+}
+
+Duration Runner::wait_until_healthy(Duration timeout) const {
+  if (timeout == 0ns) return 0ns;
+  const TimePoint start = BootClock::now();
+  while (const std::optional<std::string> problem = backend_.find_health_problem()) {
+    if (BootClock::now() > start + timeout) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("the cluster is not healthy after wait_healthy={}: {}",
+                              config::format_duration(timeout), *problem));
+    }
+    check_interruption();
+    std::this_thread::sleep_for(kWaitStep);
+  }
+  return BootClock::now() - start;
+}
+
+std::vector<FaultReport> Runner::inject_faults(const Phase& phase, TimePoint start) {
+  std::vector<FaultReport> reports;
+  for (Fault fault : phase.faults) {
+    sleep_until(start + fault.time);
+    backend_.get_fault_injector().inject_fault(fault, [&] {
+      const TimePoint now = BootClock::now();
+      if (reports.empty()) fault_time_ = now;
+      fault.time = now - start;
+    });
+    reports.push_back({.fault = fault, .duration = BootClock::now() - start - fault.time});
+  }
+  return reports;
+}
+
+std::optional<RecoveryReport> Runner::measure_recovery(const std::vector<FaultReport>& faults,
+                                                       const Schedule& schedule) {
+  const auto restores_node = [](const FaultReport& report) { return report.fault.restores_node(); };
+  if (absl::c_none_of(faults, restores_node)) return std::nullopt;
+  RecoveryReport recovery;
+  while (restores_node(faults.back()) && BootClock::now() < schedule.end) {
+    if (!backend_.find_health_problem()) {
+      recovery.duration = BootClock::now() - schedule.measurement_start - faults.back().fault.time;
+      break;
+    }
+    sleep_until(BootClock::now() + kWaitStep);
+  }
+  sleep_until(BootClock::now() + kHeartbeatDelayMax);
+  recovery.resync_bytes = backend_.take_resync_bytes();
+  return recovery;
+}
+
+void Runner::sleep_until(TimePoint time) const {
+  for (Duration wait; (wait = time - BootClock::now()) > 0ns;) {
+    check_interruption();
+    std::this_thread::sleep_for(std::min(wait, kWaitStep));
+  }
+}
+
+std::vector<VolumeResult> Runner::collect_results() {
+  wait_for_workers();
+  std::vector<VolumeResult> results = workers_->get_results();
+  backend_.add_agent_failovers(results);
+  for (const VolumeResult& result : results) {
+    const Measurement& measurement = *result.measurement;
+    if (measurement.error_count > 0 && report_.error_count == 0) {
+      report_.first_error =
+          fmt::format("volume {}: {}", result.plan->get_name(), measurement.first_error);
+    }
+    report_.error_count += measurement.error_count;
+    report_.checked_block_count += measurement.checked_block_count;
+  }
+  return results;
+}
+
+void Runner::wait_for_workers() {
+  logging::ProgressLine progress;
+  while (!workers_->wait_for_workers(BootClock::now() + kWaitStep)) {
+    check_interruption();
+    const Duration remaining = phase_end_ - BootClock::now();
+    progress.show_text(remaining > 0s ? fmt::format("{} s of the phase left", remaining / 1s)
+                                      : "waiting for the workers");
+  }
+}
+
+void Runner::check_interruption() const {
+  if (is_interrupted_) throw Error(StatusCode::kUnavailable, "the benchmark was interrupted");
+}
+
+void Runner::print_progress(std::string_view step) const {
+  fmt::print(stderr, "[{:5.1f} s] {}\n", get_seconds(BootClock::now() - start_time_), step);
+}
+
+}  // namespace
+
+Report run_scenario(const Scenario& scenario, const RunOptions& options,
+                    const std::atomic<bool>& is_interrupted) {
+  return Runner{scenario, options, is_interrupted}.run();
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,95 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "control_plane/controller/backup/backup.h"
+#include "tools/cli/arguments.h"
+#include "tools/cli/clients.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/output.h"
+
+namespace keel::cli {
+namespace {
+
+using controller::BackupSummary;
+using controller::ControllerConfig;
+
+CLI::App& add_file_command(
+    CLI::App& group, const std::string& name, const std::string& description,
+    std::function<BackupSummary(const ControllerConfig&, const std::filesystem::path&)> run) {
+  struct Arguments {
+    std::string config_file;
+    std::string backup_file;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      add_command(group, name, description, [arguments, run = std::move(run)](Format format) {
+        const BackupSummary summary =
+            run(controller::load_controller_config(arguments->config_file), arguments->backup_file);
+        if (format == Format::kJson) {
+          return print_json({{"revision", summary.revision},
+                             {"record_count", summary.record_count},
+                             {"volume_count", summary.volume_count}});
+        }
+        fmt::print("Copied {} records of revision {}, with {} volumes.\n",
+                   format_count(summary.record_count), to_integer(summary.revision),
+                   format_count(summary.volume_count));
+      });
+  command.add_option("FILE", arguments->backup_file, "The backup")->required();
+  command.add_option("--config", arguments->config_file, "A controller's TOML configuration")
+      ->type_name("FILE")
+      ->required();
+  return command;
+}
+
+void finish_restore(Duration timeout, Format format) {
+  connect_to_controllers().finish_restore();
+  api::ClusterStatus status;
+  const bool is_finished = poll_controllers(timeout, [&](api::ControlClient& client) -> Pending {
+    status = client.get_cluster_status();
+    if (status.restore.phase == api::RestorePhase::kFinished) return std::nullopt;
+    return fmt::format("{} volumes left to verify",
+                       format_count(status.restore.unverified_volume_count));
+  });
+  print_cluster_status(status, format);
+  if (!is_finished)
+    throw Error(StatusCode::kUnavailable,
+                "the restore continues; repeat the command to wait for it");
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& controller) {
+  add_file_command(controller, "backup", "Copy the control plane's records from etcd to a file",
+                   controller::write_backup);
+
+  const auto options = std::make_shared<controller::RestoreOptions>();
+  CLI::App& restore = add_file_command(
+      controller, "restore", "Copy a backup to etcd; `keel cluster finish-restore` must follow",
+      [options](const ControllerConfig& config, const std::filesystem::path& path) {
+        return controller::restore_backup(config, path, *options);
+      });
+  restore
+      .add_option("--audit-log", options->audit_logs,
+                  "The controllers' audit logs since the backup, for revocations and resizes")
+      ->type_name("FILE")
+      ->required();
+  restore.add_flag("--force", options->is_forced, "Replace a database that has volumes");
+}
+
+void add_restore_commands(CLI::App& cluster) {
+  const auto timeout = std::make_shared<std::optional<Duration>>();
+  CLI::App& finish =
+      add_command(cluster, "finish-restore", "Confirm that all nodes are present after a restore",
+                  [timeout](Format format) { finish_restore(timeout->value_or(10min), format); });
+  add_seconds_option(finish, "--wait", *timeout, "Fail after this long; 10 minutes by default");
+
+  add_command(cluster, "discard-orphans", "Delete the data for which a restore found no volume",
+              [](Format format) {
+                api::ControlClient client = connect_to_controllers();
+                client.discard_orphans();
+                print_cluster_status(client.get_cluster_status(), format);
+              });
+}
+
+}  // namespace keel::cli

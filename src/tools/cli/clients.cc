@@ -1,0 +1,63 @@
+#include "tools/cli/clients.h"
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "common/config/client_config.h"
+#include "common/logging/progress.h"
+
+namespace keel::cli {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+
+std::optional<std::string> tenant_option;
+
+config::ClientConfig load_config() {
+  config::ClientConfig config = config::load_client_config();
+  if (tenant_option) api::validate_name("--tenant", config.tenant = *tenant_option);
+  return config;
+}
+
+api::ControlClientOptions load_control_options() { return api::make_client_options(load_config()); }
+
+}  // namespace
+
+void add_tenant_option(CLI::App& command) {
+  command.add_option("--tenant", tenant_option, "The volume's tenant; a tenant's token implies it");
+}
+
+api::ControlClient connect_to_controllers() { return api::ControlClient{load_control_options()}; }
+
+agent::AgentClient connect_to_agent() {
+  const config::ClientConfig config = load_config();
+  if (config.agent_socket.empty()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the client configuration has no agent_socket; set it to the control socket of "
+                "this host's `keel agent run`");
+  }
+  return agent::AgentClient{config.agent_socket, config};
+}
+
+bool poll_controllers(Duration timeout,
+                      const std::function<Pending(api::ControlClient&)>& get_pending) {
+  api::ControlClientOptions options = load_control_options();
+  options.retry_timeout = 0s;
+  api::ControlClient client{options};
+  const TimePoint deadline = BootClock::now() + timeout;
+  logging::ProgressLine progress;
+  while (BootClock::now() < deadline) {
+    try {
+      const Pending pending = get_pending(client);
+      if (!pending) return true;
+      progress.show_text(*pending);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kUnavailable) throw;
+      progress.show_text(error.what());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return !get_pending(client);
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "control_plane/api/control_client.h"
+#include "front_ends/agent/agent_client.h"
+
+namespace CLI {
+class App;
+}  // namespace CLI
+
+// The daemons that the client configuration names. Functions throw Error.
+namespace keel::cli {
+
+// Adds --tenant, which overrides the configuration in the functions below.
+void add_tenant_option(CLI::App& command);
+
+api::ControlClient connect_to_controllers();
+agent::AgentClient connect_to_agent();
+
+// What a command still waits for, or nothing if it is done.
+using Pending = std::optional<std::string>;
+
+// Shows the result of `get_pending` as progress until there is none, and returns whether that
+// happened within `timeout`. Controllers that are unavailable are an error only at the end.
+bool poll_controllers(Duration timeout,
+                      const std::function<Pending(api::ControlClient&)>& get_pending);
+
+}  // namespace keel::cli

@@ -1,0 +1,79 @@
+#include <systemd/sd-daemon.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstring>
+#include <type_traits>
+
+#include "common/logging/log.h"
+#include "control_plane/controller/controller_daemon.h"
+#include "front_ends/agent/agent_daemon.h"
+#include "node/deferred_teardown.h"
+#include "node/node_daemon.h"
+#include "tools/cli/commands.h"
+
+namespace keel::cli {
+namespace {
+
+// Threads inherit the signal mask, so this must precede the daemon's construction.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void wait_for_stop_signal(const sigset_t& signals) {
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  logging::log_info("stopping", {{"signal", sigabbrev_np(signal_number)}});
+  // A second signal ends the process at once.
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+template <typename Daemon, typename Config>
+void add_run_command(CLI::App& group, Config (*load_config)(const std::filesystem::path&)) {
+  struct Arguments {
+    std::string config_file;
+    std::string log_level = "info";
+    std::string log_format = "text";
+    bool is_check_only = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *group.add_subcommand("run", "Run the daemon until SIGTERM or SIGINT");
+  command.add_option("--config", arguments->config_file, "The daemon's TOML configuration")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--log-level", arguments->log_level, "The default is info")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command.add_option("--log-format", arguments->log_format, "The default is text")
+      ->check(CLI::IsMember({"text", "json"}));
+  command.add_flag("--check", arguments->is_check_only, "Validate the configuration and exit");
+  command.callback([arguments, load_config, role = group.get_name()] {
+    logging::configure_logging(
+        arguments->log_format == "json" ? logging::Format::kJson : logging::Format::kText,
+        arguments->log_level);
+    const Config config = load_config(arguments->config_file);
+    if (arguments->is_check_only) return;
+    const sigset_t signals = block_stop_signals();
+    logging::log_info("starting", {{"role", role}, {"version", KEEL_VERSION}, {"pid", getpid()}});
+    if constexpr (std::is_same_v<Daemon, node::NodeDaemon>) {
+      node::defer_address_space_teardown();
+    }
+    const Daemon daemon{config};
+    sd_notify(/*unset_environment=*/0, "READY=1");
+    wait_for_stop_signal(signals);
+  });
+}
+
+}  // namespace
+
+void add_daemon_commands(CLI::App& node, CLI::App& controller, CLI::App& agent) {
+  add_run_command<node::NodeDaemon>(node, node::load_node_config);
+  add_run_command<controller::ControllerDaemon>(controller, controller::load_controller_config);
+  add_run_command<agent::AgentDaemon>(agent, agent::load_agent_config);
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,364 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/base/geometry.h"
+#include "common/config/units.h"
+#include "tools/cli/arguments.h"
+#include "tools/cli/clients.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/output.h"
+
+namespace keel::cli {
+namespace {
+
+using api::VolumeInfo;
+
+// A holder confirms an update with its next report, in less than a second.
+constexpr Duration kConfirmationTimeout = 3s;
+
+std::string format_holder(const VolumeInfo& volume) {
+  return volume.holder.value_or("-") + (volume.is_held_for_repair ? " (repair)" : "");
+}
+
+std::string format_bandwidth(const VolumeInfo& volume) {
+  return config::format_size(volume.qos.limit_bytes_per_second) + "/s";
+}
+
+std::string format_pending_update(const VolumeInfo& volume) {
+  if (!volume.pending_allocation) return "the holder has not confirmed the latest update";
+  return fmt::format("{} and a reservation of {} IOPS apply once stripes have moved",
+                     config::format_size(volume.pending_allocation->size_bytes),
+                     format_count(volume.pending_allocation->reservation_iops));
+}
+
+std::string format_tier(const VolumeInfo& volume) {
+  std::vector<std::string_view> names;
+  if (volume.overrides.reservation_iops) names.emplace_back("reservation");
+  if (volume.overrides.limit_iops) names.emplace_back("IOPS limit");
+  if (volume.overrides.limit_bytes_per_second) names.emplace_back("bandwidth limit");
+  if (volume.overrides.weight) names.emplace_back("weight");
+  if (names.empty()) return volume.tier;
+  return fmt::format("{} (overridden: {})", volume.tier, fmt::join(names, ", "));
+}
+
+void print_stripes(const VolumeInfo& volume) {
+  std::vector<Row> rows{{"STRIPE", "HEALTH", "REPLICA", "REPLICA", "WITNESS"}};
+  for (const api::StripeInfo& stripe : volume.stripes) {
+    Row row{fmt::to_string(rows.size() - 1), std::string{to_string(stripe.health)}};
+    for (const api::MemberInfo& member : stripe.members) {
+      row.push_back(fmt::format("{}/{}{}", member.node_name, member.shard_index,
+                                member.is_live ? "" : " (down)"));
+    }
+    if (row.size() > rows.front().size()) rows.front().emplace_back("CANDIDATE");
+    rows.push_back(std::move(row));
+  }
+  print_table(rows);
+}
+
+void print_volume(const VolumeInfo& volume, Format format) {
+  if (format == Format::kJson) return print_control_json(volume);
+  std::vector<Row> rows{
+      {"Name:", volume.name},
+      {"Tenant:", volume.tenant},
+      {"ID:", api::format_volume_id(volume.volume_id)},
+      {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
+                            format_count(volume.size_bytes))},
+      {"Tier:", format_tier(volume)},
+      {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
+      {"Limits:",
+       fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops), format_bandwidth(volume))},
+      {"Weight:", format_count(volume.qos.weight)},
+      {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
+      {"Health:", std::string{to_string(volume.health)}},
+      {"Attached to:", format_holder(volume)}};
+  if (volume.standby_holder) rows.push_back({"In standby:", *volume.standby_holder});
+  if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
+  if (volume.snapshot_count > 0)
+    rows.push_back({"Snapshots:", format_count(volume.snapshot_count)});
+  if (volume.is_update_pending) rows.push_back({"Pending:", format_pending_update(volume)});
+  rows.emplace_back();
+  print_table(rows);
+  print_stripes(volume);
+}
+
+std::vector<VolumeInfo> list_volumes_of_all_tenants(api::ControlClient& client) {
+  std::vector<VolumeInfo> volumes;
+  for (const api::TenantInfo& tenant : client.list_tenants()) {
+    if (tenant.usage.volume_count == 0) continue;
+    try {
+      std::ranges::move(client.with_tenant(tenant.name).list_volumes(),
+                        std::back_inserter(volumes));
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kNotFound) throw;  // Otherwise it was just deleted.
+    }
+  }
+  return volumes;
+}
+
+void list_volumes(bool has_all_tenants, Format format) {
+  api::ControlClient client = connect_to_controllers();
+  const std::vector<VolumeInfo> volumes =
+      has_all_tenants ? list_volumes_of_all_tenants(client) : client.list_volumes();
+  if (format == Format::kJson) return print_control_json(volumes);
+  std::vector<Row> rows{{"NAME", "SIZE", "TIER", "RESERVED IOPS", "IOPS LIMIT", "BANDWIDTH LIMIT",
+                         "STRIPES", "HEALTH", "ATTACHED TO"}};
+  for (const VolumeInfo& volume : volumes) {
+    rows.push_back({volume.name, config::format_size(volume.size_bytes), volume.tier,
+                    format_count(volume.qos.reservation_iops), format_count(volume.qos.limit_iops),
+                    format_bandwidth(volume), format_count(volume.stripe_count),
+                    std::string{to_string(volume.health)}, format_holder(volume)});
+    if (has_all_tenants) rows.back().insert(rows.back().begin(), volume.tenant);
+  }
+  if (has_all_tenants) rows.front().insert(rows.front().begin(), "TENANT");
+  print_table(rows);
+}
+
+// Adds a command whose first argument is a volume's name.
+CLI::App& add_volume_command(CLI::App& group, const std::string& command_name,
+                             const std::string& description,
+                             std::function<void(const std::string&, Format)> run) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App& command =
+      add_command(group, command_name, description, [name, run = std::move(run)](Format format) {
+        api::validate_name("the volume name", *name);
+        run(*name, format);
+      });
+  command.add_option("NAME", *name, "The volume's name")->required();
+  return command;
+}
+
+CLI::Option* add_size_option(CLI::App& command, auto& size_bytes) {
+  return add_parsed_option(command, "--size", size_bytes, config::parse_size,
+                           "Such as 50GiB, up to 16TiB; units are powers of 1024")
+      ->type_name("SIZE")
+      ->required();
+}
+
+// Adds --tier and its overrides. `on_reset` receives each rate that is given as "tier".
+void add_rate_options(CLI::App& command, auto& request,
+                      const std::function<void(api::Rate)>& on_reset) {
+  const auto add_rate = [&](const std::string& name, api::Rate rate,
+                            std::optional<std::uint64_t>& value, auto parse_value,
+                            const std::string& description) {
+    const auto parse = [=](const std::string& text) -> std::optional<std::uint64_t> {
+      if (text != "tier") return parse_value(text);
+      on_reset(rate);
+      return std::nullopt;
+    };
+    return add_parsed_option(command, name, value, parse, description)->type_name("N");
+  };
+  const auto make_parser = [](std::uint64_t minimum, std::uint64_t maximum) {
+    return [=](const std::string& text) { return parse_decimal(text, minimum, maximum); };
+  };
+  using api::Rate;
+  command.add_option("--tier", request.tier,
+                     "standard, performance, premium or a configured tier; sets the rates");
+  add_rate("--reservation-iops", Rate::kReservationIops, request.reservation_iops,
+           make_parser(0, qos::kLimitIopsMax), "Guaranteed 4 KiB requests per second");
+  add_rate("--limit-iops", Rate::kLimitIops, request.limit_iops, make_parser(1, qos::kLimitIopsMax),
+           "Cap on requests per second");
+  add_rate("--limit-bandwidth", Rate::kLimitBytesPerSecond, request.limit_bytes_per_second,
+           config::parse_bandwidth, "Cap on bytes per second, such as 200MiB")
+      ->type_name("SIZE");
+  add_rate("--weight", Rate::kWeight, request.weight, make_parser(1, qos::kWeightMax),
+           "Share of the spare capacity, from 1 to 1000");
+}
+
+void add_create_command(CLI::App& group) {
+  const auto request = std::make_shared<api::CreateVolumeRequest>();
+  CLI::App& command = add_volume_command(
+      group, "create", "Create a thin volume", [request](const std::string& name, Format format) {
+        request->name = name;
+        print_volume(connect_to_controllers().create_volume(*request), format);
+      });
+  add_size_option(command, request->size_bytes);
+  add_rate_options(command, *request, [](api::Rate) {});
+  add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
+                     "From 1 to 32; the default follows the size and the caps");
+}
+
+void add_clone_command(CLI::App& group) {
+  const auto request = std::make_shared<api::CreateVolumeRequest>();
+  CLI::App& command = add_command(
+      group, "clone", "Create a thin volume from a snapshot, by default with its size and rates",
+      [request](Format format) {
+        print_volume(connect_to_controllers().create_volume(*request), format);
+      });
+  command.add_option("SNAPSHOT", request->origin, "VOLUME@SNAPSHOT")->required();
+  command.add_option("NAME", request->name, "The new volume's name")->required();
+  add_size_option(command, request->size_bytes)->required(false);
+  add_rate_options(command, *request, [](api::Rate) {});
+}
+
+struct UpdateOptions {
+  api::UpdateVolumeRequest request;
+  std::optional<Duration> timeout;
+};
+
+void update_volume(const UpdateOptions& options, Format format) {
+  VolumeInfo volume = connect_to_controllers().update_volume(options.request);
+  if (volume.is_update_pending) {
+    poll_controllers(
+        options.timeout.value_or(kConfirmationTimeout), [&](api::ControlClient& client) -> Pending {
+          volume = client.get_volume(volume.volume_id);
+          if (!volume.is_update_pending) return std::nullopt;
+          return volume.pending_allocation ? "members are moving to stores with room"
+                                           : "the holder has not yet confirmed the update";
+        });
+  }
+  print_volume(volume, format);
+  if (!options.timeout || !volume.is_update_pending) return;
+  throw Error(
+      StatusCode::kUnavailable,
+      fmt::format("the update is accepted, but still pending after {}: {}",
+                  config::format_duration(*options.timeout), format_pending_update(volume)));
+}
+
+// Returns the group for the command's settings, of which at least one is required.
+CLI::App& add_changing_command(CLI::App& group, const std::string& command_name,
+                               const std::string& description,
+                               const std::shared_ptr<UpdateOptions>& options) {
+  CLI::App& command = add_volume_command(group, command_name, description,
+                                         [options](const std::string& name, Format format) {
+                                           options->request.name = name;
+                                           update_volume(*options, format);
+                                         });
+  add_seconds_option(command, "--wait", options->timeout,
+                     "Wait until the change is in effect, or fail");
+  return *command.add_option_group("Settings")->require_option();
+}
+
+void add_update_command(CLI::App& group) {
+  const auto options = std::make_shared<UpdateOptions>();
+  api::UpdateVolumeRequest& request = options->request;
+  CLI::App& settings = add_changing_command(
+      group, "update", "Change a volume's tier or rates; the value \"tier\" removes an override",
+      options);
+  add_rate_options(settings, request,
+                   [&request](api::Rate rate) { request.reset_rates.push_back(rate); });
+}
+
+void add_resize_command(CLI::App& group) {
+  const auto options = std::make_shared<UpdateOptions>();
+  add_size_option(
+      add_changing_command(group, "resize", "Grow a volume, also while it is attached", options),
+      options->request.size_bytes);
+}
+
+void add_attach_command(CLI::App& group) {
+  const auto flags = std::make_shared<AttachFlags>();
+  CLI::App& command = add_volume_command(
+      group, "attach", "Export a volume through this host's agent, and print its NBD URI",
+      [flags](const std::string& name, Format format) { attach_volume(name, *flags, format); });
+  add_attach_flags(command, *flags);
+  command
+      .add_flag("--standby", flags->is_standby,
+                "For a live migration to this host: the lease follows the requests")
+      ->excludes("--force");
+}
+
+void add_salvage_command(CLI::App& group) {
+  const auto accepts_data_loss = std::make_shared<bool>(false);
+  add_volume_command(group, "salvage", "Recover the stripes of which only one replica is left",
+                     [accepts_data_loss](const std::string& name, Format format) {
+                       salvage_volume(name, *accepts_data_loss, format);
+                     })
+      .add_flag("--accept-data-loss", *accepts_data_loss,
+                "Without it, only print what may be missing");
+}
+
+void add_detach_command(CLI::App& group) {
+  const auto is_forced = std::make_shared<bool>(false);
+  CLI::App& command =
+      add_volume_command(group, "detach", "Close a volume's export and release its lease",
+                         [is_forced](const std::string& name, Format format) {
+                           detach_volume(name, *is_forced, format);
+                         });
+  add_detach_flag(command, *is_forced);
+}
+
+void add_rename_command(CLI::App& group) {
+  const auto new_name = std::make_shared<std::string>();
+  CLI::App& command = add_volume_command(
+      group, "rename", "Rename a volume, also while it is attached",
+      [new_name](const std::string& name, Format format) {
+        api::validate_name("new_name", *new_name);
+        print_volume(connect_to_controllers().update_volume({.name = name, .new_name = *new_name}),
+                     format);
+      });
+  command.add_option("NEW_NAME", *new_name, "A name that the tenant does not use")->required();
+}
+
+void add_list_command(CLI::App& group) {
+  const auto has_all_tenants = std::make_shared<bool>(false);
+  add_command(group, "list", "Print a tenant's volumes",
+              [has_all_tenants](Format format) { list_volumes(*has_all_tenants, format); })
+      .add_flag("--all-tenants", *has_all_tenants,
+                "Print those of every tenant, as an administrator");
+}
+
+void add_delete_command(CLI::App& group) {
+  const auto deletes_snapshots = std::make_shared<bool>(false);
+  add_volume_command(group, "delete", "Delete a detached volume and its data",
+                     [deletes_snapshots](const std::string& name, Format format) {
+                       connect_to_controllers().delete_volume(name, *deletes_snapshots);
+                       if (format == Format::kJson) print_json({{"deleted", name}});
+                     })
+      .add_flag("--with-snapshots", *deletes_snapshots, "Delete its snapshots first");
+}
+
+}  // namespace
+
+void add_attach_flags(CLI::App& command, AttachFlags& flags) {
+  command.add_flag("--force", flags.is_forced, "Take it from its holder, whose I/O then fails");
+  command.add_flag("--tcp", flags.is_over_tcp,
+                   "Also export it over TCP with TLS, and print that URI");
+  command
+      .add_flag("--vhost", flags.is_vhost,
+                "Export it as a vhost-user-blk device instead, and print its socket")
+      ->excludes("--tcp");
+}
+
+void attach_volume(const std::string& name, const AttachFlags& flags, Format format) {
+  const agent::AgentClient client = connect_to_agent();
+  agent::AttachmentInfo attachment = client.attach_volume(
+      name, {.is_forced = flags.is_forced,
+             .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd,
+             .is_standby = flags.is_standby});
+  if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
+  if (format == Format::kJson) return print_json(attachment);
+  fmt::print("{}\n", attachment.uri);
+}
+
+void add_detach_flag(CLI::App& command, bool& is_forced) {
+  command.add_flag("--force", is_forced, "Disconnect its clients, whose I/O then fails");
+}
+
+void detach_volume(const std::string& name, bool is_forced, Format format) {
+  connect_to_agent().detach_volume(name, is_forced);
+  if (format == Format::kJson) print_json({{"detached", name}});
+}
+
+void add_volume_commands(CLI::App& app) {
+  CLI::App& group = add_group(app, "volume", "Create, attach, inspect, change and delete volumes");
+  add_create_command(group);
+  add_clone_command(group);
+  add_update_command(group);
+  add_resize_command(group);
+  add_rename_command(group);
+  add_attach_command(group);
+  add_detach_command(group);
+  add_volume_command(group, "show", "Print a volume's settings, health and placement",
+                     [](const std::string& name, Format format) {
+                       print_volume(connect_to_controllers().get_volume(name), format);
+                     });
+  add_volume_command(group, "explain", "Print where a volume's requests spend their time",
+                     explain_volume);
+  add_list_command(group);
+  add_salvage_command(group);
+  add_delete_command(group);
+  for (CLI::App* command : group.get_subcommands({})) add_tenant_option(*command);
+}
+
+}  // namespace keel::cli

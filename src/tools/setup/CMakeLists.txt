@@ -1,0 +1,1 @@
+keel_add_library(setup keel_config keel_api keel_security nlohmann_json::nlohmann_json)

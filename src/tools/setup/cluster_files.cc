@@ -1,0 +1,117 @@
+#include "tools/setup/cluster_files.h"
+
+#include <nlohmann/json.hpp>
+
+#include "common/base/endpoint.h"
+#include "common/config/files.h"
+#include "tools/setup/config_format.h"
+#include "tools/setup/config_generator.h"
+#include "tools/setup/config_merge.h"
+#include "tools/setup/credentials.h"
+
+namespace keel::setup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kAppliedSettingsFileName[] = "applied-settings.toml";
+constexpr char kMetricsTargetsFileName[] = "keel-targets.json";
+
+// Returns the machine's directory, which then has a copy of each of `file_names`.
+fs::path prepare_directory(const fs::path& output_directory, const Machine& machine,
+                           std::initializer_list<const char*> file_names) {
+  fs::path directory = output_directory / machine.name;
+  create_private_directory(directory);
+  for (const char* name : file_names)
+    config::write_private_file(directory / name, config::read_text_file(output_directory / name));
+  return directory;
+}
+
+void write_credentials(const ClusterFilesOptions& options, const AddressList& machines) {
+  const fs::path& root = options.output_directory;
+  Credentials credentials{root};
+  if (options.adds_cluster_key) credentials.add_cluster_key();
+  credentials.issue_admin_token({api::Role::kAdmin});
+  for (const Machine& machine : machines.storage) {
+    const fs::path directory = prepare_directory(root, machine, {kAuthorityFileName});
+    credentials.issue_node_token(machine.name, directory);
+  }
+  for (const Machine& machine : machines.compute)
+    credentials.issue_host_token(machine.name,
+                                 prepare_directory(root, machine, {kAuthorityFileName}));
+  credentials.write_tokens_file();
+  for (const Machine& machine : machines.control) {
+    const fs::path directory = prepare_directory(
+        root, machine,
+        {kAuthorityFileName, kClusterSecretFileName, kClusterKeysFileName, kTokensFileName});
+    if (!options.renews_certificates && fs::exists(directory / kCertificateFileName)) continue;
+    credentials.issue_certificate(machine.address, directory,
+                                  machine.name == machine.address ? "" : machine.name);
+  }
+}
+
+// Returns the files to write, which are the new and the changed ones. Adds the edits to `files`.
+std::vector<fs::path> merge_existing_files(const fs::path& root, const ConfigFiles& base_files,
+                                           ConfigFiles& files, ClusterFilesResult& result) {
+  constexpr std::string_view kStateKey = "initial-cluster-state";
+  const bool has_etcd_member = std::ranges::any_of(files, [&](const auto& file) {
+    return file.first.filename() == kEtcdConfigFileName && fs::exists(root / file.first);
+  });
+  std::vector<fs::path> paths;
+  for (auto& [path, table] : files) {
+    if (!fs::exists(root / path)) {
+      if (has_etcd_member && path.filename() == kEtcdConfigFileName)
+        table.insert(kStateKey, "existing");
+      paths.push_back(path);
+      continue;
+    }
+    const toml::table existing = read_config_file(root / path);
+    if (const toml::node* state = existing.get(kStateKey)) table.insert(kStateKey, *state);
+    table = merge_config(root / path, existing, base_files.at(path), table, result);
+    if (table != existing) paths.push_back(path);
+  }
+  return paths;
+}
+
+// Returns a file for Prometheus's file_sd_configs.
+std::string format_metrics_targets(const ConfigFiles& files) {
+  nlohmann::json targets = nlohmann::json::array();
+  for (const auto& [path, table] : files) {
+    // The address in metrics_listen may be a wildcard.
+    if (const auto endpoint = table["metrics_listen"].value<std::string>())
+      targets.push_back(format_endpoint(path.parent_path(), parse_endpoint(*endpoint).port));
+  }
+  return nlohmann::json::array({{{"targets", targets}}}).dump(2) + '\n';
+}
+
+}  // namespace
+
+ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
+  const fs::path& root = options.output_directory;
+  if (options.adds_cluster_key || options.renews_certificates) Credentials::check_existing(root);
+  const AddressList machines = load_address_list(options.address_list);
+
+  const fs::path applied_path = root / kAppliedSettingsFileName;
+  Settings previous_settings;
+  if (fs::exists(applied_path)) previous_settings.add_file(applied_path);
+  Settings settings = previous_settings;
+  if (!options.settings_file.empty()) settings.add_file(options.settings_file, &machines);
+  // Without the previous settings, every difference counts as an edit.
+  if (!fs::exists(applied_path)) previous_settings = settings;
+
+  ClusterFilesResult result{.is_new_cluster = !fs::exists(root / kAuthorityFileName)};
+  ConfigFiles files = generate_config_files(machines, settings);
+  const std::vector<fs::path> paths =
+      merge_existing_files(root, generate_config_files(machines, previous_settings), files, result);
+  const std::string metrics_targets = format_metrics_targets(files);
+
+  write_credentials(options, machines);
+  for (const fs::path& path : paths) write_config_file(root / path, files.at(path));
+  config::write_private_file(root / kMetricsTargetsFileName, metrics_targets);
+  write_config_file(applied_path, settings.get_table());
+  for (const auto& [path, table] : files)
+    if (path.has_parent_path()) result.machine_directories.insert(root / path.parent_path());
+  return result;
+}
+
+}  // namespace keel::setup

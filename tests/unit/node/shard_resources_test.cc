@@ -1,0 +1,57 @@
+#include "node/shard_resources.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "support/temporary_directory.h"
+
+namespace keel::node {
+namespace {
+
+// Two shards on a disk that has been measured at 1,000 writes a second.
+class ShardResourcesTest : public testing::Test {
+ protected:
+  ShardResourcesTest() {
+    std::ofstream{*node_.calibration_file} << R"({"read_ns": 500000, "write_ns": 1000000,
+        "read_per_block_ns": 1000, "write_per_block_ns": 1000, "idle_latency_ns": 2000000})";
+  }
+
+  ShardResources get_resources() const { return ResourcePlanner(node_, {}).determine_resources(1); }
+
+  const test::TemporaryDirectory directory_{"/var/tmp"};
+  NodeConfig node_{.calibration_file = directory_.get_path() / "calibration",
+                   .shards = {{directory_.get_path() / "0"}, {directory_.get_path() / "1"}}};
+};
+
+TEST_F(ShardResourcesTest, ShardsSplitTheirDiskAndItsFreeSpace) {
+  const ShardResources resources = get_resources();
+  EXPECT_EQ(resources.cost_model.get_capacity_iops(), 500);
+  EXPECT_EQ(resources.cost_model.saturation_cost, 2ms);
+  EXPECT_LE(resources.device_options.size_limit_bytes.value(),
+            space(directory_.get_path()).capacity / 2);
+  EXPECT_GT(resources.cost_model.cpu_write.get_cost(16),
+            resources.cost_model.cpu_write.get_cost(1));
+
+  node_.disk_shard_count = 8;
+  EXPECT_EQ(get_resources().cost_model.get_capacity_iops(), 125);
+}
+
+TEST_F(ShardResourcesTest, MinimumRaisesOnlyAdmissionAndNotAboveAProfile) {
+  node_.capacity_iops_min = 1'000'000;
+  node_.device_profile = media::kNvmeProfile;
+  const ShardResources resources = get_resources();
+  EXPECT_EQ(resources.cost_model.get_capacity_iops(), 500);
+  EXPECT_EQ(resources.capacity_iops, 200'000);
+  EXPECT_EQ(resources.overcommitted_iops, 200'000 - 500 * 3 / 4);
+}
+
+TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
+  node_.media = MediaKind::kRam;
+  EXPECT_LE(get_resources().capacity_iops, 200'000);
+  node_.capacity_iops = 300'000;
+  EXPECT_EQ(get_resources().capacity_iops, 300'000);
+}
+
+}  // namespace
+}  // namespace keel::node

@@ -1,1 +1,0 @@
-keel_add_test(node_daemon keel_node_daemon)
