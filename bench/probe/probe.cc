@@ -1,5 +1,5 @@
 // Measures the work that no implementation of Keel's data path can avoid on this machine, and
-// prints it as JSON, in microseconds. bench/roofline_limits.py derives the roofline from it.
+// prints it as JSON, in microseconds. bench/cases/roofline/limits.py derives the roofline from it.
 
 #include <poll.h>
 #include <sys/mman.h>

@@ -13,7 +13,7 @@ from harness import KEEL_BINARY, run_command
 
 BENCH_DIRECTORY = Path(__file__).parents[2] / "bench"
 sys.path.append(str(BENCH_DIRECTORY))
-from postgres_server import PostgresServer  # noqa: E402
+from database.postgres_server import PostgresServer  # noqa: E402
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/fuse").exists(),
                                 reason="nbdfuse, losetup and mount need root and /dev/fuse")

@@ -10,7 +10,7 @@ import pytest
 from harness import GIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
 
 sys.path.append(str(Path(__file__).parents[2] / "bench"))
-from block_device import check_file_system, mount_device, open_block_device  # noqa: E402
+from database.block_device import check_file_system, mount_device, open_block_device  # noqa: E402
 
 
 def test_qemu_img_round_trips_an_image(shared_cluster, tmp_path):

@@ -7,11 +7,10 @@ import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import harness
-import keel_runner
-import peer_runner
-import roofline_limits
-from fio_runner import Load, Result
+from cases.roofline import limits
 from harness import CpuPlan, Figure
+from runners import keel_runner, peer_runner
+from runners.fio_runner import Load, Result
 
 CLUSTER_SIZE = 4
 SMALL_CLUSTER_SIZE = 3
@@ -31,11 +30,11 @@ def run_peers(arguments: argparse.Namespace, cpu_plan: CpuPlan, loads: Sequence[
 def measure_peak(arguments: argparse.Namespace) -> Iterator[Figure]:
     loads = [Load(name, share, 128, CLIENT_COUNT) for name, share in READ_SHARES.items()]
     plan = keel_runner.plan_native_cpus(arguments.cpus, CLUSTER_SIZE, CLIENT_COUNT)
-    probe = roofline_limits.get_probe_report(arguments)
+    probe = limits.get_probe_report(arguments)
     keel = keel_runner.run_native_loads(arguments, plan, loads)
     for name, result in keel.items():
         core_iops = result.iops / CLUSTER_SIZE
-        roofline_iops = roofline_limits.compute_storage_iops(probe, READ_SHARES[name])
+        roofline_iops = limits.compute_storage_iops(probe, READ_SHARES[name])
         yield Figure("peak", f"{name}: IOPS per storage core", core_iops)
         yield Figure("peak", f"{name}: Keel / roofline", core_iops / roofline_iops)
     if keel_runner.get_fio_engine_path(arguments).is_file():
@@ -58,8 +57,8 @@ def measure_latency(arguments: argparse.Namespace) -> Iterator[Figure]:
     # A round trip is half again as long between CPUs that share no cache.
     cpu_pairs = [(client, server) for client in plan.workers
                  for server in plan.cluster[-CLUSTER_SIZE:]]
-    probes = ([roofline_limits.run_probe(*pair) for pair in cpu_pairs]
-              or [roofline_limits.get_probe_report(arguments)])
+    probes = ([limits.run_probe(*pair) for pair in cpu_pairs]
+              or [limits.get_probe_report(arguments)])
     for name, result in keel_runner.run_native_loads(arguments, plan, loads).items():
         round_trip_us = statistics.mean(probe[name]["single"]["round_trip_us"] for probe in probes)
         yield Figure("latency", f"{name}: p50, us", result.p50_us)
@@ -145,6 +144,6 @@ def measure_sizes(arguments: argparse.Namespace) -> Iterator[Figure]:
 
 
 CASES: dict[str, Callable[[argparse.Namespace], Iterable[Figure]]] = {
-    "limits": roofline_limits.measure_limits, "peak": measure_peak, "latency": measure_latency,
+    "limits": limits.measure_limits, "peak": measure_peak, "latency": measure_latency,
     "volume": measure_volume, "scaling": measure_scaling, "nbd": measure_nbd,
     "exports": measure_exports, "sizes": measure_sizes}

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import harness
 from harness import Figure, Json
-from keel_runner import plan_native_cpus, run_keel
+from runners.keel_runner import plan_native_cpus, run_keel
 
 STRIPE_COUNT = 8
 CAP_RATIO_MAX = 1.05

@@ -10,10 +10,10 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-import fio_runner
 import harness
-from fio_runner import Load, Result
 from harness import CpuPlan
+from runners import fio_runner
+from runners.fio_runner import Load, Result
 
 PEER_DIRECTORY = harness.BENCH_DIRECTORY / "peers"
 

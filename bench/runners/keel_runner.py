@@ -8,10 +8,10 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
-import fio_runner
 import harness
-from fio_runner import Load, Result
 from harness import CpuPlan, Json
+from runners import fio_runner
+from runners.fio_runner import Load, Result
 
 LIMIT_IOPS = 10_000_000
 LIMIT_BANDWIDTH = "64GiB"

@@ -10,9 +10,9 @@ import time
 import tomllib
 from pathlib import Path
 
-import overload_cluster
+from cases.overload import fixture
+from cases.overload.fixture import Cluster, Scale
 from harness import Figure, Json
-from overload_cluster import Cluster, Scale
 
 BLOCK_BYTES = 4096
 MEBIBYTE = 1 << 20
@@ -63,7 +63,7 @@ def make_scenario(scale: Scale, read_share: float) -> Json:
     victims, aggressors = scale.make_tenants()
     # With one stripe, one source and one target carry all of its copy.
     bulk = {"name": "bulk", "stripes": 1, "working_set": "1GiB", "depth": 1, "workers": "1"}
-    return {"group": [victims, aggressors | {"weight": 100}, bulk | overload_cluster.UNCAPPED],
+    return {"group": [victims, aggressors | {"weight": 100}, bulk | fixture.UNCAPPED],
             "phase": [{"name": "recovery", "groups": ["victims", "aggressors"], "windows": True,
                        "duration": f"{STAGE_SECONDS * len(BUDGETS) + 3}s",
                        "read_share": read_share}]}
@@ -186,8 +186,8 @@ def measure_change_delay(observation: Observation) -> float:
 
 def run_recovery(arguments: argparse.Namespace, read_share: float, is_rebuild: bool,
                  budgets: list[tuple[int, int]], node_settings: Json) -> tuple[Json, Observation]:
-    scale = overload_cluster.choose_scale(arguments, Scale(4, 4, 0, 6), Scale(3, 2, 0, 0, 8))
-    with overload_cluster.run_cluster(arguments, scale, node_settings) as cluster:
+    scale = fixture.choose_scale(arguments, Scale(4, 4, 0, 6), Scale(3, 2, 0, 0, 8))
+    with fixture.run_cluster(arguments, scale, node_settings) as cluster:
         prewrite_stores(cluster)
         report, observation = cluster.run_bench(
             make_scenario(scale, read_share),
@@ -198,24 +198,24 @@ def run_recovery(arguments: argparse.Namespace, read_share: float, is_rebuild: b
 
 
 def run_windows(arguments: argparse.Namespace, case: str, read_share: float, *,
-                is_rebuild: bool) -> overload_cluster.Result:
+                is_rebuild: bool) -> fixture.Result:
     report, observation = run_recovery(
         arguments, read_share, is_rebuild, BUDGETS,
         {"heartbeat_interval": f"{FAST_HEARTBEAT_SECONDS * 1000:.0f}ms"})
     phase, = report["phases"]
     return [*judge_rates(case, observation, "source"), *judge_rates(case, observation, "target"),
-            *overload_cluster.judge_windows(case, overload_cluster.get_group(phase, "victims")),
+            *fixture.judge_windows(case, fixture.get_group(phase, "victims")),
             Figure(case, "IOPS", phase["total"]["iops"])], report
 
 
 def run_budget_change(arguments: argparse.Namespace, case: str,
-                      read_share: float) -> overload_cluster.Result:
+                      read_share: float) -> fixture.Result:
     report, observation = run_recovery(arguments, read_share, False, FIXED_RATE_BUDGETS, {})
     return [Figure(case, "request until the new rate, s", measure_change_delay(observation),
                    maximum=CHANGE_SECONDS_MAX)], report
 
 
-CASES: dict[str, overload_cluster.Case] = {
+CASES: dict[str, fixture.Case] = {
     "resync": functools.partial(run_windows, is_rebuild=False),
     "rebuild": functools.partial(run_windows, is_rebuild=True),
     "budget-change": run_budget_change}

@@ -4,9 +4,9 @@ import argparse
 import functools
 import math
 
-import overload_cluster
+from cases.overload import fixture
+from cases.overload.fixture import Cluster, Scale
 from harness import Figure, Json
-from overload_cluster import Cluster, Scale
 
 NODE_NUMBER = 1
 KILL_SECONDS = 2
@@ -42,29 +42,29 @@ def observe_connections(cluster: Cluster) -> tuple[int, int]:
 
 
 def run_storm(arguments: argparse.Namespace, case: str, read_share: float, *,
-              has_backoff: bool) -> overload_cluster.Result:
-    scale = overload_cluster.choose_scale(arguments, Scale(4, 4, 6, 6), Scale(3, 1, 1))
-    with overload_cluster.run_cluster(arguments, scale) as cluster:
+              has_backoff: bool) -> fixture.Result:
+    scale = fixture.choose_scale(arguments, Scale(4, 4, 6, 6), Scale(3, 1, 1))
+    with fixture.run_cluster(arguments, scale) as cluster:
         report, (count_before, count_after) = cluster.run_bench(
             make_scenario(scale, arguments.clients, has_backoff, read_share),
             functools.partial(observe_connections, cluster))
     phase, = report["phases"]
-    victims = overload_cluster.get_group(phase, "victims")
-    clients = overload_cluster.get_group(phase, "clients")
+    victims = fixture.get_group(phase, "victims")
+    clients = fixture.get_group(phase, "clients")
     return [
         Figure(case, "connections to the node before", count_before),
         Figure(case, "connections to the node after", count_after,
                minimum=min(count_before, arguments.clients)),
         Figure(case, "victims: p99 before, us", max(victims["read_windows"][0]["p99_us"],
                                                     victims["write_windows"][0]["p99_us"])),
-        *overload_cluster.judge_windows(case, victims),
-        *overload_cluster.judge_windows(case, clients),
+        *fixture.judge_windows(case, victims),
+        *fixture.judge_windows(case, clients),
         Figure(case, "victims: longest request, ms", victims["total"]["longest_stall_us"] / 1000),
         Figure(case, "start until every stripe is clean, s",
                phase["recovery"]["duration_seconds"] or math.inf, maximum=RETURN_SECONDS_MAX),
         Figure(case, "IOPS", phase["total"]["iops"])], report
 
 
-CASES: dict[str, overload_cluster.Case] = {
+CASES: dict[str, fixture.Case] = {
     "storm": functools.partial(run_storm, has_backoff=True),
     "storm-no-backoff": functools.partial(run_storm, has_backoff=False)}

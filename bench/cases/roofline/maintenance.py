@@ -8,10 +8,9 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-import fio_runner
 import harness
-import keel_runner
 from harness import Figure
+from runners import fio_runner, keel_runner
 
 SHARD_COUNT = 3
 GIB = 1 << 30

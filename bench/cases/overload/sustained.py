@@ -9,9 +9,9 @@ import re
 import time
 from pathlib import Path
 
-import overload_cluster
+from cases.overload import fixture
+from cases.overload.fixture import Cluster, Scale
 from harness import Figure, Json
-from overload_cluster import Cluster, Scale
 
 OVERLOAD_FACTOR = 10
 PEAK_SECONDS = 5
@@ -57,16 +57,16 @@ def observe_memory(cluster: Cluster, seconds: int) -> dict[str, float]:
 
 
 def run_overload(arguments: argparse.Namespace, case: str,
-                 read_share: float) -> overload_cluster.Result:
+                 read_share: float) -> fixture.Result:
     # libnbd searches its unanswered commands for each reply, so it needs more cores than the agent.
-    scale = overload_cluster.choose_scale(arguments, Scale(4, 12, 0, 8), Scale(3, 2, 0, 0, 5))
-    with overload_cluster.run_cluster(arguments, scale) as cluster:
+    scale = fixture.choose_scale(arguments, Scale(4, 12, 0, 8), Scale(3, 2, 0, 0, 5))
+    with fixture.run_cluster(arguments, scale) as cluster:
         report, memory_growth = cluster.run_bench(
             make_scenario(scale, arguments.seconds, read_share),
             functools.partial(observe_memory, cluster, arguments.seconds))
     peak, overload = report["phases"]
-    aggressors = overload_cluster.get_group(overload, "aggressors")["total"]
-    victims = overload_cluster.get_group(overload, "victims")["total"]
+    aggressors = fixture.get_group(overload, "aggressors")["total"]
+    victims = fixture.get_group(overload, "victims")["total"]
     figures = [
         Figure(case, "peak IOPS", peak["total"]["iops"]),
         Figure(case, "offered IOPS", overload["total"]["offered_iops"]),
@@ -87,4 +87,4 @@ def run_overload(arguments: argparse.Namespace, case: str,
     return figures, report
 
 
-CASES: dict[str, overload_cluster.Case] = {"overload": run_overload}
+CASES: dict[str, fixture.Case] = {"overload": run_overload}

@@ -7,11 +7,10 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-import fio_runner
 import harness
-import keel_runner
-from fio_runner import Load
 from harness import CpuPlan, Figure, Json
+from runners import fio_runner, keel_runner
+from runners.fio_runner import Load
 
 MIB = 1 << 20
 GIB = 1 << 30

@@ -9,11 +9,11 @@ import subprocess
 import sys
 from collections.abc import Iterator
 
-import fleet_scenario
 import harness
-import overload_cluster
+from cases import fleet_scenario
+from cases.overload import fixture
+from cases.overload.fixture import Cluster
 from harness import Figure, Json
-from overload_cluster import Cluster
 
 FLEET_SIZE = 20
 WORKER_COUNT = 6
@@ -67,7 +67,7 @@ def judge_phase(case: str, phase: Json) -> list[Figure]:
 
 
 def run_congestion(arguments: argparse.Namespace, case: str,
-                   read_share: float) -> overload_cluster.Result:
+                   read_share: float) -> fixture.Result:
     if not (shutil.which("tc") and shutil.which("nft") and harness.enter_network_namespace()):
         print(f"warning: skipping {case}, which needs root, tc and nft", file=sys.stderr)
         return [], {}
@@ -85,4 +85,4 @@ def run_congestion(arguments: argparse.Namespace, case: str,
                    maximum=RETURN_SECONDS_MAX)], report
 
 
-CASES: dict[str, overload_cluster.Case] = {"congestion": run_congestion}
+CASES: dict[str, fixture.Case] = {"congestion": run_congestion}

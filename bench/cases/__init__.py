@@ -1,0 +1,1 @@
+"""The cases and scenarios that the benchmark commands run."""

@@ -1,0 +1,1 @@
+"""A PostgreSQL server and the block device that holds its data."""

@@ -1,0 +1,1 @@
+"""Runners of closed-loop loads, on Keel and on other storage systems."""
