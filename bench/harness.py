@@ -164,7 +164,7 @@ def run_cluster(keel: Path, cpu_plan: CpuPlan, *, media: str = "ram", profile: s
                 node_settings: Json | None = None) -> Iterator[Path]:
     """Yields the directory of a cluster with cpu_plan.node_count storage cores in all.
 
-    `up_options` are further options of `keel dev up`, and `node_settings` keys of docs/node.md.
+    `up_options` are further options of `keel dev up`, and `node_settings` keys of node.toml.
     """
     with exclude_other_runs(), tempfile.TemporaryDirectory(prefix="keel-bench-") as directory:
         try:

@@ -5,7 +5,7 @@ acknowledgment, a socket to poll and a system call for each.
 
 **Design.** A connection has one sequence of numbered frames, and each frame may take either transport. The receiver
 takes only the next number. So write order, duplicates and replay need no rule in the replication protocol, and
-repeating frames over TCP needs no congestion control of its own. See [the protocol](../docs/wire-protocol.md#datagrams).
+repeating frames over TCP needs no congestion control of its own. See [the protocol](../docs/design/wire-protocol.md#datagrams).
 
 ## Measured
 

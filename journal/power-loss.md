@@ -9,7 +9,7 @@ two deliberately deleted stores were replaced, and each series ended healthy wit
 
 ## Set-up
 
-Eight virtual machines (AMD EPYC, Linux 7.3, ext4), configured as in `docs/deployment.md`: four storage
+Eight virtual machines (AMD EPYC, Linux 7.3, ext4), configured as in `docs/guide/deployment.md`: four storage
 nodes with 2 cores and one blocking `file` shard, three with etcd and a controller, and one with the
 agent and the load. The network is a tunnel that uses the same cores, with a round trip of about 2 ms,
 and speeds vary between machines and runs. The times below describe this set-up, not real hardware.

@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster. docs/runbooks.md has a section for each.
+# Prometheus alert rules for one cluster. docs/guide/runbooks.md has a section for each.
 groups:
   - name: keel-promises
     rules:

@@ -1,4 +1,4 @@
-"""The fleet's volumes and phases for `keel bench`. docs/scale.md describes them."""
+"""The fleet's volumes and phases for `keel bench`. docs/performance.md describes them."""
 
 import bisect
 from collections.abc import Sequence

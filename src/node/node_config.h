@@ -24,7 +24,7 @@ struct ShardConfig {
   std::optional<unsigned> cpu;
 };
 
-// The TOML keys; docs/node.md has the details. Paths are relative to the file's directory.
+// The TOML keys (docs/reference/configuration.md). Paths are relative to the file's directory.
 //
 //   name = "node0"
 //   failure_domain = "rack1"                 # default: the name

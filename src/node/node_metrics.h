@@ -5,7 +5,7 @@
 
 namespace keel::node {
 
-// Adds a fixed number of series for each shard. docs/monitoring.md lists them.
+// Adds a fixed number of series for each shard. docs/reference/metrics.md lists them.
 void add_node_metrics(metrics::MetricSet& metrics, const std::string& node_name,
                       const NodeReport& report);
 

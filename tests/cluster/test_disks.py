@@ -1,4 +1,4 @@
-"""The procedures of docs/disks.md work with the commands that it prints."""
+"""The procedures of docs/guide/disks.md work with the commands that it prints."""
 
 import re
 import shlex
@@ -9,7 +9,7 @@ import pytest
 from checked_disk import create_filled_volume
 from harness import wait_until
 
-DOCUMENT = (Path(__file__).parents[2] / "docs/disks.md").read_text()
+DOCUMENT = (Path(__file__).parents[2] / "docs/guide/disks.md").read_text()
 
 
 @pytest.fixture

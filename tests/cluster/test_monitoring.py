@@ -69,7 +69,7 @@ def test_alert_rules_pass_their_tests_and_have_runbooks():
 
     alerts = set(re.findall(r"alert: (\w+)", RULES_PATH.read_text()))
     assert alerts == set(re.findall(r"alertname: (\w+)", tests_path.read_text()))
-    runbooks = (ROOT_DIRECTORY / "docs/runbooks.md").read_text()
+    runbooks = (ROOT_DIRECTORY / "docs/guide/runbooks.md").read_text()
     assert alerts == set(re.findall(r"## (Keel\w+)", runbooks))
 
 
@@ -86,7 +86,8 @@ def test_metrics_are_valid_documented_and_bounded(start_cluster):
         run_command("promtool", "check", "metrics", input=text)
     names = set(re.findall(r"# TYPE (keel_\w+)", "".join(scrapes.values())))
     assert set(METRIC_PATTERN.findall(RULES_PATH.read_text())) <= names
-    assert set(METRIC_PATTERN.findall((ROOT_DIRECTORY / "docs/monitoring.md").read_text())) == names
+    manual = (ROOT_DIRECTORY / "docs/reference/metrics.md").read_text()
+    assert set(METRIC_PATTERN.findall(manual)) == names
 
     for index in range(5):
         cluster.create_volume(f"volume-{index}", "8MiB")

@@ -16,7 +16,7 @@ import pytest
 from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
 from harness import GIB, KEEL_BINARY, KIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
 
-MANUAL_PATH = Path(__file__).parents[2] / "docs/snapshots.md"
+MANUAL_PATH = Path(__file__).parents[2] / "docs/guide/snapshots.md"
 
 
 def open_disk(cluster, name, expected_data):

@@ -176,7 +176,7 @@ def restart_nodes_without_disks(nemesis):
 
 
 def list_leaf_page_offsets(store_path):
-    """Finds the blocks with the layout of a well-filled leaf of docs/store.md, also free ones."""
+    """Finds used and free blocks that look like a well-filled leaf of docs/design/store.md."""
     data = store_path.read_bytes()
     block_count = len(data) // BLOCK_BYTES
 

@@ -8,7 +8,7 @@
 
 #include "control_plane/security/secrets.h"
 
-// Tokens, tenants and cluster keys. See docs/security.md.
+// Tokens, tenants and cluster keys. See docs/guide/security.md.
 namespace keel::api {
 
 enum class Role : std::uint8_t {

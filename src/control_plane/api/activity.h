@@ -8,7 +8,7 @@
 #include "common/model/volume_activity.h"
 #include "data_plane/qos/settings.h"
 
-// What volumes are doing, and where their requests spend their time. See docs/qos.md.
+// What volumes are doing, and where their requests spend their time. See docs/design/qos.md.
 
 namespace keel::api {
 

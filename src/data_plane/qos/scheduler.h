@@ -102,7 +102,7 @@ class Flow {
   FlowPolicy policy_;
 };
 
-// Orders the requests of many flows; docs/qos.md describes the phases. Performs no I/O, reads no
+// Orders the requests of many flows in the phases of docs/design/qos.md. Performs no I/O, reads no
 // clock, and allocates only when the number of non-empty flows reaches a new maximum. All
 // operations take amortized O(log flow_count).
 class Scheduler {

@@ -6,7 +6,7 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 
-// What shards and the UsageAuditor tell each other. docs/qos.md describes the exchange.
+// What shards and the UsageAuditor tell each other. docs/design/qos.md describes the exchange.
 
 namespace keel::qos {
 

@@ -38,7 +38,7 @@ class HolderObserver {
 };
 
 // The lease holder's side of one stripe, and the only proposer of its views. It fails over without
-// the control plane. docs/replication.md states the rules.
+// the control plane. docs/design/replication.md states the rules.
 class Holder final : public ListNode<Holder>, private LinkObserver {
  public:
   // `counters` and `read_lease` are the volume's.

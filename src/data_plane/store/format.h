@@ -1,6 +1,6 @@
 #pragma once
 
-// The disk format, which docs/store.md specifies.
+// The disk format, which docs/design/store.md specifies.
 
 #include <array>
 #include <cstdint>

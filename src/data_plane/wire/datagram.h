@@ -6,7 +6,7 @@
 #include "data_plane/wire/frame.h"
 
 // A datagram is a DatagramHeader and whole frames of a TCP connection, which it carries in place of
-// the stream. docs/wire-protocol.md has the rules.
+// the stream. docs/design/wire-protocol.md has the rules.
 
 namespace keel::wire {
 

@@ -7,7 +7,7 @@
 
 namespace keel::agent {
 
-// Adds a fixed number of series for each attached volume. docs/monitoring.md lists them.
+// Adds a fixed number of series for each attached volume. docs/reference/metrics.md lists them.
 void add_agent_metrics(metrics::MetricSet& metrics, std::span<const VolumeSample> volumes);
 
 }  // namespace keel::agent

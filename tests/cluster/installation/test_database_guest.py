@@ -173,7 +173,8 @@ def test_guest_sees_no_error_in_faults_growth_and_migrations(
 
 
 def test_libvirt_boots_from_the_documented_disk(cluster, tmp_path, start_process):
-    elements, = re.findall(r"```xml\n(.*?)```", (REPOSITORY / "docs/clients.md").read_text(), re.S)
+    manual = (REPOSITORY / "docs/guide/clients.md").read_text()
+    elements, = re.findall(r"```xml\n(.*?)```", manual, re.S)
     elements = re.sub(r"/run/keel/\w+\.vblk", cluster.attach_volume("root", "--vhost"), elements)
     # The guest writes the boot sector, which ext4 leaves unused. Its panic then ends the domain.
     kernel_arguments = format_kernel_arguments("echo booted | dd of=/dev/vda conv=fsync")

@@ -23,7 +23,7 @@ MACHINES = """
     storage 127.0.0.2
     storage 127.0.0.3"""
 
-# The steps of docs/deployment.md. The guest also stands in for the two other storage machines.
+# The steps of docs/guide/deployment.md. The guest also stands in for two other storage machines.
 INSTALL_SCRIPT = rf"""
     mount /dev/vdb /media
     apt-get install --yes /media/keel.deb

@@ -10,7 +10,7 @@ namespace keel::bench {
 // run has few volumes.
 std::string format_report_tables(const Report& report, bool lists_volumes);
 
-// Returns the document that docs/bench.md describes.
+// Returns the document that docs/reference/bench.md describes.
 std::string format_report_json(const Report& report);
 
 }  // namespace keel::bench

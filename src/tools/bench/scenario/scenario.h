@@ -12,7 +12,7 @@
 #include "common/config/table.h"
 #include "tools/bench/load/volume_load.h"
 
-// A scenario file. docs/bench.md describes the keys, their defaults and their limits.
+// A scenario file. docs/reference/bench.md describes the keys, their defaults and their limits.
 
 namespace keel::bench {
 
