@@ -4,7 +4,7 @@ import json
 import random
 import tomllib
 
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_command, run_keel, wait_until
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_command, run_keel
 
 # Every path is within the machine's directory.
 SETTINGS = """
@@ -13,15 +13,6 @@ controller = { space_overcommit = inf, audit_log = "audit.log", backup_directory
 node = { capacity_iops = 10000, shard = [{ path = "0.store" }, { path = "1.store" }] }
 agent.state_directory = "state"
 """
-
-
-def wait_for_stores(config_path, node_count):
-    """A new node is up before it has formatted its stores, and takes no volume until then."""
-    def count_serving_nodes():
-        nodes = json.loads(run_keel("node", "list", "--json", config_path=config_path).stdout)
-        return len([node for node in nodes
-                    if node["is_up"] and node["stores"] and not node["offline_shards"]])
-    wait_until(lambda: count_serving_nodes() == node_count, "the nodes serve their stores")
 
 
 class Deployment:
@@ -69,7 +60,6 @@ class Deployment:
             for host in self.hosts[kind]:
                 self.start_daemon(host, role)
         self.wait_until_healthy()
-        wait_for_stores(self.directory / "client.toml", len(self.hosts["storage"]))
 
     def run_keel(self, *arguments, **options):
         return run_keel(*arguments, config_path=self.directory / "client.toml", **options)

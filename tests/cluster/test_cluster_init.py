@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
-from deployment import SETTINGS, wait_for_stores
+from deployment import SETTINGS
 from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
 from test_monitoring import read_url
 
@@ -43,7 +43,6 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
         return run_keel(*arguments, config_path=tmp_path / machine / "client.toml").stdout
 
     run_client("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
-    wait_for_stores(tmp_path / "client.toml", node_count=3)
     wait_until(Path(socket_directory, "agent.sock").exists, "the agent listens")
     # Without a reservation, a write waits for the failover.
     volume = json.loads(
@@ -65,6 +64,19 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     run_keel("cluster", "init", "machines", ".", "--settings=settings", cwd=tmp_path)
     start_process(KEEL_BINARY, "node", "run", "--config", tmp_path / f"{prefix}.5/node.toml")
     wait_until(lambda: len(json.loads(run_client("node", "list", "--json"))) == 4, "it has joined")
+
+
+def test_volume_is_created_as_soon_as_the_nodes_are_up(deployment):
+    deployment.hosts["control"] = [1]
+    deployment.write_files(SETTINGS)
+    for role in "etcd", "controller":
+        deployment.start_daemon(1, role)
+    for host in deployment.hosts["storage"]:
+        # A cluster with fewer than three nodes can have no volume.
+        deployment.run_keel("cluster", "status", "--wait-healthy=1", expected_exit_code=1)
+        deployment.start_daemon(host, "node")
+    wait_until(lambda: deployment.get_status()["up_node_count"] == 3, "the nodes are up")
+    deployment.run_keel("volume", "create", "data", "--size=1MiB")
 
 
 @pytest.mark.parametrize("text, message", [

@@ -130,6 +130,29 @@ TEST_F(NodesTest, BlankShardIsFormattedOnlyIfNoStoreHasVanished) {
   EXPECT_FALSE(send_heartbeat(0).may_format_blank);
 }
 
+TEST_F(LogicTest, NewClusterIsHealthyAndAdmitsVolumesOnceThreeNodesHaveStores) {
+  add_nodes(2);
+  EXPECT_THAT(get_status().problems, testing::ElementsAre(testing::HasSubstr("the cluster has 2")));
+  EXPECT_ERROR(create_small_volume("a"), kInsufficientCapacity, "3 failure domains");
+
+  api::Heartbeat blank_node{.node_name = "node-2",
+                            .instance_id = 100,
+                            .heartbeat_number = 1,
+                            .offline_shards = {{0, OfflineCause::kBlank}}};
+  execute_plan([&](const Context& context) { return plan_heartbeat(context, blank_node); });
+  EXPECT_FALSE(get_status().is_healthy);
+  EXPECT_ERROR(create_small_volume("a"), kBusy, "node \"node-2\" is still formatting");
+
+  blank_node.offline_shards.clear();
+  blank_node.stores = {nodes[0].stores[0]};
+  blank_node.stores[0].store_id = StoreId{100};
+  blank_node.stores[0].reconciled_revision = {};
+  ++blank_node.heartbeat_number;
+  execute_plan([&](const Context& context) { return plan_heartbeat(context, blank_node); });
+  EXPECT_TRUE(get_status().is_healthy);
+  expect_three_domains(create_small_volume("a"));
+}
+
 TEST_F(NodesTest, QuarantinedStoreIsFormattedOnlyAfterHeartbeatsOfBothOtherMembers) {
   quarantine_store(0);
   EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);

@@ -150,7 +150,13 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     domains.insert(store.failure_domain);
   }
   status.reservable_iops = status.reserved_iops;
-  if (domains.size() < wire::kMemberCount) return;
+  if (domains.size() < wire::kMemberCount) {
+    // Nodes that have never sent a heartbeat are unknown, and cause no other problem.
+    if (!status.problems.empty()) return;
+    return add_problem(status, fmt::format("a volume needs {} failure domains with an active node, "
+                                           "and the cluster has {}",
+                                           wire::kMemberCount, domains.size()));
+  }
   for (const StoreEntry* store : stores) {
     const std::uint64_t capacity_iops = store->record.heartbeat.capacity_iops;
     const std::uint64_t free_iops =

@@ -30,21 +30,28 @@ Demand get_first_replica_demand(const VolumeRecord& volume, const StoreEntry& se
   return demand;
 }
 
-// Right after a controller or etcd has started, nodes that are running may not be up yet. The
-// client's retry then gets a definite answer.
-void require_known_liveness(const Context& context) {
+// Right after a controller or etcd has started, nodes that are running may not be up yet, and a new
+// node is up before it has formatted its stores. The client's retry then gets a definite answer.
+void require_known_capacity(const Context& context) {
   for (const auto& [name, node] : context.state.get_nodes()) {
-    if (node.record.state == api::NodeState::kActive && !context.is_up(node) &&
-        !context.is_down(node)) {
+    if (node.record.state != api::NodeState::kActive || context.is_down(node)) continue;
+    if (!context.is_up(node)) {
       throw Error(StatusCode::kUnavailable,
                   fmt::format("the controller is waiting for a heartbeat of node \"{}\"", name));
+    }
+    if (std::ranges::count(node.record.offline_shards, api::OfflineCause::kBlank,
+                           &api::OfflineShard::cause) > 0) {
+      throw Error(StatusCode::kBusy,
+                  fmt::format("node \"{}\" is still formatting and calibrating a new store; retry "
+                              "after `keel cluster status --wait-healthy`",
+                              name));
     }
   }
 }
 
 [[noreturn]] void refuse_volume(const Context& context, const VolumeRecord& volume,
                                 std::string_view reason) {
-  require_known_liveness(context);
+  require_known_capacity(context);
   throw Error(StatusCode::kInsufficientCapacity,
               fmt::format("insufficient capacity for volume \"{}\": {}", volume.name, reason));
 }
