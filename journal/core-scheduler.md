@@ -28,7 +28,7 @@ recent requests gave a worse p99.
 
 ## What it costs
 
-[The main job](../docs/performance.md#the-main-job) alternated with 0.1.0, three runs each. The worst p99 fell from
+[The main job](results-request-path.md#the-main-job) alternated with 0.1.0, three runs each. The worst p99 fell from
 259 to 317 µs to 232 to 237 µs. **The aggressors' throughput fell by about 7%,** and by 9 to 20% in earlier series. The
 cause is not traced. Changing the dispatch lead, the receive delay, the send delay or the `busy` limit moved it by less
 than the noise.

@@ -1,6 +1,6 @@
 # 400 storage machines
 
-`docs/scale.md` has the hardware and the figures. This is how they came about, and what they leave open.
+[The results](results-0.1.0.md#separate-machines) have the hardware and the figures. This is how they came about, and what they leave open.
 
 ## The rehearsal misled
 

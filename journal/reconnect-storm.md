@@ -79,7 +79,7 @@ cluster. No run with six client cores since then has stalled.
 
 ## What remains
 
-The victims' worst second is at the budget or slightly above it ([docs/design/qos.md](../docs/design/qos.md)). Before
+The victims' worst second is at the budget or slightly above it ([results](results-0.1.0.md#overload-and-recovery)). Before
 any fault it is already twice that of the main job, because each request of 2,000 clients has packets
 of its own, and has priority too. A profile of the shards during the outage is flat, with half of the time in
 `send` and `recv`.

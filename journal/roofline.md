@@ -1,7 +1,7 @@
 # The distance to the roofline, and the targets that remain
 
 Unless stated, figures are from 9 CPUs of an EPYC guest whose other 23 were busy, with variants
-alternating. `docs/performance.md` has the results; `batching.md` has the change that mattered most.
+alternating. `results-0.1.0.md` has the results; `batching.md` has the change that mattered most.
 
 ## Where a shard's time goes
 

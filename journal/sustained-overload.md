@@ -35,7 +35,7 @@ the volume's credit windows can use.
 | 512 | 0.92, 0.79, 0.79 |
 
 A lower bound would cut into depth 256. Where the agent is the bottleneck, nothing is lost:
-see [docs/design/qos.md](../docs/design/qos.md#p5-overload-and-recovery). On 32 CPUs, goodput was 0.40 and 0.43 with
+see [the results](results-0.1.0.md#overload-and-recovery). On 32 CPUs, goodput was 0.40 and 0.43 with
 2,048 commands, and is 0.76 and 0.81 with 512.
 
 The rest appears to be the generator too. On 20 CPUs with 5 agent cores, single runs at 70% and 30% reads:

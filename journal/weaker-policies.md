@@ -16,6 +16,6 @@ lose the base share and the gates, and forfeit their credit when a flow goes idl
 Credit windows and the device queue stay, so the three are somewhat better here than on their own.
 mClock with rates divided by the stripe count is not selectable.
 
-[docs/design/qos.md](../docs/design/qos.md#weaker-algorithms) has the figures. The design's model had predicted 12.6 ms,
+[The results](results-0.1.0.md#weaker-algorithms) have the figures. The design's model had predicted 12.6 ms,
 336 µs and 489 µs for the victims, and 6.2 and 1.14 times the cap; the real cluster has the same pattern. The
 model's 0.04 of a skewed reservation under FIFO came out as 0.037.

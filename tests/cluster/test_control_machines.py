@@ -1,4 +1,4 @@
-"""The procedures for control machines in docs/guide/deployment.md and docs/guide/runbooks.md."""
+"""The procedures for control machines in docs/guide/operations.md and docs/guide/runbooks.md."""
 
 import json
 import subprocess

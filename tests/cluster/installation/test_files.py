@@ -27,14 +27,17 @@ def build_with_cmake(prefix, output_directory):
     run_command("cmake", "--build", output_directory)
 
 
-def build_with_pkg_config(prefix, output_directory):
+def compile_with_pkg_config(prefix, source_path, program_path):
     path, = prefix.glob("**/keel.pc")
     flags = shlex.split(run_command("pkg-config", "--cflags", "--libs", path).stdout)
-    compilers = {"write_and_read.c": ["cc"], "count_zero_blocks.cc": ["c++", "-std=c++20"]}
-    for name, compiler in compilers.items():
-        source = prefix / "share/doc/keel/examples" / name
-        run_command(*compiler, source, "-o", output_directory / source.stem, *flags,
-                    f"-Wl,-rpath,{path.parents[1]}")
+    compiler = ["cc"] if source_path.suffix == ".c" else ["c++", "-std=c++20"]
+    run_command(*compiler, source_path, "-o", program_path, *flags, f"-Wl,-rpath,{path.parents[1]}")
+
+
+def build_with_pkg_config(prefix, output_directory):
+    for name in "write_and_read.c", "count_zero_blocks.cc":
+        source_path = prefix / "share/doc/keel/examples" / name
+        compile_with_pkg_config(prefix, source_path, output_directory / source_path.stem)
 
 
 @pytest.mark.parametrize("build_examples", [build_with_cmake, build_with_pkg_config])
@@ -47,6 +50,21 @@ def test_examples_build_and_run(prefix, build_examples, shared_cluster, tmp_path
     assert result.stdout == "text\n"
     result = run_command(tmp_path / "count_zero_blocks", volume_name, env=environment)
     assert result.stdout == "255\n"
+
+
+def test_programs_of_the_manual_build_and_run(prefix, start_cluster, tmp_path):
+    cluster = start_cluster(media="ram")
+    cluster.create_volume("orders", "1MiB")
+    run_command("qemu-io", "-f", "raw", "-c", "write -P 7 0 4k", cluster.attach_volume("orders"))
+    cluster.run_keel("volume", "detach", "orders", "--force")
+    manual = (prefix / "share/doc/keel/docs/reference/api.md").read_text()
+    environment = {**os.environ, "KEEL_CONFIG": str(cluster.config_path)}
+    for language in "c", "cpp":
+        source, = re.findall(f"(?s)```{language}\n(.*?)```", manual)
+        source_path = tmp_path / f"program.{language}"
+        source_path.write_text(source)
+        compile_with_pkg_config(prefix, source_path, tmp_path / "program")
+        assert run_command(tmp_path / "program", env=environment).stdout == "7\n"
 
 
 def test_program_runs_an_installed_scenario(prefix, tmp_path):

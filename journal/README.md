@@ -1,0 +1,128 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code
+of its time; the [manual](../README.md#documentation) describes the present. [thresholds.md](thresholds.md) lists the constants and special cases that the manual omits, and
+[experiments/](experiments) has the designs that were built and rejected.
+
+## Results
+
+- [Results after the request path's redesign](results-request-path.md)
+- [Full results of release 0.1.0](results-0.1.0.md)
+- [The baseline](baseline.md)
+- [The distance to the roofline, and the targets that remain](roofline.md)
+- [400 storage machines](fleet-run.md)
+- [Power loss and partitions on separate machines](power-loss.md)
+
+## Scheduling and caps
+
+- [mClock and dmClock: what they guarantee and where they fall short](01-mclock-and-dmclock.md)
+- [The scheduler's order, counters and device queue](scheduler.md)
+- [One scheduler for a core](core-scheduler.md)
+- [A priority path for well-behaved volumes](priority-path.md)
+- [Why weighted shares were off](weights.md)
+- [Three ways past the cap gates](cap-gates.md)
+- [Confining a client that does not pace, or that lies](confinement.md)
+- [Selecting the weaker schedulers](weaker-policies.md)
+- [Isolation with real disks and a slow network](isolation-on-disks.md)
+- [Learning the cost of writes: not shipped](write-cost.md)
+- [Where a volume's time goes](time-accounting.md)
+
+## Admission and overload
+
+- [How much can be reserved, and what broke the promise at 100%](reservable-iops.md)
+- [What a shard offers to admission](capacity-calibration.md)
+- [What an agent admits, and its memory](agent-admission.md)
+- [`busy` by time](busy-by-time.md)
+- [Ten times the peak](sustained-overload.md)
+- [Holding recovery between its reservation and its limit](recovery-budget.md)
+- [A node restarts under 2,000 clients](reconnect-storm.md)
+- [Failure detection in an overloaded fleet](congestion.md)
+
+## Network and polling
+
+- [The cost of a lone request](lone-requests.md)
+- [Datagrams beside TCP](datagrams.md)
+- [Batching the connections of backlogged clients](batching.md)
+- [One connection for each shard, not for each volume](shared-connections.md)
+- [Sending without a copy](socket-copies.md)
+- [`epoll` or io_uring for sockets](epoll-or-io-uring.md)
+- [When an idle reactor spins](idle-polling.md)
+
+## Replication and failover
+
+- [From the replication model to running code](replication-protocol.md)
+- [Client fan-out or primary-backup forwarding](write-fan-out.md)
+- [Failing over while a swap is unanswered](joint-views.md)
+- [A read lease that survives a stopped clock](read-lease.md)
+- [Meeting the failover targets](failover-targets.md)
+- [Avoiding a replica that is late](late-replicas.md)
+- [When a slow member leaves the pair](slow-members.md)
+- [Accepting a store at start](store-acceptance.md)
+- [Salvaging a stripe from one replica](salvage.md)
+
+## Store and media
+
+- [Store: deltas over immutable trees](store-deltas-and-checkpoints.md)
+- [The store's CPU time, and sequential writes](store-cpu.md)
+- [Background work that one volume causes](store-isolation.md)
+- [Trims cost space](trims.md)
+- [A corrupt map page loses its blocks, not its store](lost-map-pages.md)
+- [Read errors in the log](log-read-errors.md)
+- [Writes on `file` media](file-media.md)
+- [Growing the media without stalling the polling core](media-growth-and-copy.md)
+- [Huge pages for `ram` media](huge-pages.md)
+- [A device profile that behaves like flash](flash-profile.md)
+
+## Snapshots and clones
+
+- [Snapshots and clones in the data plane](snapshots.md)
+- [Snapshots in the control plane](snapshot-control.md)
+- [Keeping clones thin when they move](clone-sharing.md)
+
+## Control plane
+
+- [The controller's cache of etcd](controller-cache.md)
+- [The controller with 100,000 volumes](controller-scale.md)
+- [The controller during a failure](controller-overload.md)
+- [What idle volumes cost the controllers](idle-holders.md)
+- [Keeping controller calls off the polling threads](lease-manager.md)
+- [Attachments that outlive their leases](attachments.md)
+- [When the controller takes a lease or gives up a store](repair-decisions.md)
+- [What the rebalancer measures, and why it stops](rebalancer.md)
+- [Changing an attached volume](volume-update.md)
+- [Restoring a control plane that is older than its nodes](backup-and-restore.md)
+- [Keeping the volume keys without an operator](continuous-backup.md)
+- [One HTTP library, with limits](http-library.md)
+
+## Agent and exports
+
+- [vhost-user-blk in the agent](vhost.md)
+- [How much an NBD export may do in one iteration](nbd-slices.md)
+- [NBD over TCP with TLS](nbd-tls.md)
+- [The writes of a dead NBD client](dead-clients.md)
+- [Restarting the agent without taking back a volume that has moved](agent-restart.md)
+
+## Security
+
+- [Tokens, tenants and keys](access-control.md)
+- [The cost of TLS, tokens and the audit log](control-plane-tls.md)
+- [A key for each node](node-keys.md)
+
+## Operations and tools
+
+- [Running `cluster init` again](cluster-init.md)
+- [Packages, generated files and the test guest](installation.md)
+- [The development cluster](development-cluster.md)
+- [Maintenance of a node](maintenance.md)
+- [When the next restart is safe](health-check.md)
+- [Metrics, and deciding when a promise is missed](monitoring.md)
+- [What `50gb` means](size-units.md)
+
+## Tests and benchmarks
+
+- [The deterministic simulator](simulator.md)
+- [Fault testing on real processes](fault-testing.md)
+- [One command that checks the promises](promise-check.md)
+- [Fuzzing](fuzzing.md)
+- [The load generator](load-generator.md)
+- [One benchmark on many machines](distributed-bench.md)
