@@ -1,6 +1,7 @@
 """`keel top` and `keel volume explain` against volumes that an NBD client loads."""
 
 import json
+import re
 
 from harness import start_load, wait_until
 
@@ -10,6 +11,12 @@ def wait_for_bottleneck(cluster, volume_name, bottleneck):
         volume = cluster.query_json("volume", "explain", volume_name)
         return volume.get("current", {}).get("bottleneck") == bottleneck and volume
     return wait_until(has_bottleneck, f"the bottleneck of {volume_name} is {bottleneck}")
+
+
+def list_faults(cluster, volume_name, cause):
+    """Returns the names of the nodes that now delay the volume for this cause."""
+    interval = cluster.query_json("volume", "explain", volume_name).get("current", {})
+    return {fault["node_name"] for fault in interval.get("faults", []) if fault["cause"] == cause}
 
 
 def test_each_cap_and_a_stall_are_named_from_any_controller(start_cluster, start_process):
@@ -39,9 +46,41 @@ def test_each_cap_and_a_stall_are_named_from_any_controller(start_cluster, start
     for node in stopped_nodes:
         cluster.run_dev("kill", node)
     wait_for_bottleneck(cluster, "iops", "stalled")
+    wait_until(lambda: list_faults(cluster, "iops", "unreachable") == set(stopped_nodes),
+               "the explanation names both stopped nodes")
     for node in stopped_nodes:
         cluster.run_dev("start", node)
     assert wait_for_bottleneck(cluster, "iops", "iops_cap")["worst"]["bottleneck"] == "failover"
+
+
+def slow_down_disk(cluster, node_name, latency):
+    path = cluster.get_config_path(node_name)
+    path.write_text(path.read_text().replace("'none'", "'nvme'"))
+    cluster.reconfigure_process(
+        node_name, last_lines=f"[profile]\nread_latency = '{latency}'\nwrite_latency = '{latency}'")
+    cluster.wait_until_healthy()
+
+
+def test_small_requests_of_a_mixed_load_miss_the_latency_promise(start_cluster, start_process):
+    cluster = start_cluster(media="ram", nodes=3)
+    for index in range(3):
+        slow_down_disk(cluster, f"node-{index}", "4ms")
+    cluster.run_keel("volume", "create", "mixed", "--size=16MiB", "--tier=performance")
+    start_process("fio", "--name=load", "--thread", "--ioengine=nbd", "--rw=randwrite",
+                  f"--uri={cluster.attach_volume('mixed')}", "--bssplit=8k/80:128k/20",
+                  "--thinktime=10ms", "--time_based", "--runtime=1h", "--output=/dev/null")
+    wait_until(lambda: "latency" in cluster.run_keel("top").stdout, "keel top shows the miss")
+
+
+def test_explanation_names_the_node_with_a_slow_disk(start_cluster, start_process):
+    cluster = start_cluster(media="ram")
+    cluster.create_volume("data", "16MiB", stripes=1)
+    slow_node = cluster.get_stripe_nodes("data")[1]
+    slow_down_disk(cluster, slow_node, "20ms")
+    start_load(start_process, cluster.attach_volume("data"))
+    pattern = rf'Shard 0 of node "{slow_node}": (its disk is slow|the volume has failed over)'
+    wait_until(lambda: re.search(pattern, cluster.run_keel("volume", "explain", "data").stdout),
+               f"the explanation names {slow_node}")
 
 
 def test_bad_arguments_name_their_cause(shared_cluster):

@@ -68,7 +68,8 @@ IntervalSummary summarize_interval(const VolumeActivity& activity, const qos::Se
                           .busy_per_second = get_rate(activity.busy_count),
                           .pending_request_count = activity.pending_request_count,
                           .read_p99_us = activity.read_p99_us,
-                          .write_p99_us = activity.write_p99_us};
+                          .write_p99_us = activity.write_p99_us,
+                          .slow_round_trip_count = activity.slow_round_trip_count};
   if (activity.request_count == 0) return summary;
   for (const auto field : kStageFields) {
     summary.mean_latency.*field = activity.times.*field / activity.request_count;

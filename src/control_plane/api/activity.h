@@ -37,6 +37,29 @@ inline constexpr std::array kPromises{Promise::kAvailability, Promise::kCap, Pro
 
 std::string_view to_string(Promise promise);
 
+// Why a shard, and with it a node's disk, is taken to delay a volume.
+enum class FaultCause : std::uint8_t {
+  // The largest part of its round trips above the budget.
+  kNetwork,
+  kShardQueue,
+  kMedia,
+  kExcluded,     // The holder has failed over from it.
+  kUnreachable,  // Its store is down, or has lost a member of the volume.
+};
+
+std::string_view to_string(FaultCause cause);
+
+struct ShardFault {
+  std::string node_name;
+  std::uint32_t shard_index = 0;
+  FaultCause cause = FaultCause::kMedia;
+  // With the first three causes: its part of slow_round_trip_count, and the mean of that part.
+  std::uint64_t slow_round_trip_count = 0;
+  std::uint64_t mean_round_trip_us = 0;
+
+  bool operator==(const ShardFault&) const = default;
+};
+
 // One interval of about a second.
 struct IntervalSummary {
   std::uint64_t age_ms = 0;  // Since the controller received it.
@@ -48,6 +71,8 @@ struct IntervalSummary {
   std::uint64_t write_p99_us = 0;
   StageTimes mean_latency;
   Bottleneck bottleneck = Bottleneck::kStalled;
+  std::uint64_t slow_round_trip_count = 0;  // See VolumeActivity.
+  std::vector<ShardFault> faults;
 
   // Returns the higher p99, and for a stalled volume, the length of an interval.
   std::uint64_t get_p99_us() const;

@@ -14,6 +14,7 @@ KEEL_JSON_ENUMERATORS(Rate, "reservation_iops", "limit_iops", "limit_bytes_per_s
 KEEL_JSON_ENUMERATORS(Bottleneck, "iops_cap", "bandwidth_cap", "client_queue", "network",
                       "shard_queue", "media", "failover", "stalled");
 KEEL_JSON_ENUMERATORS(Promise, "availability", "cap", "reservation", "latency");
+KEEL_JSON_ENUMERATORS(FaultCause, "network", "shard_queue", "media", "excluded", "unreachable");
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
@@ -40,10 +41,15 @@ KEEL_JSON_FIELDS(LeaseEvents, revision, volume_ids);
 
 KEEL_JSON_FIELDS(StageTimes, own_cap_us, client_queue_us, network_us, shard_queue_us, media_us,
                  failover_us);
+KEEL_JSON_FIELDS(MemberDelay, member_id, request_count, network_us, shard_queue_us, media_us);
+KEEL_JSON_FIELDS(ShardFault, node_name, shard_index, cause, slow_round_trip_count,
+                 mean_round_trip_us);
 KEEL_JSON_FIELDS(VolumeActivity, duration_us, request_count, transferred_bytes, busy_count,
-                 pending_request_count, read_p99_us, write_p99_us, times, slow_request_count);
+                 pending_request_count, read_p99_us, write_p99_us, times, budgeted_request_count,
+                 slow_request_count, slow_round_trip_count, slowest_member);
 KEEL_JSON_FIELDS(IntervalSummary, age_ms, iops, bytes_per_second, busy_per_second,
-                 pending_request_count, read_p99_us, write_p99_us, mean_latency, bottleneck);
+                 pending_request_count, read_p99_us, write_p99_us, mean_latency, bottleneck,
+                 slow_round_trip_count, faults);
 KEEL_JSON_FIELDS(ActivityInfo, name, tenant, holder, qos, p99_budget_us, current, worst,
                  missed_promises);
 KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, volumes);
@@ -128,6 +134,10 @@ std::string_view to_string(Rate rate) { return JsonEnumerators<Rate>::kNames.at(
 
 std::string_view to_string(Bottleneck bottleneck) {
   return JsonEnumerators<Bottleneck>::kNames.at(to_integer(bottleneck));
+}
+
+std::string_view to_string(FaultCause cause) {
+  return JsonEnumerators<FaultCause>::kNames.at(to_integer(cause));
 }
 
 std::string_view to_string(Promise promise) {

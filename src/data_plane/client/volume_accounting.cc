@@ -12,11 +12,6 @@ void add_wrapping(Duration& total, Duration time) {
   total = Duration{static_cast<std::uint64_t>(total.count()) + time.count()};
 }
 
-std::uint64_t count_slow_requests(const IntervalHistogram& histogram, Duration budget) {
-  if (histogram.get_maximum() <= budget) return 0;
-  return histogram.get_sample_count() - histogram.count_samples_below(budget);
-}
-
 std::uint64_t take_p99_us(IntervalHistogram& histogram) {
   if (histogram.get_sample_count() == 0) return 0;
   return std::exchange(histogram, {}).get_quantile(0.99) / 1us;
@@ -63,11 +58,18 @@ void VolumeAccounting::record_service(RequestTimeline& timeline,
   times.shard_queue =
       std::min<Duration>(last_piece.shard_times.queue_us * 1us, round_trip - times.media);
   times.network = round_trip - times.media - times.shard_queue;
+  if (round_trip > p99_budget_) record_slow_round_trip(last_piece.reply_member_id, times);
 
   view_start_time_ = std::max(view_start_time_, view_start_time);
   const Duration client_wait = send_time - timeline.arrival_time - times.own_cap;
   times.failover = std::min(std::max(view_start_time_ - timeline.arrival_time, 0ns), client_wait);
   times.client_queue = client_wait - times.failover;
+}
+
+void VolumeAccounting::record_slow_round_trip(MemberId member_id, const RequestTimes& times) {
+  const auto get_us = [](Duration time) -> std::uint64_t { return time / 1us; };
+  MemberDelay& delay = member_delays_.try_emplace(member_id, MemberDelay{member_id}).first->second;
+  delay.add({member_id, 1, get_us(times.network), get_us(times.shard_queue), get_us(times.media)});
 }
 
 void VolumeAccounting::record_completion(const Request& request, const RequestTimeline& timeline) {
@@ -81,15 +83,21 @@ void VolumeAccounting::record_completion(const Request& request, const RequestTi
   add_wrapping(totals_.times.failover, times.failover);
 
   ++totals_.request_count;
+  const Duration latency = now - timeline.arrival_time;
   if (request.operation == Operation::kRead) {
     ++totals_.read_count;
     totals_.read_bytes += request.length_bytes;
-    read_latency_.record(now - timeline.arrival_time);
+    read_latency_.record(latency);
   } else if (request.operation == Operation::kWrite) {
     ++totals_.write_count;
     totals_.write_bytes += request.length_bytes;
-    write_latency_.record(now - timeline.arrival_time);
+    write_latency_.record(latency);
+  } else {
+    return;
   }
+  if (request.length_bytes > kBudgetedRequestBytesMax) return;
+  ++budgeted_request_count_;
+  slow_request_count_ += latency > p99_budget_ ? 1 : 0;
 }
 
 // The first interval after an idle time lasts from half a second to one and a half.
@@ -108,24 +116,29 @@ void VolumeAccounting::finish_interval() {
             (start.times.*part).count()) /
            1000;
   };
-  const std::uint64_t slow_request_count = count_slow_requests(read_latency_, p99_budget_) +
-                                           count_slow_requests(write_latency_, p99_budget_);
-  observer_.on_activity(
-      {.duration_us = static_cast<std::uint64_t>((timers_.get_time() - interval_start_) / 1us),
-       .request_count = totals_.request_count - start.request_count,
-       .transferred_bytes =
-           totals_.read_bytes - start.read_bytes + totals_.write_bytes - start.write_bytes,
-       .busy_count = totals_.busy_count - start.busy_count,
-       .pending_request_count = arrival_count_ - totals_.request_count,
-       .read_p99_us = take_p99_us(read_latency_),
-       .write_p99_us = take_p99_us(write_latency_),
-       .times = {.own_cap_us = get_us(&RequestTimes::own_cap),
-                 .client_queue_us = get_us(&RequestTimes::client_queue),
-                 .network_us = get_us(&RequestTimes::network),
-                 .shard_queue_us = get_us(&RequestTimes::shard_queue),
-                 .media_us = get_us(&RequestTimes::media),
-                 .failover_us = get_us(&RequestTimes::failover)},
-       .slow_request_count = slow_request_count});
+  VolumeActivity activity{
+      .duration_us = static_cast<std::uint64_t>((timers_.get_time() - interval_start_) / 1us),
+      .request_count = totals_.request_count - start.request_count,
+      .transferred_bytes =
+          totals_.read_bytes - start.read_bytes + totals_.write_bytes - start.write_bytes,
+      .busy_count = totals_.busy_count - start.busy_count,
+      .pending_request_count = arrival_count_ - totals_.request_count,
+      .read_p99_us = take_p99_us(read_latency_),
+      .write_p99_us = take_p99_us(write_latency_),
+      .times = {.own_cap_us = get_us(&RequestTimes::own_cap),
+                .client_queue_us = get_us(&RequestTimes::client_queue),
+                .network_us = get_us(&RequestTimes::network),
+                .shard_queue_us = get_us(&RequestTimes::shard_queue),
+                .media_us = get_us(&RequestTimes::media),
+                .failover_us = get_us(&RequestTimes::failover)},
+      .budgeted_request_count = std::exchange(budgeted_request_count_, 0),
+      .slow_request_count = std::exchange(slow_request_count_, 0)};
+  for (const auto& [member_id, delay] : member_delays_) {
+    activity.slow_round_trip_count += delay.request_count;
+    activity.add_member_delay(delay);
+  }
+  member_delays_.clear();
+  observer_.on_activity(activity);
   start_interval();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 
 #include "common/base/histogram.h"
@@ -53,6 +55,7 @@ class VolumeAccounting {
  private:
   // Returns how long the submission gate has been closed since the attach.
   Duration get_gate_wait() const;
+  void record_slow_round_trip(MemberId member_id, const RequestTimes& times);
   void start_interval();
   void finish_interval();
 
@@ -74,6 +77,9 @@ class VolumeAccounting {
   Duration p99_budget_{};
   IntervalHistogram read_latency_;
   IntervalHistogram write_latency_;
+  std::uint64_t budgeted_request_count_ = 0;
+  std::uint64_t slow_request_count_ = 0;
+  absl::flat_hash_map<MemberId, MemberDelay> member_delays_;
 };
 
 }  // namespace keel::client

@@ -286,7 +286,7 @@ void Holder::enter_accepted_view(TimePoint proposal_time) {
   }
   if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
   bypass_.handle_accepted_view();
-  writes_.acknowledge(qos::Phase::kWeight, {});
+  writes_.acknowledge(MemberId{}, qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
 }
 
@@ -412,7 +412,7 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
   }
   reads_.extend_lease(link, get_send_time(header));
   writes_.record_stored(link.slot, status->last_sequence);
-  writes_.acknowledge(header.phase, header.shard_times);
+  writes_.acknowledge(link.member_id, header.phase, header.shard_times);
   return true;
 }
 

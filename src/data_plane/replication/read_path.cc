@@ -203,6 +203,7 @@ bool ReadPath::handle_first_reply(StripeOperation& operation, MemberLink& link,
   } else {
     extend_lease(link, operation.send_time);
     operation.corrupt_slot_mask_ = 0;
+    operation.reply_member_id = link.member_id;
     operation.shard_times = header.shard_times;
     if (operation.is_conforming() && header.data_block_count > 0)
       link.channel.record_media_time(header.shard_times.media_us * 1us);

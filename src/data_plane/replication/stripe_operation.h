@@ -41,8 +41,10 @@ class StripeOperation : public ListNode<StripeOperation> {
   // The range of any kind of operation, and the data of a write. The holder sets the sequence
   // of a write. A listing leaves out the blocks up to its sequence.
   Write write;
-  // For on_completion: when the holder last sent the operation, and the times in its last reply.
+  // For on_completion: when the holder last sent the operation, and its last reply's sender and
+  // times.
   TimePoint send_time = kNever;
+  MemberId reply_member_id{};
   wire::ShardTimes shard_times{};
 
   // Called whenever the operation is sent. Only the first call returns wire::kFlagFirstPart and

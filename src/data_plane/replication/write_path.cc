@@ -153,7 +153,8 @@ void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
   stored_through_[slot] = std::max(stored_through_[slot], last_sequence);
 }
 
-void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_times) {
+void WritePath::acknowledge(MemberId reply_member_id, qos::Phase phase,
+                            const wire::ShardTimes& shard_times) {
   const auto slots = group_.pair.get_slots();
   Sequence stored_by_all = stored_through_[slots.front()];
   for (const std::uint32_t slot : slots)
@@ -172,6 +173,7 @@ void WritePath::acknowledge(qos::Phase phase, const wire::ShardTimes& shard_time
       group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write,
                         snapshots_through_);
     }
+    operation.reply_member_id = reply_member_id;
     operation.shard_times = shard_times;
     operation.on_completion(StatusCode::kOk, phase);
   }

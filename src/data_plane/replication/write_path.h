@@ -40,7 +40,7 @@ class WritePath {
   void record_refusal() { has_refusal_ = true; }
   void record_stored(std::uint32_t slot, Sequence last_sequence);
   // Settles the writes that both members have stored. Requires an accepted view.
-  void acknowledge(qos::Phase phase, const wire::ShardTimes& shard_times);
+  void acknowledge(MemberId reply_member_id, qos::Phase phase, const wire::ShardTimes& shard_times);
 
   void clear();
 

@@ -32,7 +32,8 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
         "keel_volume_request_seconds_total", "Where completed requests spent their time.",
         total.times.*kStageFields[index] / 1e6, add_label(labels, "stage", kStageNames[index]));
   }
-  metrics.add_counter("keel_volume_slow_requests_total", "Reads and writes above the p99 budget.",
+  metrics.add_counter("keel_volume_slow_requests_total",
+                      "Reads and writes of up to 16 KiB above the p99 budget.",
                       total.slow_request_count, labels);
   metrics.add_counter("keel_volume_failovers_total", "Stripes that left a failed node.",
                       statistics.failover_count, labels);

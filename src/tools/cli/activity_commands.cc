@@ -34,6 +34,11 @@ constexpr std::array kExplanations{
     "Requests waited for a stripe to move to other nodes. See `keel cluster status`.",
     "No request completes: a stripe is unavailable or has no space. See `keel volume show`."};
 
+// In the order of api::FaultCause.
+constexpr std::array kFaultDescriptions{
+    "the network to it, or its core, is slow", "requests wait in its queue", "its disk is slow",
+    "the volume has failed over from it", "it is down, or has lost its data"};
+
 struct TopArguments {
   api::ActivityOrder order = api::ActivityOrder::kIops;
   std::uint32_t volume_count_max = 20;
@@ -115,6 +120,22 @@ Row format_interval(const std::string& title, const IntervalSummary& interval) {
   return cells;
 }
 
+void print_faults(std::string_view title, const std::optional<IntervalSummary>& interval) {
+  if (!interval || interval->faults.empty()) return;
+  fmt::print("\nAt fault {}:\n", title);
+  for (const api::ShardFault& fault : interval->faults) {
+    fmt::print("  Shard {} of node {:?}: {}", fault.shard_index, fault.node_name,
+               kFaultDescriptions.at(to_integer(fault.cause)));
+    if (fault.slow_round_trip_count > 0) {
+      fmt::print(" ({} of the {} round trips above the budget, {} on average)",
+                 format_count(fault.slow_round_trip_count),
+                 format_count(interval->slow_round_trip_count),
+                 format_latency(fault.mean_round_trip_us));
+    }
+    fmt::print("\n");
+  }
+}
+
 void print_volume_activity(const ActivityInfo& volume) {
   const std::string budget = format_latency(volume.p99_budget_us);
   std::vector<Row> rows{
@@ -144,6 +165,8 @@ void print_volume_activity(const ActivityInfo& volume) {
                      : volume.holder
                          ? "The volume is idle, or its holder does not reach a controller."
                          : "The volume is not attached.");
+  print_faults("now", volume.current);
+  print_faults("in the worst interval", volume.worst);
 }
 
 }  // namespace

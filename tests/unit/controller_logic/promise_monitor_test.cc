@@ -16,6 +16,7 @@ VolumeActivity make_second(std::uint64_t iops, std::uint64_t latency_us,
           .request_count = iops,
           .transferred_bytes = iops * 4096,
           .times = {.shard_queue_us = iops * latency_us},
+          .budgeted_request_count = iops,
           .slow_request_count = slow_request_count};
 }
 
@@ -54,6 +55,15 @@ TEST_F(PromiseMonitorTest, LatencyIsMissedAboveOnePercentOfAWellBehavedLoad) {
   EXPECT_THAT(repeat_interval(make_second(9'000, 5'000, 9'000)), IsEmpty());
   EXPECT_THAT(repeat_interval(make_second(1'000, 300, 9)), IsEmpty());
   EXPECT_THAT(repeat_interval(make_second(1'000, 300, 12)), ElementsAre(kLatency));
+}
+
+TEST_F(PromiseMonitorTest, LatencyIsJudgedOnTheSmallRequestsOfAMixedLoad) {
+  VolumeActivity activity = make_second(200, 300, 1);
+  activity.transferred_bytes = 160 * (8 << 10) + 40 * (128 << 10);
+  activity.budgeted_request_count = 160;
+  EXPECT_THAT(repeat_interval(activity), IsEmpty());
+  activity.slow_request_count = 2;
+  EXPECT_THAT(repeat_interval(activity), ElementsAre(kLatency));
 }
 
 TEST_F(PromiseMonitorTest, AvailabilityIsMissedFromTheThirdStalledSecondUntilACompletion) {

@@ -86,6 +86,35 @@ TEST_P(AccountingTest, NamesSlowMediaAndReportsOneIntervalUntilTheNextRequest) {
   EXPECT_EQ(is_read ? activity.write_p99_us : activity.read_p99_us, 0);
 }
 
+TEST_P(AccountingTest, CountsOnlySmallRequestsAgainstTheBudget) {
+  wire::Lease lease = TestCluster::make_lease(1);
+  lease.stripes.front().p99_budget_us = 1;
+  TestClient client{cluster, lease};
+  for (const std::uint32_t length_bytes :
+       {kBudgetedRequestBytesMax, kBudgetedRequestBytesMax + kBlockBytes})
+    client.run(GetParam(), 0, length_bytes);
+  cluster.loop.run_for(2s);
+  ASSERT_EQ(client.activities.size(), 1);
+  EXPECT_EQ(client.activities.front().budgeted_request_count, 1);
+  EXPECT_EQ(client.activities.front().slow_request_count, 1);
+  EXPECT_EQ(client.activities.front().slow_round_trip_count, 2);
+}
+
+TEST(MemberDelayTest, NamesTheReplicaWhoseMediaDelaysAWrite) {
+  for (const std::uint32_t slow_index : {0, 1}) {
+    TestCluster cluster;
+    wire::Lease lease = TestCluster::make_lease(1);
+    lease.stripes.front().p99_budget_us = 2000;
+    TestClient client{cluster, lease};
+    cluster.get_node(slow_index).device.set_options({.latency = kSlow});
+    client.run(Operation::kWrite, 0, kBlockBytes);
+    cluster.loop.run_for(2s);
+    const MemberDelay delay = client.activities.at(0).slowest_member.value();
+    EXPECT_EQ(delay.member_id, lease.stripes.front().capability.members[slow_index].member_id);
+    EXPECT_GE(delay.media_us * 1us, kSlow.minimum);
+  }
+}
+
 TEST_P(AccountingTest, KeepsReportingARequestThatDoesNotComplete) {
   TestClient client{cluster, TestCluster::make_lease(1)};
   cluster.kill_node(0);

@@ -6,13 +6,12 @@
 #include <cmath>
 #include <numbers>
 
+#include "common/model/volume_activity.h"
 #include "keel/client.h"
 
 namespace keel::bench {
 namespace {
 
-// The largest request to which a p99 budget applies.
-constexpr std::uint64_t kBudgetRequestBytesMax = 16 << 10;
 constexpr std::uint32_t kSweepDepth = 4;
 constexpr std::uint32_t kOverwriteDepth = 128;
 // More than the client accepts, so that it refuses the excess, and not the generator.
@@ -104,11 +103,11 @@ void validate_load(const VolumePlan& volume) {
                     volume.get_rate_iops(), volume.get_reserved_request_rate()));
   }
   const std::uint64_t request_bytes = group.request_bytes * group.size_mix.get_small_maximum();
-  if (request_bytes > kBudgetRequestBytesMax) {
+  if (request_bytes > kBudgetedRequestBytesMax) {
     reject(
         fmt::format("no p99 budget applies to request_size={}, which is above {}; set role = "
                     "\"aggressor\"",
-                    request_bytes, kBudgetRequestBytesMax));
+                    request_bytes, kBudgetedRequestBytesMax));
   }
 }
 

@@ -1,5 +1,7 @@
 #include "control_plane/controller/logic/monitoring/activity_table.h"
 
+#include "control_plane/controller/logic/monitoring/shard_faults.h"
+
 namespace keel::controller {
 
 void ActivityTable::record_reports(const Context& context,
@@ -10,7 +12,8 @@ void ActivityTable::record_reports(const Context& context,
     if (!report.activity) continue;
     const VolumeRecord* volume = context.state.find_volume(report.report.volume_id);
     if (volume == nullptr || volume->lease.epoch != report.report.lease_epoch) continue;
-    const Interval interval{context.now, api::summarize_interval(*report.activity, volume->qos)};
+    Interval interval{context.now, api::summarize_interval(*report.activity, volume->qos)};
+    interval.summary.faults = list_shard_faults(context, *volume, *report.activity);
     Entry& entry = entries_.try_emplace(volume->volume_id, Entry{interval, interval}).first->second;
     entry.latest = interval;
     entry.promises.record_interval(*report.activity, volume->get_granted_qos(),

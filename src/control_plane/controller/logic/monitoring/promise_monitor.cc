@@ -12,7 +12,6 @@ constexpr std::chrono::duration<double> kDecayTime = 30s;
 constexpr double kMissedSecondsMin = 2.5;
 constexpr double kSlowRequestCountMin = 10;
 constexpr double kRateTolerance = 0.05;
-constexpr double kBudgetedRequestBytesMax = 16 << 10;
 
 // One interval, measured against the volume's settings.
 struct Interval {
@@ -38,7 +37,6 @@ struct Interval {
   bool is_well_behaved() const {
     return block_count + activity.busy_count + activity.pending_request_count <=
                reserved_block_count &&
-           mean_request_bytes <= kBudgetedRequestBytesMax &&
            activity.times.own_cap_us <= p99_budget_us;
   }
 
@@ -66,7 +64,7 @@ void PromiseMonitor::record_interval(const VolumeActivity& activity, const qos::
   stalled_seconds_ = activity.request_count == 0 ? stalled_seconds_ + interval.seconds : 0;
   update_sum(over_cap_seconds_, interval.is_over_cap(), interval.seconds);
   update_sum(under_reservation_seconds_, interval.is_under_reservation(), interval.seconds);
-  update_sum(request_count_, interval.is_well_behaved(), activity.request_count);
+  update_sum(request_count_, interval.is_well_behaved(), activity.budgeted_request_count);
   update_sum(slow_request_count_, interval.is_well_behaved(), activity.slow_request_count);
 }
 

@@ -21,8 +21,9 @@ class PromiseMonitor {
   // Sums that decay exponentially, as of update_time_.
   double over_cap_seconds_ = 0;
   double under_reservation_seconds_ = 0;
-  double request_count_ = 0;       // In the intervals in which the volume was well-behaved,
-  double slow_request_count_ = 0;  // and those of them that took longer than the budget.
+  // These two count budgeted requests in the intervals in which the volume was well-behaved.
+  double request_count_ = 0;
+  double slow_request_count_ = 0;
   TimePoint update_time_;
 };
 

@@ -64,6 +64,9 @@ struct Context {
   bool is_up(const StoreEntry& store) const {
     return store.is_current && is_recent(store.heartbeat_time);
   }
+  bool is_down(const StoreEntry& store) const {
+    return !store.is_current || get_observed_time(store.heartbeat_time) >= policy.node_timeout;
+  }
   bool is_reachable(const Member& member) const { return is_up(state.get_store(member.store_id)); }
   bool is_live(const Member& member) const { return is_reachable(member) && !member.is_lost; }
 
