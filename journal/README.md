@@ -26,6 +26,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [Isolation with real disks and a slow network](isolation-on-disks.md)
 - [Learning the cost of writes: not shipped](write-cost.md)
 - [Where a volume's time goes](time-accounting.md)
+- [Metering for bills](metering.md)
 
 ## Admission and overload
 

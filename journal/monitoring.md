@@ -57,3 +57,14 @@ that etcd stores. `bench/operations estimate` makes half of the volumes full and
 The first version was wrong by the factor of two because empty replicas finish at once, which leaves only full ones. A drain did not
 suffer from that, since the draining store's own sum shrinks with it. The second is somewhat too low in both cases. The likely cause,
 not confirmed, is that the last copies use fewer stores than the present rate assumes.
+
+## Mixed loads, and the shard at fault
+
+The first judge skipped every second whose mean request exceeded 16 KiB, because the holder's histograms do not know sizes. `fio --bssplit=8k/80:128k/20`
+has a mean of 32 KiB, so a database could miss its budget for every small request without an alert. The holder now compares each small request with the budget.
+
+| Option for naming a shard | Result |
+|---|---|
+| The member with the most time in all round trips | Under skew that is the busiest member, however healthy |
+| A histogram for each member | Up to 96 histograms for each volume, updated by every request |
+| Sum only the round trips above the budget, by the member that replied last (chosen) | A healthy volume pays one comparison for each request. The report names one member with its share, so a cause that all members have in common shows as a small share |

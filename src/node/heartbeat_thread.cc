@@ -75,6 +75,7 @@ bool HeartbeatThread::collect_reports() {
     }
     is_serving &= report.is_serving;
   }
+  heartbeat_.allocations = allocation_filter_.select_allocations(reports, BootClock::now());
   const std::scoped_lock lock(report_mutex_);
   node_report_.shards = std::move(reports);
   return is_serving;
@@ -88,6 +89,7 @@ bool HeartbeatThread::exchange_heartbeat() {
     const std::scoped_lock lock(report_mutex_);
     node_report_.heartbeat_time = BootClock::now();
   } catch (const Error& error) {
+    if (heartbeat_.allocations) allocation_filter_.forget_sent_allocations();
     const bool is_stopping = stop_signal_.wait_for(0s) == std::future_status::ready;
     if (last_error_ != error.what() && !is_stopping) {
       logging::log_warning("the heartbeat failed, and is retried", {{"error", error.what()}});

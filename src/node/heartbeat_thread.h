@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "control_plane/api/control_client.h"
+#include "node/allocation_filter.h"
 #include "node/shard_thread.h"
 
 namespace keel::node {
@@ -39,6 +40,7 @@ class HeartbeatThread {
   std::deque<ShardThread>& shards_;
   api::ControlClient client_;
   api::Heartbeat heartbeat_;
+  AllocationFilter allocation_filter_{BootClock::now()};
   std::string last_error_;
   mutable std::mutex report_mutex_;
   NodeReport node_report_;

@@ -19,6 +19,16 @@ constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
 constexpr Duration kRetryDelayMin = 1s;
 constexpr Duration kRetryDelayMax = 1min;
 
+std::vector<api::MemberAllocation> list_allocations(store::Store& store) {
+  std::vector<api::MemberAllocation> allocations;
+  for (const store::MemberStore* const member : store.list_members()) {
+    if (member->get_record().role != MemberRole::kReplica) continue;
+    allocations.push_back({store.get_store_id(), member->get_record().member_id,
+                           member->get_allocated_block_count() * kBlockBytes});
+  }
+  return allocations;
+}
+
 }  // namespace
 
 ShardRunner::ShardRunner(reactor::Reactor& reactor, const NodeConfig& node,
@@ -205,7 +215,10 @@ bool ShardRunner::advance_report() {
 
 void ShardRunner::send_report() {
   ShardReport report = build_report();
-  if (shard_ != nullptr) report.heartbeat.demand = shard_->measure_demand();
+  if (shard_ != nullptr) {
+    report.heartbeat.demand = shard_->measure_demand();
+    report.allocations = list_allocations(*store_);
+  }
   if (store_ != nullptr && needs_inventory_)
     report.inventory = {store_->get_store_id(), shard::list_inventory(*store_)};
   report_promise_->set_value(std::move(report));

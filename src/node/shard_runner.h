@@ -20,6 +20,7 @@ struct ShardReport {
   RecoveryBudget recovery_budget;
   TimePoint time = BootClock::now();
   std::optional<api::StoreInventory> inventory;
+  std::vector<api::MemberAllocation> allocations;  // Of all replicas, while the shard serves.
 };
 
 // The life cycle of one shard, on the thread of its reactor: it opens the store, and serves once

@@ -21,6 +21,10 @@ std::string generate_request_id() {
   return fmt::format("{:016x}{:016x}", random(), random());
 }
 
+std::pair<std::string, std::string> format_scope(TenantScope scope) {
+  return {kAllTenantsParameter, fmt::to_string(scope == TenantScope::kAll)};
+}
+
 // Returns the error that a response other than 200 stands for.
 Error decode_error(const HttpResponse& response) {
   if (response.status == 0) return {StatusCode::kUnavailable, response.body};
@@ -89,6 +93,17 @@ class ControlClient::Transport {
   template <typename Result>
   Result get_json(const char* path, std::multimap<std::string, std::string> query = {}) {
     return decode_json<Result>(send_with_retries({"GET", path, "", std::move(query)}));
+  }
+
+  template <typename Page>
+  decltype(Page::volumes) get_all_pages(const char* path, TenantScope scope) {
+    decltype(Page::volumes) volumes;
+    for (std::optional<std::string> start_after = ""; start_after;) {
+      auto page = get_json<Page>(path, {{"start_after", *start_after}, format_scope(scope)});
+      std::ranges::move(page.volumes, std::back_inserter(volumes));
+      start_after = std::move(page.next_start_after);
+    }
+    return volumes;
   }
 
   // Returns at least one result. If no controller has one, the usual retries yield it or the error.
@@ -262,14 +277,17 @@ VolumePage ControlClient::list_volume_page(const std::string& start_after,
       kVolumesPath, {{"start_after", start_after}, {"limit", std::to_string(volume_count_max)}});
 }
 
-std::vector<VolumeInfo> ControlClient::list_volumes() {
-  std::vector<VolumeInfo> volumes;
-  for (std::optional<std::string> start_after = ""; start_after;) {
-    VolumePage page = list_volume_page(*start_after);
-    std::move(page.volumes.begin(), page.volumes.end(), std::back_inserter(volumes));
-    start_after = std::move(page.next_start_after);
-  }
-  return volumes;
+std::vector<VolumeInfo> ControlClient::list_volumes(TenantScope scope) {
+  return transport_->get_all_pages<VolumePage>(kVolumesPath, scope);
+}
+
+std::vector<MeteredVolume> ControlClient::list_metered_volumes(TenantScope scope) {
+  return transport_->get_all_pages<MeteredVolumePage>(kMeteredVolumesPath, scope);
+}
+
+std::vector<MeteredTenant> ControlClient::list_metered_tenants(TenantScope scope) {
+  return transport_->get_json<std::vector<MeteredTenant>>(kMeteredTenantsPath,
+                                                          {format_scope(scope)});
 }
 
 // Deleting by identifier keeps a retry from deleting a new volume of the same name.

@@ -12,6 +12,7 @@
 #include "control_plane/api/cluster.h"
 #include "control_plane/api/heartbeat.h"
 #include "control_plane/api/lease.h"
+#include "control_plane/api/metering.h"
 #include "control_plane/api/recovery.h"
 #include "control_plane/api/salvage.h"
 #include "control_plane/api/snapshot.h"
@@ -80,7 +81,10 @@ class ControlClient {
   VolumeInfo get_volume(VolumeId volume_id);
   VolumePage list_volume_page(const std::string& start_after,
                               std::uint32_t volume_count_max = kPageVolumeCountMax);
-  std::vector<VolumeInfo> list_volumes();  // Reads every page.
+  // These two read every page. TenantScope::kAll needs the role admin.
+  std::vector<VolumeInfo> list_volumes(TenantScope scope = TenantScope::kOne);
+  std::vector<MeteredVolume> list_metered_volumes(TenantScope scope);
+  std::vector<MeteredTenant> list_metered_tenants(TenantScope scope);
   // Throws kConflict while the volume is attached, or has a snapshot that must stay.
   void delete_volume(const std::string& name, bool deletes_snapshots = false);
 

@@ -40,6 +40,13 @@ struct StoreInventory {
   std::vector<InventoryEntry> entries;
 };
 
+// The space that one replica's data occupies.
+struct MemberAllocation {
+  StoreId store_id{};
+  MemberId member_id{};
+  std::uint64_t allocated_bytes = 0;
+};
+
 enum class OfflineCause : std::uint8_t {
   kBlank,        // The shard's path holds no store.
   kMissing,      // The controller records this instead of kBlank if the node has lost a store.
@@ -68,6 +75,8 @@ struct Heartbeat {
   std::vector<StoreInventory> inventories;   // Of the stores whose last directive asked for one.
   // A request that omits it has the controller's.
   std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
+  // Any subset of the node's replicas. The node's record does not store it.
+  std::optional<std::vector<MemberAllocation>> allocations{};
 };
 
 struct StoreDirective {

@@ -3,6 +3,7 @@
 #include "control_plane/api/activity.h"
 #include "control_plane/api/json_fields.h"
 #include "control_plane/api/lease.h"
+#include "control_plane/api/metering.h"
 #include "control_plane/api/protocol.h"
 #include "control_plane/api/salvage.h"
 #include "control_plane/api/snapshot.h"
@@ -28,6 +29,12 @@ KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99
                  pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
                  standby_holder, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
+
+KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, size_bytes, reservation_iops,
+                 allocated_bytes, io);
+KEEL_JSON_FIELDS(MeteredVolumePage, volumes, next_start_after);
+KEEL_JSON_FIELDS(MeteredTenant, name, volume_count, size_bytes, reservation_iops, allocated_bytes,
+                 io);
 
 KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots);
 KEEL_JSON_FIELDS(SalvageRequest, volume_id);
@@ -69,18 +76,19 @@ KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version, excluded_slot, snapshot, member_progress);
 KEEL_JSON_FIELDS(wire::Suspension, holder, is_standby, has_requests);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes,
-                 attach_epoch, is_exclusive, suspension);
+                 attach_epoch, is_exclusive, suspension, io_totals);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
                  expected_volume_id, request_id, protocol_version, is_standby,
                  has_predecessor_exited);
 KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity, claim);
 KEEL_JSON_FIELDS(NextLease, lease_epoch, is_takeover);
 KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim, is_suspended,
-                 next_lease);
+                 next_lease, is_io_recorded);
 
+KEEL_JSON_FIELDS(MemberAllocation, store_id, member_id, allocated_bytes);
 KEEL_JSON_FIELDS(StoreInventory, store_id, entries);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
-                 offline_shards, protocol_version, inventories);
+                 offline_shards, protocol_version, inventories, allocations);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
 KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
 KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
@@ -162,6 +170,9 @@ KEEL_JSON_INSTANTIATE(UpdateVolumeRequest);
 KEEL_JSON_INSTANTIATE(VolumeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<VolumeInfo>);
 KEEL_JSON_INSTANTIATE(VolumePage);
+KEEL_JSON_INSTANTIATE(MeteredVolumePage);
+KEEL_JSON_INSTANTIATE(std::vector<MeteredVolume>);
+KEEL_JSON_INSTANTIATE(std::vector<MeteredTenant>);
 KEEL_JSON_INSTANTIATE(CreateSnapshotRequest);
 KEEL_JSON_INSTANTIATE(SnapshotInfo);
 KEEL_JSON_INSTANTIATE(std::vector<SnapshotInfo>);

@@ -25,6 +25,7 @@ KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(RecoverySettings, reservation_percent, limit_percent, limit_min_bytes_per_second);
 KEEL_JSON_FIELDS(MemberSizes, replica_bytes, witness_bytes, syncing_bytes, source_count,
                  source_bytes);
+KEEL_JSON_FIELDS(IoTotals, read_count, write_count, read_bytes, write_bytes);
 KEEL_JSON_FIELDS(HolderSilence, volume_id, silence_ms);
 KEEL_JSON_FIELDS(ShardStatistics, time_us, connection_count, read_count, write_count, busy_count,
                  synced_bytes, sync_sent_bytes, sync_listing_count, sync_sent_listing_count,

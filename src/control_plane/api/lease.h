@@ -65,6 +65,7 @@ struct LeaseUpdate {
   bool needs_claim = false;   // The database was restored, so the holder may know more than it.
   bool is_suspended = false;  // The lease has ended, but not the attachment.
   std::optional<NextLease> next_lease{};  // Of the attachment. `grants` has all its stripes.
+  bool is_io_recorded = false;            // The database has the report's io_totals.
 };
 
 // Changes whenever a lease of one holder needs a report, or would get another answer to one.

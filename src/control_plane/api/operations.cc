@@ -7,6 +7,30 @@ namespace keel::api {
 namespace {
 
 constexpr QueryParameter kVolumeName{"name", "The volume's name", /*is_required=*/true};
+constexpr QueryParameter kAllTenants{kAllTenantsParameter,
+                                     "true covers all tenants, and needs the role admin"};
+constexpr QueryParameter kStartAfter{"start_after", "The previous page's next_start_after"};
+constexpr QueryParameter kPageLimit{"limit", "From 1 to 1000, which is the default",
+                                    /*is_required=*/false, "integer"};
+
+std::vector<Operation> list_metering_operations() {
+  return {
+      {"get",
+       kMeteredVolumesPath,
+       "list_volume_usage",
+       "List each volume's allocated bytes and cumulative I/O",
+       nullptr,
+       describe_json<MeteredVolumePage>,
+       {kStartAfter, kPageLimit, kAllTenants}},
+      {"get",
+       kMeteredTenantsPath,
+       "list_tenant_usage",
+       "Show the allocated bytes and cumulative I/O of the request's tenant, or of each",
+       nullptr,
+       describe_json<std::vector<MeteredTenant>>,
+       {kAllTenants}},
+  };
+}
 
 std::vector<Operation> list_volume_operations() {
   return {
@@ -20,8 +44,7 @@ std::vector<Operation> list_volume_operations() {
        "List volumes in the byte order of their names",
        nullptr,
        describe_json<VolumePage>,
-       {{"start_after", "The previous page's next_start_after"},
-        {"limit", "From 1 to 1000, which is the default", /*is_required=*/false, "integer"}}},
+       {kStartAfter, kPageLimit, kAllTenants}},
       {"get",
        kVolumePath,
        "get_volume",
@@ -216,6 +239,7 @@ std::vector<Operation> list_operations() {
   std::vector<Operation> operations;
   for (const std::vector<Operation>& group : {
            list_volume_operations(),
+           list_metering_operations(),
            list_snapshot_operations(),
            list_lease_operations(),
            list_access_operations(),

@@ -27,6 +27,8 @@ inline constexpr char kUpdatePath[] = "/v1/volume/update";
 inline constexpr char kSalvagePath[] = "/v1/volume/salvage";
 inline constexpr char kVolumeActivityPath[] = "/v1/volume/activity";
 inline constexpr char kActivityPath[] = "/v1/activity";
+inline constexpr char kMeteredVolumesPath[] = "/v1/usage/volumes";
+inline constexpr char kMeteredTenantsPath[] = "/v1/usage/tenants";
 inline constexpr char kSnapshotsPath[] = "/v1/snapshots";
 inline constexpr char kSnapshotPath[] = "/v1/snapshot";
 inline constexpr char kAttachPath[] = "/v1/leases/attach";
@@ -52,6 +54,8 @@ inline constexpr char kOpenApiPath[] = "/v1/openapi";
 
 // A query parameter of every route. The default is the token's tenant, or else kDefaultTenant.
 inline constexpr char kTenantParameter[] = "tenant";
+// With the value "true", an administrator's listing covers all tenants.
+inline constexpr char kAllTenantsParameter[] = "all_tenants";
 
 // Names who a request is for, unless its token is a tenant's. The default is its source address.
 inline constexpr char kCallerHeader[] = "Keel-Caller";

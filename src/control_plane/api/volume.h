@@ -150,7 +150,10 @@ struct VolumeInfo {
   std::vector<StripeInfo> stripes;            // Empty in a VolumePage.
 };
 
-// Volumes in the byte order of their names.
+// The volumes that a listing covers.
+enum class TenantScope : std::uint8_t { kOne, kAll };
+
+// Volumes in the byte order of their tenants and names.
 struct VolumePage {
   std::vector<VolumeInfo> volumes;
   std::optional<std::string> next_start_after;  // Absent on the last page.

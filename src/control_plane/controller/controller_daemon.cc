@@ -13,9 +13,11 @@
 #include "control_plane/controller/routes/access_api.h"
 #include "control_plane/controller/routes/api.h"
 #include "control_plane/controller/routes/description_routes.h"
+#include "control_plane/controller/routes/listing_api.h"
 #include "control_plane/controller/routes/restore_api.h"
 #include "control_plane/controller/routes/snapshot_api.h"
 #include "control_plane/controller/server/http_server.h"
+#include "control_plane/controller/usage_writer.h"
 #include "control_plane/metrics/metrics_server.h"
 
 namespace keel::controller {
@@ -40,6 +42,7 @@ struct ControllerDaemon::Components {
 
   std::vector<Route> collect_routes() {
     std::vector<Route> routes = api.get_routes();
+    std::ranges::move(listing_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(snapshot_api.get_routes(), std::back_inserter(routes));
     return metrics.measure_routes(
@@ -53,6 +56,7 @@ struct ControllerDaemon::Components {
   SnapshotApi snapshot_api{database, snapshot_events};
   Authenticator authenticator{database, config.tokens_file};
   AccessApi access_api{database, authenticator};
+  ListingApi listing_api{database};
   RestoreApi restore_api{database};
   ControllerMetrics metrics{database, api, config.tls};
   HttpServer server{{config.listen, std::bind_front(&Authenticator::look_up_token, &authenticator),
@@ -66,6 +70,7 @@ struct ControllerDaemon::Components {
   metrics::MetricsServer metrics_server{
       config.metrics_listen, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
   HeartbeatLoop heartbeat_loop{database, name};
+  UsageWriter usage_writer{database, api.get_usage_queue()};
   LeaderLoop leader_loop{database, snapshot_events.get_leader_signal(), name,
                          config.compaction_interval,
                          std::bind_front(&RepairRunner::set_leases, &repair_runner)};

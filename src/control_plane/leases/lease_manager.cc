@@ -46,17 +46,23 @@ class HeldVolume::Mailbox final : public LeaseListener {
   const std::string& get_holder_name() const override { return holder_name_; }
   void on_lease_update(api::LeaseUpdate update) override;
 
-  void add_activity(const VolumeActivity& activity) {
+  void add_activity(const VolumeActivity& activity, const IoTotals& io_totals) {
     const std::scoped_lock lock(mutex_);
+    io_totals_ = io_totals;
     (activity_ ? *activity_ : activity_.emplace()).append(activity);
   }
   std::optional<VolumeActivity> take_activity() override {
     const std::scoped_lock lock(mutex_);
     return std::exchange(activity_, std::nullopt);
   }
+  IoTotals get_io_totals() override {
+    const std::scoped_lock lock(mutex_);
+    return io_totals_;
+  }
 
  private:
   std::mutex mutex_;
+  IoTotals io_totals_;
   std::optional<VolumeActivity> activity_;
   reactor::Reactor* reactor_;
   std::weak_ptr<Holder> holder_;
@@ -109,7 +115,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   void on_activity(const VolumeActivity& activity) override {
     activity_history_.total.append(activity);
     activity_history_.latest = activity;
-    mailbox_->add_activity(activity);
+    mailbox_->add_activity(activity, get_io_totals());
   }
 
   void on_volume_change() override {
@@ -121,6 +127,11 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   bool is_stopped() const {
     const VolumeState state = volume_->get_state();
     return state == VolumeState::kDetached || state == VolumeState::kFenced;
+  }
+
+  IoTotals get_io_totals() const {
+    const VolumeStatistics totals = volume_->get_statistics();
+    return {totals.read_count, totals.write_count, totals.read_bytes, totals.write_bytes};
   }
 
   void record_grants(std::span<const wire::StripeGrant> grants) {
@@ -149,8 +160,10 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   }
 
   void start_release() {
+    wire::LeaseReport report = volume_->get_report();
+    if (const IoTotals totals = get_io_totals(); totals != IoTotals{}) report.io_totals = totals;
     manager_.releaser_->start_release(
-        volume_->get_report(), [mailbox = mailbox_](const std::optional<Error>& error) {
+        std::move(report), [mailbox = mailbox_](const std::optional<Error>& error) {
           mailbox->post_task([error](Holder& holder) { holder.finish_detach(error); });
         });
   }

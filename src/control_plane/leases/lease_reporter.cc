@@ -10,6 +10,9 @@
 namespace keel::leases {
 namespace {
 
+// A controller keeps I/O totals in memory before it writes them, and loses them if it restarts.
+constexpr Duration kIoTotalsRepeatInterval = 10s;
+
 bool requests_swap(const wire::LeaseReport& report) {
   return std::ranges::any_of(report.stripes, [](const wire::StripeReport& stripe) {
     return stripe.swap_membership_version.has_value();
@@ -129,9 +132,12 @@ LeaseReporter::Digests LeaseReporter::fetch_digests() {
 void LeaseReporter::send_reports(bool is_periodic) {
   bool needs_digests = false;  // They only tell whether the reports that are not due must be sent.
   if (is_periodic) {
+    const TimePoint repeat_time = BootClock::now() - kIoTotalsRepeatInterval;
     for (auto& [listener, entry] : entries_) {
       entry.report.activity = listener->take_activity();
       entry.is_due |= entry.report.activity || entry.report.report.suspension;
+      entry.is_due |=
+          entry.send_time <= repeat_time && listener->get_io_totals() != entry.recorded_io_totals;
       needs_digests |= !entry.is_due;
     }
   }
@@ -153,7 +159,12 @@ void LeaseReporter::send_reports(bool is_periodic) {
 void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners) {
   std::vector<api::HolderReport> reports;
   reports.reserve(listeners.size());
-  for (const auto& listener : listeners) reports.push_back(entries_.at(listener).report);
+  for (const auto& listener : listeners) {
+    const Entry& entry = entries_.at(listener);
+    wire::LeaseReport& report = reports.emplace_back(entry.report).report;
+    const IoTotals io_totals = listener->get_io_totals();
+    if (io_totals != entry.recorded_io_totals) report.io_totals = io_totals;
+  }
 
   std::vector<api::LeaseUpdate> updates = control_client_.report_leases(reports);
   const auto is_answer = [](const api::HolderReport& sent, const api::LeaseUpdate& update) {
@@ -166,10 +177,14 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
                             updates.size(), reports.size()));
   }
 
+  const TimePoint now = BootClock::now();
   for (std::size_t index = 0; index < listeners.size(); ++index) {
     api::LeaseUpdate& update = updates[index];
     Entry& entry = entries_.at(listeners[index]);
     entry.is_due = false;
+    entry.send_time = now;
+    if (update.is_io_recorded)
+      entry.recorded_io_totals = reports[index].report.io_totals.value_or(entry.recorded_io_totals);
     entry.report.activity.reset();
     entry.report.claim.reset();
     entry.report.report.stripes.clear();  // They are recorded, so repetitions omit them.

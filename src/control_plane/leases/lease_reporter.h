@@ -28,11 +28,14 @@ class LeaseListener {
   virtual void on_lease_update(api::LeaseUpdate update) = 0;
   // Returns what the volume has done since the previous call, if anything.
   virtual std::optional<VolumeActivity> take_activity() = 0;
+  // Returns the totals since the attach, as of the volume's latest activity.
+  virtual IoTotals get_io_totals() = 0;
 };
 
 // The thread that sends LeaseReports: soon after a change, and periodically for volumes with
-// activity. An idle volume is reported only after its holder's LeaseDigest has changed. The
-// functions are thread-safe, and only append to a queue.
+// activity. An idle volume is reported only after its holder's LeaseDigest has changed, or while
+// its I/O totals are not yet in the database. The functions are thread-safe, and only append to a
+// queue.
 class LeaseReporter {
  public:
   explicit LeaseReporter(api::ControlClient& control_client);
@@ -55,6 +58,8 @@ class LeaseReporter {
   struct Entry {
     api::HolderReport report;
     bool is_due = false;
+    IoTotals recorded_io_totals;  // The controllers' database has these.
+    TimePoint send_time;
   };
 
   using Digests = absl::flat_hash_map<std::string, std::string>;  // By holder.

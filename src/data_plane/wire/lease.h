@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/endpoint.h"
+#include "common/model/io_totals.h"
 #include "data_plane/wire/capability.h"
 
 // What a lease holder and the controller tell each other. The holder repeats its report, and the
@@ -125,6 +126,9 @@ struct LeaseReport {
   std::optional<LeaseEpoch> attach_epoch{};  // Names the attachment. A repair has none.
   bool is_exclusive = false;                 // Any wait for the previous holder has ended.
   std::optional<Suspension> suspension{};
+  // The totals since the attach, unless a controller has recorded them. A change of this field does
+  // not raise report_number.
+  std::optional<IoTotals> io_totals{};
 
   // Returns the snapshot that every stripe reports, or zero if they differ.
   SnapshotId get_complete_snapshot_id() const {

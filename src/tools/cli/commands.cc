@@ -42,6 +42,7 @@ void add_commands(CLI::App& app) {
   add_access_commands(app);
   add_host_commands(app);
   add_top_command(app);
+  add_usage_commands(app);
   CLI::App& node = add_group(app, "node", "List, drain, remove and run storage nodes");
   CLI::App& controller = add_group(app, "controller", "Run a controller");
   CLI::App& agent = add_group(app, "agent", "Run a compute host's NBD agent");

@@ -20,6 +20,7 @@ void add_cluster_commands(CLI::App& app);
 void add_setup_commands(CLI::App& cluster);
 void add_access_commands(CLI::App& app);
 void add_host_commands(CLI::App& app);
+void add_usage_commands(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_backup_commands(CLI::App& controller);
 void add_controller_remove_command(CLI::App& controller);

@@ -82,24 +82,9 @@ void print_volume(const VolumeInfo& volume, Format format) {
   print_stripes(volume);
 }
 
-std::vector<VolumeInfo> list_volumes_of_all_tenants(api::ControlClient& client) {
-  std::vector<VolumeInfo> volumes;
-  for (const api::TenantInfo& tenant : client.list_tenants()) {
-    if (tenant.usage.volume_count == 0) continue;
-    try {
-      std::ranges::move(client.with_tenant(tenant.name).list_volumes(),
-                        std::back_inserter(volumes));
-    } catch (const Error& error) {
-      if (error.get_code() != StatusCode::kNotFound) throw;  // Otherwise it was just deleted.
-    }
-  }
-  return volumes;
-}
-
 void list_volumes(bool has_all_tenants, Format format) {
-  api::ControlClient client = connect_to_controllers();
-  const std::vector<VolumeInfo> volumes =
-      has_all_tenants ? list_volumes_of_all_tenants(client) : client.list_volumes();
+  const std::vector<VolumeInfo> volumes = connect_to_controllers().list_volumes(
+      has_all_tenants ? api::TenantScope::kAll : api::TenantScope::kOne);
   if (format == Format::kJson) return print_control_json(volumes);
   std::vector<Row> rows{{"NAME", "SIZE", "TIER", "RESERVED IOPS", "IOPS LIMIT", "BANDWIDTH LIMIT",
                          "STRIPES", "HEALTH", "ATTACHED TO"}};

@@ -348,7 +348,7 @@ TEST_F(SnapshotTest, ReaderIsHiddenAndEndsWithItsLease) {
               ElementsAre(testing::FieldsAre(SnapshotId{1}, ElementsAre(Sequence{1}, Sequence{2}),
                                              "first")));
   EXPECT_EQ(get_info("second").holder, "backup");
-  EXPECT_EQ(list_volumes(get_context(), "", 10).volumes.size(), 1);
+  EXPECT_EQ(list_volumes(get_context(), {"", 10}).volumes.size(), 1);
   EXPECT_EQ(get_status().volume_count, 1);
   EXPECT_EQ(get_status().booked_bytes, status.booked_bytes);
   EXPECT_ERROR(delete_snapshot("second"), kConflict, "attached to \"backup\"");

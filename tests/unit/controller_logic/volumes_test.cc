@@ -260,9 +260,9 @@ TEST_F(VolumesTest, DeletionNeedsADetachedVolumeAndFreesItsBooking) {
 
 TEST_F(VolumesTest, PagesFollowTheOrderOfNames) {
   for (const char* name : {"c", "a", "b"}) create_small_volume(name);
-  const api::VolumePage first = list_volumes(get_context(), "", 2);
+  const api::VolumePage first = list_volumes(get_context(), {"", 2});
   ASSERT_EQ(first.next_start_after, "b");
-  const api::VolumePage second = list_volumes(get_context(), "b", 2);
+  const api::VolumePage second = list_volumes(get_context(), {"b", 2});
   ASSERT_EQ(second.volumes.size(), 1);
   EXPECT_EQ(second.volumes[0].name, "c");
   EXPECT_FALSE(second.next_start_after);

@@ -16,7 +16,7 @@ KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
                  is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
-                 replicated_snapshot_id, member_progress, ancestors);
+                 replicated_snapshot_id, member_progress, ancestors, allocated_bytes);
 KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
 KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, last_lease_epoch,
                  has_requests);
@@ -24,10 +24,13 @@ KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeove
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
                  unconfirmed_update_revision, epoch_floor, claimed_snapshot_id,
                  has_attachment_ended, standby, former_holder);
+KEEL_JSON_FIELDS(controller::AttachmentIo, attach_epoch, totals);
+KEEL_JSON_FIELDS(controller::IoAccount, totals, attachments, dropped_epoch);
+KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
-                 is_snapshot_pending);
+                 is_snapshot_pending, io);
 KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
                  creation_time_ms, size_bytes, stripes);
@@ -105,6 +108,7 @@ Record decode_value(std::string_view key, const std::string& value) {
     return node;
   }
   if (key.starts_with(kDeletionsKeyPrefix)) return decode_envelope<DeletionsRecord>(value);
+  if (key.starts_with(kDeletedIoKeyPrefix)) return decode_envelope<DeletedIoRecord>(value);
   if (key.starts_with(kTenantKeyPrefix)) return decode_envelope<TenantRecord>(value);
   if (key.starts_with(kTokenKeyPrefix)) return decode_envelope<TokenRecord>(value);
   if (key == kClusterKeyKey) return decode_envelope<ClusterKeyRecord>(value);

@@ -38,8 +38,6 @@ std::vector<Route> Api::get_routes() {
       {kGet, kTiersPath, [this](const ApiRequest&) { return encode_json(policy_.tiers); },
        kExemptCost, get_all_roles()},
       {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this), kDefaultCost, owners},
-      {kGet, kVolumesPath, std::bind_front(&Api::list_volume_page, this), kListingCost,
-       owners_and_hosts},
       {kGet, kVolumePath, std::bind_front(&Api::show_volume, this), kDefaultCost, owners_and_hosts},
       {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this), kDefaultCost, owners},
       {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this), kDefaultCost, owners},
@@ -112,16 +110,6 @@ std::string Api::show_volume(const ApiRequest& request) {
   });
 }
 
-std::string Api::list_volume_page(const ApiRequest& request) {
-  std::uint64_t limit = 0;
-  if (!absl::SimpleAtoi(get_parameter(request, "limit", std::to_string(api::kPageVolumeCountMax)),
-                        &limit))
-    throw Error(StatusCode::kInvalidArgument, "the parameter limit must be a positive integer");
-  return execute_request(request, {}, [&](const Context& context) {
-    return list_volumes(context, get_parameter(request, "start_after"), limit);
-  });
-}
-
 std::string Api::show_lost_stripes(const ApiRequest& request) {
   const VolumeId volume_id = get_volume_id_parameter(request);
   return execute_request(request, {}, [&](const Context& context) {
@@ -181,8 +169,10 @@ std::string Api::report_leases(const ApiRequest& request) {
         activity_.record_reports(context, reports);
         std::vector<api::LeaseUpdate> updates;
         updates.reserve(reports.size());
-        for (const api::HolderReport& report : reports)
+        for (const api::HolderReport& report : reports) {
           updates.push_back(build_lease_update(context, report));
+          updates.back().is_io_recorded = usage_queue_.add_report(context, report.report);
+        }
         return updates;
       },
       is_periodic ? &Database::execute_poll : &Database::execute_request);
@@ -261,7 +251,10 @@ std::string Api::record_heartbeat(const ApiRequest& request) {
   }
   return execute_request(
       request, [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
-      [&](const Context& context) { return build_heartbeat_reply(context, heartbeat); },
+      [&](const Context& context) {
+        usage_queue_.add_heartbeat(context, heartbeat);
+        return build_heartbeat_reply(context, heartbeat);
+      },
       &Database::execute_write);
 }
 

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "control_plane/controller/logic/metering/usage_queue.h"
 #include "control_plane/controller/logic/monitoring/activity_table.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "control_plane/controller/server/request_executor.h"
@@ -20,6 +21,7 @@ class Api : RequestExecutor {
 
   std::vector<Route> get_routes();
   const ActivityTable& get_activity() const { return activity_; }
+  UsageQueue& get_usage_queue() { return usage_queue_; }
   std::uint64_t get_confinement_count() const { return confinement_count_; }
 
  private:
@@ -28,7 +30,6 @@ class Api : RequestExecutor {
   static bool try_merge_creations(std::vector<Creation*>& batch, std::vector<Creation*>& creations);
   std::string update_volume(const ApiRequest& request);
   std::string show_volume(const ApiRequest& request);
-  std::string list_volume_page(const ApiRequest& request);
   std::string delete_volume(const ApiRequest& request);
   std::string attach_volume(const ApiRequest& request);
   std::string report_leases(const ApiRequest& request);
@@ -48,6 +49,7 @@ class Api : RequestExecutor {
 
   const Policy& policy_;
   ActivityTable activity_;
+  UsageQueue usage_queue_;
   std::mutex auditor_mutex_;
   qos::UsageAuditor auditor_{std::bind_front(&Api::record_confinement, this)};
   std::atomic<std::uint64_t> confinement_count_{0};

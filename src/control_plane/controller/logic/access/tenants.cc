@@ -61,7 +61,10 @@ Transaction plan_tenant_deletion(const Context& context, const std::string& name
         fmt::format("tenant \"{}\" has {} volumes and {} tokens; delete and revoke them first",
                     name, volume_count, token_count));
   }
-  return make_tenant_transaction(state, name, std::monostate{});
+  Transaction transaction = make_tenant_transaction(state, name, std::monostate{});
+  for (const auto& [key, record] : state.list_deleted_io(name))
+    transaction.push_back(state.make_write(key, std::monostate{}));
+  return transaction;
 }
 
 api::TenantInfo describe_tenant(const ClusterState& state, const std::string& name) {

@@ -8,6 +8,7 @@
 #include "control_plane/api/protocol_version.h"
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/lease_claims.h"
+#include "control_plane/controller/logic/metering/io_account.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
@@ -339,6 +340,7 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
   const VolumeRecord* current = state.find_volume(report.volume_id);
   if (current == nullptr) return {};
   VolumeRecord volume = *current;
+  const bool has_new_io = add_reported_io(volume, report);
   Transaction transaction;
   if (find_held_volume(state, report) != nullptr) {
     if (volume.is_reader) return state.make_deletion(volume);
@@ -350,7 +352,7 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
     end_attachment(volume, /*is_releasable=*/!volume.lease.is_takeover);
   } else if (is_standby_attachment(volume.lease, report.attach_epoch)) {
     remove_standby(volume);
-  } else {
+  } else if (!has_new_io) {
     return {};
   }
   transaction.push_back(state.make_write(std::move(volume)));

@@ -199,23 +199,11 @@ api::VolumeInfo describe_volume(const Context& context, const VolumeRecord& volu
   return info;
 }
 
-api::VolumePage list_volumes(const Context& context, std::string_view start_after,
-                             std::uint64_t volume_count_max) {
-  if (volume_count_max == 0 || volume_count_max > api::kPageVolumeCountMax) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("limit={} is out of range; expected 1 to {}", volume_count_max,
-                            api::kPageVolumeCountMax));
-  }
-  const ClusterState::VolumeMap& volumes = context.state.get_volumes();
-  api::VolumePage page;
-  auto entry = volumes.upper_bound(qualify_name(context.tenant, start_after));
-  const auto has_entry = [&] {
-    return entry != volumes.end() && entry->second->tenant == context.tenant;
-  };
-  for (; has_entry() && page.volumes.size() < volume_count_max; ++entry)
-    if (!entry->second->is_reader)
-      page.volumes.push_back(summarize_volume(context, *entry->second));
-  if (has_entry()) page.next_start_after = page.volumes.back().name;
+api::VolumePage list_volumes(const Context& context, const PageRequest& request) {
+  const RecordPage records = select_volume_page(context, request);
+  api::VolumePage page{.next_start_after = records.next_start_after};
+  for (const VolumeRecord* volume : records.volumes)
+    page.volumes.push_back(summarize_volume(context, *volume));
   return page;
 }
 

@@ -4,6 +4,7 @@
 
 #include "control_plane/api/cluster.h"
 #include "control_plane/api/volume.h"
+#include "control_plane/controller/logic/monitoring/volume_page.h"
 #include "control_plane/controller/logic/state/context.h"
 
 namespace keel::controller {
@@ -11,8 +12,7 @@ namespace keel::controller {
 // The summary has no stripes.
 api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& volume);
 api::VolumeInfo describe_volume(const Context& context, const VolumeRecord& volume);
-api::VolumePage list_volumes(const Context& context, std::string_view start_after,
-                             std::uint64_t volume_count_max);
+api::VolumePage list_volumes(const Context& context, const PageRequest& request);
 
 api::NodeInfo describe_node(const Context& context, const NodeEntry& node);
 std::vector<api::NodeInfo> list_nodes(const Context& context);

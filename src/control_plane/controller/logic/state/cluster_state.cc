@@ -21,6 +21,10 @@ std::string get_deletions_key(const std::string& request_id) {
                      compute_checksum(std::as_bytes(std::span{request_id})) % kKeyCount);
 }
 
+std::string get_deleted_io_prefix(std::string_view tenant) {
+  return std::string{kDeletedIoKeyPrefix} + qualify_name(tenant, "");
+}
+
 void resolve_revision(Revision& field, Revision commit_revision) {
   if (field == kCommitRevision) field = commit_revision;
 }
@@ -136,6 +140,25 @@ Write ClusterState::make_write(NodeRecord node) const {
   return make_write(key, std::move(node));
 }
 
+Transaction ClusterState::make_deletion(const VolumeRecord& volume) const {
+  Transaction transaction =
+      make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
+  if (volume.io.totals == IoTotals{}) return transaction;
+  constexpr std::uint64_t kKeyCount = 32;
+  const std::string key = get_deleted_io_prefix(volume.tenant) +
+                          std::to_string(to_integer(volume.volume_id) % kKeyCount);
+  DeletedIoRecord record = get_or_empty(deleted_io_, key);
+  record.totals += volume.io.totals;
+  transaction.push_back(make_write(key, record));
+  return transaction;
+}
+
+std::map<std::string, DeletedIoRecord> ClusterState::list_deleted_io(
+    std::string_view tenant) const {
+  const std::string prefix = get_deleted_io_prefix(tenant);
+  return {deleted_io_.lower_bound(prefix), deleted_io_.lower_bound(prefix + '\x7f')};
+}
+
 Transaction ClusterState::make_deletion(std::string_view record_key, std::string_view tenant,
                                         std::string_view create_request_id) const {
   const std::string qualified_id = qualify_name(tenant, create_request_id);
@@ -235,6 +258,10 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     apply_node(*node, revision, now);
   } else if (const auto* deletions = std::get_if<DeletionsRecord>(&record)) {
     deletions_[key] = *deletions;
+  } else if (const auto* deleted_io = std::get_if<DeletedIoRecord>(&record)) {
+    deleted_io_[key] = *deleted_io;
+  } else if (key.starts_with(kDeletedIoKeyPrefix)) {
+    deleted_io_.erase(key);
   } else if (const auto* tenant = std::get_if<TenantRecord>(&record)) {
     tenants_[key.substr(kTenantKeyPrefix.size())] = *tenant;
   } else if (key.starts_with(kTenantKeyPrefix)) {

@@ -110,9 +110,8 @@ class ClusterState {
   Write make_admission_write() const {
     return make_write(kAdmissionKey, AdmissionRecord{admission_.recovery, /*claim_id=*/{}});
   }
-  Transaction make_deletion(const VolumeRecord& volume) const {
-    return make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
-  }
+  // Deletes the volume, and keeps its I/O totals for its tenant.
+  Transaction make_deletion(const VolumeRecord& volume) const;
   Transaction make_deletion(std::string_view record_key, std::string_view tenant,
                             std::string_view create_request_id) const;
   // Returns whether what this request created has been deleted recently.
@@ -149,6 +148,8 @@ class ClusterState {
   // Throws Error with kNotFound.
   const TenantRecord& get_tenant(const std::string& name) const;
   api::TenantUsage get_tenant_usage(const std::string& name) const;
+  // Returns the tenant's DeletedIoRecords, by key.
+  std::map<std::string, DeletedIoRecord> list_deleted_io(std::string_view tenant) const;
   const std::map<security::Sha256, TokenRecord>& get_tokens() const { return tokens_; }
   const std::optional<ClusterKeyRecord>& get_cluster_key() const { return cluster_key_; }
 
@@ -225,6 +226,7 @@ class ClusterState {
   absl::node_hash_map<StoreId, StoreEntry> stores_;
   std::vector<StoreId> store_ids_;
   absl::flat_hash_map<std::string, DeletionsRecord> deletions_;  // By key.
+  std::map<std::string, DeletedIoRecord> deleted_io_;            // By key.
   RestoreRecord restore_;
   std::set<VolumeId> unverified_volume_ids_;
   OrphanTable orphans_;

@@ -57,6 +57,7 @@ struct StripeRecord {
   SnapshotId replicated_snapshot_id{};
   std::vector<wire::MemberProgress> member_progress;  // From the last holder that reported it.
   std::optional<Ancestors> ancestors;                 // Of the clone of a clone.
+  std::uint64_t allocated_bytes = 0;                  // From the replica in get_metered_slot().
 
   bool has_destination() const {
     return std::ranges::any_of(members,
@@ -65,6 +66,9 @@ struct StripeRecord {
   bool is_replacing(std::uint32_t slot) const {
     return candidate && candidate->replaced_slot == slot;
   }
+
+  // Returns the slot of one replica that receives the stripe's writes.
+  std::uint32_t get_metered_slot() const { return excluded_slot == 0 ? 1 : 0; }
 
   bool is_repairing() const { return candidate && !members[candidate->replaced_slot].destination; }
 
@@ -141,6 +145,19 @@ struct OriginRecord {
   VolumeId family_id{};  // The first ancestor.
 };
 
+struct AttachmentIo {
+  LeaseEpoch attach_epoch{};
+  IoTotals totals;
+};
+
+// The I/O of a volume. Holders report totals since their attach, so a report that is repeated,
+// delayed or sent to several controllers counts once.
+struct IoAccount {
+  IoTotals totals;
+  std::vector<AttachmentIo> attachments;  // What `totals` includes of the latest few.
+  LeaseEpoch dropped_epoch{};             // The highest attach_epoch that has left `attachments`.
+};
+
 struct VolumeRecord {
   std::string name;
   std::string tenant = api::kDefaultTenant;
@@ -163,6 +180,7 @@ struct VolumeRecord {
   SnapshotId last_snapshot_id{};
   std::vector<SnapshotId> snapshot_ids;  // Of its SnapshotRecords, ascending.
   bool is_snapshot_pending = false;      // That of last_snapshot_id.
+  IoAccount io;
 
   bool is_pending(SnapshotId snapshot_id) const {
     return is_snapshot_pending && snapshot_id == last_snapshot_id;
@@ -276,6 +294,12 @@ struct DeletionsRecord {
   std::vector<std::string> create_request_ids;
 };
 
+// A part of the I/O of a tenant's deleted volumes. Several parts keep concurrent deletions from
+// conflicting.
+struct DeletedIoRecord {
+  IoTotals totals;
+};
+
 struct TenantRecord {
   api::Quota quota;
   std::vector<std::string> request_ids;  // Of recent changes, the latest last.
@@ -306,12 +330,13 @@ struct OrphanRecord {
 // std::monostate deletes the key.
 using Record = std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
                             AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord,
-                            ClusterKeyRecord, RestoreRecord, OrphanRecord>;
+                            ClusterKeyRecord, RestoreRecord, OrphanRecord, DeletedIoRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kDeletionsKeyPrefix = "deletions/";
+inline constexpr std::string_view kDeletedIoKeyPrefix = "deleted-io/";
 inline constexpr std::string_view kTenantKeyPrefix = "tenants/";
 inline constexpr std::string_view kTokenKeyPrefix = "tokens/";
 inline constexpr std::string_view kClusterKeyKey = "cluster-key";

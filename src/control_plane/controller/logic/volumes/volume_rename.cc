@@ -29,7 +29,8 @@ Transaction plan_rename(const Context& context, const VolumeRecord& volume,
   VolumeRecord renamed = volume;
   renamed.name = new_name;
   // ClusterState needs the new key first, or it would take the rename for a deletion.
-  Transaction transaction = state.make_deletion(volume);
+  Transaction transaction =
+      state.make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
   transaction.insert(transaction.begin(), state.make_write(std::move(renamed)));
   return transaction;
 }

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/model/io_totals.h"
+
+// The quantities from which a bill is computed.
+
+namespace keel::api {
+
+struct MeteredVolume {
+  std::string name;
+  std::string tenant;
+  VolumeId volume_id{};
+  std::string tier;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t reservation_iops = 0;
+  // One copy of the data of the volume and of its snapshots.
+  std::uint64_t allocated_bytes = 0;
+  IoTotals io;  // Since its creation.
+};
+
+// See VolumePage.
+struct MeteredVolumePage {
+  std::vector<MeteredVolume> volumes;
+  std::optional<std::string> next_start_after;
+};
+
+// Holds the sums over a tenant's volumes.
+struct MeteredTenant {
+  std::string name;
+  std::uint64_t volume_count = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t reservation_iops = 0;
+  std::uint64_t allocated_bytes = 0;
+  IoTotals io;  // It includes deleted volumes and the reads of attached snapshots.
+};
+
+}  // namespace keel::api

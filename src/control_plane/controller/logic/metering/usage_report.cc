@@ -1,0 +1,54 @@
+#include "control_plane/controller/logic/metering/usage_report.h"
+
+namespace keel::controller {
+namespace {
+
+std::uint64_t sum_allocated_bytes(const VolumeRecord& volume) {
+  std::uint64_t allocated_bytes = 0;
+  for (const StripeRecord& stripe : volume.stripes) allocated_bytes += stripe.allocated_bytes;
+  return allocated_bytes;
+}
+
+api::MeteredTenant meter_tenant(const ClusterState& state, const std::string& name) {
+  const api::TenantUsage usage = state.get_tenant_usage(name);
+  api::MeteredTenant tenant{name, usage.volume_count, usage.size_bytes, usage.reservation_iops};
+  for (const auto& [key, record] : state.list_deleted_io(name)) tenant.io += record.totals;
+  const ClusterState::VolumeMap& volumes = state.get_volumes();
+  for (auto entry = volumes.lower_bound(qualify_name(name, ""));
+       entry != volumes.end() && entry->second->tenant == name; ++entry) {
+    const VolumeRecord& volume = *entry->second;
+    tenant.io += volume.io.totals;
+    if (!volume.is_reader) tenant.allocated_bytes += sum_allocated_bytes(volume);
+  }
+  return tenant;
+}
+
+}  // namespace
+
+api::MeteredVolumePage list_metered_volumes(const Context& context, const PageRequest& request) {
+  const RecordPage records = select_volume_page(context, request);
+  api::MeteredVolumePage page{.next_start_after = records.next_start_after};
+  for (const VolumeRecord* volume : records.volumes) {
+    page.volumes.push_back({.name = volume->name,
+                            .tenant = volume->tenant,
+                            .volume_id = volume->volume_id,
+                            .tier = volume->tier.name,
+                            .size_bytes = volume->size_bytes,
+                            .reservation_iops = volume->qos.reservation_iops,
+                            .allocated_bytes = sum_allocated_bytes(*volume),
+                            .io = volume->io.totals});
+  }
+  return page;
+}
+
+std::vector<api::MeteredTenant> list_metered_tenants(const Context& context,
+                                                     api::TenantScope scope) {
+  if (scope == api::TenantScope::kOne)
+    return {meter_tenant(context.state, std::string{context.tenant})};
+  std::vector<api::MeteredTenant> tenants;
+  for (const auto& [name, record] : context.state.get_tenants())
+    tenants.push_back(meter_tenant(context.state, name));
+  return tenants;
+}
+
+}  // namespace keel::controller

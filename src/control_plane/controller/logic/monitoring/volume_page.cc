@@ -1,0 +1,32 @@
+#include "control_plane/controller/logic/monitoring/volume_page.h"
+
+#include <fmt/format.h>
+
+#include "keel/status.h"
+
+namespace keel::controller {
+
+RecordPage select_volume_page(const Context& context, const PageRequest& request) {
+  if (request.volume_count_max == 0 || request.volume_count_max > api::kPageVolumeCountMax) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("limit={} is out of range; expected 1 to {}", request.volume_count_max,
+                            api::kPageVolumeCountMax));
+  }
+  const bool has_all_tenants = request.scope == api::TenantScope::kAll;
+  const ClusterState::VolumeMap& volumes = context.state.get_volumes();
+  auto entry = volumes.upper_bound(
+      has_all_tenants ? request.start_after : qualify_name(context.tenant, request.start_after));
+  const auto has_entry = [&] {
+    return entry != volumes.end() && (has_all_tenants || entry->second->tenant == context.tenant);
+  };
+  RecordPage page;
+  for (; has_entry() && page.volumes.size() < request.volume_count_max; ++entry)
+    if (!entry->second->is_reader) page.volumes.push_back(entry->second.get());
+  if (has_entry()) {
+    const VolumeRecord& last = *page.volumes.back();
+    page.next_start_after = has_all_tenants ? qualify_name(last.tenant, last.name) : last.name;
+  }
+  return page;
+}
+
+}  // namespace keel::controller

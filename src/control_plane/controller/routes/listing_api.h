@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "control_plane/controller/server/request_executor.h"
+
+namespace keel::controller {
+
+// The requests that list the volumes or the usage of one tenant, or of all.
+class ListingApi : private RequestExecutor {
+ public:
+  explicit ListingApi(Database& database) : RequestExecutor(database) {}
+
+  std::vector<Route> get_routes();
+};
+
+}  // namespace keel::controller
