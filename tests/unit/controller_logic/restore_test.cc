@@ -156,6 +156,43 @@ TEST_F(RestoreTest, CurrentReplicaOnALostStoreDoesNotDisplaceAStaleWitness) {
   EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(1, 4));
 }
 
+// Node 4 has the candidate of an unfinished move, so no third member can be chosen.
+TEST_F(RestoreTest, NewestMemberOnALostStoreDoesNotTakeOneOfOnlyTwoSlots) {
+  for (const std::uint64_t lost_view_number : {2, 3}) {
+    restore_backup();
+    add_member(0, kReplica, 1, 10);
+    add_member(1, kWitness, 2, 20);
+    add_member(2, kReplica, lost_view_number, 20);
+    add_member(4, kReplica, 0, 0);
+    lose_store_after_inventory(2);
+    finish_restore();
+    EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 1));
+  }
+}
+
+// The disk of node 2 may only be unmounted, and the other members alone would serve old data.
+TEST_F(RestoreTest, MemberWithoutAStoreIsKeptIfItHasTheOnlyCopyOfSettledWrites) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kWitness, 1, 10);
+  add_member(2, kReplica, 2, 20);
+  lose_store_after_inventory(2);
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 2));
+}
+
+// Likewise, only node 2 has the writes up to the witness's delta_base.
+TEST_F(RestoreTest, WitnessIsNotPairedWithAReplicaThatItCannotSync) {
+  restore_backup();
+  add_member(1, kWitness, 2, 20);
+  nodes[1].inventories[0].entries[0].state.delta_base = Sequence{10};
+  add_member(2, kReplica, 2, 20);
+  add_member(4, kReplica, 0, 0);
+  lose_store_after_inventory(2);
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), testing::IsSupersetOf({1, 2}));
+}
+
 // The next holder would report that replica as lost, which would leave one member.
 TEST_F(RestoreTest, ReplicaBehindItsRecordedProgressIsNotChosenOverTheWitness) {
   wire::LeaseReport report = make_clean_report(reach_epoch(), 1);

@@ -80,35 +80,49 @@ bool is_beside_origin(const ClusterState& state, const OrphanRecord& member) {
   });
 }
 
+// A store may have been lost since its inventory.
+bool has_store(const ClusterState& state, const OrphanRecord* member) {
+  return state.get_store(member->store_id).is_current;
+}
+
+// Returns a member with every acknowledged write: the one with the highest accepted view. Each such
+// write has two copies, so a member without a store counts only if no other has its settled writes.
+const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphans& found) {
+  Sequence settled_through{};
+  for (const OrphanRecord* member : found)
+    settled_through = std::max(settled_through, member->entry.state.settled_through);
+  return std::ranges::max(found, {}, [&](const OrphanRecord* member) {
+    const InventoryEntry& entry = member->entry;
+    return std::tuple{has_store(state, member) && entry.last_sequence >= settled_through,
+                      entry.state.accepted_view_id, entry.last_sequence, !entry.is_witness()};
+  });
+}
+
 // `found` may include candidates, and former members whose nodes missed their deletion.
 //
-// The member with the highest accepted view has every acknowledged write. A takeover may use any
-// two members, so a third is chosen only if the second has those writes too, and only if no other
-// could be the true one, with which an unknown holder would still have a pair.
+// A takeover may use any two members, so a third is chosen only if the second has every
+// acknowledged write too, and only if no other could be the true one, with which an unknown holder
+// would still have a pair.
 Orphans choose_members(const ClusterState& state, const Orphans& found) {
   if (found.empty()) return {};
-  Orphans chosen{std::ranges::max(found, {}, [](const OrphanRecord* member) {
-    const InventoryEntry& entry = member->entry;
-    return std::tuple{entry.state.accepted_view_id, entry.last_sequence, !entry.is_witness()};
-  })};
-  const MemberState& newest = chosen.front()->entry.state;
+  Orphans chosen{choose_newest_member(state, found)};
+  const InventoryEntry& newest = chosen.front()->entry;
   const auto is_current = [&](const OrphanRecord* member) {
-    return member->entry.state.accepted_view_id == newest.accepted_view_id &&
-           member->entry.last_sequence >= newest.settled_through;
-  };
-  // A store may have been lost since its inventory.
-  const auto has_store = [&](const OrphanRecord* member) {
-    return state.get_store(member->store_id).is_current;
+    return member->entry.state.accepted_view_id == newest.state.accepted_view_id &&
+           member->entry.last_sequence >= newest.state.settled_through;
   };
 
   const Orphans partners = list_compatible(state, found, chosen);
   if (partners.empty()) return chosen;
   chosen.push_back(std::ranges::max(partners, {}, [&](const OrphanRecord* member) {
     const InventoryEntry& entry = member->entry;
-    return std::tuple{has_store(member),
+    const bool has_delta_base = entry.last_sequence >= newest.state.delta_base;
+    const bool can_catch_up = has_delta_base || !newest.is_witness();
+    return std::tuple{can_catch_up,
+                      has_store(state, member),
                       is_current(member),
                       !entry.is_witness(),
-                      entry.last_sequence >= newest.delta_base,
+                      has_delta_base,
                       entry.state.accepted_view_id,
                       entry.state.settled_through,
                       is_beside_origin(state, *member)};
@@ -116,11 +130,10 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
 
   const Orphans others = list_compatible(state, found, chosen);
   // A write in only one tail may be acknowledged, if the other disk was rolled back unnoticed.
-  const bool may_lack_writes =
-      std::ranges::all_of(chosen, has_store) &&
-      chosen.back()->entry.last_sequence < chosen.front()->entry.last_sequence;
-  if (is_current(chosen.back()) && !may_lack_writes && others.size() == 1)
+  if (is_current(chosen.back()) && chosen.back()->entry.last_sequence >= newest.last_sequence &&
+      others.size() == 1) {
     chosen.push_back(others.front());
+  }
   return chosen;
 }
 
