@@ -84,3 +84,27 @@ def test_clones_stay_thin_through_a_drain_and_a_rebuild(start_cluster, create_cl
         family.open_disk(name).verify_volume()
     wait_until(lambda: 2 * SIZE_BYTES < get_used_bytes(cluster) < 2 * family_bytes_max,
                "the moved clones are thin")
+
+
+def test_rebalancer_spreads_a_family_to_only_one_more_store(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    cluster.reconfigure_process("controller-0", 'rebalance_delay = "1s"')
+    for number in range(3):
+        cluster.reconfigure_process(f"node-{number}", "capacity_iops = 10_000")
+    cluster.wait_until_healthy()
+    family = Family(cluster)
+    clone_one_snapshot(family)
+    for _ in range(3):
+        cluster.run_dev("add-node")
+
+    def count_replica_nodes():
+        return len({node for name in family.contents
+                    for node in cluster.get_stripe_nodes(name)[:2]})
+    wait_until(lambda: count_replica_nodes() > 2, "replicas have moved to a new node")
+    wait_until(lambda: cluster.query_json("cluster", "status")["moving_member_count"] == 0,
+               "the moves have ended")
+    for name in family.contents:
+        family.open_disk(name).verify_volume()
+    assert count_replica_nodes() == 3
+    wait_until(lambda: 3 * SIZE_BYTES < get_used_bytes(cluster) < 4 * SIZE_BYTES,
+               "the moved clones are thin")
