@@ -45,6 +45,12 @@ It runs continuously, at the rate that finishes a pass in 80% of `scrub_interval
 time, which a shard could not keep across a reboot because it has only a monotonic clock. The position
 is one log record a minute.
 
+It first read only settled blocks. But the last acknowledged writes, up to 4 MiB a stripe, stay in the tails
+after a holder's crash or a detach that times out, until the next attach. Simulator seed 906,687 left such a
+block corrupt for good. The scrubber now reads each tail first. A corrupt block there gets the volume a repair
+lease, whose takeover settles the write, and the usual repair follows. Repairing inside the tail was rejected,
+because it needs a new log record and a source that has the same tail.
+
 ## What remains
 
 - The blocks below a lost page stay allocated. Each level has 1/128 of the pages of the one below and

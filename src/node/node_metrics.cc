@@ -30,6 +30,8 @@ void add_store_metrics(MetricSet& metrics, const api::StoreHeartbeat& store, con
   metrics.add_gauge("keel_shard_used_bytes", "Space in use.", store.used_bytes, labels);
   metrics.add_counter("keel_shard_scrubbed_bytes_total", "Data verified by the scrubber.",
                       statistics.scrubbed_bytes, labels);
+  metrics.add_counter("keel_shard_scrub_passes_total", "Passes that the scrubber has completed.",
+                      statistics.scrub_pass_count, labels);
   metrics.add_counter("keel_shard_repaired_blocks_total", "Corrupt blocks that were repaired.",
                       statistics.repaired_block_count, labels);
   metrics.add_counter("keel_shard_corrupt_pages_total", "Reads that found a corrupt metadata page.",

@@ -35,6 +35,7 @@ struct ShardStatistics {
   std::uint64_t sync_sent_listing_count = 0;
   std::uint64_t forwarded_bytes = 0;  // Data that holders forwarded to stale members here.
   std::uint64_t scrubbed_bytes = 0;
+  std::uint64_t scrub_pass_count = 0;  // The first may have begun before the shard started.
   std::uint64_t repaired_block_count = 0;
   std::uint64_t corrupt_page_count = 0;      // See store::Store::get_corrupt_page_count.
   std::vector<MemberId> corrupt_member_ids;  // Members with corrupt blocks that await repair.

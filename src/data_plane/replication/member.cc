@@ -26,6 +26,14 @@ wire::MemberStatus Member::get_status() const {
           .last_sequence = get_last_sequence()};
 }
 
+std::optional<std::size_t> Member::find_tail_index(Sequence sequence) const {
+  for (std::size_t index = 0; index < store_.get_tail_size(); ++index) {
+    const Extent& extent = store_.get_tail_extent(index);
+    if (extent.sequence == sequence && extent.kind == ExtentKind::kData) return index;
+  }
+  return std::nullopt;
+}
+
 bool Member::apply_header(const wire::FrameHeader& header) {
   const MemberState& state = get_state();
   const bool is_new_view = header.view_id > state.promised_view_id;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "data_plane/store/member_store.h"
 #include "data_plane/wire/messages.h"
@@ -17,6 +18,8 @@ class Member {
   const MemberState& get_state() const { return store_.get_state(); }
   bool is_witness() const { return store_.get_record().role == MemberRole::kWitness; }
   wire::MemberStatus get_status() const;
+  // Returns the index of the write with `sequence`, if the tail has it and it has data.
+  std::optional<std::size_t> find_tail_index(Sequence sequence) const;
 
   bool is_stale(ViewId view_id) const { return view_id < get_state().promised_view_id; }
 

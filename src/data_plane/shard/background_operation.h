@@ -2,6 +2,7 @@
 
 #include <concepts>
 #include <memory>
+#include <optional>
 
 #include "data_plane/shard/shard_context.h"
 
@@ -19,7 +20,10 @@ class BackgroundOperation final : private Task {
   bool is_pending() const { return member_ != nullptr; }
 
   // The operation has no result if the member is deleted before it completes.
-  void start(std::shared_ptr<HostedMember> member, qos::Flow& flow) {
+  // With `tail_sequence`, it reads that write of the tail, if the tail still has it by then.
+  void start(std::shared_ptr<HostedMember> member, qos::Flow& flow,
+             std::optional<Sequence> tail_sequence = std::nullopt) {
+    tail_sequence_ = tail_sequence;
     member_ = std::move(member);
     if constexpr (kIsRead) {
       cost = context_.get_read_cost(operation_);
@@ -42,7 +46,11 @@ class BackgroundOperation final : private Task {
   void run() override {
     if (member_->is_deleted()) return finish();
     if constexpr (kIsRead) {
-      member_->get_store().read(operation_);
+      if (!tail_sequence_) return member_->get_store().read(operation_);
+      const auto tail_index = member_->get_protocol().find_tail_index(*tail_sequence_);
+      if (tail_index) return member_->get_store().read_tail(*tail_index, operation_);
+      operation_.block_count = 0;
+      finish();
     } else {
       member_->get_store().list(operation_);
     }
@@ -50,7 +58,11 @@ class BackgroundOperation final : private Task {
 
   void finish() {
     if constexpr (kIsRead) {
-      if (!member_->is_deleted()) member_->corrupt_blocks.record_read(operation_);
+      if (!member_->is_deleted() && tail_sequence_) {
+        member_->corrupt_blocks.record_tail_read(operation_);
+      } else if (!member_->is_deleted()) {
+        member_->corrupt_blocks.record_read(operation_, member_->get_protocol());
+      }
       operation_.data = {};
     } else if (!member_->is_deleted()) {
       member_->corrupt_blocks.record_list(operation_);
@@ -63,6 +75,7 @@ class BackgroundOperation final : private Task {
   ShardContext& context_;
   Timer& timer_;
   std::shared_ptr<HostedMember> member_;
+  std::optional<Sequence> tail_sequence_;
   ObservedOperation operation_{*this};
 };
 

@@ -26,25 +26,41 @@ std::optional<BlockRange> CorruptBlocks::find_lost_range(std::uint64_t first_blo
   return BlockRange{std::max(range->second, first_block), range->first};
 }
 
-void CorruptBlocks::record_read(store::ReadOperation& read) {
+void CorruptBlocks::record_read(store::ReadOperation& read, const replication::Member& member) {
   for (std::uint32_t index = 0; index < read.block_count; ++index) {
     const std::pair key{read.block_indexes[index], read.layer};
     BlockInfo& info = read.blocks[index];
     if (info.state != BlockState::kCorrupt) {
-      if (!entries_.empty()) entries_.erase(key);
+      if (const auto entry = entries_.find(key);
+          entry != entries_.end() && !member.find_tail_index(entry->second.sequence)) {
+        entries_.erase(entry);
+      }
       if (info.state == BlockState::kLost) {
         add_lost_range({key.first, key.first + 1});
         info = wire::make_corrupt_block_info(info.sequence, loss_id_);
       }
       continue;
     }
-    // The next scrub finds a forgotten block again.
-    if (entries_.size() == kEntryCountMax && !entries_.contains(key))
-      entries_.erase(entries_.begin());
-    Entry& entry = entries_[key];
-    if (entry.sequence != info.sequence) entry = {info.sequence, allocate_id()};
-    info = wire::make_corrupt_block_info(info.sequence, entry.id);
+    info = wire::make_corrupt_block_info(info.sequence,
+                                         add_block(key.first, read.layer, info.sequence));
   }
+}
+
+void CorruptBlocks::record_tail_read(const store::ReadOperation& read) {
+  for (std::uint32_t index = 0; index < read.block_count; ++index) {
+    if (read.blocks[index].state == BlockState::kCorrupt)
+      add_block(read.block_indexes[index], kLiveLayer, read.blocks[index].sequence);
+  }
+}
+
+wire::CorruptionId CorruptBlocks::add_block(std::uint64_t block, Sequence layer,
+                                            Sequence sequence) {
+  // The next scrub finds a forgotten block again.
+  if (entries_.size() == kEntryCountMax && !entries_.contains({block, layer}))
+    entries_.erase(entries_.begin());
+  Entry& entry = entries_[{block, layer}];
+  if (entry.sequence != sequence) entry = {sequence, allocate_id()};
+  return entry.id;
 }
 
 std::optional<wire::CorruptionId> CorruptBlocks::record_list(const store::ListOperation& list) {

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "data_plane/store/member_store.h"
+#include "data_plane/replication/member.h"
 #include "data_plane/wire/messages.h"
 
 namespace keel::shard {
@@ -17,7 +17,7 @@ struct BlockRange {
   std::uint64_t end_block = 0;
 };
 
-// The settled blocks of one member that await repair: those whose data failed its last read, and
+// The blocks of one member that await repair: those whose data failed its last read, and
 // the ranges in which some layer has blocks that were lost with a map page.
 class CorruptBlocks {
  public:
@@ -32,7 +32,9 @@ class CorruptBlocks {
 
   // Also gives each corrupt or lost block in `read` the state kCorrupt, and its CorruptionId in
   // place of the checksum.
-  void record_read(store::ReadOperation& read);
+  void record_read(store::ReadOperation& read, const replication::Member& member);
+  // A corrupt block of the tail stays listed until its write is settled and repaired, or discarded.
+  void record_tail_read(const store::ReadOperation& read);
   // Returns nothing if `list` has no lost extent.
   std::optional<wire::CorruptionId> record_list(const store::ListOperation& list);
   // Forgets the blocks for which `extent` is at least as new as the corrupt version.
@@ -51,6 +53,7 @@ class CorruptBlocks {
   };
 
   wire::CorruptionId allocate_id() { return last_id_ = get_successor(last_id_); }
+  wire::CorruptionId add_block(std::uint64_t block, Sequence layer, Sequence sequence);
   void add_lost_range(BlockRange range);
 
   absl::btree_map<std::pair<std::uint64_t, Sequence>, Entry> entries_;  // By block and layer.

@@ -52,21 +52,10 @@ bool ReadRequest::parse_block_indexes(const wire::Frame& frame) {
          std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end();
 }
 
-std::optional<std::size_t> ReadRequest::find_tail_index() const {
-  const store::MemberStore& store = get_member().get_store();
-  for (std::size_t index = 0; index < store.get_tail_size(); ++index) {
-    const Extent& extent = store.get_tail_extent(index);
-    if (extent.sequence == Sequence{header_.request_id} && extent.kind == ExtentKind::kData) {
-      return index;
-    }
-  }
-  return std::nullopt;
-}
-
 void ReadRequest::execute() {
   replication::Member& protocol = get_member().get_protocol();
   if (header_.type == MessageType::kReadTail) {
-    const auto tail_index = find_tail_index();
+    const auto tail_index = protocol.find_tail_index(Sequence{header_.request_id});
     if (!tail_index) return finish_with_status(Result::kBehind);
     return protocol.get_store().read_tail(*tail_index, read_);
   }
@@ -81,7 +70,8 @@ void ReadRequest::send_blocks() {
   HostedMember& member = get_member();
   if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
   get_context().charge_read(get_flow(), read_, *this);
-  if (header_.type != MessageType::kReadTail) member.corrupt_blocks.record_read(read_);
+  if (header_.type != MessageType::kReadTail)
+    member.corrupt_blocks.record_read(read_, member.get_protocol());
   const bool is_pull = header_.type == MessageType::kPullBlocks;
   // A witness may have dropped blocks during the read.
   if (is_pull && member.get_protocol().check_pull(after_sequence_) != Result::kOk) {

@@ -19,8 +19,6 @@ class ReadRequest : public Request {
 
   bool parse_range(const wire::Frame& frame);
   bool parse_block_indexes(const wire::Frame& frame);
-  // Returns the position in the tail of the requested write, if it is there and has data.
-  std::optional<std::size_t> find_tail_index() const;
   void execute() override;
   void send_blocks();
 

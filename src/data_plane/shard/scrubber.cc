@@ -1,6 +1,7 @@
 #include "data_plane/shard/scrubber.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace keel::shard {
 namespace {
@@ -62,7 +63,7 @@ void Scrubber::continue_pass() {
   if (unread_blocks_.empty() && !select_layer()) {
     return context_.timers.schedule(timer_, next_update_time_);
   }
-  const std::uint32_t cost = unread_blocks_.empty() ? list_next_blocks() : read_next_blocks();
+  const std::uint32_t cost = start_next_operation();
   next_operation_time_ = std::max(next_operation_time_, now - kBacklogMax) + cost * time_per_block_;
 }
 
@@ -121,6 +122,7 @@ bool Scrubber::select_layer() {
   }
   if (member_ || select_member()) return true;
   position_ = {};
+  ++context_.statistics.scrub_pass_count;
   return select_member();
 }
 
@@ -136,7 +138,29 @@ bool Scrubber::select_member() {
     member_ = context_.members.find_member(member_id);
     if (member_id != position_.member_id) position_ = {.member_id = member_id};
   }
-  return member_ != nullptr;
+  if (member_ == nullptr) return false;
+  unread_tail_sequences_.clear();
+  for (std::size_t index = 0; index < member_->get_store().get_tail_size(); ++index)
+    unread_tail_sequences_.push_back(member_->get_store().get_tail_extent(index).sequence);
+  return true;
+}
+
+std::uint32_t Scrubber::start_next_operation() {
+  while (!unread_tail_sequences_.empty()) {
+    const auto index = member_->get_protocol().find_tail_index(unread_tail_sequences_.front());
+    unread_tail_sequences_.pop_front();
+    if (index) return read_tail_write(member_->get_store().get_tail_extent(*index));
+  }
+  return unread_blocks_.empty() ? list_next_blocks() : read_next_blocks();
+}
+
+std::uint32_t Scrubber::read_tail_write(const Extent& extent) {
+  store::ReadOperation& read = read_.get_operation();
+  read.block_count = extent.get_data_block_count();
+  std::iota(read.block_indexes.begin(), read.block_indexes.end(), extent.first_block);
+  context_.statistics.scrubbed_bytes += std::uint64_t{read.block_count} * kBlockBytes;
+  read_.start(member_, flow_, extent.sequence);
+  return extent.get_data_block_count();
 }
 
 // Of each layer, the scrubber reads what the previous one does not share.

@@ -24,7 +24,9 @@ class Scrubber {
   // Selects the first layer at or after position_, in a cycle. Returns false if none exists.
   bool select_layer();
   bool select_member();
-  // Both return the cost of the operation, in blocks.
+  // These return the cost of the operation, in blocks.
+  std::uint32_t start_next_operation();
+  std::uint32_t read_tail_write(const Extent& extent);
   std::uint32_t list_next_blocks();
   std::uint32_t read_next_blocks();
 
@@ -42,6 +44,8 @@ class Scrubber {
   Sequence listed_layer_ = kLiveLayer;
   bool has_listing_ = false;
   std::deque<std::uint64_t> unread_blocks_;
+  // A tail keeps acknowledged writes for as long as no holder settles them.
+  std::deque<Sequence> unread_tail_sequences_;
   BackgroundOperation<store::ListOperation> list_{context_, timer_};
   BackgroundOperation<store::ReadOperation> read_{context_, timer_};
 };

@@ -6,8 +6,10 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "common/base/ids.h"
+#include "common/model/extent.h"
 #include "simulation/cluster/probe.h"
 #include "simulation/world/simulated_network.h"
 
@@ -73,7 +75,8 @@ class Context {
   EventLoop loop;
   SimulatedNetwork network;
   std::int64_t clock_drift_ppm = 0;
-  std::optional<HostId> full_host;  // Its store refuses every write.
+  std::vector<Extent> repaired_extents;  // Of all members.
+  std::optional<HostId> full_host;       // Its store refuses every write.
   // Called from inside an iteration, so it may only schedule what destroys a process.
   std::function<void(Probe probe, HostId host)> on_probe;
 

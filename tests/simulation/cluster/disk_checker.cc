@@ -106,9 +106,14 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
       }
     }
     // The repair of a map page gives its blocks the page's highest sequence.
+    const auto has_raised_sequence = [&](const Extent& extent) {
+      return extent.sequence == std::max(copies[0].sequence, copies[1].sequence) &&
+             extent.first_block <= address.stripe_block &&
+             address.stripe_block < extent.get_end_block();
+    };
     const bool has_valid_sequences =
         copies[0].sequence == copies[1].sequence ||
-        std::ranges::any_of(cluster_.get_nodes(), &SimulatedNode::has_bit_rot);
+        std::ranges::any_of(cluster_.get_context().repaired_extents, has_raised_sequence);
     if (!has_valid_sequences || std::tie(copies[0].state, copies[0].ciphertext) !=
                                     std::tie(copies[1].state, copies[1].ciphertext)) {
       cluster_.get_context().report_violation(

@@ -219,6 +219,8 @@ void LeaseSession::check_outcome(const RequestSpecification& specification, Stat
     // The volume has yet to grow to its layout.
   } else if (code == StatusCode::kNoSpace && is_mutation && volume_.may_run_out_of_space) {
     context_.record_probe(Probe::kNoSpace, get_host());
+  } else if (code == StatusCode::kCorrupt && !is_mutation && volume_.has_lost_blocks) {
+    // The script checks the outcome.
   } else if (code == StatusCode::kDetached ? !is_detaching_
                                            : code != StatusCode::kFenced || !may_be_fenced()) {
     context_.report_violation(fmt::format("unexpected error: {} in epoch {} of volume {}",

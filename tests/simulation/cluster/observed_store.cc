@@ -47,6 +47,7 @@ class ObservedMember final : public store::MemberStore {
                        is_witness() ? Probe::kWitnessMerge : Probe::kReplicaMerge);
   }
   bool repair(Write write, Sequence layer) override {
+    context_.repaired_extents.push_back(write.extent);
     const auto repair_layer = [layer](MemberStore& member, Write copy) {
       return member.repair(std::move(copy), layer);
     };

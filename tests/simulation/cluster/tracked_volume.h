@@ -23,6 +23,7 @@ struct TrackedVolume {
   const RegisterLayout layout;
   HistoryChecker history;
   bool may_run_out_of_space = false;
+  bool has_lost_blocks = false;  // No copy of them is left, so a read may fail.
   std::function<void(const HistoryChecker::Operation& write)> on_acknowledgement;
 };
 

@@ -6,7 +6,7 @@ namespace {
 // No heartbeat falls between the image and the rollback, so the generations do not reveal it.
 class RollbackAfterDetachTest : public ScriptFixture {
  protected:
-  RollbackAfterDetachTest() : ScriptFixture(10s) { write(first_, kX); }
+  RollbackAfterDetachTest() : ScriptFixture({.heartbeat_interval = 10s}) { write(first_, kX); }
 
   // The next holder at first reaches only `node` and the member outside the pair.
   void expect_detection(SimulatedNode& node) {

@@ -1,20 +1,10 @@
 #include "simulation/tests/script_fixture.h"
-#include "simulation/world/map_pages.h"
 
 namespace keel::simulation {
 namespace {
 
 class MapDamageTest : public ScriptFixture {
  protected:
-  // The restart empties the cache, which would hide the corruption.
-  void corrupt_map_and_restart(SimulatedNode& node) {
-    cluster_.run_for(3s);
-    node.crash(CrashKind::kKill);
-    node.record_bit_rot();
-    node.get_image().flip_bit(list_map_pages(node.get_image()).at(0), 0);
-    node.start();
-  }
-
   LeaseSession& holder_ = attach(h1_);
   const ContentId x1_ = write(holder_, kX);
   const ContentId y1_ = write(holder_, kY);
@@ -51,6 +41,36 @@ TEST_F(MapDamageTest, RebuildFromAReplicaWithLostBlocksCompletes) {
   EXPECT_EQ(get_stripe().members[0].member_id, survivor_id);
   a_.crash(CrashKind::kKill);
   EXPECT_EQ(read(holder_, kY), y2);
+}
+
+TEST_F(MapDamageTest, ReadOfALostBlockFailsOnceTheSilentReplicaIsGivenUp) {
+  corrupt_map_and_restart(a_);
+  b_.crash(CrashKind::kPowerLoss);
+  const PendingOutcome outcome = start_request(holder_, Operation::kRead, kX);
+  cluster_.run_for(9min);
+  EXPECT_FALSE(outcome->has_value());
+  volume_.has_lost_blocks = true;
+  cluster_.run_for(12min);
+  ASSERT_TRUE(outcome->has_value());
+  EXPECT_EQ((*outcome)->code, StatusCode::kCorrupt);
+}
+
+class TailScrubTest : public ScriptFixture {
+ protected:
+  TailScrubTest() : ScriptFixture({.scrub_interval = 10s}) {}
+};
+
+// The crash of the holder leaves its last acknowledged write in the tails.
+TEST_F(TailScrubTest, CorruptWriteInATailIsRepairedWithoutAClient) {
+  const ContentId x1 = write(attach(h1_), kX);
+  h1_.crash(CrashKind::kKill);
+  cluster_.run_for(1s);
+  ASSERT_EQ(get_member(a_).get_tail_size(), 1);
+  corrupt_data_blocks(a_);
+  wait_for_probe(Probe::kBlockRepaired, a_.get_host());
+  cluster_.run_for(1s);
+  b_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(attach(h2_), kX), x1);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 class ScheduleTest : public ScriptFixture {
  protected:
   // H1 starts in a clean view, in which x=1 is settled on both replicas.
-  explicit ScheduleTest(Duration heartbeat_interval = 200ms) : ScriptFixture(heartbeat_interval) {
+  explicit ScheduleTest(const ScriptOptions& options = {}) : ScriptFixture(options) {
     read(first_, kX);
     wait_until_clean(first_);
   }
@@ -58,14 +58,6 @@ class ScheduleTest : public ScriptFixture {
     context_.network.block_link(kControllerHost, h1_.get_host());
     partition(kControllerHost, node.get_host());
     wait_for_probe(Probe::kSwapApplied, c_.get_host());
-  }
-
-  static void corrupt_data_blocks(SimulatedNode& node) {
-    node.record_bit_rot();
-    DiskImage& image = node.get_image();
-    for (const std::uint64_t block : image.list_written_blocks()) {
-      if (image.has_dense_data(block)) image.flip_bit(block, 0);
-    }
   }
 
   static const MemberState& get_state(const SimulatedNode& node) {
@@ -424,7 +416,7 @@ TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
 // No heartbeat commits the replicas' last settle.
 class RareHeartbeatTest : public ScheduleTest {
  protected:
-  RareHeartbeatTest() : ScheduleTest(10s) {}
+  RareHeartbeatTest() : ScheduleTest({.heartbeat_interval = 10s}) {}
 };
 
 TEST_F(RareHeartbeatTest, RepairReachesAWriteThatOnlyTheWitnessKnowsToBeSettled) {
@@ -448,7 +440,7 @@ TEST_F(RareHeartbeatTest, RepairReachesAWriteThatOnlyTheWitnessKnowsToBeSettled)
 // No heartbeat falls between the snapshot and the rollback, so the controller cannot detect it.
 class ShortRollbackTest : public ScheduleTest {
  protected:
-  ShortRollbackTest() : ScheduleTest(10s) {
+  ShortRollbackTest() : ScheduleTest({.heartbeat_interval = 10s}) {
     const DiskImage snapshot = b_.get_image();
     x2_ = write(first_, kX);
     b_.crash(CrashKind::kPowerLoss);

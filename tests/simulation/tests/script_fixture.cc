@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "simulation/world/map_pages.h"
+
 namespace keel::simulation {
 namespace {
 
@@ -14,11 +16,12 @@ TraceSink make_trace_sink() {
   return [](std::string_view line) { fmt::print("{}\n", line); };
 }
 
-ClusterOptions make_options(Duration heartbeat_interval) {
+ClusterOptions make_options(const ScriptOptions& script) {
   ClusterOptions options;
   options.node_count = 4;
-  options.node.heartbeat_interval = heartbeat_interval;
-  options.policy.node_timeout = 25 * heartbeat_interval;
+  options.node.heartbeat_interval = script.heartbeat_interval;
+  options.node.shard.scrub_interval = script.scrub_interval;
+  options.policy.node_timeout = 25 * script.heartbeat_interval;
   return options;
 }
 
@@ -30,12 +33,13 @@ SimulatedNode& find_spare_node(Cluster& cluster, std::initializer_list<Simulated
 
 }  // namespace
 
-ScriptFixture::ScriptFixture(Duration heartbeat_interval)
+ScriptFixture::ScriptFixture(const ScriptOptions& options)
     : context_(1, make_trace_sink()),
-      cluster_(context_, make_options(heartbeat_interval)),
-      volume_(cluster_.create_volume(
-          {.size_bytes = kAdded * kBlockBytes, .reservation_iops = 0, .stripe_count = 1},
-          {kAdded + 1, 1, kAdded + 1, context_.random})),
+      cluster_(context_, make_options(options)),
+      volume_(cluster_.create_volume({.size_bytes = kAdded * kBlockBytes,
+                                      .reservation_iops = options.reservation_iops,
+                                      .stripe_count = 1},
+                                     {kAdded + 1, 1, kAdded + 1, context_.random})),
       a_(cluster_.get_store_node(get_stripe().members[0].store_id)),
       b_(cluster_.get_store_node(get_stripe().members[1].store_id)),
       w_(cluster_.get_store_node(get_stripe().members[wire::kWitnessSlot].store_id)),
@@ -123,6 +127,23 @@ void ScriptFixture::isolate(const SimulatedNode& node) {
 
 void ScriptFixture::reconnect(const SimulatedNode& node) {
   for (const HostId host : cluster_.list_hosts()) heal(node.get_host(), host);
+}
+
+void ScriptFixture::corrupt_data_blocks(SimulatedNode& node) {
+  node.record_bit_rot();
+  DiskImage& image = node.get_image();
+  for (const std::uint64_t block : image.list_written_blocks()) {
+    if (image.has_dense_data(block)) image.flip_bit(block, 0);
+  }
+}
+
+void ScriptFixture::corrupt_map_and_restart(SimulatedNode& node) {
+  cluster_.run_for(3s);
+  node.crash(CrashKind::kKill);
+  node.record_bit_rot();
+  for (const std::uint64_t block : list_map_pages(node.get_image()))
+    node.get_image().flip_bit(block, 0);
+  node.start();
 }
 
 store::MemberStore& ScriptFixture::get_member(const SimulatedNode& node) {

@@ -9,9 +9,15 @@
 
 namespace keel::simulation {
 
+struct ScriptOptions {
+  Duration heartbeat_interval = 200ms;
+  Duration scrub_interval{};
+  std::uint64_t reservation_iops = 0;  // Without one, no bypass changes a schedule.
+};
+
 // One stripe with the replicas A and B and the witness W, a spare node C, and the hosts of three
 // holders. The checks of a random run apply too: a test fails if one of them does. The helpers
-// throw if they time out. The volume has no reservation, so no bypass changes a schedule.
+// throw if they time out.
 class ScriptFixture : public testing::Test {
  protected:
   using PendingOutcome = std::shared_ptr<std::optional<RequestOutcome>>;
@@ -21,7 +27,7 @@ class ScriptFixture : public testing::Test {
   static constexpr std::uint32_t kY = 1;
   static constexpr std::uint32_t kAdded = 16;  // It exists once the volume has grown.
 
-  explicit ScriptFixture(Duration heartbeat_interval = 200ms);
+  explicit ScriptFixture(const ScriptOptions& options = {});
   void TearDown() override;
 
   LeaseSession& start_attach(SimulatedClient& client);
@@ -48,6 +54,10 @@ class ScriptFixture : public testing::Test {
   // what is sent meanwhile never arrives.
   void isolate(const SimulatedNode& node);
   void reconnect(const SimulatedNode& node);
+
+  static void corrupt_data_blocks(SimulatedNode& node);
+  // The restart empties the cache, which would hide the corruption.
+  void corrupt_map_and_restart(SimulatedNode& node);
 
   // The node must serve, and have the stripe's only member on it.
   static store::MemberStore& get_member(const SimulatedNode& node);

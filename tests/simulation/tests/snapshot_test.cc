@@ -45,6 +45,15 @@ class SnapshotScheduleTest : public ScriptFixture {
     return attach_volume(start_history(cluster_.add_reader(volume_, "snapshot")));
   }
 
+  LeaseSession& attach_snapshot_with_only_lost_copies() {
+    request_snapshot();
+    wait_for_snapshot();
+    corrupt_map_and_restart(a_);
+    wait_until_clean(first_);
+    b_.crash(CrashKind::kPowerLoss);
+    return attach_snapshot();
+  }
+
   // Afterwards only B and the witness have the snapshot, and its version of block X.
   void take_snapshot_during_maintenance() {
     cluster_.set_node_state(a_, api::NodeState::kMaintenance);
@@ -65,6 +74,24 @@ TEST_F(SnapshotScheduleTest, NextHolderAdoptsAMarkerFromTheTail) {
   write(attach(h2_), kX);
   wait_for_snapshot();
   EXPECT_EQ(read(attach_clone(), kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, ReadOfALostSnapshotBlockWaitsForTheOtherReplica) {
+  LeaseSession& reader = attach_snapshot_with_only_lost_copies();
+  const PendingOutcome outcome = start_request(reader, Operation::kRead, kX);
+  cluster_.run_for(5min);
+  EXPECT_FALSE(outcome->has_value());
+  b_.start();
+  EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+TEST_F(SnapshotScheduleTest, ReadOfALostSnapshotBlockFailsOnceTheSilentReplicaIsGivenUp) {
+  LeaseSession& reader = attach_snapshot_with_only_lost_copies();
+  reader.get_volume().has_lost_blocks = true;
+  const PendingOutcome outcome = start_request(reader, Operation::kRead, kX);
+  cluster_.run_for(21min);
+  ASSERT_TRUE(outcome->has_value());
+  EXPECT_EQ((*outcome)->code, StatusCode::kCorrupt);
 }
 
 TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {

@@ -128,6 +128,9 @@ TEST(ScrubTest, RateFollowsTheAmountOfData) {
       EXPECT_GT(scrubbed_bytes, size_bytes / 4);
       EXPECT_LT(scrubbed_bytes, size_bytes / 3);
     }
+    const std::uint64_t pass_count = shard.get_statistics().scrub_pass_count;
+    cluster.loop.run_for(4 * kScrubInterval);
+    EXPECT_EQ(shard.get_statistics().scrub_pass_count - pass_count, 5);
   }
 }
 
