@@ -53,9 +53,14 @@ Two episodes passed at 14b41bd at first, so they proved nothing:
   still complete then, and nothing orders them with a snapshot.
 - The recorder uses no TLS, vhost-user or native client.
 
-## An open failure
+## A read that waited for 180 s
 
-`damage_map_pages` has failed once, at b4bf170. In the final reads without one node at a time, a snapshot or clone
-could not be read for 180 s while node 1 was stopped. No read was wrong. The likely cause is that node 0 still had
-damaged pages that nobody had read, so that the stop was a second fault. That is not confirmed. A scrub of node 0
-before those reads would tell.
+`damage_map_pages` failed in 3 of 14 runs of 14 s. In the final reads without one node at a time, a snapshot or clone
+could not be read while node 1 was stopped. During such a wait, node 0 reported corrupt members of the volume that was
+being read. It had damaged pages that nobody had read, so the stop of node 1 was a second fault, and the read waited for
+the only good copy. `ReadOfALostSnapshotBlock*` script both ends of that wait: the node returns, or the read fails after
+it has been replaced and silent for 10 minutes.
+
+The run now scrubs node 0 before those reads. Its faults, load and checks are unchanged, and it also shows that the
+scrubber finds every damaged page. A short `scrub_interval` from the start was rejected, because reads would then
+rarely meet the damage. The status had called the volume only degraded. It now says that reads wait for corrupt blocks.

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import time
 import tomllib
+import urllib.request
 from pathlib import Path
 
 KEEL_BINARY = Path(
@@ -47,6 +48,12 @@ def wait_until(get_value, description):
         assert time.monotonic() < deadline, f"timed out waiting until {description}"
         time.sleep(0.05)
     return value
+
+
+def read_url(url):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, timeout=TIMEOUT_SECONDS) as response:
+        return response.read().decode()
 
 
 def start_load(start_process, uri):
@@ -165,8 +172,10 @@ class DevCluster:
             # During an election of etcd, the command prints no status.
             output = self.run_keel(
                 "cluster", "status", "--wait-healthy=1", "--json", expected_exit_code=1).stdout
-            return output and all(any(f'"{name}" is down' in problem for name in process_names)
-                                  for problem in json.loads(output)["problems"])
+            problems = json.loads(output)["problems"] if output else []
+            return len(problems) == len(process_names) and all(
+                any(f'"{name}" is down' in problem for problem in problems)
+                for name in process_names)
         wait_until(has_no_other_problem, f"the cluster is healthy except for {process_names}")
 
     def detach_and_wait_until_clean(self, volume_name, run_keel=None):

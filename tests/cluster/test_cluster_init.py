@@ -13,8 +13,7 @@ import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
 from deployment import SETTINGS
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
-from test_monitoring import read_url
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, read_url, run_keel, wait_until
 
 
 def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack):

@@ -4,8 +4,7 @@ import json
 import subprocess
 
 from deployment import SETTINGS
-from harness import wait_until
-from test_monitoring import read_url
+from harness import read_url, wait_until
 
 
 def wait_for_metric(deployment, line):

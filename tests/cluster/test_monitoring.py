@@ -6,23 +6,16 @@ import pty
 import re
 import subprocess
 import urllib.parse
-import urllib.request
 from pathlib import Path
 
 from checked_disk import CheckedDisk, create_filled_volume
-from harness import KEEL_BINARY, MIB, TIMEOUT_SECONDS, run_command, start_load, wait_until
+from harness import KEEL_BINARY, MIB, TIMEOUT_SECONDS, read_url, run_command, start_load, wait_until
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 RULES_PATH = ROOT_DIRECTORY / "monitoring/alerts.yml"
 METRIC_PATTERN = re.compile(r"\bkeel_\w+")
 # It imitates the end of a label and of a log field.
 UNUSUAL_NAME = 'a",level="error"} 1 \\n {} é'
-
-
-def read_url(url):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(url, timeout=TIMEOUT_SECONDS) as response:
-        return response.read().decode()
 
 
 def get_metrics_addresses(cluster):

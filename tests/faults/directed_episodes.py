@@ -3,6 +3,7 @@ a healthy cluster under load, and ends with every process running and every volu
 """
 
 import contextlib
+import re
 import shutil
 import struct
 import time
@@ -10,7 +11,8 @@ import time
 import nbd
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
-from harness import GIB, MIB, wait_until
+from fault_cluster import read_config, replace_in_config
+from harness import GIB, MIB, read_url, wait_until
 from nemesis import apply_to_processes, log_event
 from promises import Promise, check_promise
 from workload import run_recorder_command
@@ -208,6 +210,23 @@ def damage_map_pages(nemesis):
     nemesis.counts["damaged_page_count"] += len(offsets)
     with check_promise(Promise.CONFINED_DAMAGE):
         assert nemesis.get_store_ids(node) == store_ids, f"{node} has discarded a store"
+
+
+def scrub_damaged_node(cluster):
+    """Finds the damaged pages that nobody has read. Until then, the stop of another node would be a
+    second fault.
+    """
+    node = cluster.nodes[0]
+    node.stop()
+    replace_in_config(node.directory, r"\A", "scrub_interval = '2s'\n")
+    node.start()
+    wait_until(lambda: node.has_logged("serving a store"), f"{node} serves")
+    url = f"http://{read_config(node.directory)['metrics_listen']}/metrics"
+
+    def has_completed_pass():
+        counts = re.findall(r"^keel_shard_scrub_passes_total\S* (\d+)", read_url(url), re.M)
+        return counts and min(map(int, counts)) >= 2  # The first began before the restart.
+    wait_until(has_completed_pass, f"{node} has scrubbed its stores")
 
 
 def has_space_for(operation, *arguments):

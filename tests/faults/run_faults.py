@@ -19,7 +19,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from directed_episodes import DIRECTED_EPISODES
+from directed_episodes import DIRECTED_EPISODES, scrub_damaged_node
 from fault_cluster import FaultCluster
 from harness import CRASH_PATTERN, wait_until
 from nemesis import Nemesis, log_event
@@ -135,6 +135,8 @@ def run_faults(options):
         with check_promise(Promise.RECOVERY):
             run_recorder_command(volumes, "load")
             run_episodes(nemesis, workloads, options)
+            if nemesis.counts["damaged_page_count"]:
+                scrub_damaged_node(cluster)
             read_without_each_node(cluster, volumes, workloads)
             for volume in volumes:
                 volume.stop_recorder()

@@ -220,7 +220,7 @@ void LeaseSession::check_outcome(const RequestSpecification& specification, Stat
   } else if (code == StatusCode::kNoSpace && is_mutation && volume_.may_run_out_of_space) {
     context_.record_probe(Probe::kNoSpace, get_host());
   } else if (code == StatusCode::kCorrupt && !is_mutation && volume_.has_lost_blocks) {
-    // The script checks the outcome.
+    context_.trace("{}: a read of lost blocks has failed", volume_.name);
   } else if (code == StatusCode::kDetached ? !is_detaching_
                                            : code != StatusCode::kFenced || !may_be_fenced()) {
     context_.report_violation(fmt::format("unexpected error: {} in epoch {} of volume {}",

@@ -189,6 +189,7 @@ TEST_F(RepairTest, CorruptionInADetachedVolumeIsInspected) {
   nodes[get_slot_node(0)].stores[0].statistics.corrupt_member_ids = {
       get_stripe().members[0].member_id};
   EXPECT_TRUE(run_planner(2s).at(0).stripes[0].needs_inspection);
+  EXPECT_THAT(get_status().problems, testing::Contains(testing::HasSubstr("corrupt blocks")));
 }
 
 TEST_F(RepairTest, AttachPreemptsARepairWithoutForce) {

@@ -17,6 +17,8 @@ using api::Health;
 using api::NodeState;
 
 constexpr std::size_t kProblemCountMax = 20;
+constexpr std::string_view kCorruptionNote =
+    ": a member has corrupt blocks, and reads of them wait while the other copy is unreachable";
 
 Health get_stripe_health(const Context& context, const VolumeRecord& volume,
                          const StripeRecord& stripe) {
@@ -116,8 +118,10 @@ void count_stripes(const Context& context, ClusterStatus& status) {
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *context.state.find_volume(volume_id);
     Health worst_health = Health::kClean;
+    bool has_corrupt_blocks = false;
     for (const StripeRecord& stripe : volume.stripes) {
       const Health health = get_stripe_health(context, volume, stripe);
+      has_corrupt_blocks |= needs_inspection(context.state, stripe);
       worst_health = std::max(worst_health, health);
       status.unconfirmed_stripe_count += health == Health::kUnconfirmed;
       status.degraded_stripe_count += health == Health::kDegraded;
@@ -127,9 +131,10 @@ void count_stripes(const Context& context, ClusterStatus& status) {
         status.moving_member_count += member.destination.has_value();
     }
     if (worst_health != Health::kClean)
-      add_problem(status, fmt::format("volume {} is {}",
-                                      api::format_volume_name(volume.tenant, volume.name),
-                                      to_string(worst_health)));
+      add_problem(
+          status,
+          fmt::format("volume {} is {}{}", api::format_volume_name(volume.tenant, volume.name),
+                      to_string(worst_health), has_corrupt_blocks ? kCorruptionNote : ""));
   }
 }
 
