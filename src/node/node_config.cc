@@ -62,6 +62,8 @@ std::optional<media::DeviceProfile> read_profile(const config::Table& root) {
   profile.bytes_per_second =
       require_range(table, "bandwidth", table.get_bandwidth("bandwidth", profile.bytes_per_second),
                     kBandwidthMin, kTebibyte, config::format_size);
+  if (table.has_key("throttle_delay"))
+    profile.throttle_delay = read_duration(table, "throttle_delay", 0s, 24h, 0s);
   if (kind == Kind::kFlash) {
     media::FlashProfile& flash = profile.flash.emplace();
     if (table.has_key("slowdown_delay"))

@@ -76,8 +76,7 @@ def run_congestion(arguments: argparse.Namespace, case: str,
         cluster = Cluster(arguments, directory, cpu_plan,
                           [f"--clients={WORKER_CLIENT_COUNT}",
                            "--partition-command", harness.BENCH_DIRECTORY / "partition-node"])
-        with limit_links([heartbeat["endpoint"].rpartition(":")[2]
-                          for heartbeat in cluster.get_shard_heartbeats().values()]):
+        with limit_links(list(cluster.get_shard_ports().values())):
             report, _ = cluster.run_bench(make_scenario(read_share), lambda: None)
     return [*(figure for phase in report["phases"] for figure in judge_phase(case, phase)),
             Figure(case, "reconnect until every stripe is clean, s",

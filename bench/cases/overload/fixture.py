@@ -73,6 +73,15 @@ class Cluster:
         return {node["name"]: node["stores"][0]["heartbeat"] | {"instance_id": node["instance_id"]}
                 for node in self.call_api("/v1/nodes")}
 
+    def get_shard_ports(self) -> dict[str, str]:
+        return {name: heartbeat["endpoint"].rpartition(":")[2]
+                for name, heartbeat in self.get_shard_heartbeats().items()}
+
+    def count_sync_listings(self) -> int:
+        """Every sync between nodes has at least one. A node that restarts counts from zero."""
+        return sum(heartbeat["statistics"]["sync_sent_listing_count"]
+                   for heartbeat in self.get_shard_heartbeats().values())
+
     def wait_until(self, get_value: Callable[[], T | None]) -> T:
         """Returns the first true result of `get_value`. Raises if `keel bench` ends first."""
         while not (value := get_value()):

@@ -12,6 +12,7 @@ namespace keel::media {
 namespace {
 
 constexpr unsigned kPollCompletionCountMax = 64;
+constexpr int kThrottleFactor = 10;
 
 template <typename T>
 using MinHeap = std::priority_queue<T, std::vector<T>, std::greater<>>;
@@ -31,8 +32,11 @@ class DeviceTimeline {
     const std::uint64_t length_bytes = get_length_bytes(request);
     const TimePoint start_time = std::max(now, channel_free_times_.top());
     const Duration transfer_time{static_cast<Duration::rep>(length_bytes * nanoseconds_per_byte_)};
-    bus_free_time_ = std::max(start_time, bus_free_time_) + transfer_time;
-    const Duration latency = request.is_write ? profile_.write_latency : profile_.read_latency;
+    first_request_time_ = std::min(first_request_time_, now);
+    const int factor = now - first_request_time_ >= profile_.throttle_delay ? kThrottleFactor : 1;
+    bus_free_time_ = std::max(start_time, bus_free_time_) + factor * transfer_time;
+    const Duration latency =
+        factor * (request.is_write ? profile_.write_latency : profile_.read_latency);
     TimePoint ready_time = start_time;
     if (flash_) {
       ready_time = request.is_write ? flash_->book_write(length_bytes, start_time)
@@ -50,6 +54,7 @@ class DeviceTimeline {
   double nanoseconds_per_byte_;
   MinHeap<TimePoint> channel_free_times_;
   TimePoint bus_free_time_;
+  TimePoint first_request_time_ = kNever;
   std::optional<FlashArray> flash_;
 };
 

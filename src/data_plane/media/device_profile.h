@@ -19,6 +19,8 @@ struct DeviceProfile {
   std::uint32_t channel_count = 0;
   std::uint64_t bytes_per_second = 0;
   std::optional<FlashProfile> flash{};
+  // From this long after its first request, the device is ten times slower.
+  Duration throttle_delay = Duration::max();
 
   bool operator==(const DeviceProfile&) const = default;
 };

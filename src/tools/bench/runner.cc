@@ -24,8 +24,6 @@ constexpr Duration kWaitStep = 50ms;
 constexpr Duration kStartDelay = 20ms;
 // Every live node sends a heartbeat, with its counters, within this time.
 constexpr Duration kHeartbeatDelayMax = 1300ms;
-// The longest that a failover should take.
-constexpr Duration kFailoverStall = 100ms;
 // A part sweeps this many volumes at a time. Hundreds would overflow the queues of its network.
 constexpr std::size_t kPartSweepVolumeCount = 16;
 
@@ -196,10 +194,7 @@ void Runner::run_phase(const Phase& phase) {
       },
       random_, phase.has_windows ? phase.duration : 0ns);
   Schedule schedule = wait_for_start(phase);
-  if (!phase.faults.empty()) {
-    schedule.fault_time = &fault_time_;
-    if (!phase.faults.front().restores_node()) schedule.failover_stall = kFailoverStall;
-  }
+  if (!phase.faults.empty()) schedule.fault_time = &fault_time_;
   fault_time_ = kNever;
   phase_end_ = schedule.end;
   workers_->start_loads(schedule);

@@ -288,9 +288,7 @@ void VolumeLoad::record_latency(const Slot& slot, TimePoint now) {
   const Duration latency = now - slot.intended_time;
   const bool is_read = slot.operation == Operation::kRead;
   (is_read ? measurement_.read_latency : measurement_.write_latency).record(latency);
-  const bool is_stalled = schedule_.failover_stall > 0ns && fault_time < now &&
-                          slot.intended_time < fault_time + schedule_.failover_stall;
-  if (workload_.timeline != nullptr && !is_stalled) {
+  if (workload_.timeline != nullptr) {
     workload_.timeline->record(slot.operation, slot.intended_time - schedule_.measurement_start,
                                latency);
   }

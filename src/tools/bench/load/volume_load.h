@@ -69,9 +69,6 @@ struct Schedule {
   // Holds kNever until another thread stores the time of the phase's first fault, which it does
   // before the fault takes effect. Null if the phase has no fault.
   const std::atomic<TimePoint>* fault_time = nullptr;
-  // The timeline omits the requests that are incomplete at any moment of this long after
-  // fault_time.
-  Duration failover_stall{};
 };
 
 struct Measurement {
