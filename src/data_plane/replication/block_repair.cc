@@ -14,12 +14,12 @@ bool BlockRepair::step() {
   const wire::Capability& capability = group_.get_grant().capability;
   const bool is_replaced_silent =
       capability.has_candidate() &&
-      group_.get_link(capability.replaced_slot).channel.get_health() == transport::Health::kSilent;
+      group_.get_link(capability.replaced_slot).channel.get_health() >= Health::kSilent;
   replaced_silence_start_ = is_replaced_silent ? std::min(replaced_silence_start_, now) : kNever;
   if (!is_running_) {
     if (!has_corrupt_member()) return true;
     if (now < next_round_time_) {
-      group_.step_at(next_round_time_);
+      group_.schedule_step(next_round_time_);
       return false;
     }
     is_running_ = true;
@@ -27,7 +27,7 @@ bool BlockRepair::step() {
     attempt_index_ = 0;
     ++started_round_count_;
   }
-  if (pending_request_id_ != 0 && !get_target().is_available(now)) end_attempt(false);
+  if (pending_request_id_ != 0 && !get_target().is_available()) end_attempt(false);
   while (pending_request_id_ == 0 && attempt_index_ < kAttemptCount) start_attempt();
   if (pending_request_id_ != 0) return false;
 
@@ -35,7 +35,7 @@ bool BlockRepair::step() {
   if (is_exhaustive_) last_exhaustive_round_ = started_round_count_;
   if (has_corrupt_member()) {
     next_round_time_ = now + 1ms + round_backoff_.draw_delay(group_.get_random());
-    group_.step_at(next_round_time_);
+    group_.schedule_step(next_round_time_);
   } else {
     round_backoff_.reset();
   }
@@ -60,7 +60,8 @@ wire::PullRequest BlockRepair::make_pull_request(const MemberLink& target,
                                                  std::uint32_t source_slot) const {
   const wire::StripeGrant& grant = group_.get_grant();
   const MemberId source_id = group_.get_link(source_slot).member_id;
-  const wire::PullScope scope{group_.view_id, group_.settled_through, group_.delta_base};
+  const wire::PullScope scope{group_.get_view_id(), group_.get_settled_through(),
+                              group_.get_delta_base()};
   const wire::Digest ticket = wire::derive_pull_ticket(grant.member_signatures[source_slot], scope);
   return {.source_id = source_id,
           .source_endpoint = grant.endpoints[source_slot],
@@ -77,21 +78,21 @@ bool BlockRepair::has_corrupt_member() const {
 }
 
 bool BlockRepair::is_gone(const MemberLink& link) const {
-  return link.is_lost || link.channel.get_health() == transport::Health::kGone ||
+  return link.is_lost || link.channel.get_health() == Health::kRefused ||
          (link.slot == group_.get_grant().capability.replaced_slot &&
           replaced_silence_start_ <= group_.get_time() - kReplacedMemberTimeout);
 }
 
 void BlockRepair::start_attempt() {
   // The candidate may have been swapped in, and may then have the only good copy.
-  is_exhaustive_ &= !group_.is_swap_requested;
+  is_exhaustive_ &= !group_.is_swap_requested();
   MemberLink& target = get_target();
   // The witness comes first, because it shows which copies of a stale replica are current.
   const MemberLink& source =
       group_.get_link(wire::kWitnessSlot - attempt_index_ % wire::kMemberCount);
   if (&source == &target || !target.has_corrupt_blocks || is_gone(target) || is_gone(source)) {
     ++attempt_index_;
-  } else if (!target.is_available(group_.get_time()) || !source.is_available(group_.get_time())) {
+  } else if (!target.is_available() || !source.is_available()) {
     end_attempt(false);
   } else {
     pending_request_id_ = ++last_request_id_;

@@ -7,37 +7,40 @@
 namespace keel::replication {
 namespace {
 
-// Two view changes and the witness's renewal.
-constexpr unsigned kRequestsPerBypass = 8;
 // I/O waits for the replay, and the missed and the unsettled writes must fit in one tail.
 constexpr std::uint32_t kMissedBlockCountMax = kTailWriteCountMax / 2;
 // Leaves room for a credit window of bulk writes that are already in flight.
 constexpr std::uint32_t kMissedBulkBlockCountMax = 64;
-constexpr Duration kRetryInterval = 500us;
+
+bool is_stalled(const MemberLink& link) {
+  return link.get_health() == Health::kStalled || link.get_health() == Health::kSilent;
+}
 
 }  // namespace
 
-bool Bypass::try_start(std::uint32_t slot, qos::Priority priority) {
-  KEEL_ASSERT(!is_active() && group_.delta_base == group_.settled_through);
-  const TimePoint now = group_.get_time();
+std::optional<std::uint32_t> Bypass::find_stalled_replica() const {
+  const std::uint32_t stalled_slot =
+      group_.get_link(0).get_health() > group_.get_link(1).get_health() ? 0 : 1;
   const wire::StripeGrant& grant = group_.get_grant();
-  if (grant.capability.has_candidate() || grant.avoided_slot) return false;
-  unsigned late_count = 0;
-  for (std::uint32_t member_slot = 0; member_slot < wire::kMemberCount; ++member_slot) {
-    const MemberLink& link = group_.get_link(member_slot);
-    if (!link.is_available(now) || link.is_slow() || link.is_full) return false;
-    late_count += link.is_late() ? 1 : 0;
+  if (!is_stalled(group_.get_link(stalled_slot)) || !group_.get_pair().is_clean() ||
+      grant.capability.has_candidate() || grant.avoided_slot) {
+    return std::nullopt;
   }
-  if (late_count > 1 || !budget_.take_requests(kRequestsPerBypass)) {
-    group_.step_at(now + kRetryInterval);
-    return false;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    const MemberLink& link = group_.get_link(slot);
+    if (!link.is_usable() || link.channel.is_slow() || link.is_full) return std::nullopt;
+    if (slot != stalled_slot && !link.is_healthy()) return std::nullopt;
   }
+  return stalled_slot;
+}
+
+void Bypass::start(std::uint32_t slot) {
+  KEEL_ASSERT(!is_active() && group_.get_delta_base() == group_.get_settled_through());
   missed_writes_ = std::make_shared<MissedWrites>();
   slot_ = slot;
-  priority_ = priority;
-  end_time_ = now + kDurationMax;
+  start_time_ = group_.get_time();
+  return_time_ = kNever;
   ++start_count_;
-  return true;
 }
 
 void Bypass::record_settled_write(const Write& write) {
@@ -45,27 +48,44 @@ void Bypass::record_settled_write(const Write& write) {
   missed_writes_->push_back(
       {write.extent, buffer_pool_.copy(write.data.get_bytes()), write.checksums});
   missed_block_count_ += std::max(write.extent.get_data_block_count(), 1U);
-  if (has_failed()) group_.step_at(group_.get_time());
+  if (missed_block_count_ >= kMissedBulkBlockCountMax) group_.schedule_step(group_.get_time());
 }
 
-bool Bypass::admits_bulk_writes() const { return missed_block_count_ < kMissedBulkBlockCountMax; }
+bool Bypass::admits_bulk_writes() const {
+  return missed_block_count_ < kMissedBulkBlockCountMax ||
+         group_.get_link(slot_).get_health() == Health::kSilent;
+}
 
-std::optional<Pair> Bypass::choose_return_pair() const {
-  if (!group_.get_link(slot_).is_late()) return group_.make_pair(wire::kWitnessSlot);
-  group_.step_at(end_time_);
+// The replays of all stripes are spread over as long as the stall has lasted. They then reach the
+// replica at about the rate at which it missed the writes.
+std::optional<Pair> Bypass::choose_return_pair() {
+  const TimePoint now = group_.get_time();
+  const TimePoint end_time = start_time_ + kDurationMax;
+  if (is_stalled(group_.get_link(slot_))) {
+    return_time_ = kNever;
+  } else if (missed_block_count_ >= kMissedBulkBlockCountMax) {
+    return_time_ = now;
+  } else if (return_time_ == kNever) {
+    return_time_ =
+        now + draw_duration(group_.get_random(), std::min(now - start_time_, (end_time - now) / 2));
+  }
+  if (now >= return_time_) return group_.make_pair(wire::kWitnessSlot);
+  group_.schedule_step(std::min(return_time_, end_time));
   return std::nullopt;
 }
 
-bool Bypass::has_failed() const {
+bool Bypass::has_failed(bool tolerates_silence) const {
   if (!is_active()) return false;
-  const TimePoint now = group_.get_time();
   const MemberLink& replica = group_.get_link(slot_);
-  return !replica.is_available(now) || replica.is_slow() || now >= end_time_ ||
+  const bool is_tolerated =
+      replica.is_healthy() || (tolerates_silence && replica.get_health() == Health::kSilent);
+  return !replica.is_usable() || !is_tolerated || replica.channel.is_slow() ||
+         group_.get_time() >= start_time_ + kDurationMax ||
          missed_block_count_ > kMissedBlockCountMax;
 }
 
 void Bypass::handle_accepted_view() {
-  if (group_.pair.contains(slot_)) stop();
+  if (group_.get_pair().contains(slot_)) stop();
 }
 
 void Bypass::stop() {

@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "data_plane/replication/hedge_budget.h"
 #include "data_plane/replication/stripe_group.h"
 
 namespace keel::replication {
@@ -18,40 +17,38 @@ class Bypass {
 
   static constexpr Duration kDurationMax = 1s;
 
-  Bypass(StripeGroup& group, BufferPool& buffer_pool, HedgeBudget& budget)
-      : group_(group), buffer_pool_(buffer_pool), budget_(budget) {}
+  Bypass(StripeGroup& group, BufferPool& buffer_pool) : group_(group), buffer_pool_(buffer_pool) {}
 
   bool is_active() const { return missed_writes_ != nullptr; }
   // Returns null unless the member in `slot` is bypassed.
   std::shared_ptr<const MissedWrites> find_missed_writes(std::uint32_t slot) const {
     return slot == slot_ ? missed_writes_ : nullptr;
   }
-  // Returns the priority of the stripe's view changes.
-  qos::Priority get_priority() const { return is_active() ? priority_ : qos::Priority::kBulk; }
   std::uint64_t get_start_count() const { return start_count_; }
 
-  // Requires an accepted clean view, in which a conforming write of `priority` waits for the
-  // replica in `slot`. Returns whether the caller is to propose the pair without it.
-  [[nodiscard]] bool try_start(std::uint32_t slot, qos::Priority priority);
+  // Returns the slot of a replica that is kStalled or kSilent, if the pair is clean and the other
+  // members can take its writes.
+  std::optional<std::uint32_t> find_stalled_replica() const;
+  // Requires an accepted clean view. The caller then proposes the pair without `slot`.
+  void start(std::uint32_t slot);
   void record_settled_write(const Write& write);
-  // Bulk writes wait for the replica before they can cause a sync.
+  // Bulk writes wait for a stalled replica before they can cause a sync.
   bool admits_bulk_writes() const;
-  // Requires is_active(). Returns the clean pair once the replica answers.
-  std::optional<Pair> choose_return_pair() const;
+  // Requires is_active(). Returns the clean pair once the replica is to return.
+  std::optional<Pair> choose_return_pair();
   // Whether the bypass must become a failover.
-  bool has_failed() const;
+  bool has_failed(bool tolerates_silence) const;
   void handle_accepted_view();
   void stop();
 
  private:
   StripeGroup& group_;
   BufferPool& buffer_pool_;
-  HedgeBudget& budget_;
   std::shared_ptr<MissedWrites> missed_writes_;  // A view change may use them beyond stop().
   std::uint32_t missed_block_count_ = 0;         // A write without data counts as one.
   std::uint32_t slot_ = 0;
-  qos::Priority priority_{};
-  TimePoint end_time_;
+  TimePoint start_time_;
+  TimePoint return_time_;  // kNever until the replica has answered.
   std::uint64_t start_count_ = 0;
 };
 

@@ -4,26 +4,34 @@
 
 namespace keel::replication {
 
-// Limits the extra requests that one core sends because of late replicas, to 2% of its conforming
-// requests plus a burst. They help against one slow shard, and only add load if all are slow.
+// Limits the extra messages that one core sends for hedges and bypasses. They help against one slow
+// shard, and only add load if all are slow. The burst follows the number of stripes, so that the
+// clients of a shard together have the same burst however many they are.
 class HedgeBudget {
  public:
-  static constexpr unsigned kBurstRequestCount = 2048;
-  static constexpr unsigned kRequestsPerHedge = 50;
+  static constexpr int kStripeBurstMessageCount = 32;
+  static constexpr int kRequestsPerMessage = 8;
 
-  void record_conforming_request() { balance_ = std::min(balance_ + 1, kBalanceMax); }
+  void add_stripe() {
+    balance_max_ += kStripeBalance;
+    balance_ += kStripeBalance;
+  }
+  void remove_stripe() { balance_ = std::min(balance_, balance_max_ -= kStripeBalance); }
+  void record_conforming_request() { balance_ = std::min(balance_ + 1, balance_max_); }
 
-  // Returns whether `request_count` extra requests may be sent.
-  [[nodiscard]] bool take_requests(unsigned request_count) {
-    if (balance_ < request_count * kRequestsPerHedge) return false;
-    balance_ -= request_count * kRequestsPerHedge;
+  // Returns whether `message_count` extra messages may be sent.
+  [[nodiscard]] bool take_messages(int message_count) {
+    if (balance_ < message_count * kRequestsPerMessage) return false;
+    balance_ -= message_count * kRequestsPerMessage;
     return true;
   }
 
  private:
-  static constexpr unsigned kBalanceMax = kBurstRequestCount * kRequestsPerHedge;
+  static constexpr int kStripeBalance = kStripeBurstMessageCount * kRequestsPerMessage;
 
-  unsigned balance_ = kBalanceMax;
+  // The initial part lets a core with one stripe hedge a burst of 64 reads.
+  int balance_max_ = kStripeBalance;
+  int balance_ = balance_max_;
 };
 
 }  // namespace keel::replication

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/assert.h"
 #include "data_plane/transport/connection_pool.h"
 
 namespace keel::replication {
@@ -19,11 +20,15 @@ constexpr Duration kInspectionInterval = 1s;
 constexpr Duration kRejoinTimeoutMin = 30ms;
 constexpr Duration kRejoinTimeoutMax = 4s;
 
+// A bypass sends two messages for each of its view changes, and a renewal to the witness.
+constexpr int kBypassMessageCount = 5;
+constexpr Duration kBypassRetryInterval = 500us;
+
 // A pair is as slow as its slower member, so a failover must remove all members of a worse kind.
 // Where all members are slow now and then, leaving each in turn would keep the stripe degraded.
 bool justifies_failover(const PairDefects& present, const PairDefects& best) {
-  if (best.unhealthy_count > 0) return best.dead_count == 0 && present.dead_count > 0;
-  return present.unhealthy_count > 0 || (best.often_slow_count == 0 && present.slow_count > 0);
+  if (best.unhealthy_count > 0) return best.silent_count == 0 && present.silent_count > 0;
+  return present.unhealthy_count > 0 || (best.recently_slow_count == 0 && present.slow_count > 0);
 }
 
 }  // namespace
@@ -37,13 +42,14 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       group_(context.connection_pool, *this, timer_, counters, grant),
       repair_(group_),
       recovery_(group_, repair_),
-      bypass_(group_, context.buffer_pool, context.hedge_budget),
+      bypass_(group_, context.buffer_pool),
       reads_(group_, repair_, read_lease, context.hedge_budget),
       writes_(group_, recovery_, bypass_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
       takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
       rejoin_timeout_(kRejoinTimeoutMin) {
+  context.hedge_budget.add_stripe();
   request_step();
 }
 
@@ -54,16 +60,17 @@ void Holder::submit(StripeOperation& operation) {
     reads_.enqueue(operation);
   }
   if (operation.is_conforming()) context_.hedge_budget.record_conforming_request();
+  priority_ = operation.priority;
   activity_time_ = group_.get_time();
   needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left();
   link_once(context_.runnable, *this);
 }
 
 void Holder::run() {
-  if (is_stopped_ || is_fenced()) return;
+  if (state_ >= State::kFenced) return;
   if (std::exchange(needs_step_, false)) step();
-  if (is_view_broken_) return;
-  if (const auto slot = group_.find_stalled_replica()) bypass_replica(*slot);
+  if (state_ != State::kServing && state_ != State::kChangingView) return;
+  if (const auto slot = bypass_.find_stalled_replica()) bypass_replica(*slot);
   if (view_change_) return view_change_->send_requests();
   // Reads and writes take turns at the credit that they share.
   for (bool has_started = true; has_started;) {
@@ -80,7 +87,7 @@ void Holder::add_counters(HolderCounters& sum) const {
 
 double Holder::get_congestion() const {
   double congestion = 0;
-  for (const std::uint32_t slot : group_.pair.get_slots()) {
+  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
     congestion = std::max(congestion, group_.get_link(slot).channel.get_congestion());
   }
   return congestion;
@@ -88,16 +95,14 @@ double Holder::get_congestion() const {
 
 void Holder::update_grant(const wire::StripeGrant& grant) {
   const wire::StripeGrant& current = group_.get_grant();
-  if (is_stopped_ || grant.capability.lease_epoch != current.capability.lease_epoch ||
+  if (state_ >= State::kFenced || grant.capability.lease_epoch != current.capability.lease_epoch ||
       grant.capability.issued_revision < current.capability.issued_revision ||
       grant.membership_version < current.membership_version) {
     return;
   }
   const bool has_new_membership = grant.membership_version > current.membership_version;
   if (has_new_membership) {
-    // The requested swap was conditional on the old version, so its outcome is now definite.
-    group_.is_swap_requested = false;
-    if (group_.pair.is_joint) abandon_joint_view();
+    if (group_.get_pair().is_joint) set_state(State::kViewBroken);
     repair_.abandon_attempt();
     bypass_.stop();
     if (!view_change_) recovery_.restart();
@@ -109,7 +114,8 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
     }
   }
   // An idle stripe changes its pair too, or its next request would wait for a stopped node.
-  const bool must_change_pair = grant.avoided_slot && group_.pair.contains(*grant.avoided_slot);
+  const bool must_change_pair =
+      grant.avoided_slot && group_.get_pair().contains(*grant.avoided_slot);
   group_.set_grant(grant);
   needs_connection_ = !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
                                                  has_new_membership || must_change_pair);
@@ -130,15 +136,29 @@ void Holder::start_flush() {
 void Holder::stop() {
   report_.member_progress.emplace();
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
-    report_.member_progress->push_back(group_.get_link(slot).get_progress(group_.settled_through));
-  is_stopped_ = true;
+    report_.member_progress->push_back(
+        group_.get_link(slot).get_progress(group_.get_settled_through()));
   if (std::exchange(report_delay_end_, {})) update_report();
+  set_state(State::kStopped);
   bypass_.stop();
   timer_.cancel();
-  view_change_.reset();
   reads_.clear();
   writes_.clear();
   group_.disconnect();
+}
+
+void Holder::set_state(State state) {
+  using enum State;
+  KEEL_ASSERT(state != kTakingOver && (state_ < kFenced || state >= state_));
+  KEEL_ASSERT(state != kChangingView || state_ != kTakingOver);
+  KEEL_ASSERT((state != kServing && state != kViewChangeFailed) || state_ == kChangingView);
+  if (state != kChangingView && state != kViewChangeFailed) view_change_.reset();
+  state_ = state;
+}
+
+void Holder::break_view() {
+  if (state_ == State::kServing) set_state(State::kViewBroken);
+  if (state_ == State::kChangingView) set_state(State::kViewChangeFailed);
 }
 
 void Holder::request_step() {
@@ -147,7 +167,7 @@ void Holder::request_step() {
 }
 
 void Holder::step() {
-  if (!writes_.has_sequences_left()) return on_fenced(group_.view_id);
+  if (!writes_.has_sequences_left()) return on_fenced(group_.get_view_id());
   if (!group_.is_connected()) {
     if (!std::exchange(needs_connection_, false) && reads_.is_idle() && writes_.is_idle()) {
       return update_report();
@@ -170,15 +190,16 @@ void Holder::step() {
   }
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
     const TimePoint retry_time = group_.get_link(slot).retry_time;
-    if (retry_time > group_.get_time()) group_.step_at(retry_time);
+    if (retry_time > group_.get_time()) group_.schedule_step(retry_time);
   }
   // The witness learns from any message of a clean view that it may drop its blocks.
   MemberLink& witness = group_.get_link(wire::kWitnessSlot);
-  if (is_serving() && group_.pair.is_clean() && witness.committed_view_id != group_.view_id) {
-    witness.clean_view_id = group_.view_id;
+  if (is_serving() && group_.get_pair().is_clean() &&
+      witness.committed_view_id != group_.get_view_id()) {
+    witness.clean_view_id = group_.get_view_id();
     group_.renew(witness, wire::kFlagCommit | wire::kFlagCleanView);
   }
-  const bool is_witness_full = !group_.pair.is_clean() && witness.is_full;
+  const bool is_witness_full = !group_.get_pair().is_clean() && witness.is_full;
   if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
     observer_.on_stripe_change();
   }
@@ -192,7 +213,7 @@ void Holder::step() {
 // It also asks while the stripe is degraded, because only an unanswered request reveals a silent
 // pair member, and the reader of a snapshot may wait for the failover to sync the stale replica.
 void Holder::inspect_members() {
-  if (!group_.get_grant().needs_inspection && group_.pair.is_clean()) return;
+  if (!group_.get_grant().needs_inspection && group_.get_pair().is_clean()) return;
   if (group_.get_time() >= inspection_time_) {
     activity_time_ = group_.get_time();
     inspection_time_ = activity_time_ + kInspectionInterval;
@@ -200,51 +221,71 @@ void Holder::inspect_members() {
       group_.renew(group_.get_link(slot));
     }
   }
-  group_.step_at(inspection_time_);
+  group_.schedule_step(inspection_time_);
 }
 
 void Holder::step_takeover() {
   auto writes = takeover_->step();
   if (!writes) return;
   takeover_.reset();
+  set_state(State::kViewBroken);
   writes_.adopt(std::move(*writes));
   observer_.on_stripe_change();
 }
 
 void Holder::check_view() {
-  if (bypass_.has_failed()) {
+  if (bypass_.has_failed(/*tolerates_silence=*/!is_flush_requested_)) {
     bypass_.stop();
     record_failover();
   }
-  for (const std::uint32_t slot : group_.pair.get_slots()) {
-    is_view_broken_ |= group_.get_link(slot).is_lost;
+  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
+    if (group_.get_link(slot).is_lost) break_view();
   }
   const std::optional<Pair> best = group_.choose_pair();
-  if (!best) return;
+  if (!best || may_postpone_failover()) return;
 
-  const PairDefects defects = group_.count_defects(group_.pair);
+  const PairDefects defects = group_.count_defects(group_.get_pair());
   const PairDefects best_defects = group_.count_defects(*best);
-  if (is_view_broken_ || justifies_failover(defects, best_defects)) {
+  const bool is_view_broken = state_ == State::kViewBroken || state_ == State::kViewChangeFailed;
+  if (is_view_broken || justifies_failover(defects, best_defects)) {
     if (has_served_) record_failover();
     propose_view(*best);
   } else if (view_change_ && best_defects.unhealthy_count == 0 &&
              best_defects.stale_count < defects.stale_count) {
     const TimePoint deadline = view_change_->get_start_time() + rejoin_timeout_;
-    if (group_.get_time() < deadline) return group_.step_at(deadline);
+    if (group_.get_time() < deadline) return group_.schedule_step(deadline);
     rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
     propose_view(*best);
   }
+}
+
+// A silent replica is bypassed once an operation waits for it, so an idle stripe costs nothing.
+bool Holder::may_postpone_failover() const {
+  const std::optional<std::uint32_t> slot = bypass_.find_stalled_replica();
+  return slot && !is_flush_requested_ &&
+         (is_serving() || (state_ == State::kChangingView && bypass_.find_missed_writes(*slot)));
 }
 
 void Holder::bypass_replica(std::uint32_t slot) {
   const Pair pair = group_.make_pair(slot);
   if (view_change_) {
     // The replica may stall again while it returns.
-    if (bypass_.find_missed_writes(slot) && group_.is_usable(pair)) propose_view(pair);
+    if (bypass_.find_missed_writes(slot)) propose_view(pair);
     return;
   }
-  const qos::Priority priority = writes_.get_waiting_priority();
-  if (priority == qos::Priority::kBulk || !bypass_.try_start(slot, priority)) return;
+  if (group_.get_link(slot).get_health() == Health::kSilent) {
+    if (writes_.is_idle() && !reads_.is_waiting_for(slot)) return;
+  } else {
+    const qos::Priority priority = writes_.get_waiting_priority();
+    if (priority == qos::Priority::kBulk) return;
+    if (group_.get_link(1 - slot).get_health() != Health::kGood ||
+        group_.get_link(wire::kWitnessSlot).get_health() != Health::kGood ||
+        !context_.hedge_budget.take_messages(kBypassMessageCount)) {
+      return group_.schedule_step(group_.get_time() + kBypassRetryInterval);
+    }
+    priority_ = priority;
+  }
+  bypass_.start(slot);
   if (report_.is_clean && !report_delay_end_)
     report_delay_end_ = group_.get_time() + Bypass::kDurationMax;
   propose_view(pair);
@@ -257,34 +298,24 @@ void Holder::record_failover() {
 }
 
 void Holder::propose_view(Pair pair) {
-  is_view_broken_ = false;
+  set_state(State::kChangingView);
   recovery_.restart();
   reads_.retry_in_flight();
-  view_change_.emplace(group_, writes_, recovery_, bypass_, pair);
+  view_change_.emplace(group_, writes_, recovery_, bypass_, pair, priority_);
 }
 
-// The links change slots, so the replies of this view must not count any more.
-void Holder::abandon_joint_view() {
-  group_.view_id = get_successor(group_.view_id);
-  group_.pair.is_joint = false;
-  view_change_.reset();
-  is_view_broken_ = true;
-}
-
-void Holder::enter_accepted_view(TimePoint proposal_time) {
-  for (const std::uint32_t slot : group_.pair.get_slots()) {
-    reads_.extend_lease(group_.get_link(slot), proposal_time);
+void Holder::enter_accepted_view() {
+  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
+    reads_.extend_lease(group_.get_link(slot), view_change_->get_start_time());
   }
-  // A witness that missed the takeover may have dropped adopted writes. Their second copy is then
-  // in the stale replica's tail, which a repair reads only once delta_base has settled it.
-  group_.delta_base = std::max(group_.delta_base, view_change_->get_delta_base());
-  view_change_.reset();
+  group_.accept_view(view_change_->get_delta_base());
+  set_state(State::kServing);
   view_start_time_ = group_.get_time();
   if (!std::exchange(has_served_, true)) observer_.on_stripe_change();
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
-    group_.get_link(slot).is_current = group_.pair.contains(slot);
+    group_.get_link(slot).is_current = group_.get_pair().contains(slot);
   }
-  if (group_.pair.is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
+  if (group_.get_pair().is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
   bypass_.handle_accepted_view();
   writes_.acknowledge(MemberId{}, qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
@@ -300,10 +331,10 @@ void Holder::check_idle() {
       observer_.on_stripe_change();
     }
   } else if (group_.get_time() < idle_time) {
-    group_.step_at(idle_time);
+    group_.schedule_step(idle_time);
   } else if (!is_idle || !report_.is_clean || repair_.is_running() ||
              group_.get_grant().capability.has_candidate()) {
-    group_.step_at(group_.get_time() + kIdleTimeout);
+    group_.schedule_step(group_.get_time() + kIdleTimeout);
   } else if (flush_members()) {
     group_.disconnect();
   }
@@ -313,25 +344,25 @@ void Holder::check_idle() {
 // not needed.
 bool Holder::flush_members() {
   bool is_flushed = true;
-  for (const std::uint32_t slot : group_.pair.get_slots()) {
+  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
     MemberLink& link = group_.get_link(slot);
-    if (link.committed_through >= group_.settled_through) continue;
+    if (link.committed_through >= group_.get_settled_through()) continue;
     is_flushed = false;
     group_.renew(link, wire::kFlagCommit);
   }
   const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
-  return is_flushed && (!group_.pair.is_clean() || witness.committed_view_id == group_.view_id ||
-                        !witness.is_healthy(group_.get_time()));
+  return is_flushed && (!group_.get_pair().is_clean() ||
+                        witness.committed_view_id == group_.get_view_id() || !witness.is_healthy());
 }
 
 void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving(),
-                            .excluded_slot = group_.pair.excluded_slot,
+                            .excluded_slot = group_.get_pair().excluded_slot,
                             .snapshot = snapshots_.get_summary()};
-  if (group_.is_swap_requested)
+  if (group_.is_swap_requested())
     report.swap_membership_version = group_.get_grant().membership_version;
-  report.is_clean = is_serving() && group_.pair.is_clean() &&
-                    group_.get_link(wire::kWitnessSlot).committed_view_id == group_.view_id;
+  report.is_clean = is_serving() && group_.get_pair().is_clean() &&
+                    group_.get_link(wire::kWitnessSlot).committed_view_id == group_.get_view_id();
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
     const MemberLink& link = group_.get_link(slot);
     if (link.is_lost) report.lost_member_ids.push_back(link.member_id);
@@ -339,7 +370,7 @@ void Holder::update_report() {
   }
   if (report.is_clean) report_delay_end_.reset();
   if (report_delay_end_ && group_.get_time() < *report_delay_end_)
-    return group_.step_at(*report_delay_end_);
+    return group_.schedule_step(*report_delay_end_);
   if (report == report_) return;
   report_ = std::move(report);
   observer_.on_stripe_change();
@@ -366,9 +397,9 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
     case MessageType::kForward:
       return;  // A forwarded write only shortens the next sync, so its failure does not matter.
     default:
-      if (header.view_id != group_.view_id || handle_view_reply(link, frame)) return;
+      if (header.view_id != group_.get_view_id() || handle_view_reply(link, frame)) return;
       group_.penalize(link);
-      is_view_broken_ |= group_.pair.contains(link.slot);
+      if (group_.get_pair().contains(link.slot)) break_view();
   }
 }
 
@@ -394,12 +425,12 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
     if (!recovery_.handle_sync_reply(frame)) return true;
     if (!view_change_) return header.result == wire::Result::kOk;
   }
-  if (!group_.pair.contains(link.slot)) return false;
+  if (!group_.get_pair().contains(link.slot)) return false;
   if (header.result == wire::Result::kNoSpace) writes_.record_refusal();
   if (view_change_) {
-    if (is_view_broken_) return true;
+    if (state_ == State::kViewChangeFailed) return true;
     if (!view_change_->handle_reply(link, frame)) return false;
-    if (view_change_->is_accepted()) enter_accepted_view(view_change_->get_start_time());
+    if (view_change_->is_accepted()) enter_accepted_view();
     if (header.type == MessageType::kAccept) request_step();
     return true;
   }
@@ -420,12 +451,13 @@ void Holder::on_reset(MemberLink& link) {
   if (takeover_) takeover_->handle_reset(link);
   repair_.handle_reset(link);
   recovery_.handle_reset(link);
-  is_view_broken_ |= group_.pair.contains(link.slot);
+  if (group_.get_pair().contains(link.slot)) break_view();
   request_step();
 }
 
 void Holder::on_fenced(ViewId promised_view_id) {
   fencing_view_id_ = std::max(fencing_view_id_, promised_view_id);
+  set_state(State::kFenced);
   observer_.on_stripe_change();
 }
 

@@ -44,6 +44,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // `counters` and `read_lease` are the volume's.
   Holder(HolderContext& context, HolderObserver& observer, const qos::ServiceCounters& counters,
          ReadLease& read_lease, const wire::StripeGrant& grant);
+  ~Holder() override { context_.hedge_budget.remove_stripe(); }
 
   // Queues `operation`. Overlapping writes take effect in the order of submission.
   void submit(StripeOperation& operation);
@@ -58,9 +59,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   const wire::StripeReport& get_report() const { return report_; }
   bool is_report_delayed() const { return report_delay_end_.has_value(); }
   void add_counters(HolderCounters& sum) const;
-  // When I/O resumed after the last takeover, failover or rejoin.
+  // Returns when I/O resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
-  // Returns that of the more congested path to the pair. See transport::CongestionDetector.
+  // Returns the higher congestion of the paths to the pair. See transport::CongestionDetector.
   double get_congestion() const;
 
   // No previous holder can renew its read lease through this stripe any more.
@@ -84,23 +85,35 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void stop();
 
  private:
+  enum class State : std::uint8_t {
+    kTakingOver,        // takeover_ recovers the history.
+    kViewBroken,        // A request was lost or refused. Nothing is resent within a view.
+    kChangingView,      // view_change_ waits for the members.
+    kViewChangeFailed,  // The replies to view_change_ do not count any more.
+    kServing,           // Reads and writes start only in this state.
+    kFenced,
+    kStopped,
+  };
+
   void on_reply(MemberLink& link, const wire::Frame& frame) override;
   void on_reset(MemberLink& link) override;
   void on_link_change() override { request_step(); }
   void on_fenced(ViewId promised_view_id) override;
 
-  bool is_serving() const { return !takeover_ && !view_change_ && !is_view_broken_; }
+  bool is_serving() const { return state_ == State::kServing; }
+  // Asserts that the holder may go from its present state to `state`.
+  void set_state(State state);
+  void break_view();
   void request_step();
-  // Everything but reads and writes. It runs after each event that is not a successful reply to
-  // one.
+  // Does all work other than reads and writes. Their successful replies need no step.
   void step();
   void inspect_members();
   void step_takeover();
   void check_view();
   void bypass_replica(std::uint32_t slot);
+  bool may_postpone_failover() const;
   void record_failover();
   void propose_view(Pair pair);
-  void abandon_joint_view();
   void check_idle();
   bool flush_members();
   void update_report();
@@ -110,7 +123,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void handle_renewal(MemberLink& link, const wire::FrameHeader& header);
   // Returns false if a working member does not give this reply.
   bool handle_view_reply(MemberLink& link, const wire::Frame& frame);
-  void enter_accepted_view(TimePoint proposal_time);
+  void enter_accepted_view();
 
   HolderContext& context_;
   HolderObserver& observer_;
@@ -125,12 +138,12 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   std::unique_ptr<Takeover> takeover_;
   std::optional<ViewChange> view_change_;
 
-  // A request of the current view was lost or refused. Nothing is resent within a view.
-  bool is_view_broken_ = true;
+  State state_ = State::kTakingOver;
+  // All I/O waits for a view change, so it has the priority of the latest operation.
+  qos::Priority priority_ = qos::Priority::kBulk;
   bool needs_step_ = true;
   bool needs_connection_ = true;
   bool has_served_ = false;
-  bool is_stopped_ = false;
   bool is_flush_requested_ = false;
   bool is_flushed_ = false;
   bool is_witness_full_ = false;

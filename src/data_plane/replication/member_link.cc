@@ -21,8 +21,8 @@ MemberLink::MemberLink(transport::ConnectionPool& pool, LinkObserver& observer,
       observer_(observer),
       lease_epoch_(lease_epoch) {}
 
-bool MemberLink::is_often_slow(TimePoint now) const {
-  return is_slow() || now < slow_time_ + kSlowRecurrenceTime;
+bool MemberLink::was_recently_slow() const {
+  return channel.is_slow() || timers_.get_time() < last_slow_reply_time_ + kSlowRecurrenceTime;
 }
 
 wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {
@@ -69,7 +69,8 @@ void MemberLink::record_flags(std::uint8_t flags) {
   reply_flags = flags;
   const bool reports_full = (flags & wire::kFlagFull) != 0;
   // Writes wait for a full witness.
-  if (is_slow() || (reports_full && slot == wire::kWitnessSlot)) slow_time_ = reply_time;
+  if (channel.is_slow() || (reports_full && slot == wire::kWitnessSlot))
+    last_slow_reply_time_ = reply_time;
   if (std::exchange(is_full, reports_full) != reports_full) observer_.on_link_change();
   const bool reports_corrupt_blocks = (flags & wire::kFlagCorruptBlocks) != 0;
   if (std::exchange(has_corrupt_blocks, reports_corrupt_blocks) != reports_corrupt_blocks) {

@@ -8,13 +8,15 @@
 
 namespace keel::replication {
 
+using transport::Health;
+
 class MemberLink;
 
 class LinkObserver {
  public:
   virtual ~LinkObserver() = default;
 
-  // A reply to a request of the holder, from a member that is not lost.
+  // A member that is not lost has answered a request of the holder.
   virtual void on_reply(MemberLink& link, const wire::Frame& frame) = 0;
   // The link's unanswered requests will never be answered.
   virtual void on_reset(MemberLink& link) = 0;
@@ -30,20 +32,15 @@ class MemberLink final : private transport::ChannelObserver {
   MemberLink(transport::ConnectionPool& pool, LinkObserver& observer, LeaseEpoch lease_epoch,
              MemberId id);
 
-  // Requests can be sent, though perhaps nobody answers.
-  bool is_usable(TimePoint now) const { return channel.is_open() && !is_lost && now >= retry_time; }
-  // The shard answers pings, though perhaps its device completes nothing.
-  bool is_alive(TimePoint now) const {
-    return channel.get_health() <= transport::Health::kHungMedia && !is_lost && now >= retry_time;
-  }
-  bool is_healthy(TimePoint now) const {
-    return is_alive(now) && channel.get_health() != transport::Health::kHungMedia;
-  }
-  bool is_late() const { return channel.get_lateness() != transport::Lateness::kNone; }
-  bool is_slow() const { return channel.get_health() == transport::Health::kSlow; }
+  // Requests can be sent, though the member may not answer.
+  bool is_usable() const { return channel.is_open() && !is_excluded(); }
+  // Returns the health of the channel, or kRefused for a member that is lost or penalized.
+  Health get_health() const { return is_excluded() ? Health::kRefused : channel.get_health(); }
+  // The member has not failed, though it may be late.
+  bool is_healthy() const { return get_health() <= Health::kStalled; }
+  bool is_available() const { return channel.is_open() && is_healthy(); }
   // The member is slow, or was so recently that it will probably be slow again.
-  bool is_often_slow(TimePoint now) const;
-  bool is_available(TimePoint now) const { return channel.is_open() && is_healthy(now); }
+  bool was_recently_slow() const;
   // Returns what the member must have for any later holder. The writes above `settled_through` were
   // not acknowledged, so it need not keep them.
   wire::MemberProgress get_progress(Sequence settled_through) const;
@@ -54,15 +51,16 @@ class MemberLink final : private transport::ChannelObserver {
   std::uint32_t slot = 0;
   transport::Channel channel;
 
-  wire::MemberProgress earlier_progress{member_id};  // What it confirmed to previous holders.
+  // The member confirmed this progress to previous holders.
+  wire::MemberProgress earlier_progress{member_id};
   // The member no longer has a write or a promise that it confirmed, so it is never used again.
   bool is_lost = false;
   // The member has every settled write, so it can accept a view without a sync.
   bool is_current = false;
-  // After an error, the member is left alone until this time.
+  // After an error, the holder sends the member no request until this time.
   TimePoint retry_time;
 
-  // From the member's last reply.
+  // These four fields describe the member's last reply.
   bool is_full = false;
   std::uint8_t reply_flags = 0;
   bool has_corrupt_blocks = false;
@@ -72,10 +70,10 @@ class MemberLink final : private transport::ChannelObserver {
   // The member had not promised a later holder at this time.
   TimePoint renewal_time;
   ShardClock shard_clock;
-  // The view and the member's settled_through at its last renewal with kFlagCommit.
+  // These are the view and the member's settled_through at its last renewal with kFlagCommit.
   ViewId committed_view_id{};
   Sequence committed_through{};
-  // The last view in which a witness was told to discard its tail, which may hold withdrawn writes.
+  // In this view, a witness was last told to discard its tail, which may hold withdrawn writes.
   ViewId clean_view_id{};
 
  private:
@@ -83,6 +81,7 @@ class MemberLink final : private transport::ChannelObserver {
   void on_reset() override;
   void on_health_change() override { observer_.on_link_change(); }
 
+  bool is_excluded() const { return is_lost || timers_.get_time() < retry_time; }
   void record_flags(std::uint8_t flags);
   void record_confirmation(const wire::Frame& frame);
   bool has_rolled_back(const wire::FrameHeader& header, const wire::MemberStatus& status) const;
@@ -90,8 +89,8 @@ class MemberLink final : private transport::ChannelObserver {
   const TimerQueue& timers_;
   LinkObserver& observer_;
   const LeaseEpoch lease_epoch_;
-  TimePoint slow_time_ = kImmediately;  // Of the last reply that showed the member to be slow.
-  // What the member has reported as durable.
+  TimePoint last_slow_reply_time_ = kImmediately;
+  // The member has reported this state as durable.
   wire::MemberStatus confirmed_;
   Sequence confirmed_settled_through_{};
 };

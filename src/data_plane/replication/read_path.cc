@@ -33,6 +33,8 @@ bool deliver_result(StripeOperation& operation, const wire::Frame& frame) {
   return true;
 }
 
+bool is_late(const MemberLink& link) { return link.get_health() != Health::kGood; }
+
 // A volume below its share is served promptly even by a saturated shard, so its own unanswered work
 // does not show the saturation. The shard's backlog does, and a read that can go elsewhere leaves
 // the shard to those that cannot, such as a degraded stripe's.
@@ -47,7 +49,7 @@ bool has_slower_media(const MemberLink& link, const MemberLink& other) {
 
 bool is_better_for(const StripeOperation& operation, const MemberLink& link,
                    const MemberLink& other) {
-  if (link.is_late() != other.is_late()) return other.is_late();
+  if (link.get_health() != other.get_health()) return link.get_health() < other.get_health();
   if (operation.is_conforming()) {
     if (has_slower_media(link, other)) return false;
     if (has_slower_media(other, link)) return true;
@@ -79,17 +81,23 @@ bool ReadPath::start_next() {
 
 // A hedge keeps the send_time of its read, which extends the lease by less than it could.
 void ReadPath::hedge_late_reads() {
-  const bool is_first_late = group_.get_link(0).is_late();
-  if (is_first_late == group_.get_link(1).is_late()) return;
+  const bool is_first_late = is_late(group_.get_link(0));
+  if (is_first_late == is_late(group_.get_link(1))) return;
   MemberLink& replica = group_.get_link(is_first_late ? 1 : 0);
   for (std::uint32_t request_id = 0; request_id < in_flight_.size(); ++request_id) {
     const auto& [operation, unanswered_slots] = in_flight_[request_id];
     if (operation != nullptr && operation->is_conforming() && !unanswered_slots[replica.slot] &&
-        can_serve(replica, *operation) && budget_.take_requests(1)) {
+        can_serve(replica, *operation) && budget_.take_messages(1)) {
       ++hedge_count_;
       send_read(replica, request_id);
     }
   }
+}
+
+bool ReadPath::is_waiting_for(std::uint32_t slot) const {
+  return std::ranges::any_of(in_flight_, [&](const SentRead& read) {
+    return read.operation != nullptr && read.unanswered_slots == 1U << slot;
+  });
 }
 
 void ReadPath::send_read(MemberLink& replica, std::uint32_t request_id) {
@@ -117,7 +125,7 @@ void ReadPath::renew_ended_lease() {
   std::optional<TimePoint> reading_time;
   for (const std::uint32_t slot : {0, 1}) {
     const MemberLink& replica = group_.get_link(slot);
-    if (!group_.pair.contains(slot) || get_lease_end_ns(replica)) continue;
+    if (!group_.get_pair().contains(slot) || get_lease_end_ns(replica)) continue;
     reading_time = std::max(reading_time, std::optional{replica.shard_clock.get_reading_time()});
   }
   if (!reading_time) return;
@@ -132,10 +140,11 @@ void ReadPath::renew_ended_lease() {
 
 // The reply to the read counts for `read_replica`, so one other member suffices.
 void ReadPath::renew_lease_early(const MemberLink& read_replica) {
-  for (const std::uint32_t slot : group_.pair.get_slots()) {
+  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
     if (slot == read_replica.slot) continue;
-    const bool is_late = group_.get_link(slot).is_renewing || group_.get_link(slot).is_late();
-    group_.renew(group_.get_link(is_late ? group_.pair.excluded_slot : slot));
+    MemberLink& link = group_.get_link(slot);
+    const bool is_prompt = !link.is_renewing && !is_late(link);
+    group_.renew(is_prompt ? link : group_.get_link(group_.get_pair().excluded_slot));
   }
 }
 
@@ -145,7 +154,7 @@ void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
     const TimePoint time = group_.get_link(slot).renewal_time;
     // A later holder may have either the candidate or the replaced member in this slot.
     const bool is_joint =
-        group_.is_swap_requested && slot == group_.get_grant().capability.replaced_slot;
+        group_.is_swap_requested() && slot == group_.get_grant().capability.replaced_slot;
     return is_joint ? std::min(time, group_.get_link(wire::kCandidateSlot).renewal_time) : time;
   };
   const auto [earlier, later] = std::minmax({get_renewal_time(0), get_renewal_time(1)});
@@ -153,7 +162,7 @@ void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
 }
 
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
-  return group_.pair.contains(replica.slot) &&
+  return group_.get_pair().contains(replica.slot) &&
          (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 && replica.channel.has_credit() &&
          get_lease_end_ns(replica);
 }
@@ -192,7 +201,7 @@ bool ReadPath::handle_first_reply(StripeOperation& operation, MemberLink& link,
   }
   if (has_lease_ended) {
     queued_.push_front(operation);
-    group_.step_at(group_.get_time());
+    group_.schedule_step(group_.get_time());
   } else if (is_corrupt) {
     link.has_corrupt_blocks = true;
     // Only a failure that has outlasted a round of repair is final.
@@ -218,9 +227,9 @@ void ReadPath::complete_read(StripeOperation& operation, StatusCode code, qos::P
 }
 
 void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& link) {
-  group_.step_at(group_.get_time());
+  group_.schedule_step(group_.get_time());
   operation.corrupt_slot_mask_ |= 1U << link.slot;
-  if (group_.pair.is_clean() && operation.corrupt_slot_mask_ != 0b11) {
+  if (group_.get_pair().is_clean() && operation.corrupt_slot_mask_ != 0b11) {
     return queued_.push_front(operation);
   }
   operation.corrupt_slot_mask_ = 0;

@@ -28,6 +28,9 @@ class ReadPath {
            std::ranges::none_of(in_flight_, &SentRead::operation);
   }
 
+  // Whether only the replica in `slot` can complete one of the reads in flight.
+  bool is_waiting_for(std::uint32_t slot) const;
+
   // Sends the first queued read if it can, and returns whether it did. Requires an accepted view.
   bool start_next();
   // Also sends the conforming reads that wait for a late replica to the other one. Requires an

@@ -20,24 +20,22 @@ constexpr std::uint32_t kSyncCountMax = 16;
 
 // A member that is catching up paces the writes, so it may be slow only if the pair is no better.
 bool can_catch_up(const StripeGroup& group, const MemberLink& link) {
-  return link.is_available(group.get_time()) &&
-         (!link.is_slow() || group.count_defects(group.pair).often_slow_count > 0);
+  return link.is_available() &&
+         (!link.channel.is_slow() || group.count_defects(group.get_pair()).recently_slow_count > 0);
 }
 
 }  // namespace
 
 std::optional<Pair> Recovery::step() {
   if (target_ != nullptr && !can_catch_up(group_, *target_)) restart();
-  if (group_.is_swap_requested) return rejoin_during_swap();
+  if (group_.is_swap_requested()) return rejoin_during_swap();
 
   const wire::Capability& capability = group_.get_grant().capability;
-  const Pair pair = group_.pair;
+  const Pair pair = group_.get_pair();
   const std::optional<std::uint32_t> avoided_slot = group_.get_grant().avoided_slot;
   if (capability.has_candidate() && can_catch_up(group_, group_.get_link(wire::kCandidateSlot))) {
-    // Only the member outside the pair is replaced, so that the pair is a majority of the old and
-    // of the new membership.
     if (capability.replaced_slot == wire::kWitnessSlot) {
-      group_.is_swap_requested = pair.is_clean();
+      if (pair.is_clean()) group_.request_swap();
     } else if ((pair.is_clean() && !avoided_slot) ||
                pair.excluded_slot == capability.replaced_slot) {
       return replace_replica(capability.replaced_slot);
@@ -54,7 +52,7 @@ std::optional<Pair> Recovery::step() {
 
 // A replica that is being replaced stays out, but one that has failed since the request returns.
 std::optional<Pair> Recovery::rejoin_during_swap() {
-  const Pair pair = group_.pair;
+  const Pair pair = group_.get_pair();
   if (pair.is_clean() || !pair.is_joint) return std::nullopt;
   return rejoin(group_.get_link(pair.excluded_slot));
 }
@@ -69,12 +67,12 @@ std::optional<Pair> Recovery::leave_out_member(std::uint32_t slot) const {
 std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
   const std::uint32_t source_slot = 1 - replaced_slot;
   if (!continue_sync(group_.get_link(wire::kCandidateSlot), source_slot)) return std::nullopt;
-  if (group_.pair.is_clean()) {
-    if (group_.get_link(wire::kWitnessSlot).is_available(group_.get_time())) {
+  if (group_.get_pair().is_clean()) {
+    if (group_.get_link(wire::kWitnessSlot).is_available()) {
       return group_.make_pair(replaced_slot);
     }
   } else if (synced_through_ >= fill_through_) {
-    group_.is_swap_requested = true;
+    group_.request_swap();
   } else {
     start_next_sync(source_slot);
   }
@@ -101,7 +99,7 @@ bool Recovery::continue_sync(MemberLink& target, std::uint32_t source_slot) {
     start_time_ = now + draw_duration(group_.get_random(), kStartJitter);
   const TimePoint start_time = std::max(start_time_, stable_time_ - kStablePeriod);
   if (now < start_time) {
-    group_.step_at(start_time);
+    group_.schedule_step(start_time);
   } else {
     start_time_ = {};
     target_ = &target;

@@ -18,7 +18,7 @@ class Recovery {
   std::optional<Pair> step();
   // Abandons the sync in progress, after a change of the view or the membership.
   void restart();
-  void handle_accepted_view() { fill_through_ = group_.settled_through; }
+  void handle_accepted_view() { fill_through_ = group_.get_settled_through(); }
   void handle_failover();
   void handle_reset(const MemberLink& link);
 

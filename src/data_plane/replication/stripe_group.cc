@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/assert.h"
 #include "data_plane/transport/connection_pool.h"
 #include "data_plane/wire/view_id.h"
 
@@ -14,20 +15,26 @@ constexpr Duration kErrorPenalty = 100ms;
 
 StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
                          const qos::ServiceCounters& counters, const wire::StripeGrant& grant)
-    : view_id(wire::make_first_view_id(grant.capability.lease_epoch, grant.attach_epoch)),
-      settled_through(grant.capability.origin.sequence),
-      delta_base(settled_through),
-      pool_(pool),
+    : pool_(pool),
       timers_(pool.get_timers()),
       observer_(observer),
       timer_(timer),
-      counters_(counters) {
+      counters_(counters),
+      view_id_(wire::make_first_view_id(grant.capability.lease_epoch, grant.attach_epoch)),
+      settled_through_(grant.capability.origin.sequence),
+      delta_base_(settled_through_) {
   set_grant(grant);
 }
 
 RandomEngine& StripeGroup::get_random() const { return pool_.get_random(); }
 
 void StripeGroup::set_grant(const wire::StripeGrant& grant) {
+  if (grant.membership_version > grant_.membership_version) {
+    // The requested swap was conditional on the old version, so its outcome is now definite.
+    is_swap_requested_ = false;
+    // The links change slots, so the replies of a joint view must not count any more.
+    if (pair_.is_joint) propose_view(make_pair(pair_.excluded_slot));
+  }
   grant_ = grant;
   auto old_links = std::move(links_);
   for (std::uint32_t slot = 0; slot < wire::kSlotCount; ++slot) {
@@ -44,6 +51,42 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
       if (progress.member_id == member_id) links_[slot]->earlier_progress = progress;
   }
   if (is_connected_) connect();
+}
+
+void StripeGroup::adopt_history(Sequence settled_through, Sequence delta_base) {
+  KEEL_ASSERT(!is_view_accepted_ && settled_through >= settled_through_);
+  settled_through_ = settled_through;
+  delta_base_ = delta_base;
+}
+
+void StripeGroup::propose_view(Pair pair) {
+  KEEL_ASSERT(pair.is_joint == make_pair(pair.excluded_slot).is_joint);
+  view_id_ = get_successor(view_id_);
+  pair_ = pair;
+  is_view_accepted_ = false;
+}
+
+// A witness that missed the takeover may have dropped adopted writes. Their second copy is then in
+// the stale replica's tail, which a repair reads only once delta_base has settled it.
+void StripeGroup::accept_view(Sequence member_delta_base) {
+  KEEL_ASSERT(!is_view_accepted_);
+  is_view_accepted_ = true;
+  delta_base_ = std::max(delta_base_, member_delta_base);
+  settle_write(settled_through_);
+}
+
+void StripeGroup::settle_write(Sequence sequence) {
+  KEEL_ASSERT(is_view_accepted_ && sequence >= settled_through_);
+  settled_through_ = sequence;
+  if (pair_.is_clean()) delta_base_ = sequence;
+}
+
+// Only the member outside the pair is replaced, so that the pair is a majority of the old and of
+// the new membership.
+void StripeGroup::request_swap() {
+  KEEL_ASSERT(is_view_accepted_ && grant_.capability.has_candidate() &&
+              pair_.excluded_slot == grant_.capability.replaced_slot);
+  is_swap_requested_ = true;
 }
 
 void StripeGroup::connect() {
@@ -67,7 +110,7 @@ void StripeGroup::disconnect() {
 }
 
 Pair StripeGroup::make_pair(std::uint32_t excluded_slot) const {
-  return {excluded_slot, is_swap_requested && excluded_slot != grant_.capability.replaced_slot};
+  return {excluded_slot, is_swap_requested_ && excluded_slot != grant_.capability.replaced_slot};
 }
 
 std::optional<Pair> StripeGroup::choose_pair() const {
@@ -78,45 +121,36 @@ std::optional<Pair> StripeGroup::choose_pair() const {
   return best;
 }
 
-std::optional<std::uint32_t> StripeGroup::find_stalled_replica() const {
-  if (!pair.is_clean()) return std::nullopt;
-  for (const std::uint32_t slot : {0, 1}) {
-    if (links_[slot]->channel.get_lateness() == transport::Lateness::kStalled) return slot;
-  }
-  return std::nullopt;
-}
-
 bool StripeGroup::is_usable(Pair option) const {
-  return std::ranges::all_of(
-      option.get_slots(), [&](std::uint32_t slot) { return links_[slot]->is_usable(get_time()); });
+  return std::ranges::all_of(option.get_slots(),
+                             [&](std::uint32_t slot) { return links_[slot]->is_usable(); });
 }
 
 PairDefects StripeGroup::count_defects(Pair option) const {
-  const TimePoint now = get_time();
   PairDefects defects;
   for (const std::uint32_t slot : option.get_slots()) {
     const MemberLink& link = *links_[slot];
-    // A witness needs only the writes above delta_base.
+    // A witness needs only the writes above delta_base_.
     const bool needs_no_writes =
-        get_role_slot(link) == wire::kWitnessSlot && delta_base == settled_through;
-    defects.dead_count += link.is_alive(now) ? 0 : 1;
-    defects.unhealthy_count += link.is_healthy(now) ? 0 : 1;
+        get_role_slot(link) == wire::kWitnessSlot && delta_base_ == settled_through_;
+    defects.silent_count += link.get_health() >= Health::kSilent ? 1 : 0;
+    defects.unhealthy_count += link.is_healthy() ? 0 : 1;
     defects.stale_count += link.is_current || needs_no_writes ? 0 : 1;
-    defects.often_slow_count += link.is_often_slow(now) ? 1 : 0;
-    defects.slow_count += link.is_slow() ? 1 : 0;
+    defects.recently_slow_count += link.was_recently_slow() ? 1 : 0;
+    defects.slow_count += link.channel.is_slow() ? 1 : 0;
   }
   return defects;
 }
 
 void StripeGroup::penalize(MemberLink& link) {
   link.retry_time = get_time() + kErrorPenalty + draw_duration(get_random(), kErrorPenalty);
-  step_at(get_time());
+  schedule_step(get_time());
 }
 
 wire::FrameHeader StripeGroup::complete_header(wire::FrameHeader header) const {
-  header.view_id = view_id;
-  header.settled_through = settled_through;
-  header.delta_base = delta_base;
+  header.view_id = view_id_;
+  header.settled_through = settled_through_;
+  header.delta_base = delta_base_;
   header.counters = counters_;
   return header;
 }
@@ -137,7 +171,7 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const W
 }
 
 void StripeGroup::renew(MemberLink& link, std::uint8_t flags, qos::Priority priority) {
-  if (link.is_renewing || !link.is_usable(get_time())) return;
+  if (link.is_renewing || !link.is_usable()) return;
   link.is_renewing = true;
   send(link, {.type = wire::MessageType::kRenew,
               .flags = flags,

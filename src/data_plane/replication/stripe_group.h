@@ -22,7 +22,7 @@ struct Pair {
   bool contains(std::uint32_t slot) const {
     return slot == wire::kCandidateSlot ? is_joint : slot != excluded_slot;
   }
-  // The first is always a replica.
+  // The first slot is always that of a replica.
   std::span<const std::uint32_t> get_slots() const {
     return std::span{kSlots[excluded_slot]}.first(is_joint ? 3 : 2);
   }
@@ -35,12 +35,12 @@ struct Pair {
        {0, 1, wire::kCandidateSlot}}};
 };
 
-// How many members of a pair have each defect, from the worst to the mildest. Less is better.
+// Counts the members of a pair that have each defect, from the worst defect to the mildest.
 struct PairDefects {
-  unsigned dead_count = 0;
-  unsigned unhealthy_count = 0;  // Dead, or with hung media.
-  unsigned stale_count = 0;      // Needs a sync before it accepts a view.
-  unsigned often_slow_count = 0;
+  unsigned silent_count = 0;     // Health::kSilent or worse.
+  unsigned unhealthy_count = 0;  // Health::kHungMedia or worse.
+  unsigned stale_count = 0;      // The member needs a sync before it accepts a view.
+  unsigned recently_slow_count = 0;
   unsigned slow_count = 0;
 
   auto operator<=>(const PairDefects&) const = default;
@@ -56,11 +56,27 @@ class StripeGroup {
 
   TimePoint get_time() const { return timers_.get_time(); }
   RandomEngine& get_random() const;
-  void step_at(TimePoint time) { timers_.schedule(timer_, time); }
+  void schedule_step(TimePoint time) { timers_.schedule(timer_, time); }
 
   const wire::StripeGrant& get_grant() const { return grant_; }
-  // Links follow their members to new slots and endpoints.
+  // Links follow their members to new slots and endpoints. A new membership ends a joint view.
   void set_grant(const wire::StripeGrant& grant);
+
+  ViewId get_view_id() const { return view_id_; }
+  Pair get_pair() const { return pair_; }
+  Sequence get_settled_through() const { return settled_through_; }
+  Sequence get_delta_base() const { return delta_base_; }
+  // The controller may swap the candidate in at any time, until a grant with a new
+  // membership_version says whether it has.
+  bool is_swap_requested() const { return is_swap_requested_; }
+
+  // Only these transitions and set_grant change that state. Each asserts its precondition.
+  void adopt_history(Sequence settled_through, Sequence delta_base);
+  void propose_view(Pair pair);
+  // `member_delta_base` is the highest delta_base in the replies that accepted the view.
+  void accept_view(Sequence member_delta_base);
+  void settle_write(Sequence sequence);
+  void request_swap();
 
   // An idle stripe closes its channels, and keeps what it knows.
   bool is_connected() const { return is_connected_; }
@@ -80,15 +96,13 @@ class StripeGroup {
   Pair make_pair(std::uint32_t excluded_slot) const;
   // Returns the usable pair with the fewest defects.
   std::optional<Pair> choose_pair() const;
-  // Returns the slot of a stalled replica, if the pair is clean.
-  std::optional<std::uint32_t> find_stalled_replica() const;
   bool is_usable(Pair option) const;
   PairDefects count_defects(Pair option) const;
 
   // Makes `link` unusable for a while, after a reply that a working member does not give.
   void penalize(MemberLink& link);
 
-  // These fill in the state below.
+  // These functions fill in the view_id, settled_through, delta_base and counters of `header`.
   wire::FrameHeader complete_header(wire::FrameHeader header) const;
   void send(MemberLink& link, wire::FrameHeader header, std::initializer_list<Bytes> body = {},
             Bytes data = {});
@@ -97,14 +111,6 @@ class StripeGroup {
   // Does nothing if the link is not usable or is already renewing.
   void renew(MemberLink& link, std::uint8_t flags = 0,
              qos::Priority priority = qos::Priority::kBulk);
-
-  ViewId view_id;
-  Pair pair;
-  Sequence settled_through{};
-  Sequence delta_base{};
-  // The controller may swap the candidate in at any time, until a new membership_version says
-  // whether it has.
-  bool is_swap_requested = false;
 
  private:
   transport::ConnectionPool& pool_;
@@ -115,6 +121,13 @@ class StripeGroup {
   std::array<std::unique_ptr<MemberLink>, wire::kSlotCount> links_;
   bool is_connected_ = false;
   wire::StripeGrant grant_;
+
+  ViewId view_id_;
+  Pair pair_;
+  bool is_view_accepted_ = false;
+  Sequence settled_through_;
+  Sequence delta_base_;
+  bool is_swap_requested_ = false;
 };
 
 }  // namespace keel::replication

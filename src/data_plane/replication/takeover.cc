@@ -17,7 +17,7 @@ bool Takeover::Promise::has_in_tail(Sequence sequence) const {
 
 std::optional<std::vector<Write>> Takeover::step() {
   if (group_.get_time() < retry_time_) {
-    group_.step_at(retry_time_);
+    group_.schedule_step(retry_time_);
     return std::nullopt;
   }
   if (!history_) {
@@ -28,8 +28,7 @@ std::optional<std::vector<Write>> Takeover::step() {
   History& history = *history_;
   if (!read_tail(history)) return std::nullopt;
 
-  group_.settled_through = history.settled_through;
-  group_.delta_base = history.delta_base;
+  group_.adopt_history(history.settled_through, history.delta_base);
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const auto& promise = members_[slot].promise;
     group_.get_link(slot).is_current =
@@ -43,7 +42,7 @@ void Takeover::request_promises() {
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     MemberLink& link = group_.get_link(slot);
     MemberProgress& member = members_[slot];
-    if (member.promise || member.is_waiting || !link.is_usable(group_.get_time())) continue;
+    if (member.promise || member.is_waiting || !link.is_usable()) continue;
     member.is_waiting = true;
     group_.send(link, {.type = wire::MessageType::kPromise});
   }
@@ -56,14 +55,14 @@ bool Takeover::has_enough_promises() {
     if (members_[slot].promise) {
       ++promise_count;
     } else {
-      is_promise_expected |= group_.get_link(slot).is_healthy(group_.get_time());
+      is_promise_expected |= group_.get_link(slot).is_healthy();
     }
   }
   if (promise_count < 2) return false;
   third_promise_deadline_ =
       std::min(third_promise_deadline_, group_.get_time() + kThirdPromiseTimeout);
   if (!is_promise_expected || group_.get_time() >= third_promise_deadline_) return true;
-  group_.step_at(third_promise_deadline_);
+  group_.schedule_step(third_promise_deadline_);
   return false;
 }
 
@@ -114,8 +113,7 @@ bool Takeover::read_tail(History& history) {
     MemberLink& link = group_.get_link(slot);
     if (member.unreadable_sequence == extent.sequence) {
       is_unreadable = true;
-    } else if (link.is_usable(group_.get_time()) &&
-               link.channel.get_health() != transport::Health::kSilent) {
+    } else if (link.is_usable() && link.get_health() < Health::kSilent) {
       if (std::exchange(member.is_waiting, true)) return false;
       group_.send(link, {.type = wire::MessageType::kReadTail,
                          .credit = static_cast<std::uint8_t>(extent.block_count),
@@ -131,7 +129,7 @@ bool Takeover::read_tail(History& history) {
   history_.reset();
   third_promise_deadline_ = kNever;
   retry_time_ = group_.get_time() + kRetryDelay;
-  group_.step_at(retry_time_);
+  group_.schedule_step(retry_time_);
   return false;
 }
 

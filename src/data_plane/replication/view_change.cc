@@ -8,14 +8,13 @@ using wire::MessageType;
 using wire::Result;
 
 ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery,
-                       const Bypass& bypass, Pair pair)
+                       const Bypass& bypass, Pair pair, qos::Priority priority)
     : group_(group),
       writes_(writes),
       recovery_(recovery),
       start_time_(group.get_time()),
-      priority_(bypass.get_priority()) {
-  group.view_id = get_successor(group.view_id);
-  group.pair = pair;
+      priority_(priority) {
+  group.propose_view(pair);
   writes.begin_view();
   for (const std::uint32_t slot : pair.get_slots()) {
     members_[slot].missed_writes = bypass.find_missed_writes(slot);
@@ -24,7 +23,7 @@ ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery
 }
 
 void ViewChange::send_requests() {
-  for (const std::uint32_t slot : group_.pair.get_slots()) {
+  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
     MemberLink& link = group_.get_link(slot);
     if (members_[slot].step == Step::kStaging && stage_writes(link))
       send_accept(link, Step::kAccepting);
@@ -82,7 +81,7 @@ bool ViewChange::start_next_sync() {
   const auto behind = std::ranges::find(members_, Step::kBehind, &MemberProgress::step);
   if (behind == members_.end()) return true;
   MemberLink& link = group_.get_link(behind - members_.begin());
-  const std::uint32_t source_slot = group_.pair.get_partner(group_.get_role_slot(link));
+  const std::uint32_t source_slot = group_.get_pair().get_partner(group_.get_role_slot(link));
   if (members_[source_slot].step == Step::kSyncing) return false;
   if (std::ranges::count(members_, Step::kSyncing, &MemberProgress::step) > 0) return true;
   behind->step = Step::kSyncing;
@@ -91,7 +90,7 @@ bool ViewChange::start_next_sync() {
 }
 
 bool ViewChange::is_accepted() const {
-  return std::ranges::all_of(group_.pair.get_slots(), [&](std::uint32_t slot) {
+  return std::ranges::all_of(group_.get_pair().get_slots(), [&](std::uint32_t slot) {
     return members_[slot].step == Step::kAccepted;
   });
 }

@@ -18,7 +18,7 @@ class ViewChange {
   // Proposes `pair` under the group's next view_id. The unsettled writes must not change until the
   // view is accepted or abandoned.
   ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, const Bypass& bypass,
-             Pair pair);
+             Pair pair, qos::Priority priority);
 
   // Sends what the members' credit allows.
   void send_requests();

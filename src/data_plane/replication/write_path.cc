@@ -22,7 +22,7 @@ WritePath::WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass)
 void WritePath::adopt(std::vector<Write> writes) {
   const wire::StripeGrant& grant = group_.get_grant();
   snapshots_through_ = grant.last_snapshot_id == SnapshotId{} ? grant.capability.origin.sequence
-                                                              : group_.settled_through;
+                                                              : group_.get_settled_through();
   for (Write& write : writes) {
     ++unsettled_write_count_;
     unsettled_block_count_ += write.extent.get_data_block_count();
@@ -46,12 +46,12 @@ bool WritePath::start_next() {
   Extent& extent = operation.write.extent;
   // A marker changes nothing that a previous holder can read.
   if (group_.get_time() < first_write_time_ && extent.kind != ExtentKind::kSnapshot) {
-    group_.step_at(first_write_time_);
+    group_.schedule_step(first_write_time_);
     return false;
   }
   if (!has_window(extent)) return false;
   if (!operation.is_conforming() && !bypass_.admits_bulk_writes()) return false;
-  const auto slots = group_.pair.get_slots();
+  const auto slots = group_.get_pair().get_slots();
   for (const std::uint32_t slot : slots) {
     MemberLink& link = group_.get_link(slot);
     if (!link.is_full) continue;
@@ -61,7 +61,7 @@ bool WritePath::start_next() {
   }
 
   const Sequence previous_sequence =
-      unsettled_.empty() ? group_.settled_through : unsettled_.back().write.extent.sequence;
+      unsettled_.empty() ? group_.get_settled_through() : unsettled_.back().write.extent.sequence;
   extent.sequence = last_assigned_ = get_successor(last_assigned_);
   operation.send_time = group_.get_time();
   unsettled_.push_back(take_front(queued_));
@@ -88,7 +88,7 @@ bool WritePath::has_window(const Extent& extent) const {
   const MemberLink* const forward_target = recovery_.get_forward_target();
   return unsettled_write_count_ < kTailWriteCountMax &&
          unsettled_block_count_ + extent.get_data_block_count() <= kTailBlockCountMax &&
-         std::ranges::all_of(group_.pair.get_slots(), has_credit) &&
+         std::ranges::all_of(group_.get_pair().get_slots(), has_credit) &&
          (forward_target == nullptr || forward_target->channel.has_credit());
 }
 
@@ -103,13 +103,13 @@ bool WritePath::handle_full(MemberLink& link) {
   // A full witness empties when the stale replica rejoins, so the write waits, unless that replica
   // has no space either.
   const bool is_witness = group_.get_role_slot(link) == wire::kWitnessSlot;
-  MemberLink& excluded = group_.get_link(group_.pair.excluded_slot);
-  if (is_witness && excluded.is_full && excluded.is_available(group_.get_time())) {
+  MemberLink& excluded = group_.get_link(group_.get_pair().excluded_slot);
+  if (is_witness && excluded.is_full && excluded.is_available()) {
     return handle_full(excluded);
   }
   if (is_witness || link.is_reclaiming() ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
-    group_.step_at(expiry_time);
+    group_.schedule_step(expiry_time);
     return promote_trim();
   }
   // Writes complete in order, so that a read behind this one has no earlier write to wait for.
@@ -120,7 +120,7 @@ bool WritePath::handle_full(MemberLink& link) {
 
 bool WritePath::promote_trim() {
   const auto trim = std::find_if(queued_.begin(), queued_.end(), [&](const auto& operation) {
-    return std::ranges::all_of(group_.pair.get_slots(), [&](std::uint32_t slot) {
+    return std::ranges::all_of(group_.get_pair().get_slots(), [&](std::uint32_t slot) {
       return group_.get_link(slot).has_space_for(operation.write.extent);
     });
   });
@@ -155,7 +155,7 @@ void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
 
 void WritePath::acknowledge(MemberId reply_member_id, qos::Phase phase,
                             const wire::ShardTimes& shard_times) {
-  const auto slots = group_.pair.get_slots();
+  const auto slots = group_.get_pair().get_slots();
   Sequence stored_by_all = stored_through_[slots.front()];
   for (const std::uint32_t slot : slots)
     stored_by_all = std::min(stored_by_all, stored_through_[slot]);
@@ -164,11 +164,11 @@ void WritePath::acknowledge(MemberId reply_member_id, qos::Phase phase,
     StripeOperation& operation = take_front(unsettled_);
     --unsettled_write_count_;
     unsettled_block_count_ -= operation.write.extent.get_data_block_count();
-    group_.settled_through = operation.write.extent.sequence;
+    group_.settle_write(operation.write.extent.sequence);
     bypass_.record_settled_write(operation.write);
     has_trimmed |= operation.write.extent.kind == ExtentKind::kTrim;
     if (operation.write.extent.kind == ExtentKind::kSnapshot) {
-      snapshots_through_ = group_.settled_through;
+      snapshots_through_ = group_.get_settled_through();
     } else if (MemberLink* const target = recovery_.get_forward_target()) {
       group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write,
                         snapshots_through_);
@@ -177,7 +177,6 @@ void WritePath::acknowledge(MemberId reply_member_id, qos::Phase phase,
     operation.shard_times = shard_times;
     operation.on_completion(StatusCode::kOk, phase);
   }
-  if (group_.pair.is_clean()) group_.delta_base = group_.settled_through;
   if (!has_trimmed) return;
   last_trim_time_ = group_.get_time();
   // A trim frees nothing until the members know that it is settled.

@@ -74,11 +74,13 @@ void PullRequest::step() {
 
 bool PullRequest::has_source_failed() {
   if (result_) return false;
-  if (channel_.is_open()) return channel_.get_health() == transport::Health::kSilent;
-  // The connection may be in its backoff after an earlier failure, so kSilent is not final yet.
+  if (channel_.is_open()) return channel_.get_health() >= transport::Health::kSilent;
+  // The connection may be in its backoff after an earlier failure, so kUnreachable is not final
+  // yet.
   TimerQueue& timers = get_context().timers;
   timers.schedule(timer_, open_deadline_);
-  return timers.get_time() >= open_deadline_ || channel_.get_health() == transport::Health::kGone;
+  return timers.get_time() >= open_deadline_ ||
+         channel_.get_health() == transport::Health::kRefused;
 }
 
 void PullRequest::set_result(Result result) {

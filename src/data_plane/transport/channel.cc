@@ -60,20 +60,20 @@ void Channel::close() {
 
 Health Channel::get_health() const {
   if (connection_ == nullptr) return Health::kGood;
-  return is_refused_ ? Health::kGone : connection_->get_health();
+  return is_refused_ ? Health::kRefused : connection_->get_estimator().get_health();
 }
 
-Lateness Channel::get_lateness() const {
-  return connection_ == nullptr ? Lateness::kNone : connection_->get_lateness();
+bool Channel::is_slow() const {
+  return connection_ != nullptr && connection_->get_estimator().is_slow();
 }
 
 Duration Channel::get_media_time() const {
   if (connection_ == nullptr) return {};
-  return connection_->get_media_time().get_duration(pool_.get_timers().get_time());
+  return connection_->get_estimator().get_media_time(pool_.get_timers().get_time());
 }
 
 void Channel::record_media_time(Duration sample) {
-  connection_->get_media_time().record_sample(sample, pool_.get_timers().get_time());
+  connection_->get_estimator().record_media_time(sample, pool_.get_timers().get_time());
 }
 
 std::uint32_t Channel::get_shard_backlog() const {
@@ -142,7 +142,7 @@ void Channel::move_if_drained() {
   if (used_credit_ > 0 || !is_draining()) return;
   Channel& next = successor_->channel;
   // The observer is not told of a move, so the health must stay the same.
-  if (next.get_health() == get_health() && next.get_lateness() == get_lateness()) {
+  if (next.get_health() == get_health() && next.is_slow() == is_slow()) {
     next.connection_->get_congestion_detector().adopt_base_round_trip(
         connection_->get_congestion_detector());
     std::swap(connection_, next.connection_);

@@ -7,7 +7,7 @@
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/transport/connection.h"
-#include "data_plane/transport/lateness_detector.h"
+#include "data_plane/transport/health_estimator.h"
 #include "data_plane/transport/traffic_class.h"
 #include "data_plane/wire/messages.h"
 
@@ -33,18 +33,9 @@ class ChannelObserver {
   virtual void on_reply(const wire::Frame& frame) = 0;
   // The channel was open and is not any more. Its unanswered requests will never be answered.
   virtual void on_reset() = 0;
-  // The channel's Health may have changed, a stall has ended, or its Lateness has risen while it
-  // has unanswered requests.
+  // The result of get_health or is_slow may have changed. The observer does not hear of the end of
+  // kLate, and hears of the start of kLate or kStalled only if the channel has unanswered requests.
   virtual void on_health_change() = 0;
-};
-
-// From best to worst.
-enum class Health : std::uint8_t {
-  kGood,       // Nothing is known against the member.
-  kSlow,       // The shard keeps stalling for less than the ping timeout, or reports slow media.
-  kHungMedia,  // The shard answers, and reports that its device does not.
-  kSilent,     // The shard missed a ping timeout, or the last connection to it failed.
-  kGone,       // The shard answers, and does not have the member or rejects the capability.
 };
 
 // A client's ordered, flow-controlled stream of requests to one member. From open() to close(), it
@@ -60,8 +51,8 @@ class Channel : public ListNode<Channel> {
 
   bool is_open() const { return is_open_; }
   Health get_health() const;
-  Lateness get_lateness() const;
-  // See MediaTimeEstimate. Recording requires is_open().
+  // HealthEstimator describes these three functions. Recording requires is_open().
+  bool is_slow() const;
   Duration get_media_time() const;
   void record_media_time(Duration sample);
   std::uint32_t get_used_credit() const { return used_credit_; }

@@ -19,9 +19,6 @@ constexpr std::size_t kReceiveBytesMax = 2 * kStepReceiveBytes;
 // A batch of this many frames is due, which keeps the peer supplied when frames are small.
 constexpr std::uint32_t kBatchFrameCountMax = 30;
 constexpr Duration kProbeInterval = 1s;
-// While a ping in a datagram is unanswered, a retransmission is requested after doubling delays.
-// The request after the longest one is in the stream.
-constexpr Duration kPingRetryDelayMax = 4ms;
 
 // Other frames are rare, and failure detection and failover wait for them.
 bool is_batchable(MessageType type) {
@@ -33,7 +30,8 @@ bool is_batchable(MessageType type) {
 // queries from hundreds of clients at once, which over TCP would prolong the pause many times.
 bool may_use_datagram(MessageType type) {
   using enum MessageType;
-  return type == kRead || type == kAppend || type == kRenew || type == kRetransmit || type == kPing;
+  return type == kRead || type == kAppend || type == kStage || type == kAccept || type == kRenew ||
+         type == kRetransmit || type == kPing;
 }
 
 }  // namespace
@@ -65,7 +63,6 @@ void Connection::disconnect() {
   route_.reset();
   receive_job_.unlink();
   send_job_.unlink();
-  ping_retry_timer_.cancel();
   unread_input_time_ = kNever;
   partial_frame_.clear();
   received_frame_count_ = missing_frame_index_ = 0;
@@ -125,8 +122,10 @@ void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) 
     may_send_datagrams_ = !is_shard();
     if (is_shard()) route_->send_probe();
   } else if (header.frame_index > received_frame_count_) {
-    if (std::exchange(missing_frame_index_, received_frame_count_) != received_frame_count_)
-      request_retransmission();
+    send({.type = MessageType::kRetransmit}, {}, {}, input_priority_.get());
+    // The previous request for this frame may be lost too, and the peer then takes no datagram.
+    batch_.needs_stream |=
+        std::exchange(missing_frame_index_, received_frame_count_) == received_frame_count_;
   } else if (header.frame_index == received_frame_count_ && is_receiving_) {
     may_send_datagrams_ |= is_shard();
     on_receive(/*is_datagram=*/true);
@@ -166,23 +165,12 @@ bool Connection::handle_frame(const wire::Frame& frame) {
   ++received_frame_count_;
   const bool is_ping = frame.header.type == MessageType::kPing;
   const bool is_retransmit = frame.header.type == MessageType::kRetransmit;
-  if (is_ping) ping_retry_timer_.cancel();
   if ((is_retransmit || (is_ping && is_shard())) && output_.has_unacknowledged_datagrams()) {
     batch_.due_bytes = output_.peek_stream().size();
     batch_.priority = input_priority_.get();
     schedule_output();
   }
   return is_retransmit || on_frame(frame);
-}
-
-void Connection::retry_ping() {
-  request_retransmission();
-  if (ping_retry_delay_ >= kPingRetryDelayMax || !may_send_datagrams_ || !output_.fits_datagram()) {
-    batch_.needs_stream = true;
-  } else {
-    scheduler_.get_timers().schedule(ping_retry_timer_,
-                                     scheduler_.get_time() + (ping_retry_delay_ *= 2));
-  }
 }
 
 // ---- Output ----
@@ -196,7 +184,6 @@ void Connection::send(const wire::FrameHeader& header, std::initializer_list<Byt
   batch_.slack_end = std::min({batch_.slack_end, now + header.slack_us * 1us, now + kSlackMax});
   batch_.priority = std::min(batch_.priority, priority);
   const bool is_own_ping = header.type == MessageType::kPing && !is_shard();
-  batch_.has_ping |= is_own_ping;
   // A bulk ping measures the stream, and finds a connection that the shard no longer has.
   batch_.needs_stream |=
       !may_use_datagram(header.type) || (is_own_ping && priority == Priority::kBulk);
@@ -227,10 +214,6 @@ Duration Connection::send_output() {
   if (!may_send_datagrams_ || batch_.needs_stream || !output_.fits_datagram()) return send_stream();
   const auto [frame_index, frames] = output_.take_datagram();
   route_->send_frames(frame_index, frames);
-  if (batch_.has_ping) {
-    ping_retry_delay_ = std::min(get_reply_timeout(), kPingRetryDelayMax);
-    scheduler_.get_timers().schedule(ping_retry_timer_, scheduler_.get_time() + ping_retry_delay_);
-  }
   batch_ = {};
   on_datagram_sent();
   return get_send_cost(frames.size());

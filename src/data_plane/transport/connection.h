@@ -50,10 +50,6 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   // Closes the socket and calls on_disconnect. It must not be called from on_frame.
   void disconnect();
 
-  // Has both sides repeat their unacknowledged datagrams in the stream.
-  void request_retransmission() {
-    send({.type = wire::MessageType::kRetransmit}, {}, {}, input_priority_.get());
-  }
   // Uses only the stream until the shard echoes another probe.
   void suspend_datagrams() { may_send_datagrams_ = false; }
   bool has_unread_datagrams() const { return route_ && route_->get_port().has_unread_input(); }
@@ -65,8 +61,6 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
 
   virtual void on_receive(bool /*is_datagram*/) {}
   virtual void on_datagram_sent() {}
-  // Returns how long a reply takes at most, as a rule.
-  virtual Duration get_reply_timeout() const { return Duration::max(); }
   // Returns false if the frame violates the protocol, which disconnects.
   virtual bool on_frame(const wire::Frame& frame) = 0;
   // May destroy the connection.
@@ -80,7 +74,6 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
     qos::Priority priority = qos::Priority::kBulk;
     std::size_t due_bytes = 0;  // Unsent, up to the end of the last frame that must not wait.
     bool needs_stream = false;
-    bool has_ping = false;
   };
 
   void on_readable() final;
@@ -88,7 +81,6 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   void on_datagram(const wire::DatagramHeader& header, Bytes payload) final;
 
   bool is_shard() const { return route_ && route_->get_port().is_shard(); }
-  void retry_ping();
   Duration receive_stream();
   // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
   bool handle_frames(Bytes& input);
@@ -121,8 +113,6 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   std::vector<std::byte> partial_frame_;
   std::uint64_t missing_frame_index_ = 0;  // Of the last frame whose loss has been reported.
   TimePoint next_probe_time_;
-  Timer ping_retry_timer_{[this] { retry_ping(); }};
-  Duration ping_retry_delay_{};
 };
 
 }  // namespace keel::transport

@@ -59,15 +59,14 @@ class ConnectionPool {
   ConnectionContext& get_context() { return context_; }
   TimerQueue& get_timers() { return timers_; }
   RandomEngine& get_random() { return random_; }
-  PingTimeout& get_ping_timeout() { return ping_timeout_; }
-  std::size_t get_connection_count() const { return connections_.size(); }
+  NetworkEstimate& get_network_estimate() { return network_estimate_; }
 
  private:
   io::Network& network_;
   ConnectionContext& context_;
   TimerQueue& timers_;
   const Options options_;
-  PingTimeout ping_timeout_{options_.ping_timeout};
+  NetworkEstimate network_estimate_{options_.ping_timeout};
   RandomEngine random_;
   std::optional<DatagramPort> ipv4_port_;
   std::optional<DatagramPort> ipv6_port_;

@@ -23,9 +23,9 @@ constexpr Duration kPriorityRequestLifetime = 500ms;
 constexpr Duration kSharedProbeInterval = 4ms;
 constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
 
-// After a short pause, a shard owes a reply to each of its clients. If they all took that delay for
-// a stall, their view changes would overload the other shards too.
-constexpr Duration kPingAllowancePerClient = 60us;
+// A shard that pauses for a moment is pinged by hundreds of clients at once, which over TCP would
+// prolong the pause many times. After a longer silence, datagrams may not be arriving.
+constexpr Duration kStreamPingSilenceMin = 5ms;
 
 // After this many timeouts in a row, datagrams seem not to arrive at all.
 constexpr unsigned kDatagramTimeoutCountMax = 6;
@@ -36,9 +36,9 @@ ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
     : Connection(pool.get_context(), SIZE_MAX),
       pool_(pool),
       key_(key),
-      detector_(pool.get_ping_timeout()),
+      estimator_(pool.get_network_estimate()),
       connect_timer_([this] { connect(); }),
-      check_timer_([this] { check_liveness(); }),
+      check_timer_([this] { check_silence(); }),
       probe_timer_([this] { send_ping(); }),
       release_timer_([this] { pool_.destroy_connection(key_); }) {
   connect();
@@ -76,27 +76,28 @@ std::uint32_t ShardConnection::get_backlog() const {
 
 void ShardConnection::record_request(std::uint32_t credit) {
   unanswered_credit_ += credit;
-  detector_.record_request();
-  start_checks();
+  estimator_.expect_reply(pool_.get_timers().get_time());
+  update_timers();
 }
 
 void ShardConnection::record_reply(std::uint32_t credit) {
   unanswered_credit_ -= credit;
   if (unanswered_credit_ > 0) return;
   has_unanswered_datagram_ = false;
-  lateness_detector_.stop_waiting();
-  if (lateness_detector_.get_deadline() == kNever) lateness_timer_.cancel();
+  update_timers();
 }
 
 void ShardConnection::record_bulk_request(std::uint32_t block_count) {
   const TimePoint now = pool_.get_timers().get_time();
-  if (congestion_detector_.record_bulk_request(block_count, now) && !ping_time_) send_ping();
+  if (congestion_detector_.record_bulk_request(block_count, now) && unanswered_ping_count_ == 0)
+    send_ping();
 }
 
 void ShardConnection::record_priority_request(VolumeId volume_id) {
   priority_volume_id_ = volume_id;
   priority_request_time_ = pool_.get_timers().get_time();
-  expect_prompt_reply();
+  estimator_.expect_prompt_reply(priority_request_time_);
+  update_timers();
 }
 
 bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
@@ -106,54 +107,24 @@ bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
 
 void ShardConnection::on_datagram_sent() {
   has_unanswered_datagram_ = true;
-  expect_prompt_reply();
-}
-
-void ShardConnection::expect_prompt_reply() {
-  lateness_detector_.start_waiting(pool_.get_timers().get_time());
-  pool_.get_timers().schedule(lateness_timer_, lateness_detector_.get_deadline());
-}
-
-void ShardConnection::check_lateness() {
-  TimerQueue& timers = pool_.get_timers();
-  const TimePoint now = timers.get_time();
-  if (has_unread_datagrams() || is_waiting_for_core())
-    return timers.schedule(lateness_timer_, now + qos::CoreScheduler::kStepCost);
-  const Duration allowance = detector_.get_ping_allowance() +
-                             probe_interval_ / kSharedProbeInterval * kPingAllowancePerClient;
-  const bool has_risen = lateness_detector_.check(now, allowance);
-  timers.schedule(lateness_timer_, lateness_detector_.get_deadline());
-  if (!has_risen) return;
-  if (!ping_time_) send_ping(qos::Priority::kHighest);
-  for (auto next = channels_.begin(); next != channels_.end();) {
-    const Channel& channel = *next++;
-    if (channel.get_used_credit() > 0) channel.observer_.on_health_change();
-  }
+  estimator_.expect_prompt_reply(pool_.get_timers().get_time());
+  update_timers();
 }
 
 void ShardConnection::on_receive(bool is_datagram) {
   if (is_datagram) datagram_timeout_count_ = 0;
-  if (lateness_detector_.record_receive(pool_.get_timers().get_time()) == Lateness::kStalled) {
-    has_ping_stalled_ = true;
-    notify_channels();
-  }
-  if (const Duration silence = detector_.record_receive(); silence > Duration::zero()) {
-    pool_.get_ping_timeout().record_silence(silence, counted_round_, pool_.get_connection_count(),
-                                            pool_.get_timers().get_time());
-  }
+  has_ping_stalled_ |= estimator_.get_silence() > Duration{} && health_ >= Health::kStalled;
+  estimator_.record_receive(pool_.get_timers().get_time());
+  update_timers();
+  notify_channels();
 }
 
 bool ShardConnection::on_frame(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (!is_established_) return handle_hello(frame);
-  if ((header.flags & wire::kFlagHungMedia) != 0) {
-    set_health(Health::kHungMedia);
-  } else {
-    const bool is_slow = (header.flags & wire::kFlagSlowMedia) != 0 || detector_.is_stalling();
-    set_health(is_slow ? Health::kSlow : Health::kGood);
-  }
+  estimator_.record_reply(header.flags, header.type == wire::MessageType::kPing);
+  notify_channels();
   if (header.type == wire::MessageType::kPing) return handle_ping_reply(frame);
-  detector_.record_reply();
   backlog_block_count_ = header.shard_times.backlog_block_count;
   backlog_time_ = pool_.get_timers().get_time();
   // The replies to a channel that has been closed or reset are dropped.
@@ -181,28 +152,26 @@ bool ShardConnection::handle_hello(const wire::Frame& frame) {
 
 bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
   const auto reply = wire::read_body<wire::PingReply>(frame);
-  if (!reply || !ping_time_) return false;
+  if (!reply || unanswered_ping_count_ == 0) return false;
+  if (--unanswered_ping_count_ > 0) return true;
   probe_interval_ = std::min(reply->connection_count, kProbeSharerCountMax) * kSharedProbeInterval;
   const TimePoint now = pool_.get_timers().get_time();
   const Duration socket_time = frame.header.shard_times.queue_us * 1us + get_input_age();
-  detector_.record_round_trip(now - *ping_time_);
-  detector_.pause_pings(probe_interval_);
-  congestion_detector_.record_round_trip(now - *ping_time_, socket_time, now);
-  ping_time_.reset();
+  estimator_.record_round_trip(now - ping_time_, probe_interval_, now);
+  congestion_detector_.record_round_trip(now - ping_time_, socket_time, now);
   connect_backoff_.reset();
   // Only another sample tells a stall from a network that has become slow.
-  if (std::exchange(has_ping_stalled_, false)) send_ping();
+  if (std::exchange(has_ping_stalled_, false)) send_ping(qos::Priority::kHighest);
+  update_timers();
   return true;
 }
 
 void ShardConnection::on_disconnect() {
   is_established_ = false;
-  ping_time_.reset();
-  check_timer_.cancel();
-  probe_timer_.cancel();
-  lateness_timer_.cancel();
-  lateness_detector_ = {};
-  health_ = Health::kSilent;
+  unanswered_ping_count_ = 0;
+  estimator_.record_disconnect();
+  health_ = estimator_.get_health();
+  update_timers();
   pool_.schedule_retry(connect_timer_, connect_backoff_);
   TimerQueue& timers = pool_.get_timers();
   if (channels_.empty()) timers.schedule(release_timer_, timers.get_time());
@@ -211,57 +180,66 @@ void ShardConnection::on_disconnect() {
 
 void ShardConnection::connect() {
   attach_socket(pool_.get_network().connect(key_.endpoint));
-  start_checks();
+  estimator_.expect_reply(pool_.get_timers().get_time());
+  update_timers();
 }
 
-void ShardConnection::start_checks() {
-  if (check_timer_.is_linked()) return;
-  probe_timer_.cancel();
-  TimerQueue& timers = pool_.get_timers();
-  detector_.restart(timers.get_time());
-  timers.schedule(check_timer_, timers.get_time() + detector_.get_check_interval());
-}
-
-void ShardConnection::check_liveness() {
+void ShardConnection::check_silence() {
   TimerQueue& timers = pool_.get_timers();
   const TimePoint now = timers.get_time();
   // A backlog of this core says nothing about the shard, and a reconnect would add to it.
   if (is_waiting_for_core())
-    return timers.schedule(check_timer_, now + detector_.get_check_interval());
-  pool_.get_ping_timeout().advance_time(now);
-  const bool needs_ping = detector_.check(now);
-  if (is_established_ && unanswered_credit_ == 0 && !ping_time_) {
-    // Only a reply restores kGood.
-    if (health_ != Health::kGood || detector_.has_recent_stalls())
-      timers.schedule(probe_timer_, now + draw_duration(pool_.get_random(), 2 * probe_interval_));
-    return;
+    return timers.schedule(check_timer_, now + qos::CoreScheduler::kBatchDelay);
+  if (has_unread_datagrams() && health_ < Health::kStalled)
+    return timers.schedule(check_timer_, now + qos::CoreScheduler::kStepCost);
+  const bool is_first_ping = health_ == Health::kGood;
+  if (estimator_.check_silence(now) && is_established_) {
+    if (is_first_ping && std::exchange(has_unanswered_datagram_, false) &&
+        ++datagram_timeout_count_ >= kDatagramTimeoutCountMax) {
+      suspend_datagrams();
+    }
+    const bool may_use_datagram = estimator_.get_silence() < kStreamPingSilenceMin;
+    send_ping(may_use_datagram ? qos::Priority::kHighest : qos::Priority::kBulk);
   }
-  if (detector_.get_silence() >= kDisconnectSilence) return disconnect();
-  timers.schedule(check_timer_, now + detector_.get_check_interval());
-  if (needs_ping && is_established_ && !ping_time_) send_ping();
-  if (detector_.has_timed_out()) set_health(Health::kSilent);
-}
-
-void ShardConnection::send_ping(qos::Priority priority) {
-  if (std::exchange(has_unanswered_datagram_, false) &&
-      ++datagram_timeout_count_ >= kDatagramTimeoutCountMax) {
-    suspend_datagrams();
-  }
-  ping_time_ = pool_.get_timers().get_time();
-  send({.type = wire::MessageType::kPing}, {}, {}, priority);
-  start_checks();
-}
-
-void ShardConnection::set_health(Health health) {
-  if (health == health_) return;
-  health_ = health;
-  start_checks();
+  if (estimator_.get_silence() >= kDisconnectSilence) return disconnect();
+  update_timers();
   notify_channels();
 }
 
+void ShardConnection::send_ping(qos::Priority priority) {
+  ++unanswered_ping_count_;
+  ping_time_ = pool_.get_timers().get_time();
+  send({.type = wire::MessageType::kPing}, {}, {}, priority);
+  estimator_.expect_reply(ping_time_);
+  update_timers();
+}
+
+void ShardConnection::update_timers() {
+  TimerQueue& timers = pool_.get_timers();
+  if (has_socket() && (!is_established_ || unanswered_credit_ > 0 || unanswered_ping_count_ > 0)) {
+    probe_timer_.cancel();
+    return timers.schedule(check_timer_, estimator_.get_deadline());
+  }
+  estimator_.stop_waiting();
+  check_timer_.cancel();
+  if (!is_established_ || !estimator_.needs_probes()) return probe_timer_.cancel();
+  if (probe_timer_.is_linked()) return;
+  timers.schedule(probe_timer_,
+                  timers.get_time() + draw_duration(pool_.get_random(), 2 * probe_interval_));
+}
+
+// Lateness is frequent, so it is reported only to the channels that wait for the shard.
 void ShardConnection::notify_channels() {
-  for (auto next = channels_.begin(); next != channels_.end();)
-    next++->observer_.on_health_change();
+  const Health previous = std::exchange(health_, estimator_.get_health());
+  const bool was_slow = std::exchange(is_slow_, estimator_.is_slow());
+  if (was_slow == is_slow_ && previous >= health_ && previous <= std::max(health_, Health::kLate))
+    return;
+  update_timers();
+  const bool affects_all = was_slow != is_slow_ || health_ < previous || health_ > Health::kStalled;
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    const Channel& channel = *next++;
+    if (affects_all || channel.get_used_credit() > 0) channel.observer_.on_health_change();
+  }
 }
 
 }  // namespace keel::transport

@@ -2,13 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <optional>
-
 #include "data_plane/transport/channel.h"
 #include "data_plane/transport/congestion_detector.h"
-#include "data_plane/transport/failure_detector.h"
-#include "data_plane/transport/lateness_detector.h"
-#include "data_plane/transport/media_time_estimate.h"
 
 namespace keel::transport {
 
@@ -28,10 +23,8 @@ class ShardConnection final : public Connection {
   void add_channel(Channel& channel);
   void remove_channel(Channel& channel);
 
-  Health get_health() const { return health_; }
-  Lateness get_lateness() const { return lateness_detector_.get_lateness(); }
+  HealthEstimator& get_estimator() { return estimator_; }
   std::uint32_t get_backlog() const;
-  MediaTimeEstimate& get_media_time() { return media_time_; }
   CongestionDetector& get_congestion_detector() { return congestion_detector_; }
   bool is_established() const { return is_established_; }
   const wire::Challenge& get_challenge() const { return challenge_; }
@@ -53,19 +46,15 @@ class ShardConnection final : public Connection {
  private:
   void on_receive(bool is_datagram) override;
   void on_datagram_sent() override;
-  Duration get_reply_timeout() const override { return lateness_detector_.get_timeout(); }
   bool on_frame(const wire::Frame& frame) override;
   void on_disconnect() override;
 
   bool handle_hello(const wire::Frame& frame);
   bool handle_ping_reply(const wire::Frame& frame);
   void connect();
-  void start_checks();
-  void check_liveness();
-  void expect_prompt_reply();
-  void check_lateness();
+  void check_silence();
   void send_ping(qos::Priority priority = qos::Priority::kBulk);
-  void set_health(Health health);
+  void update_timers();
   void notify_channels();
 
   ConnectionPool& pool_;
@@ -80,21 +69,20 @@ class ShardConnection final : public Connection {
   bool is_established_ = false;
   bool has_reported_version_ = false;
   wire::Challenge challenge_{};
-  Health health_ = Health::kGood;
   std::uint32_t backlog_block_count_ = 0;
   TimePoint backlog_time_;
-  FailureDetector detector_;
-  PingTimeout::Round counted_round_{};
+  HealthEstimator estimator_;
+  // The channels were last told of these two results of estimator_.
+  Health health_ = Health::kGood;
+  bool is_slow_ = false;
   CongestionDetector congestion_detector_;
-  std::optional<TimePoint> ping_time_;  // Of the ping that is unanswered.
+  unsigned unanswered_ping_count_ = 0;
+  TimePoint ping_time_;  // Of the last ping.
+  bool has_ping_stalled_ = false;
   Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};
-  MediaTimeEstimate media_time_;
-  LatenessDetector lateness_detector_;
-  bool has_ping_stalled_ = false;
   bool has_unanswered_datagram_ = false;
   unsigned datagram_timeout_count_ = 0;  // Since the last datagram arrived.
-  Timer lateness_timer_{[this] { check_lateness(); }};
   Timer connect_timer_;
   Timer check_timer_;
   Timer probe_timer_;

@@ -91,7 +91,7 @@ TEST(CongestionTest, InputThatAClientHasNotReadYetIsNoSilence) {
   process.add_poller(client);
   client.is_receiving = false;
   cluster.loop.run_for(200ms);
-  EXPECT_EQ(client.get_connection().get_health(), transport::Health::kGood);
+  EXPECT_EQ(client.get_connection().get_estimator().get_health(), transport::Health::kGood);
 }
 
 // Answers each frame with a ping.

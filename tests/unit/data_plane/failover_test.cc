@@ -17,10 +17,13 @@ TEST(FailoverTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvicts
   client.get_process().set_paused(false);
   client.wait_for_requests();
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+  EXPECT_EQ(client.get_volume().get_statistics().bypass_count, 0);
 
   cluster.get_node(0).process.set_paused(true);
   const TimePoint start_time = cluster.loop.get_time();
   EXPECT_LT(client.run(Operation::kWrite, 0, kBlockBytes, 2).completion_time - start_time, 100ms);
+  EXPECT_EQ(client.get_volume().get_statistics().bypass_count, 1);
+  cluster.loop.run_for(510ms);
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
 }
 

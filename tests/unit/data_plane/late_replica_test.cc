@@ -157,7 +157,7 @@ TEST_F(LateReplicaTest, ReplicaThatStallsAgainWhileItReturnsIsBypassedAgain) {
 
 TEST_F(LateReplicaTest, BypassOfASilentReplicaBecomesAFailoverThatNoWriteWaitsFor) {
   cluster_.network.block_link(simulation::HostId{0}, kClientHost);
-  EXPECT_LT(run_requests(Operation::kWrite, 200), 4ms);
+  EXPECT_LT(run_requests(Operation::kWrite, 1500), 4ms);
   EXPECT_EQ(get_statistics().failover_count, 2);
   EXPECT_FALSE(client_.get_volume().get_report().stripes[0].is_clean);
   cluster_.network.unblock_link(simulation::HostId{0}, kClientHost);
@@ -209,15 +209,17 @@ TEST_F(LateReplicaTest, NothingIsBypassedOrHedgedWhileBothReplicasStall) {
   for (const TestRequest& request : client_.requests) EXPECT_EQ(request.code, StatusCode::kOk);
 }
 
-TEST(HedgeBudgetTest, AllowsABurstAndThenTwoPercent) {
+TEST(HedgeBudgetTest, AllowsABurstForEachStripeAndThenOneMessageInEightRequests) {
   replication::HedgeBudget budget;
-  ASSERT_TRUE(budget.take_requests(replication::HedgeBudget::kBurstRequestCount));
+  for (int index = 0; index < 4; ++index) budget.add_stripe();
+  budget.remove_stripe();
+  ASSERT_TRUE(budget.take_messages(4 * replication::HedgeBudget::kStripeBurstMessageCount));
   int hedge_count = 0;
   for (int index = 0; index < 1000; ++index) {
     budget.record_conforming_request();
-    hedge_count += budget.take_requests(1) ? 1 : 0;
+    hedge_count += budget.take_messages(1) ? 1 : 0;
   }
-  EXPECT_EQ(hedge_count, 20);
+  EXPECT_EQ(hedge_count, 125);
 }
 
 }  // namespace

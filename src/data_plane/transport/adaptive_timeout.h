@@ -8,29 +8,31 @@
 
 namespace keel::transport {
 
-// The ping timeout of all connections of one core. A failover helps against one slow shard. If many
-// answer late, the network or the fleet is overloaded, and failovers would only add to that. The
-// timeout then doubles until few replies take half of it. See journal/congestion.md.
-class PingTimeout {
+// A timeout that all connections of one core share. Avoiding a shard helps if few shards are slow.
+// If many answer late, the network or the fleet is overloaded, and view changes would only add to
+// the load. The timeout then doubles until few replies take half of it. See journal/congestion.md.
+class AdaptiveTimeout {
  public:
   // A period between two adjustments, in which each connection counts once.
   enum class Round : std::uint64_t {};
 
-  explicit PingTimeout(Duration minimum) : minimum_(minimum), timeout_(minimum) {}
+  AdaptiveTimeout(Duration minimum, Duration round_duration)
+      : minimum_(minimum), round_duration_(round_duration), timeout_(minimum) {}
 
-  Duration get_minimum() const { return minimum_; }
   Duration get_duration() const { return timeout_; }
+  bool is_raised() const { return timeout_ > minimum_; }
 
   // Halves the timeout for each round that has ended without a doubling.
   void advance_time(TimePoint now) {
     if (now < round_end_) return;
-    for (; round_end_ <= now && timeout_ > minimum_; round_end_ += kRoundDuration)
+    for (; round_end_ <= now && is_raised(); round_end_ += round_duration_)
       timeout_ = std::max(timeout_ / 2, minimum_);
     start_round(now);
   }
 
-  // A reply has ended `silence` on one of the core's `connection_count` connections. Shards that
-  // have failed send none, so they never raise the timeout. `counted_round` is that connection's.
+  // Records that a reply has ended `silence` on one of the core's `connection_count` connections.
+  // A failed shard sends no reply, so it never raises the timeout. `counted_round` belongs to that
+  // connection.
   void record_silence(Duration silence, Round& counted_round, std::size_t connection_count,
                       TimePoint now) {
     if (2 * silence < timeout_ || counted_round == round_) return;
@@ -45,15 +47,15 @@ class PingTimeout {
 
  private:
   static constexpr Duration kMaximum = 2s;
-  static constexpr Duration kRoundDuration = 3s;
 
   void start_round(TimePoint now) {
     round_ = get_successor(round_);
-    round_end_ = now + kRoundDuration;
+    round_end_ = now + round_duration_;
     late_count_ = 0;
   }
 
   Duration minimum_;
+  Duration round_duration_;
   Duration timeout_;
   Round round_{1};
   TimePoint round_end_;

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/time.h"
+#include "data_plane/transport/adaptive_timeout.h"
+
+namespace keel::transport {
+
+// The states of a shard, from the best to the worst. Any received byte ends a silence.
+enum class Health : std::uint8_t {
+  kGood,
+  kLate,         // The shard owes a reply and is unusually silent, so it has been pinged.
+  kStalled,      // The pings have exceeded the stall timeout.
+  kHungMedia,    // The shard reports that its device completes no request.
+  kSilent,       // The pings have exceeded the failure timeout.
+  kUnreachable,  // The shard has been kSilent for 0.5 s, or the last connection to it failed.
+  kRefused,      // Only of a channel: the shard lacks the member or rejects the capability.
+};
+
+// What the connections of one core have learned about the network.
+struct NetworkEstimate {
+  explicit NetworkEstimate(Duration failure_timeout_min)
+      : failure_timeout(failure_timeout_min, 3s) {}
+
+  AdaptiveTimeout stall_timeout{2ms, 1s};
+  AdaptiveTimeout failure_timeout;
+  std::size_t connection_count = 0;
+};
+
+// Estimates the health of one shard from the silences of a connection and from the shard's reports.
+// A request that waits in the shard's scheduler is no failure, because the shard answers pings
+// ahead of it. The estimator performs no I/O. See journal/shard-health.md.
+class HealthEstimator {
+ public:
+  // `network` must outlive the estimator.
+  explicit HealthEstimator(NetworkEstimate& network);
+  HealthEstimator(const HealthEstimator&) = delete;
+  HealthEstimator& operator=(const HealthEstimator&) = delete;
+  ~HealthEstimator() { --network_.connection_count; }
+
+  Health get_health() const { return std::max(silence_health_, reported_health_); }
+  // Whether the shard reports slow media, or is silent for much of the time.
+  bool is_slow() const { return has_slow_media_ || is_throttled_; }
+  // Whether the shard must be pinged while it owes no reply, to find out if it has recovered.
+  bool needs_probes() const { return is_slow() || get_health() != Health::kGood || may_throttle(); }
+  // Returns the time for which the shard has been silent while this core was running.
+  Duration get_silence() const { return silence_; }
+  // Returns how long the device takes for a conforming read. The result is zero without a recent
+  // sample, so that a shard that is avoided gets another read.
+  Duration get_media_time(TimePoint now) const {
+    return now < media_time_expiry_ ? media_time_ : Duration{};
+  }
+
+  // The shard owes a reply. A prompt one is that to a conforming request or to a datagram.
+  void expect_reply(TimePoint now);
+  void expect_prompt_reply(TimePoint now);
+  // The shard owes no reply.
+  void stop_waiting();
+  // Returns when check_silence is due, or kNever.
+  TimePoint get_deadline() const { return deadline_; }
+  // Returns whether the caller is to send a ping.
+  [[nodiscard]] bool check_silence(TimePoint now);
+
+  void record_receive(TimePoint now);
+  // `flags` are those of a reply's header.
+  void record_reply(std::uint8_t flags, bool is_ping);
+  // The shard has answered all pings, the last one after `sample`. If it answers no request, the
+  // pause before the next ping doubles up to `pause_max`.
+  void record_round_trip(Duration sample, Duration pause_max, TimePoint now);
+  void record_media_time(Duration sample, TimePoint now);
+  void record_disconnect();
+
+ private:
+  static constexpr Duration kReplyTimeoutMin = 500us;
+  static constexpr Duration kThrottleScoreMax = 1s;
+
+  Duration get_ping_delay() const;
+  Duration get_first_ping_delay() const;
+  bool may_throttle() const { return throttle_score_ > kThrottleScoreMax / 4; }
+  bool stalls_frequently(TimePoint now) const;
+  void record_ended_silence(Duration silence, TimePoint now);
+  void update_throttle_score(Duration silence, TimePoint now);
+
+  NetworkEstimate& network_;
+  AdaptiveTimeout::Round stall_round_{};
+  AdaptiveTimeout::Round failure_round_{};
+  Health silence_health_ = Health::kGood;
+  Health reported_health_ = Health::kGood;
+
+  TimePoint deadline_ = kNever;
+  bool expects_prompt_reply_ = false;
+  bool is_check_repeated_ = false;
+  // These are zero until the first ping of a silence.
+  Duration silence_{};           // At the last check.
+  Duration deadline_silence_{};  // At deadline_.
+  Duration first_ping_silence_{};
+  Duration next_ping_silence_{};
+  Duration ping_pause_{};
+
+  // About one prompt reply in a hundred exceeds this, on any network and at any load.
+  Duration reply_timeout_ = kReplyTimeoutMin;
+  Duration round_trip_{};
+  Duration round_trip_min_{};
+  TimePoint round_trip_expiry_ = kNever;  // kNever until the first sample.
+
+  TimePoint stall_history_end_;  // Each stall moves it later by a fixed time.
+  TimePoint receive_time_;
+  Duration throttle_score_{};
+  bool is_throttled_ = false;
+  bool has_slow_media_ = false;
+  Duration media_time_{};
+  TimePoint media_time_expiry_;
+};
+
+}  // namespace keel::transport

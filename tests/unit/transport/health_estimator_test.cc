@@ -1,0 +1,120 @@
+#include "data_plane/transport/health_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <vector>
+
+namespace keel::transport {
+namespace {
+
+class HealthEstimatorTest : public testing::Test {
+ protected:
+  // Runs the checks that are due within `duration`, and returns the number of pings.
+  int wait_for(HealthEstimator& waiting, Duration duration) {
+    int ping_count = 0;
+    const TimePoint end_time = now + duration;
+    while (waiting.get_deadline() <= end_time)
+      ping_count += waiting.check_silence(now = waiting.get_deadline()) ? 1 : 0;
+    now = end_time;
+    return ping_count;
+  }
+
+  // Observes one conforming request, and returns the health just before its reply.
+  Health observe_reply(HealthEstimator& observer, Duration latency) {
+    observer.expect_prompt_reply(now);
+    wait_for(observer, latency);
+    const Health health = observer.get_health();
+    observer.record_receive(now);
+    observer.stop_waiting();
+    return health;
+  }
+
+  NetworkEstimate network{40ms};
+  HealthEstimator estimator{network};
+  TimePoint now{1h};
+};
+
+TEST_F(HealthEstimatorTest, SilenceRaisesTheHealthInOrderWithDoublingPingIntervals) {
+  estimator.expect_prompt_reply(now);
+  EXPECT_EQ(wait_for(estimator, 499us), 0);
+  EXPECT_EQ(wait_for(estimator, 2ms), 3);
+  EXPECT_EQ(estimator.get_health(), Health::kLate);
+  EXPECT_EQ(wait_for(estimator, 42ms), 4);
+  EXPECT_EQ(estimator.get_health(), Health::kStalled);
+  EXPECT_EQ(wait_for(estimator, 500ms), 4);
+  EXPECT_EQ(estimator.get_health(), Health::kSilent);
+  wait_for(estimator, 1ms);
+  EXPECT_EQ(estimator.get_health(), Health::kUnreachable);
+  estimator.record_receive(now);
+  EXPECT_EQ(estimator.get_health(), Health::kGood);
+}
+
+TEST_F(HealthEstimatorTest, FrequentStallsAreRecognizedWithoutAPingUntilTheyEnd) {
+  for (int index = 0; index < 3; ++index, now += 95ms) observe_reply(estimator, 5ms);
+  EXPECT_EQ(observe_reply(estimator, 600us), Health::kStalled);
+  now += 2s;
+  EXPECT_EQ(observe_reply(estimator, 600us), Health::kLate);
+}
+
+TEST_F(HealthEstimatorTest, StallsOfAllShardsRaiseTheStallTimeoutUntilTheyEnd) {
+  std::deque<HealthEstimator> others;
+  while (others.size() < 3) others.emplace_back(network);
+  for (int round = 0; round < 5; ++round) {
+    for (HealthEstimator& other : others) observe_reply(other, 10ms);
+  }
+  EXPECT_EQ(observe_reply(estimator, 10ms), Health::kLate);
+  now += 5s;
+  EXPECT_EQ(observe_reply(estimator, 3ms), Health::kStalled);
+}
+
+TEST_F(HealthEstimatorTest, OccasionalLongSilencesDoNotMakeAnIdleConnectionPing) {
+  for (int index = 0; index < 100; ++index, now += 400ms) {
+    observe_reply(estimator, 35ms);
+    ASSERT_FALSE(estimator.needs_probes()) << "index=" << index;
+  }
+}
+
+TEST_F(HealthEstimatorTest, ConsecutiveLongSilencesMakeAnIdleConnectionPing) {
+  for (int index = 0; index < 5; ++index) observe_reply(estimator, 35ms);
+  EXPECT_TRUE(estimator.needs_probes());
+}
+
+TEST_F(HealthEstimatorTest, ALongWaitTakesFewPingsAndANewRequestHasTheUsualTimeout) {
+  estimator.expect_reply(now);
+  const TimePoint start_time = now;
+  for (int ping_count = 0; ping_count < 10; ++ping_count) {
+    ASSERT_TRUE(estimator.check_silence(now = estimator.get_deadline()));
+    estimator.record_receive(now);
+    estimator.record_round_trip(0us, 1s, now);
+  }
+  EXPECT_GT(now - start_time, 3s);
+  EXPECT_LT(now - start_time, 4s);
+
+  estimator.expect_reply(now);
+  wait_for(estimator, 50ms);
+  EXPECT_EQ(estimator.get_health(), Health::kSilent);
+}
+
+// Returns the timeout after `late_count` connections have each answered after 100 ms, ten times.
+Duration learn_timeout(std::size_t late_count, std::size_t connection_count) {
+  const TimePoint now{1h};
+  AdaptiveTimeout timeout{40ms, 3s};
+  std::vector<AdaptiveTimeout::Round> rounds(late_count);
+  for (int index = 0; index < 10; ++index) {
+    for (AdaptiveTimeout::Round& round : rounds)
+      timeout.record_silence(100ms, round, connection_count, now);
+  }
+  return timeout.get_duration();
+}
+
+TEST(AdaptiveTimeoutTest, OnlyMoreThanOneFailureDomainRaisesIt) {
+  EXPECT_EQ(learn_timeout(1, 3), 40ms);
+  EXPECT_EQ(learn_timeout(8, 24), 40ms);
+  EXPECT_EQ(learn_timeout(100, 1000), 40ms);
+  EXPECT_EQ(learn_timeout(9, 24), 320ms);
+  EXPECT_EQ(learn_timeout(200, 1000), 320ms);
+}
+
+}  // namespace
+}  // namespace keel::transport
