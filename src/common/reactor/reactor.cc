@@ -42,11 +42,7 @@ std::unique_ptr<io::DatagramSocket> Reactor::open_datagram_socket(const Endpoint
 TcpListener Reactor::listen_tcp(const Endpoint& endpoint) {
   FileDescriptor descriptor = open_tcp_listener(endpoint);
   const Endpoint bound_endpoint{endpoint.address, get_local_port(descriptor)};
-  return {std::make_unique<StreamListener>(epoll_, std::move(descriptor), ""), bound_endpoint};
-}
-
-std::unique_ptr<io::Listener> Reactor::listen_unix(const std::filesystem::path& path) {
-  return std::make_unique<StreamListener>(epoll_, open_unix_listener(path), path);
+  return {adopt_listener(std::move(descriptor)), bound_endpoint};
 }
 
 FileDescriptor Reactor::release_socket(std::unique_ptr<io::Socket> socket) {
@@ -55,6 +51,10 @@ FileDescriptor Reactor::release_socket(std::unique_ptr<io::Socket> socket) {
 
 std::unique_ptr<io::Socket> Reactor::adopt_socket(FileDescriptor descriptor) {
   return std::make_unique<StreamSocket>(epoll_, std::move(descriptor));
+}
+
+std::unique_ptr<io::Listener> Reactor::adopt_listener(FileDescriptor descriptor) {
+  return std::make_unique<StreamListener>(epoll_, std::move(descriptor));
 }
 
 std::unique_ptr<Watch> Reactor::watch_descriptor(int descriptor, io::SocketObserver* observer) {

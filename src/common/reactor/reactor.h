@@ -48,13 +48,13 @@ class Reactor final : public io::Network {
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
   std::unique_ptr<io::DatagramSocket> open_datagram_socket(const Endpoint& endpoint) override;
   TcpListener listen_tcp(const Endpoint& endpoint);
-  // Replaces a socket file that no process listens on, and removes the file when it is destroyed.
-  std::unique_ptr<io::Listener> listen_unix(const std::filesystem::path& path);
 
   // Moves a connection between reactors: release it on its thread, and adopt it on the other one.
   // `socket` must come from a Reactor; `descriptor` must be a non-blocking stream socket.
   static FileDescriptor release_socket(std::unique_ptr<io::Socket> socket);
   std::unique_ptr<io::Socket> adopt_socket(FileDescriptor descriptor);
+  // `descriptor` must be a non-blocking listening socket.
+  std::unique_ptr<io::Listener> adopt_listener(FileDescriptor descriptor);
 
   // Keeps the loop from blocking while `descriptor` is readable, and calls observer->on_readable()
   // if there is an observer. Destroy the result before closing `descriptor`.

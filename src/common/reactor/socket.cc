@@ -96,17 +96,11 @@ void StreamSocket::handle_events(std::uint32_t events) {
   if (has_read_interest_ && (is_closed || (events & EPOLLIN) != 0)) observer_->on_readable();
 }
 
-StreamListener::StreamListener(Epoll& epoll, FileDescriptor descriptor,
-                               std::filesystem::path unix_path)
+StreamListener::StreamListener(Epoll& epoll, FileDescriptor descriptor)
     : epoll_(epoll),
       descriptor_(std::move(descriptor)),
-      unix_path_(std::move(unix_path)),
       watch_(epoll, descriptor_.get(), [this](std::uint32_t) { observer_->on_readable(); }),
       resume_timer_([this] { start_watching(); }) {}
-
-StreamListener::~StreamListener() {
-  if (!unix_path_.empty()) unlink(unix_path_.c_str());
-}
 
 void StreamListener::set_observer(io::SocketObserver& observer) {
   observer_ = &observer;

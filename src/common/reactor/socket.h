@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
 #include "common/io/network.h"
@@ -41,9 +40,7 @@ class StreamSocket final : public io::Socket {
 
 class StreamListener final : public io::Listener {
  public:
-  // `unix_path` is empty for TCP.
-  StreamListener(Epoll& epoll, FileDescriptor descriptor, std::filesystem::path unix_path);
-  ~StreamListener() override;
+  StreamListener(Epoll& epoll, FileDescriptor descriptor);
 
   void set_observer(io::SocketObserver& observer) override;
   std::unique_ptr<io::Socket> accept() override;
@@ -56,7 +53,6 @@ class StreamListener final : public io::Listener {
 
   Epoll& epoll_;
   FileDescriptor descriptor_;
-  std::filesystem::path unix_path_;
   Watch watch_;
   io::SocketObserver* observer_ = nullptr;
   Timer resume_timer_;

@@ -19,7 +19,8 @@ FileDescriptor start_unix_connection(const std::filesystem::path& path);
 FileDescriptor reserve_tcp_port(const Endpoint& endpoint);
 
 FileDescriptor open_tcp_listener(const Endpoint& endpoint);
-// The socket never has more permissions than both `mode` and the umask allow.
+// Replaces a socket file that no process listens on. The socket never has more permissions than
+// both `mode` and the umask allow.
 FileDescriptor open_unix_listener(const std::filesystem::path& path, mode_t mode = 0660);
 
 Endpoint get_local_endpoint(const FileDescriptor& descriptor);

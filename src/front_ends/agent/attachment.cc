@@ -3,11 +3,11 @@
 namespace keel::agent {
 
 Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
-                       ExportEnvironment& environment)
+                       ExportDescriptors descriptors, ExportEnvironment& environment)
     : core_(core), record_(record) {
   core_.run([&] {
-    volume_ = std::make_unique<ExportedVolume>(core, std::move(booking), record, environment,
-                                               size_bytes_);
+    volume_ = std::make_unique<ExportedVolume>(core, std::move(booking), record,
+                                               std::move(descriptors), environment, size_bytes_);
   });
 }
 

@@ -15,7 +15,7 @@ namespace keel::agent {
 class Attachment {
  public:
   Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
-             ExportEnvironment& environment);
+             ExportDescriptors descriptors, ExportEnvironment& environment);
   ~Attachment() { close(); }
 
   // Only its tenant, volume_id and protocol may be read while another thread changes the

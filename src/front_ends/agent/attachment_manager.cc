@@ -18,13 +18,6 @@ constexpr int kResumeDelayMillisecondsMax = 1000;
 // Concurrent resumptions share the commits of etcd and of the file system.
 constexpr std::size_t kResumeThreadCount = 8;
 
-std::filesystem::path create_socket_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  create_directories(directory, error);
-  if (error) reactor::throw_system_error("create", directory.native(), error.value());
-  return absolute(directory);
-}
-
 constexpr Duration kSizeCheckInterval = 250ms;
 
 // Also keeps the calling thread, and the threads that it starts later, off the cores' CPUs.
@@ -111,7 +104,7 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       state_store_(config.state_directory),
       cores_(start_cores(config)),
       admission_(cores_.size(), config.core_capacity_iops),
-      export_environment_{create_socket_directory(config.socket_directory)},
+      descriptor_store_(config.socket_directory),
       control_client_({.controller_urls = config.controller_access.controller_urls,
                        .token = config.controller_access.token,
                        .ca_file = config.controller_access.ca_file}),
@@ -120,6 +113,7 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       lease_manager_(control_client_) {
   for (const AttachmentRecord& record : state_store_.load_records())
     add_attachment(record, admission_.restore_volume(record.reservation_iops, record.protocol));
+  descriptor_store_.remove_unused_descriptors();
   background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     resume_all_attachments(stop_token);
     save_sizes(stop_token);
@@ -175,7 +169,7 @@ std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
   const auto key = volume_id ? state_store_.find_pre_shared_key(*volume_id) : std::nullopt;
   if (!key) return std::nullopt;
   return tls::ExportAccess{
-      *key, get_socket_path(export_environment_.socket_directory, *volume_id, Protocol::kNbd)};
+      *key, get_socket_path(descriptor_store_.get_socket_directory(), *volume_id, Protocol::kNbd)};
 }
 
 void AttachmentManager::detach_volume(const VolumeName& volume_name, bool force) {
@@ -349,8 +343,9 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
                                                               CoreBooking booking) {
   const std::lock_guard lock(mutex_);
   Core& core = *cores_[booking->get_core_index()];
-  auto attachment =
-      std::make_shared<Attachment>(core, std::move(booking), record, export_environment_);
+  auto attachment = std::make_shared<Attachment>(
+      core, std::move(booking), record,
+      descriptor_store_.open_export(record.volume_id, record.protocol), export_environment_);
   entries_[record.volume_id] = {attachment, record.get_name()};
   return attachment;
 }
@@ -358,6 +353,7 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
 void AttachmentManager::remove_attachment(const Attachment& attachment) {
   const std::lock_guard lock(mutex_);
   entries_.erase(attachment.get_volume_id());
+  descriptor_store_.remove_export(attachment.get_volume_id(), attachment.get_record().protocol);
 }
 
 void AttachmentManager::close_attachment(VolumeId volume_id) {

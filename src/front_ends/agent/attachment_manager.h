@@ -77,6 +77,7 @@ class AttachmentManager {
   StateStore state_store_;
   std::vector<std::unique_ptr<Core>> cores_;
   CoreAdmission admission_;
+  DescriptorStore descriptor_store_;  // Used under mutex_.
   ExportEnvironment export_environment_;
   api::ControlClient control_client_;
   LeaseClient lease_client_;

@@ -18,7 +18,7 @@ constexpr Duration kFailoverLogInterval = 10s;
 }  // namespace
 
 ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
-                               ExportEnvironment& environment,
+                               ExportDescriptors descriptors, ExportEnvironment& environment,
                                std::atomic<std::uint64_t>& size_bytes)
     : core_(core),
       booking_(std::move(booking)),
@@ -29,19 +29,19 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
             .tenant = record.tenant,
             .size_bytes = record.size_bytes,
             .core_index = core.get_index()} {
-  const std::filesystem::path socket_path =
-      get_socket_path(environment.socket_directory, record.volume_id, record.protocol);
-  std::unique_ptr<io::Listener> listener = core.get_reactor().listen_unix(socket_path);
+  std::unique_ptr<io::Listener> listener =
+      core.get_reactor().adopt_listener(std::move(descriptors.listener));
   nbd::Volume& volume = *this;
   if (record.protocol == Protocol::kNbd) {
-    info_.uri = format_uri(socket_path);
+    info_.uri = format_uri(descriptors.socket_path);
     export_ = std::make_unique<nbd::Export>(core.get_server(), record.volume_name, volume,
                                             std::move(listener));
   } else {
-    info_.uri = socket_path;
+    info_.uri = descriptors.socket_path;
     export_ = std::make_unique<vhost::Export>(
         core.get_server(), core.get_queue_poller(), environment.unmapper,
-        format_identity(record.volume_id), volume, std::move(listener));
+        format_identity(record.volume_id), volume, std::move(listener),
+        std::move(descriptors.session_store).value(), std::move(descriptors.saved_session));
   }
   for (const auto& [id, name] : record.base_snapshot_names)
     recorded_base_snapshots_.push_back({name, id});

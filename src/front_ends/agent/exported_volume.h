@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <filesystem>
 #include <future>
 #include <optional>
 
@@ -9,6 +8,7 @@
 #include "front_ends/agent/agent_client.h"
 #include "front_ends/agent/core.h"
 #include "front_ends/agent/core_admission.h"
+#include "front_ends/agent/descriptor_store.h"
 #include "front_ends/agent/event_log.h"
 #include "front_ends/agent/state_store.h"
 #include "front_ends/agent/volume_sample.h"
@@ -20,7 +20,6 @@ namespace keel::agent {
 
 // What all exports of an agent share.
 struct ExportEnvironment {
-  std::filesystem::path socket_directory;
   vhost::Unmapper unmapper{};
   EventLog event_log{};
 };
@@ -29,9 +28,10 @@ struct ExportEnvironment {
 // requests wait. Only the thread of `core` may construct, use and destroy it.
 class ExportedVolume final : private nbd::Volume {
  public:
-  // Throws Error if it cannot listen on its socket. It stores each new size in `size_bytes`.
+  // It stores each new size in `size_bytes`.
   ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
-                 ExportEnvironment& environment, std::atomic<std::uint64_t>& size_bytes);
+                 ExportDescriptors descriptors, ExportEnvironment& environment,
+                 std::atomic<std::uint64_t>& size_bytes);
 
   // Call at most one of these, once.
   void hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease);

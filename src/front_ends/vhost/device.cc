@@ -183,10 +183,10 @@ void Device::start_queue(std::uint32_t index, reactor::FileDescriptor kick_event
   Queue& queue = get_queue(index);
   queue.set_kick_event(std::move(kick_event));
   if (!queue.ring) {
-    const MutableBytes logs = inflight_logs_.get_bytes();
-    InflightLog& log = index < logs.size() / sizeof(InflightLog)
-                           ? reinterpret_cast<InflightLog*>(logs.data())[index]
-                           : queue.private_log;
+    InflightLog& log =
+        index < count_shared_logs()
+            ? reinterpret_cast<InflightLog*>(inflight_logs_.get_bytes().data())[index]
+            : queue.private_log;
     queue.ring.emplace(memory_, queue.size, queue.addresses, log);
   }
   queue.is_enabled |= (features_ & make_mask(kFeatureProtocolFeatures)) == 0;
@@ -204,6 +204,13 @@ Message Device::stop_queue(std::uint32_t index) {
 
 bool Device::is_running() const {
   return std::ranges::any_of(queues_, [](const Queue& queue) { return queue.ring.has_value(); });
+}
+
+bool Device::is_recoverable() const {
+  for (std::size_t index = count_shared_logs(); index < queues_.size(); ++index) {
+    if (queues_[index].ring) return false;
+  }
+  return is_running();
 }
 
 void Device::resume_queues() {

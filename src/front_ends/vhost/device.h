@@ -29,6 +29,9 @@ class Device {
   // InflightLog, so a front end that reconnects gets them done again.
   void close();
   bool has_requests_in_flight() const { return dispatcher_.has_requests_in_flight(); }
+  // Returns whether a queue is running, and all that do have their InflightLog in the front end's
+  // file.
+  bool is_recoverable() const;
 
  private:
   std::optional<Message> execute_message(Message& message);
@@ -37,6 +40,9 @@ class Device {
   void set_memory_table(const Message& message);
   Message get_config(const ConfigHeader& header);
   void set_inflight_file(Message& message);
+  std::size_t count_shared_logs() const {
+    return inflight_logs_.get_bytes().size() / sizeof(InflightLog);
+  }
 
   void configure_queue(Message& message);
   Queue& get_queue(std::uint32_t index);

@@ -6,7 +6,7 @@
 
 #include "common/io/network.h"
 #include "front_ends/nbd/volume_export.h"
-#include "front_ends/vhost/device.h"
+#include "front_ends/vhost/session.h"
 
 namespace keel::vhost {
 
@@ -16,25 +16,26 @@ namespace keel::vhost {
 class Export final : public nbd::VolumeExport, private io::SocketObserver {
  public:
   // `listener` must come from the reactor of `poller`. The references must outlive the export.
+  // The destructor leaves the session in `session_store`, unless close() has been called.
   Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper, std::string serial_number,
-         nbd::Volume& volume, std::unique_ptr<io::Listener> listener);
-  ~Export() override;
+         nbd::Volume& volume, std::unique_ptr<io::Listener> listener, SessionStore session_store,
+         std::optional<SavedSession> saved_session);
 
   void close() override;
   void on_volume_change() override { context_.request_slice(); }
-  std::size_t get_connection_count() const override { return session_ == nullptr ? 0 : 1; }
+  std::size_t get_connection_count() const override { return session_ ? 1 : 0; }
 
  private:
-  class Session;
-
   std::size_t run_slice(std::size_t slice_bytes) override;
   void on_readable() override;
   void accept_connection();
+  void start_session(SavedSession saved_session);
 
   DeviceContext context_;
   std::unique_ptr<io::Listener> listener_;
   bool is_listener_ready_ = false;
-  std::unique_ptr<Session> session_;
+  SessionStore session_store_;
+  std::optional<Session> session_;
   reactor::FileDescriptor next_connection_;  // Waits for a closed session_ to finish.
 };
 

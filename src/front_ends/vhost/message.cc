@@ -2,24 +2,16 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
-#include "common/base/assert.h"
+#include "front_ends/vhost/descriptor_transfer.h"
 
 namespace keel::vhost {
 namespace {
 
 constexpr std::size_t kPayloadBytesMax = 4096;
-
-// The ancillary data of one message.
-struct DescriptorList {
-  cmsghdr& get_header() { return *reinterpret_cast<cmsghdr*>(header.data()); }
-
-  alignas(cmsghdr) std::array<std::byte, CMSG_LEN(0)> header{};
-  std::array<int, kRegionCountMax> descriptors{};
-};
 
 [[noreturn]] void throw_disconnected() {
   throw Error(StatusCode::kUnavailable, "the vhost-user connection has ended");
@@ -45,24 +37,14 @@ bool MessageSocket::has_hung_up() const {
 }
 
 void MessageSocket::send(const Message& message) const {
-  MessageHeader header{message.type, message.flags | kVersion,
-                       static_cast<std::uint32_t>(message.payload.size())};
-  std::array parts{iovec{&header, sizeof(header)},
-                   iovec{const_cast<std::byte*>(message.payload.data()), message.payload.size()}};
-  msghdr transfer{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  DescriptorList list;
-  if (const std::size_t count = message.descriptors.size(); count > 0) {
-    KEEL_ASSERT(count <= list.descriptors.size());
-    list.get_header().cmsg_len = CMSG_LEN(count * sizeof(int));
-    list.get_header().cmsg_level = SOL_SOCKET;
-    list.get_header().cmsg_type = SCM_RIGHTS;
-    for (std::size_t index = 0; index < count; ++index)
-      list.descriptors[index] = message.descriptors[index].get();
-    transfer.msg_control = &list;
-    transfer.msg_controllen = CMSG_SPACE(count * sizeof(int));
-  }
-  const ssize_t sent_bytes = sendmsg(descriptor_.get(), &transfer, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (std::cmp_not_equal(sent_bytes, sizeof(header) + header.payload_bytes)) throw_disconnected();
+  Message packet =
+      make_message(message.type, MessageHeader{message.type, message.flags | kVersion,
+                                               static_cast<std::uint32_t>(message.payload.size())});
+  std::ranges::copy(message.payload, std::back_inserter(packet.payload));
+  std::vector<int> descriptors(message.descriptors.size());
+  std::ranges::transform(message.descriptors, descriptors.begin(), &reactor::FileDescriptor::get);
+  const ssize_t sent_bytes = send_with_descriptors(descriptor_.get(), packet.payload, descriptors);
+  if (std::cmp_not_equal(sent_bytes, packet.payload.size())) throw_disconnected();
 }
 
 std::optional<Message> MessageSocket::receive() {
@@ -84,20 +66,14 @@ bool MessageSocket::fill_input(std::size_t size_bytes) {
   std::vector<std::byte>& bytes = input_.payload;
   while (bytes.size() < size_bytes) {
     std::array<std::byte, kPayloadBytesMax> buffer;
-    iovec part{buffer.data(), size_bytes - bytes.size()};
-    DescriptorList list;
-    msghdr transfer{
-        .msg_iov = &part, .msg_iovlen = 1, .msg_control = &list, .msg_controllen = sizeof(list)};
-    const ssize_t byte_count =
-        recvmsg(descriptor_.get(), &transfer, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+    std::vector<reactor::FileDescriptor> descriptors;
+    const ssize_t byte_count = receive_with_descriptors(
+        descriptor_.get(), std::span{buffer}.first(size_bytes - bytes.size()), descriptors,
+        kRegionCountMax);
     if (byte_count < 0 && errno == EAGAIN) return false;
     if (byte_count <= 0) throw_disconnected();
     bytes.insert(bytes.end(), buffer.begin(), buffer.begin() + byte_count);
-    if (transfer.msg_controllen == 0 || list.get_header().cmsg_type != SCM_RIGHTS) continue;
-    const std::size_t count = (list.get_header().cmsg_len - CMSG_LEN(0)) / sizeof(int);
-    input_.descriptors.clear();
-    for (const int descriptor : std::span{list.descriptors}.first(count))
-      input_.descriptors.emplace_back(descriptor);
+    if (!descriptors.empty()) input_.descriptors = std::move(descriptors);
   }
   return true;
 }

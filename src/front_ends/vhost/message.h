@@ -60,6 +60,7 @@ class MessageSocket {
   void send(const Message& message) const;
   // Returns nothing until a whole message has arrived.
   std::optional<Message> receive();
+  bool has_partial_message() const { return !input_.payload.empty(); }
 
  private:
   bool fill_input(std::size_t size_bytes);

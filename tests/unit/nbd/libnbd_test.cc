@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "common/reactor/reactor.h"
+#include "common/reactor/socket_setup.h"
 #include "front_ends/nbd/export.h"
 #include "unit/nbd/memory_volume.h"
 
@@ -96,7 +97,8 @@ class LibnbdTest : public testing::Test {
   qos::CoreScheduler scheduler_;
   Server server_{scheduler_, {.preallocated_bytes = 0}};
   MemoryVolume volume_{kVolumeBytes};
-  Export export_{server_, "disk é/1", volume_, reactor_.listen_unix(path_)};
+  Export export_{server_, "disk é/1", volume_,
+                 reactor_.adopt_listener(reactor::open_unix_listener(path_))};
   nbd_handle* handle_ = nbd_create();
   std::jthread thread_;
 };

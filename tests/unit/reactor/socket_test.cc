@@ -180,30 +180,29 @@ class UnixListenerTest : public testing::Test {
  protected:
   test::TemporaryDirectory directory;
   std::filesystem::path path = directory.get_path() / "socket";
-  Reactor reactor;
 };
 
-TEST_F(UnixListenerTest, ReplacesAStaleSocketFileAndRemovesItsOwn) {
+TEST_F(UnixListenerTest, ReplacesAStaleSocketFile) {
   open_unix_listener(path);
   ASSERT_TRUE(is_socket(path));
-  reactor.listen_unix(path);
-  EXPECT_FALSE(exists(path));
+  const FileDescriptor listener = open_unix_listener(path);
+  EXPECT_TRUE(start_unix_connection(path).is_valid());
 }
 
 TEST_F(UnixListenerTest, KeepsALiveSocketFile) {
-  const auto listener = reactor.listen_unix(path);
-  EXPECT_THROW(reactor.listen_unix(path), Error);
+  const auto listener = open_unix_listener(path);
+  EXPECT_THROW(open_unix_listener(path), Error);
   EXPECT_TRUE(is_socket(path));
 }
 
 TEST_F(UnixListenerTest, KeepsARegularFile) {
   std::ofstream{path} << "data";
-  EXPECT_THROW(reactor.listen_unix(path), Error);
+  EXPECT_THROW(open_unix_listener(path), Error);
   EXPECT_EQ(file_size(path), 4);
 }
 
 TEST_F(UnixListenerTest, RejectsAPathThatIsTooLong) {
-  EXPECT_THAT([&] { reactor.listen_unix(directory.get_path() / std::string(108, 'x')); },
+  EXPECT_THAT([&] { open_unix_listener(directory.get_path() / std::string(108, 'x')); },
               ThrowsMessage<Error>(HasSubstr("107 bytes")));
 }
 

@@ -6,6 +6,7 @@
 #include <future>
 #include <optional>
 
+#include "common/reactor/socket_setup.h"
 #include "front_ends/vhost/export.h"
 #include "front_ends/vhost/front_end.h"
 #include "support/run_until.h"
@@ -29,7 +30,7 @@ class ExportFixture : public testing::Test {
  protected:
   static constexpr std::uint16_t kQueueSize = 16;
 
-  ExportFixture() {
+  explicit ExportFixture(bool keeps_descriptors = false) : has_service_manager(keeps_descriptors) {
     reactor.add_poller(scheduler);
     reactor.add_poller(volume);
     reactor.add_poller(poller);
@@ -38,7 +39,13 @@ class ExportFixture : public testing::Test {
   }
 
   void start_export() {
-    volume_export.emplace(server, poller, unmapper, "serial", volume, reactor.listen_unix(path));
+    auto saved_session = SessionStore::take_session(stored_descriptor);
+    SessionStore store;
+    if (has_service_manager)
+      stored_descriptor = reactor::FileDescriptor{dup(store.get_descriptor().get())};
+    volume_export.emplace(server, poller, unmapper, "serial", volume,
+                          reactor.adopt_listener(reactor::open_unix_listener(path)),
+                          std::move(store), std::move(saved_session));
   }
 
   // Drops the export and its requests, as a crash does.
@@ -104,6 +111,8 @@ class ExportFixture : public testing::Test {
         write.bytes, std::span{volume.bytes}.subspan(write.offset_bytes, write.length_bytes));
   }
 
+  const bool has_service_manager;
+  reactor::FileDescriptor stored_descriptor;
   test::TemporaryDirectory directory{"/tmp"};
   std::filesystem::path path = directory.get_path() / "socket";
   reactor::Reactor reactor;

@@ -1,0 +1,81 @@
+#include "front_ends/vhost/session.h"
+
+#include "common/logging/log.h"
+
+namespace keel::vhost {
+
+Session::Session(DeviceContext& context, SessionStore& store, SavedSession saved_session)
+    : context_(context),
+      store_(store),
+      socket_(std::move(saved_session.connection)),
+      device_(context),
+      saved_messages_(std::move(saved_session.setup_messages)) {}
+
+std::size_t Session::run_slice(std::size_t slice_bytes) {
+  if (is_closed_) return 0;
+  const std::size_t cost = device_.run_slice(slice_bytes);
+  try {
+    if (watch_ == nullptr) watch_ = context_.poller.watch_edges(socket_.get_descriptor(), *this);
+    device_.announce_size();
+    return cost + (serve_message() ? kControlCostBytes : 0);
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kUnavailable) {
+      logging::log_warning("closed the connection of a vhost-user front end",
+                           {{"volume_id", context_.serial_number}, {"error", error.what()}});
+    }
+    close();
+    return cost + kControlCostBytes;
+  }
+}
+
+void Session::close() {
+  is_closed_ = true;
+  save_timer_.cancel();
+  store_.clear();
+  watch_.reset();
+  device_.close();
+}
+
+void Session::on_readable() {
+  is_readable_ = true;
+  context_.request_slice();
+}
+
+bool Session::serve_message() {
+  if (!message_) {
+    if (!is_readable_) return false;
+    receive_message();
+    if (!message_) return true;
+  }
+  const MessageType type = message_->type;
+  if (!device_.try_quiesce(type)) return false;
+  setup_log_.record_message(*message_);
+  const auto reply = device_.handle_message(*std::exchange(message_, std::nullopt));
+  if (reply && type == MessageType::kGetQueueBase) setup_log_.record_queue_stop(*reply);
+  if (reply && !is_message_saved_) socket_.send(*reply);
+  context_.request_slice();
+  return true;
+}
+
+void Session::receive_message() {
+  is_message_saved_ = !saved_messages_.empty();
+  if (is_message_saved_) {
+    message_ = std::move(saved_messages_.front());
+    return saved_messages_.pop_front();
+  }
+  save_timer_.cancel();
+  store_.clear();
+  message_ = socket_.receive();
+  is_readable_ = message_.has_value();
+  if (!message_ && !socket_.has_partial_message() && device_.is_recoverable())
+    context_.timers.schedule(save_timer_, context_.timers.get_time() + kSaveDelay);
+}
+
+void Session::save_session() try {
+  store_.save_session(socket_.get_descriptor(), setup_log_.list_messages());
+} catch (const Error& error) {
+  logging::log_warning("a vhost-user front end will have to reconnect after a restart",
+                       {{"volume_id", context_.serial_number}, {"error", error.what()}});
+}
+
+}  // namespace keel::vhost

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "front_ends/vhost/message.h"
+
+namespace keel::vhost {
+
+struct SavedSession {
+  MessageSocket connection;
+  std::deque<Message> setup_messages{};  // See SetupLog.
+};
+
+// Keeps a front end's connection and setup, with all their descriptors, as unread packets of a Unix
+// socket. If another process holds that socket, they outlive this one, and the next agent continues
+// the session without a reconnection. See journal/agent-restart.md.
+//
+// The next agent may be of a later version, so the packets' layout must not change.
+class SessionStore {
+ public:
+  // Throws Error.
+  SessionStore();
+
+  // The socket that keeps the session alive.
+  const reactor::FileDescriptor& get_descriptor() const { return reader_; }
+
+  // The store must be empty. Throws Error, and then stays empty.
+  void save_session(int connection, std::span<const Message* const> setup_messages);
+  void clear();
+
+  // Empties the socket of an earlier store. Returns nothing unless it had a whole session,
+  // whose front end is still connected.
+  static std::optional<SavedSession> take_session(const reactor::FileDescriptor& descriptor);
+
+ private:
+  reactor::FileDescriptor reader_;
+  reactor::FileDescriptor writer_;
+  std::size_t packet_count_ = 0;
+};
+
+}  // namespace keel::vhost

@@ -1,0 +1,115 @@
+// Restarts of an export whose SessionStore a service manager holds.
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "unit/vhost/export_fixture.h"
+
+namespace keel::vhost {
+namespace {
+
+class SessionStoreTest : public ExportFixture {
+ protected:
+  SessionStoreTest() : ExportFixture(/*keeps_descriptors=*/true) {}
+
+  bool is_saved() const {
+    pollfd entry{.fd = stored_descriptor.get(), .events = POLLIN};
+    return poll(&entry, 1, 0) > 0;
+  }
+  void wait_until_saved() {
+    test::run_until(reactor, [this] { return is_saved(); });
+  }
+  void restart_export() {
+    wait_until_saved();
+    crash_export();
+    start_export();
+  }
+  void run_for_save_delays() {
+    const TimePoint end = BootClock::now() + 3 * Session::kSaveDelay;
+    while (BootClock::now() < end) reactor.run_once(1ms);
+  }
+};
+
+TEST_F(SessionStoreTest, RequestsContinueThroughRestartsWithoutAReconnection) {
+  volume.is_paused = true;
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    submit(Operation::kWrite, index * 512, 512, index % 2);
+    run_until_idle();
+    restart_export();
+  }
+  volume.is_paused = false;
+  for (const GuestRequest& write : requests) {
+    EXPECT_EQ(wait_for(write), StatusCode::kOk);
+    EXPECT_TRUE(is_stored(write));
+  }
+  EXPECT_FALSE(guest->get_socket().receive().has_value());
+}
+
+TEST_F(SessionStoreTest, MessageDuringTheRestartGetsItsReplyAndNoOther) {
+  const reactor::FileDescriptor log_file = create_memory_file("log", 64);
+  call(make_message(MessageType::kSetLogBase, FileRange{64}).with_descriptor(log_file));
+  wait_until_saved();
+  crash_export();
+  guest->get_socket().send({MessageType::kGetQueueCount});
+  start_export();
+  run_until_idle();
+  EXPECT_EQ(guest->get_socket().receive().value().type, MessageType::kGetQueueCount);
+  EXPECT_FALSE(guest->get_socket().receive().has_value());
+}
+
+TEST_F(SessionStoreTest, StoppedQueueStaysStopped) {
+  wait_for(submit(Operation::kRead, 0, 512));
+  call(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
+  const GuestRequest& stopped = submit(Operation::kWrite, 0, 512);
+  restart_export();
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 512, 512, 1)), StatusCode::kOk);
+  EXPECT_FALSE(is_stored(stopped));
+  const Message reply = call(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
+  EXPECT_EQ(reply.get_object<vhost_vring_state>().num, 1);
+}
+
+TEST_F(SessionStoreTest, LargestDeviceSurvives) {
+  guest = std::make_unique<FrontEnd>(kQueueCountMax, kQueueSize);
+  connect(*guest);
+  restart_export();
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512, kQueueCountMax - 1)), StatusCode::kOk);
+}
+
+TEST_F(SessionStoreTest, CrashWithAnUnansweredMessageEndsTheConnection) {
+  volume.is_paused = true;
+  submit(Operation::kWrite, 0, 512);
+  wait_until_saved();
+  guest->get_socket().send(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
+  run_for_save_delays();
+  crash_export();
+  EXPECT_TRUE(guest->get_socket().has_hung_up());
+}
+
+TEST_F(SessionStoreTest, CrashWithAPartialMessageEndsTheConnection) {
+  wait_until_saved();
+  ASSERT_EQ(send(guest->get_socket().get_descriptor(), "\1", 1, 0), 1);
+  run_for_save_delays();
+  crash_export();
+  EXPECT_TRUE(guest->get_socket().has_hung_up());
+}
+
+TEST_F(SessionStoreTest, RequestsOfAGuestThatExitedDuringTheRestartAreDropped) {
+  wait_until_saved();
+  crash_export();
+  submit(Operation::kWrite, 0, 512);
+  guest.reset();
+  start_export();
+  run_until_idle();
+  EXPECT_EQ(volume.submission_count, 0);
+  EXPECT_EQ(volume_export->get_connection_count(), 0);
+}
+
+TEST_F(SessionStoreTest, ClosedExportEndsTheConnection) {
+  wait_until_saved();
+  volume_export->close();
+  run_until_idle();
+  EXPECT_TRUE(guest->get_socket().has_hung_up());
+}
+
+}  // namespace
+}  // namespace keel::vhost
