@@ -49,6 +49,7 @@ void Connection::close() {
   }
   end_input();
   output_ = {};
+  context_.reply_gate.cancel_wait(*this);
   while (!replies_.empty()) destroy_command(replies_.front());
   wake();
 }
@@ -206,7 +207,20 @@ void Connection::update_read_interest() {
   socket_->set_read_interest(needs_input);
 }
 
+bool Connection::can_send() {
+  return is_writable_ && !reply_batch_.is_held() && (!output_.empty() || has_released_reply());
+}
+
+bool Connection::has_released_reply() {
+  if (replies_.empty()) return false;
+  if (!is_first_reply_released_)
+    is_first_reply_released_ = context_.reply_gate.try_pass(*this, replies_.front());
+  return is_first_reply_released_;
+}
+
 std::size_t Connection::send_slice(std::size_t slice_bytes) {
+  if (is_writable_ && blocked_time_ != kNever)
+    context_.reply_gate.record_blocked_output(std::exchange(blocked_time_, kNever));
   if (!can_send()) return 0;
   io::TransferResult result;
   if (output_.empty() && replies_.front().peek_reply().size() >= kDirectTransferBytesMin) {
@@ -225,12 +239,16 @@ std::size_t Connection::send_slice(std::size_t slice_bytes) {
 io::TransferResult Connection::send_bytes(Bytes bytes) {
   const io::TransferResult result = socket_->send(bytes);
   is_writable_ = result.byte_count == bytes.size();
+  if (!is_writable_) {
+    blocked_time_ = context_.server.get_timers().get_time();
+    context_.reply_gate.cancel_wait(*this);
+  }
   return result;
 }
 
 void Connection::fill_output(std::size_t size_bytes_max) {
   std::size_t size_bytes = 0;
-  while (!replies_.empty() && size_bytes < size_bytes_max) {
+  while (size_bytes < size_bytes_max && has_released_reply()) {
     const Bytes part = replies_.front().peek_reply();
     // Of a large payload, only as much is copied as makes the header's system call worthwhile.
     const bool is_large = part.size() > kChunkBytes;
@@ -246,7 +264,9 @@ void Connection::fill_output(std::size_t size_bytes_max) {
 void Connection::consume_reply(std::size_t byte_count) {
   Command& command = replies_.front();
   command.consume_reply(byte_count);
-  if (command.peek_reply().empty()) destroy_command(command);
+  if (!command.peek_reply().empty()) return;
+  is_first_reply_released_ = false;
+  destroy_command(command);
 }
 
 void Connection::copy_handshake_output() {

@@ -12,6 +12,7 @@
 #include "front_ends/nbd/flow_control.h"
 #include "front_ends/nbd/negotiation.h"
 #include "front_ends/nbd/reply_batch.h"
+#include "front_ends/nbd/reply_gate.h"
 #include "front_ends/nbd/server.h"
 
 namespace keel::nbd {
@@ -25,6 +26,7 @@ struct ExportContext {
   std::string name;
   Volume& volume;
   FlowControl flow_control{server, volume};
+  ReplyGate reply_gate{server.get_timers()};
   ObjectPool<Command> commands;
   IntrusiveList<Connection, Connection> ready_connections;
   // The connection that was found alive after the last input of any other. It is only compared.
@@ -36,6 +38,7 @@ struct ExportContext {
 // directly between the socket and their Command.
 class Connection : public ListNode<Connection>,
                    private FlowControl::Account,
+                   private ReplyGate::Waiter,
                    private io::SocketObserver,
                    private CommandObserver {
  public:
@@ -88,10 +91,11 @@ class Connection : public ListNode<Connection>,
   std::size_t send_slice(std::size_t slice_bytes);
   io::TransferResult send_bytes(Bytes bytes);
   void fill_output(std::size_t size_bytes_max);
+  bool has_released_reply();
   void consume_reply(std::size_t byte_count);
   void copy_handshake_output();
   bool has_output() const { return !output_.empty() || !replies_.empty(); }
-  bool can_send() const { return has_output() && is_writable_ && !reply_batch_.is_held(); }
+  bool can_send();
 
   void destroy_command(Command& command);
 
@@ -108,8 +112,10 @@ class Connection : public ListNode<Connection>,
   IncomingWrite incoming_write_;
 
   bool is_writable_ = true;
-  Bytes output_;  // The unsent part of output_storage_.
+  TimePoint blocked_time_ = kNever;  // When the last send found the socket full.
+  Bytes output_;                     // The unsent part of output_storage_.
   IntrusiveList<Command> replies_;
+  bool is_first_reply_released_ = false;  // It has passed the ReplyGate.
   ReplyBatch reply_batch_{[this] { wake(); }};
 
   std::array<std::byte, kLongSliceBytes + kHeaderAllowanceBytes> input_storage_;

@@ -20,6 +20,11 @@ Export::Export(Server& server, std::string name, Volume& volume,
   listener_->set_observer(*this);
 }
 
+void Export::set_qos(const qos::Settings& settings, Duration p99_budget) {
+  VolumeExport::set_qos(settings, p99_budget);
+  context_.reply_gate.set_settings(settings);
+}
+
 void Export::close() {
   listener_.reset();
   is_listener_ready_ = false;

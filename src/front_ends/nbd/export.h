@@ -19,6 +19,7 @@ class Export : public VolumeExport, private io::SocketObserver {
   // `name` has at most kStringBytesMax. `server` and `volume` must outlive the export.
   Export(Server& server, std::string name, Volume& volume, std::unique_ptr<io::Listener> listener);
 
+  void set_qos(const qos::Settings& settings, Duration p99_budget) override;
   void close() override;
   std::size_t get_connection_count() const override { return connections_.size(); }
 

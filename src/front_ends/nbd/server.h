@@ -37,7 +37,7 @@ class Task {
  public:
   virtual ~Task() = default;
 
-  void set_qos(const qos::Settings& settings, Duration p99_budget);
+  virtual void set_qos(const qos::Settings& settings, Duration p99_budget);
   qos::Priority get_priority(TimePoint now) const;
 
   // Does about `slice_bytes` of work and returns how much. It schedules itself again if more

@@ -89,6 +89,7 @@ class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
   TestClient client_{cluster_, TestCluster::make_lease(3, GetParam().settings)};
   nbd::Server server_{client_.get_core_scheduler(), {}};
   std::array<nbd::Channel*, kConnectionCount> channels_{};
+  std::vector<TimePoint> reply_times_;
 
  private:
   bool poll(TimePoint /*now*/) override {
@@ -109,7 +110,6 @@ class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
     set_core_busy();
     return qos::CoreScheduler::kStepCost;
   }};
-  std::vector<TimePoint> reply_times_;
   nbd::MemoryClients sockets_;
   EngineVolume volume_{client_.get_volume()};
   nbd::Export export_{server_, "disk", volume_, sockets_.listen()};
@@ -143,13 +143,26 @@ TEST_P(NbdCapsTest, NoWindowExceedsTheCapOnACoreThatIsDescheduledWithUnsentRepli
   EXPECT_LE(finish_requests(), kCapIops * 105 / 100);
 }
 
-// The replies that wait for a full socket have passed the gate, and leave together.
-TEST_P(NbdCapsTest, ClientThatStopsReadingGetsOnlyTheRepliesOfThatTimeOnTop) {
+// The replies that wait for a full socket have passed the volume's gate.
+TEST_P(NbdCapsTest, NoWindowExceedsTheCapAfterTheClientHasStoppedReading) {
   for (const std::size_t output_bytes_max : {std::size_t{0}, SIZE_MAX}) {
     for (nbd::Channel* const channel : channels_) channel->output_bytes_max = output_bytes_max;
     run_for(200ms);
   }
-  EXPECT_LE(finish_requests(), kCapIops * (105 + 20) / 100);
+  EXPECT_LE(finish_requests(), kCapIops * 105 / 100);
+}
+
+TEST_P(NbdCapsTest, ConnectionThatStopsReadingDelaysNoOther) {
+  for (nbd::Channel* const channel : channels_) channel->output_bytes_max = 0;
+  run_for(300ms);
+  for (nbd::Channel* const channel : channels_) channel->output_bytes_max = SIZE_MAX;
+  run_for(20ms);
+  channels_[0]->output_bytes_max = 0;
+  run_for(10s);
+  EXPECT_GT(reply_times_.size(), 2 * kCapIops);
+  EXPECT_EQ(channels_[1]->get_unread_bytes(), 0);
+  channels_[0]->output_bytes_max = SIZE_MAX;
+  EXPECT_LE(finish_requests(), kCapIops * 105 / 100);
 }
 
 constexpr qos::Settings kIopsCap{.limit_iops = kCapIops};
