@@ -31,7 +31,7 @@ class Service:
         copies = [fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, FIRST_DESCRIPTOR + count)
                   for descriptor in self.descriptors.values()]
         self.pid = os.posix_spawnp(
-            "sh", ["sh", "-c", 'LISTEN_PID=$$ exec "$@"', "sh", *self.command],
+            "sh", ["sh", "-c", 'LISTEN_PID=$$ exec "$@"', "sh", *map(str, self.command)],
             os.environ | {"NOTIFY_SOCKET": self.notification_socket.getsockname(),
                           "LISTEN_FDNAMES": ":".join(self.descriptors)}
             | ({"LISTEN_FDS": str(count)} if count else {}),
@@ -52,6 +52,12 @@ class Service:
             os.waitpid(self.pid, 0)
             self.pid = None
         self.receive_pending_notifications()
+
+    def has_saved_sessions(self) -> bool:
+        """Returns whether the agent has saved a session of each export. All must be vhost-user."""
+        self.receive_pending_notifications()
+        descriptors = list(self.descriptors.values())
+        return len(select.select(descriptors, [], [], 0)[0]) == len(descriptors)
 
     def receive_pending_notifications(self) -> None:
         """The daemon blocks if net.unix.max_dgram_qlen notifications are pending."""

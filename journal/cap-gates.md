@@ -76,3 +76,12 @@ A second gate at the socket would need each reply's size and the caps in every f
 scheduler counts the time for which it was descheduled, for more than 14 ms, with jobs waiting. The completion
 gate leaves that time out. The simulated case went from 1.069 to at most 1.05. It was not measured again on a
 starved machine.
+
+## A gate at the NBD socket
+
+The client that does not read was left at 1.200. Each export now has a gate that replies pass as they enter the output
+buffer. Its burst of 4% is above the completion gate's 3.5%, so it holds nothing at other times. A socket that was full for
+10 ms also takes the burst away, because its buffer's replies leave first. The simulated case is at most 1.05 for both caps.
+A connection whose socket is full leaves the gate's queue, or it would stop the export's other connections.
+
+Replies that the kernel has already accepted are beyond any gate: a client that leaves them unread sees them together.

@@ -1,7 +1,6 @@
 """Restarts of an agent whose service manager keeps its descriptors."""
 
 import json
-import select
 import signal
 import socket
 import subprocess
@@ -36,9 +35,7 @@ def test_vhost_connection_survives_an_upgrade_and_a_crash(cluster, agent, start_
     bench = start_process(KEEL_BINARY, "bench", tmp_path / "scenario.toml", "--interface=vhost",
                           "--uri", socket_path, "--json", stdout=subprocess.PIPE)
     for signal_number in signal.SIGTERM, signal.SIGKILL:
-        agent.receive_pending_notifications()
-        wait_until(lambda: select.select(list(agent.descriptors.values()), [], [], 0)[0],
-                   "the agent has saved the session")
+        wait_until(agent.has_saved_sessions, "the agent has saved the session")
         agent.stop_process(signal_number)
         agent.start_process()
     for node in nodes:

@@ -5,11 +5,11 @@ import json
 import socket
 import subprocess
 
-from guest import Guest, bootstrap_image
+from guest import KERNEL_ARGUMENTS, Guest, bootstrap_image
 from harness import KEEL_BINARY, wait_until
 
 IMAGE_DIRECTORY = KEEL_BINARY.parents[1] / "database-guest"
-PACKAGES = "e2fsprogs,fio,linux-image-cloud-amd64,postgresql,qemu-guest-agent"
+PACKAGES = "e2fsprogs,fio,linux-image-cloud-amd64,postgresql,qemu-guest-agent,zstd"
 # With a multiple of 256 KiB, QEMU 7.2 loses writes of an emulated CPU in a live migration. See
 # journal/vhost.md.
 MEMORY_SIZE = f"{512 * 1024 + 8}K"
@@ -21,8 +21,7 @@ def build_image():
 
 def format_kernel_arguments(init_script):
     """The guest has no systemd, which takes long to start when it is emulated."""
-    return ("root=/dev/vda rw console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests "
-            f'init=/bin/bash -- -c "{init_script}"')
+    return f'{KERNEL_ARGUMENTS} init=/bin/bash -- -c "{init_script}"'
 
 
 class VirtualMachine(Guest):

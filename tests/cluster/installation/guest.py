@@ -16,8 +16,13 @@ REPOSITORY = Path(__file__).parents[3]
 PACKAGE_DIRECTORY = REPOSITORY / "build-package"
 IMAGE_DIRECTORY = KEEL_BINARY.parents[1] / "guest"
 IMAGE_SIZE = "2G"
+# With zstd, the initial RAM disk takes less time to create and to unpack.
 TOOL_PACKAGES = ("dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db, nbd-client, "
-                 "qemu-guest-agent, qemu-utils, systemd-sysv, udev")
+                 "qemu-guest-agent, qemu-utils, systemd-sysv, udev, zstd")
+# These shorten an emulated run: see journal/installation.md. With random addresses, QEMU translates
+# the libraries again for each process. Any other clock than the TSC is an emulated device.
+KERNEL_ARGUMENTS = ("root=/dev/vda rw console=ttyS0 quiet panic=-1 mitigations=off norandmaps "
+                    "tsc=reliable clocksource=tsc cryptomgr.notests init_on_alloc=0")
 
 
 def get_package_path(name):
@@ -88,11 +93,11 @@ def run_guest(root_socket_path, image_paths, console_path):
     host_socket, qemu_socket = socket.socketpair()
     # Emulation also works where KVM is absent, or cannot run Debian's kernel.
     command = [
-        "qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", "2G",
+        "qemu-system-x86_64", "-accel", "tcg", "-smp", "4", "-m", "2G",
         "-nodefaults", "-display", "none", "-no-reboot",
         "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initrd.img",
-        "-append",
-        "root=/dev/vda rw console=ttyS0 panic=-1 mitigations=off systemd.mask=etcd.service",
+        "-append", f"{KERNEL_ARGUMENTS} systemd.mask=etcd.service "
+                   "systemd.mask=e2scrub_reap.service",
         "-serial", f"file:{console_path}",
         "-chardev", f"socket,id=agent,fd={qemu_socket.fileno()}", "-device", "virtio-serial",
         "-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0",

@@ -5,6 +5,9 @@ KEEL_MIGRATION_COUNT sets the number of live migrations.
 
 import os
 import re
+import shlex
+import signal
+import sys
 import tempfile
 from pathlib import Path
 
@@ -13,11 +16,15 @@ import pytest
 from database_guest import (
     IMAGE_DIRECTORY, build_image, format_kernel_arguments, run_virtual_machine)
 from guest import IMAGE_SIZE, REPOSITORY
-from harness import MIB, run_command, wait_until
+from harness import KEEL_BINARY, MIB, run_command, wait_until
+
+sys.path.append(str(REPOSITORY / "bench"))
+from service_manager import run_service  # noqa: E402
 
 # Emulation is slow, and the first test also downloads the guest's packages.
 pytestmark = pytest.mark.timeout(1200)
 
+MANUAL = (REPOSITORY / "docs/guide/clients.md").read_text()
 VOLUME_NAMES = ("root", "scratch")
 MIGRATION_COUNT = int(os.environ.get("KEEL_MIGRATION_COUNT", 2))
 
@@ -120,6 +127,20 @@ def wait_for_writes(machine):
                "the guest writes to both disks")
 
 
+def restart_agent_with_and_without_reconnection(cluster, machine):
+    cluster.run_dev("kill", "agent")
+    with run_service([KEEL_BINARY, "agent", "run", "--config", cluster.get_config_path("agent")],
+                     cluster.directory / "agent/log") as agent:
+        wait_for_writes(machine)
+        wait_until(agent.has_saved_sessions, "the agent has saved both sessions")
+        agent.stop_process(signal.SIGKILL)
+        assert "disconnected" not in str(machine.call_monitor("query-chardev"))
+        agent.start_process()
+        wait_for_writes(machine)
+    cluster.run_dev("start", "agent")
+    wait_for_writes(machine)
+
+
 def migrate(source, destination, address):
     destination.call_monitor("migrate-incoming", uri=address)
     source.call_monitor("migrate-set-parameters", **{"max-bandwidth": 1 << 40})
@@ -146,9 +167,7 @@ def test_guest_sees_no_error_in_faults_growth_and_migrations(
     cluster.run_dev("kill", node_name)
     wait_for_writes(machine)
     cluster.run_dev("start", node_name)
-    cluster.run_dev("kill", "agent")
-    cluster.run_dev("start", "agent")
-    wait_for_writes(machine)
+    restart_agent_with_and_without_reconnection(cluster, machine)
 
     cluster.run_keel("volume", "resize", "scratch", "--size=64MiB")
     wait_until(lambda: int(machine.run_script("blockdev --getsize64 /dev/vdb")) == 64 * MIB,
@@ -172,12 +191,21 @@ def test_guest_sees_no_error_in_faults_growth_and_migrations(
     machine.run_script(CHECK_SCRIPT)
 
 
+def format_marking_kernel_arguments(marker):
+    """The guest writes the boot sector, which ext4 leaves unused. Its panic then ends QEMU."""
+    return format_kernel_arguments(f"echo {marker} | dd of=/dev/vda conv=fsync")
+
+
+def check_boot_sector(cluster, volume_name, expected_marker):
+    cluster.detach_volume(volume_name)
+    result = run_command("qemu-io", "-f", "raw", "-c", "read -v 0 16",
+                         cluster.attach_volume(volume_name))
+    assert expected_marker in result.stdout
+
+
 def test_libvirt_boots_from_the_documented_disk(cluster, tmp_path, start_process):
-    manual = (REPOSITORY / "docs/guide/clients.md").read_text()
-    elements, = re.findall(r"```xml\n(.*?)```", manual, re.S)
+    elements, = re.findall(r"```xml\n(.*?)```", MANUAL, re.S)
     elements = re.sub(r"/run/keel/\w+\.vblk", cluster.attach_volume("root", "--vhost"), elements)
-    # The guest writes the boot sector, which ext4 leaves unused. Its panic then ends the domain.
-    kernel_arguments = format_kernel_arguments("echo booted | dd of=/dev/vda conv=fsync")
     (tmp_path / "domain.xml").write_text(f"""
         <domain type='qemu'>
           <name>orders</name>
@@ -186,7 +214,7 @@ def test_libvirt_boots_from_the_documented_disk(cluster, tmp_path, start_process
             <type arch='x86_64'>hvm</type>
             <kernel>{IMAGE_DIRECTORY}/vmlinuz</kernel>
             <initrd>{IMAGE_DIRECTORY}/initrd.img</initrd>
-            <cmdline>{kernel_arguments}</cmdline>
+            <cmdline>{format_marking_kernel_arguments("libvirt")}</cmdline>
           </os>
           <on_reboot>destroy</on_reboot>
           {elements}
@@ -202,6 +230,22 @@ def test_libvirt_boots_from_the_documented_disk(cluster, tmp_path, start_process
         libvirt.kill()
         libvirt.wait()
 
-    cluster.detach_volume("root")
-    result = run_command("qemu-io", "-f", "raw", "-c", "read -v 0 6", cluster.attach_volume("root"))
-    assert "booted" in result.stdout
+    check_boot_sector(cluster, "root", "libvirt")
+
+
+def test_qemu_boots_with_the_documented_commands(cluster, tmp_path):
+    scripts = [script for script in re.findall(r"```sh\n(.*?)```", MANUAL, re.S)
+               if "qemu-system-x86_64 -accel kvm" in script]
+    cluster.create_volume("orders", IMAGE_SIZE)
+    run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw",
+                "-b", IMAGE_DIRECTORY / "root.raw", tmp_path / "debian.qcow2")
+    for protocol, script in zip(["vhost", "nbd"], scripts, strict=True):
+        # The image has no boot loader.
+        options = shlex.join([
+            "-accel", "tcg", "-nodefaults", "-display", "none", "-no-reboot",
+            "-kernel", f"{IMAGE_DIRECTORY}/vmlinuz", "-initrd", f"{IMAGE_DIRECTORY}/initrd.img",
+            "-append", format_marking_kernel_arguments(protocol)])
+        run_command("bash", "-euc", script.replace("-accel kvm", options), cwd=tmp_path,
+                    env=os.environ | {"KEEL_CONFIG": str(cluster.config_path),
+                                      "PATH": f"{KEEL_BINARY.parent}:{os.environ['PATH']}"})
+        check_boot_sector(cluster, "orders", protocol)

@@ -176,6 +176,28 @@ def test_kernel_client_behind_qemu_nbd_survives_a_restart_of_every_daemon(guest)
     guest.run_script(f"{ADMIN_KEEL} cluster status --wait-healthy 150")
 
 
+def test_vhost_connection_survives_a_crash_and_a_restart_of_the_agent(guest):
+    """`keel bench` fails if its connection ends, and cannot finish while the nodes are stopped."""
+    guest.run_script(f"""
+        {ADMIN_KEEL} volume create guest --size 1MiB --reservation-iops 0
+        socket=$(keel volume attach guest --vhost)
+        systemctl kill --signal=STOP 'keel-node*'
+        echo 'group = [{{ name = "a", role = "aggressor", working_set = "64KiB", depth = 4 }}]
+          phase = [{{ name = "a", duration = "100ms" }}]' > /run/scenario.toml
+        keel bench /run/scenario.toml --interface vhost --uri $socket &
+        for command in 'kill --signal=KILL' restart; do
+          # A saved session has descriptors in flight on one of the agent's sockets.
+          until pid=$(systemctl show --value --property=MainPID keel-agent)
+            [[ $pid != "${{old_pid-}}" ]] && grep -qs 'scm_fds:.[1-9]' /proc/$pid/fdinfo/*
+          do sleep 0.1; done
+          systemctl $command keel-agent
+          old_pid=$pid
+        done
+        systemctl kill --signal=CONT 'keel-node*'
+        wait $!
+        keel volume detach guest""")
+
+
 def test_removal_stops_the_daemons_and_keeps_the_data(guest):
     guest.run_script(f"""
         {ADMIN_KEEL} volume create kept --size 1MiB --reservation-iops 0
