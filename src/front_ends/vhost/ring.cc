@@ -11,6 +11,8 @@
 namespace keel::vhost {
 namespace {
 
+constexpr std::size_t kPrefetchCountMax = 16;
+
 std::byte* translate_area(const GuestMemory& memory, std::uint64_t address, std::size_t size_bytes,
                           std::size_t alignment) {
   const MutableBytes bytes = memory.translate_front_end_address(address);
@@ -35,7 +37,7 @@ Ring::Ring(const GuestMemory& memory, std::uint32_t size, const vhost_vring_addr
     if (log_.is_in_flight[head] != 0) recovered_heads_.push_back(head);
   }
   // Each request that was ever taken is either in the used ring or in flight.
-  guest_index_ = available_index_ = used_index_ + recovered_heads_.size();
+  prefetched_index_ = guest_index_ = available_index_ = used_index_ + recovered_heads_.size();
 }
 
 void Ring::translate_addresses(const vhost_vring_addr& addresses) {
@@ -61,9 +63,35 @@ std::optional<std::uint16_t> Ring::peek_request() {
                 request_count, size_);
     if (request_count == 0) return std::nullopt;
   }
+  if (available_index_ == prefetched_index_) prefetch_requests();
   const std::uint16_t head = std::atomic_ref{available_->ring[get_slot(available_index_)]}.load();
   check_input(head < size_, "a request has head {} in a queue of size {}", head, size_);
   return head;
+}
+
+// A request's descriptor, indirect table and header are in the cache of the guest's CPU, and each
+// has the address of the next. Following several requests at once overlaps those misses.
+void Ring::prefetch_requests() {
+  const std::size_t count =
+      std::min<std::uint16_t>(guest_index_ - available_index_, kPrefetchCountMax);
+  prefetched_index_ += count;
+  std::array<Bytes, kPrefetchCountMax> tables;
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::uint16_t head =
+        std::atomic_ref{available_->ring[get_slot(available_index_ + index)]}.load();
+    tables[index] = descriptor_table_.subspan(get_slot(head) * sizeof(vring_desc));
+    __builtin_prefetch(tables[index].data());
+  }
+  for (int depth = 0; depth < 2; ++depth) {
+    for (Bytes& table : std::span{tables}.first(count)) {
+      if (table.size() < sizeof(vring_desc)) continue;
+      vring_desc descriptor;
+      copy_from_guest(&descriptor, table.data(), sizeof(descriptor));
+      const Bytes target = memory_.translate(descriptor.addr);
+      __builtin_prefetch(target.data());
+      table = (descriptor.flags & VRING_DESC_F_INDIRECT) != 0 ? target : Bytes{};
+    }
+  }
 }
 
 void Ring::take_request(std::uint16_t head) {

@@ -53,6 +53,7 @@ class Ring {
  private:
   std::uint16_t load_guest_index() const { return std::atomic_ref{available_->idx}.load(); }
   std::size_t get_slot(std::uint16_t index) const { return index & (size_ - 1); }
+  void prefetch_requests();
   void unmark_published_requests();
   template <typename T>
   void mark_used_field_dirty(const T& field) const;
@@ -66,9 +67,10 @@ class Ring {
   std::uint64_t used_guest_address_ = 0;
 
   std::vector<std::uint16_t> recovered_heads_;
-  std::uint16_t available_index_ = 0;  // Of the next request.
-  std::uint16_t guest_index_ = 0;      // A validated result of load_guest_index().
-  std::uint16_t used_index_ = 0;       // Of the next completion.
+  std::uint16_t available_index_ = 0;   // Of the next request.
+  std::uint16_t guest_index_ = 0;       // A validated result of load_guest_index().
+  std::uint16_t prefetched_index_ = 0;  // The end of the last prefetch_requests().
+  std::uint16_t used_index_ = 0;        // Of the next completion.
 };
 
 }  // namespace keel::vhost
