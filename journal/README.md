@@ -99,6 +99,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 ## Agent and exports
 
 - [vhost-user-blk in the agent](vhost.md)
+- [One volume on several cores](network-cores.md)
 - [How much an NBD export may do in one iteration](nbd-slices.md)
 - [NBD over TCP with TLS](nbd-tls.md)
 - [The writes of a dead NBD client](dead-clients.md)

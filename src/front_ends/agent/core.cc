@@ -9,10 +9,12 @@
 
 namespace keel::agent {
 
-Core::Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeout)
+Core::Core(std::uint32_t index, std::optional<unsigned> cpu, std::span<const unsigned> network_cpus,
+           Duration ping_timeout)
     : index_(index),
       reactor_({.is_spinning = cpu.has_value()}),
-      engine_(client::create_engine(reactor_,
+      network_cores_(reactor_, network_cpus),
+      engine_(client::create_engine(network_cores_,
                                     {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
                                      .ping_timeout = ping_timeout,
                                      .on_version_mismatch = api::log_version_mismatch})) {

@@ -8,6 +8,7 @@
 
 #include "common/reactor/reactor.h"
 #include "data_plane/client/engine.h"
+#include "front_ends/agent/network_cores.h"
 #include "front_ends/nbd/server.h"
 #include "front_ends/vhost/queue.h"
 
@@ -16,8 +17,9 @@ namespace keel::agent {
 // One polling thread with its NBD server and its client engine.
 class Core {
  public:
-  // With a `cpu`, the thread is pinned and spins. Throws Error if the CPU is not available.
-  Core(std::uint32_t index, std::optional<unsigned> cpu, Duration ping_timeout);
+  // With a `cpu`, the thread is pinned and spins. Throws Error if a CPU is not available.
+  Core(std::uint32_t index, std::optional<unsigned> cpu, std::span<const unsigned> network_cpus,
+       Duration ping_timeout);
   // All volumes of the core must already be closed.
   ~Core();
 
@@ -38,6 +40,7 @@ class Core {
  private:
   std::uint32_t index_;
   reactor::Reactor reactor_;
+  NetworkCores network_cores_;
   std::unique_ptr<client::Engine> engine_;
   vhost::QueuePoller queue_poller_{reactor_};
   nbd::Server server_{engine_->get_core_scheduler(), nbd::ServerOptions{}};
