@@ -24,7 +24,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [Confining a client that does not pace, or that lies](confinement.md)
 - [Selecting the weaker schedulers](weaker-policies.md)
 - [Isolation with real disks and a slow network](isolation-on-disks.md)
-- [Learning the cost of writes: not shipped](write-cost.md)
+- [Learning the cost of writes and the queue bound](write-cost.md)
 - [Where a volume's time goes](time-accounting.md)
 - [Metering for bills](metering.md)
 

@@ -1,36 +1,62 @@
-# Learning the cost of writes: not shipped
+# Learning the cost of writes and the queue bound
 
-**Problem.** On the [`flash` profile](flash-profile.md), imports raise a premium volume's *median* read from
-0.12 to 1.9 ms. The device queue cannot prevent it: writes leave it in 20 µs, and occupy the dies later.
-The rate of writes must be bounded, not their depth.
+**Problem.** On the [`flash` profile](flash-profile.md), imports raise a premium volume's read p99 from 0.2 to
+10 ms. The device queue cannot prevent it: writes leave it in 20 µs, and occupy the dies later. Their rate must be
+bounded, not their depth. On a real disk the calibrated queue is too short instead: one light tenant halves the
+bulk rate.
 
-**The attempt** is `experiments/write-cost-estimator.patch`, with its tests.
+## Options
 
-- A priority request is late if the device takes 70% of its budget. That raises the cost of a written block by
-  1%, and 200 timely requests undo it. The cost stays between 1 and 16 times the calibrated one.
-- Bulk writes of the weight phase are paced to that cost, until 500 ms after the last priority request.
-- A gap between two polls counts as at most 100 µs, so a descheduled thread does not look like a slow device.
+| Option | Result |
+|---|---|
+| ReFlex: an offline curve gives the token rate for the tightest latency target, and a write costs 10 tokens | The tightest tier and the common token rate are kept. A curve does not follow a device that slows |
+| Gimbal: delay-based congestion control and an estimated write cost | Only its abstract was at hand. The feedback is kept, but on the p99: at the limit, `flash` has its idle median |
+| A first attempt, `experiments/write-cost-estimator.patch`: each late request raises the cost of bulk writes by 1% | It blames writes for all lateness. On a disk that other programs used, imports fell from 104 to 11 MiB/s for nothing |
+| **One load factor, regulated against the budget or the baseline** | Chosen |
 
-**On simulated time**, with the estimator and the flash model alone, it works. From the second second, under 1% of reads
-miss 1 ms in each second. From the fourth, imports get over 70% of a fixed rate that misses the budget. Both hold again
-after the sustained rate halves.
+`qos::LoadRegulator` lowers the factor for each late conforming request and raises it for each timely one, so that
+0.7% are late. Below 1, writes cost the calibrated time divided by it, and the queue bound falls with its square root.
+Above 1, which only disks with a shared sync reach, the bound grows. With `nvme` it stays at 1.
 
-**On a cluster**: `bench/scenarios/flash.toml` on three nodes, one run each. The machine was overloaded: the generator's
-own p99 lateness was 3 to 6 ms in most phases, so the p99 on `ram` media could not be judged against 1 ms.
+- **All writes are charged, and only optional ones wait.** After the sustained rate halves, the total must fall by 2.5
+  and the imports by 7, so regulating the total is faster.
+- **Pacing closes the weight phase, and does not pause flows.** The tags then divide the learned rate by weight.
+- **The baseline** is the p99 while optional requests take under 1/64 of the device. If it exceeds the budget, the
+  limit is 1.4 times its highest value of the last minutes. A probe of 400 ms in every 20 s refreshes it, but only
+  where it is used. Probes start at multiples of the clock, because shards may share a disk.
+- **A probe holds the lowest load and does not stop.** The first version stopped, which would stall a volume without
+  a reservation, and the last sync of a view change, for 400 ms.
 
-| Media | Pacing | A victim's read p50; p99 in ms, alone | Beside imports | One import, MiB/s |
-|---|---|---|---|---|
-| `flash` | No | 0.12; 4.6 | 1.9; 12.4 | 199 |
-| | Yes | 0.11; 7.6 | 0.21; 7.4 | 51 |
-| `nvme` | No | 0.12; 4.6 | 0.14; 6.3 | 346 |
-| | Yes | 0.14; 3.5 | 0.13; 4.6 | 428 |
-| `file` on a shared disk, 8 standard victims, smaller working sets | No | 0.22; 3.6 | 0.22; 6.7 | 104 |
-| | Yes | 0.60; 17 | 0.40; 10 | **11** |
+## What failed on the way
 
-**Why it is not shipped.** The last row: other programs made that disk late without any import, and the imports
-lost nine tenths of their rate while the victims still missed their budget. The estimator blames writes for all
-lateness, and any disk that is too slow for a tier would behave like this.
+These runs are on simulated time: three shards, victims at 25,600 IOPS with 70% reads, and two imports. The highest
+fixed caps within 1 ms are 168 MB/s, and 30 MB/s at half the sustained rate.
 
-**Next.** Measure the late fraction without bulk writes, or at the highest cost, and regulate only the excess over it.
-Then repeat the runs on an idle machine. The queue bound and admission were not attempted; both follow the
-calibration, which on `flash` outlasts the buffer and finds about the sustained rate.
+| Step | Imports, MB/s: full; half |
+|---|---|
+| The first regulator | 122; 13 |
+| Paced requests no longer count as the shard's backlog | 146; 20 |
+| A target of 90% of the budget instead of 88% | 149; 20 |
+| Larger steps after 500 timely requests in a row | 151; 22 |
+
+**The backlog** was the surprise. Holders send reads to the replica with less of it. The import's backlog collects on
+the shard that paces hardest, which then got 7% of its reads, had nothing to learn from, and kept its low rate.
+
+**A shared disk** defeated the first regulator as it had the first attempt: the p99 alone moved between 3 and 34 ms
+within seconds, and the total fell from 110 to 256 MiB/s to 29 to 74. Three changes answer that: one stall counts once,
+the highest baseline is remembered, and samples at the lowest load count as baseline. With simulated stalls of 2 to 30 ms,
+imports keep 66% to 97% of their unpaced rate over 25 s. The loss is one dip of up to 10 s, when the stalls first get
+longer. Treating every load below 1/2 as baseline on such a disk did not help.
+
+Counting a stall once slowed the reaction to a new import: the first second's p99 rose from 1.0 to 1.25 ms. Larger steps
+for late requests that follow each other closely restore it. They do little for the second in which the sustained rate
+halves (2.0 ms), because the device's collection follows the last 100 ms.
+
+## Admission
+
+The reported capacity follows the factor with a time constant of 5 s, but only while pacing holds writes back or the
+writes exceed the estimate. A light import says nothing about the limit. It is forgotten in hours, so that one bad
+minute does not refuse volumes for ever. A disk that misses the budget without optional requests keeps its capacity.
+
+**Not solved.** A shard learns only from optional writes beside conforming requests. Until then it sells the calibrated
+rate, at which `flash` misses 1 ms. An import that is striped over several shards teaches only those that pace it.

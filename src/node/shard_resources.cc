@@ -73,10 +73,20 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
   return {.device_options = device_options,
           .cost_model = model,
           .capacity_iops = std::max(iops, iops_min),
-          .overcommitted_iops = std::max(iops, iops_min) - iops};
+          .overcommitted_iops = std::max(iops, iops_min) - iops,
+          .capacity_iops_min = node.capacity_iops.value_or(iops_min)};
 }
 
 }  // namespace
+
+ShardResources ShardResources::limit_capacity(std::optional<std::uint64_t> sustained_iops) const {
+  ShardResources limited = *this;
+  const std::uint64_t iops =
+      std::min(capacity_iops - overcommitted_iops, sustained_iops.value_or(capacity_iops));
+  limited.capacity_iops = std::max(iops, capacity_iops_min);
+  limited.overcommitted_iops = limited.capacity_iops - iops;
+  return limited;
+}
 
 struct DiskCalibration {
   std::mutex mutex;

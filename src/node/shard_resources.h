@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "data_plane/media/backing_file.h"
@@ -16,10 +17,14 @@ struct DiskCalibration;
 
 // One shard's share of the node's hardware.
 struct ShardResources {
+  // Returns these resources with the capacity of a shard that has learned `sustained_iops`.
+  ShardResources limit_capacity(std::optional<std::uint64_t> sustained_iops) const;
+
   media::DeviceOptions device_options;
   qos::CostModel cost_model;
   std::uint64_t capacity_iops = 0;       // What admission books against.
   std::uint64_t overcommitted_iops = 0;  // The part of it that comes from capacity_iops_min.
+  std::uint64_t capacity_iops_min = 0;   // The configuration keeps the capacity at or above it.
   // A disk is calibrated again only when no shard holds this any more, because it may be a new one.
   std::shared_ptr<DiskCalibration> calibration;
 };

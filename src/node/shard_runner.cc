@@ -229,18 +229,20 @@ void ShardRunner::send_report() {
 ShardReport ShardRunner::build_report() const {
   if (offline_) return {.offline = offline_};
   const store::StoreUsage usage = store_->get_usage();
+  const ShardResources resources =
+      shard_ != nullptr ? resources_.limit_capacity(shard_->get_sustained_iops()) : resources_;
   return {.heartbeat =
               {
                   .store_id = store_->get_store_id(),
                   .generation = store_->get_generation(),
                   .endpoint = endpoint_,
-                  .capacity_iops = resources_.capacity_iops,
+                  .capacity_iops = resources.capacity_iops,
                   .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
                   .capacity_bytes = usage.capacity_block_count * kBlockBytes,
                   .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
                   .reconciled_revision = store_->get_reconciled_revision(),
                   .statistics = shard_ != nullptr ? shard_->get_statistics() : ShardStatistics{},
-                  .overcommitted_iops = resources_.overcommitted_iops,
+                  .overcommitted_iops = resources.overcommitted_iops,
               },
           .is_serving = shard_ != nullptr,
           .recovery_budget = recovery_budget_};

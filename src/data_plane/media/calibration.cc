@@ -224,12 +224,14 @@ MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction
 MediaCosts measure_profile(const DeviceProfile& profile) {
   const auto device = apply_profile(std::make_unique<NullDevice>(), profile);
   TimePoint now{1s};
-  return measure_device(*device, true, [&] {
+  MediaCosts costs = measure_device(*device, true, [&] {
     if (const TimePoint deadline = device->get_next_deadline(); deadline != kNever)
       now = std::max(now, deadline);
     device->poll(now);
     return now;
   });
+  costs.has_shared_sync = false;
+  return costs;
 }
 
 MediaCosts calibrate_disk(std::span<const DeviceOptions> shards, std::size_t shard_count,

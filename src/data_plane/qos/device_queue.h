@@ -38,23 +38,26 @@ class DeviceQueue {
 
   // Returns the least urgent phase that may be dispatched, or nothing if the queue is full.
   // `media_cost` is that of the device's actual requests, with checkpoints and fragments.
-  std::optional<Phase> get_last_phase(Depth depth = Depth::kNormal,
-                                      Duration media_cost = {}) const {
-    const Duration cost = std::max(outstanding_cost_, media_cost);
+  // `scale` multiplies the bounds. Below 1, it applies only to the weight phase.
+  std::optional<Phase> get_last_phase(Depth depth = Depth::kNormal, Duration media_cost = {},
+                                      double scale = 1) const {
+    const auto cost = std::max(outstanding_cost_, media_cost) / scale;
+    const auto reserved_cost = outstanding_cost_ / std::max(scale, 1.0);
     if (depth == Depth::kShort) {
       if (cost < short_cost_max_) return Phase::kWeight;
-      if (outstanding_cost_ < short_cost_max_) return Phase::kShifted;
+      if (reserved_cost < short_cost_max_) return Phase::kShifted;
       return std::nullopt;
     }
     if (cost < weight_cost_max_) return Phase::kWeight;
-    if (depth == Depth::kBatching && cost < batching_cost_) return Phase::kWeight;
-    if (outstanding_cost_ < reserved_cost_max_) return Phase::kShifted;
+    if (depth == Depth::kBatching && cost * scale < batching_cost_) return Phase::kWeight;
+    if (reserved_cost < reserved_cost_max_) return Phase::kShifted;
     return std::nullopt;
   }
 
   // Conforming requests have room of their own, so bulk requests cannot keep them out.
-  bool has_conforming_room() const {
-    return conforming_cost_ < conforming_cost_max_ || outstanding_cost_ < weight_cost_max_;
+  bool has_conforming_room(double scale = 1) const {
+    return conforming_cost_ < std::max(scale, 1.0) * conforming_cost_max_ ||
+           outstanding_cost_ < weight_cost_max_;
   }
 
   void add(Duration cost, bool is_conforming = false) {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "data_plane/qos/arrival_curve.h"
+
 namespace keel::shard {
 namespace {
 
@@ -21,6 +23,10 @@ void Dispatcher::start_task(qos::ScheduledRequest& request) {
   task.flow_ = nullptr;
   task.is_outstanding_ = true;
   device_queue_.add(task.cost, task.priority != qos::Priority::kBulk);
+  if (task.priority != qos::Priority::kBulk &&
+      task.block_count <= qos::ArrivalCurve::kSmallBlockCountMax)
+    task.sample_start_time_ = cost_estimator_.start_sample();
+  if (task.is_optional()) cost_estimator_.record_optional_request(task.cost);
   task.run();
 }
 
@@ -29,6 +35,8 @@ void Dispatcher::release(Task& task) {
     scheduler_.cancel(*std::exchange(task.flow_, nullptr), task, core_.get_time());
   } else if (std::exchange(task.is_outstanding_, false)) {
     device_queue_.remove(task.cost, task.priority != qos::Priority::kBulk);
+    if (const auto start_time = std::exchange(task.sample_start_time_, std::nullopt))
+      cost_estimator_.finish_sample(*start_time, task.priority, task.is_replicated);
   }
 }
 
@@ -48,7 +56,7 @@ std::optional<qos::Phase> Dispatcher::get_last_phase() const {
   using enum qos::DeviceQueue::Depth;
   const auto bulk_depth = batching_policy_.may_batch(core_.get_time()) ? kBatching : kNormal;
   return device_queue_.get_last_phase(core_.has_short_steps() ? kShort : bulk_depth,
-                                      get_media_cost());
+                                      get_media_cost(), cost_estimator_.get_queue_scale());
 }
 
 Duration Dispatcher::get_media_cost() const {
@@ -67,13 +75,17 @@ bool Dispatcher::complete_commits() {
 
 bool Dispatcher::can_start_conforming_task() const {
   return scheduler_.get_first_priority(core_.get_time()) != qos::Priority::kBulk &&
-         device_queue_.has_conforming_room() && !store_.is_waiting_for_growth();
+         device_queue_.has_conforming_room(cost_estimator_.get_queue_scale()) &&
+         !store_.is_waiting_for_growth();
 }
 
 TimePoint Dispatcher::get_bulk_start_time() const {
   if (scheduler_.get_next_dispatch_time() == kNever) return kNever;
   const auto last_phase = get_last_phase();
-  return last_phase ? scheduler_.get_next_dispatch_time(*last_phase) : kNever;
+  if (!last_phase) return kNever;
+  return std::min(
+      scheduler_.get_next_dispatch_time(qos::Phase::kShifted),
+      std::max(scheduler_.get_next_dispatch_time(*last_phase), cost_estimator_.get_release_time()));
 }
 
 bool Dispatcher::start_tasks() {
@@ -89,8 +101,9 @@ Duration Dispatcher::start_bulk_tasks() {
   core_.end_poll();
   Duration cost{};
   for (; cost < core_.get_step_scale() * qos::CoreScheduler::kStepCost; cost += kTaskCost) {
-    const auto last_phase = get_last_phase();
+    auto last_phase = get_last_phase();
     if (!last_phase) break;
+    if (core_.get_time() < cost_estimator_.get_release_time()) last_phase = qos::Phase::kShifted;
     qos::ScheduledRequest* request = scheduler_.dispatch_starved(core_.get_time());
     if (request == nullptr) request = scheduler_.dispatch(core_.get_time(), *last_phase);
     if (request == nullptr) break;
@@ -99,8 +112,15 @@ Duration Dispatcher::start_bulk_tasks() {
   return cost;
 }
 
+std::uint64_t Dispatcher::get_backlog_block_count() const {
+  return core_.get_time() < cost_estimator_.get_release_time()
+             ? 0
+             : scheduler_.get_backlog_block_count();
+}
+
 TimePoint Dispatcher::get_next_deadline() const {
-  return has_durable_waiter() || can_start_conforming_task() ? kImmediately : get_bulk_start_time();
+  if (has_durable_waiter() || can_start_conforming_task()) return kImmediately;
+  return std::min(get_bulk_start_time(), cost_estimator_.get_next_deadline());
 }
 
 }  // namespace keel::shard

@@ -3,6 +3,7 @@
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/qos/core_scheduler.h"
+#include "data_plane/qos/cost_estimator.h"
 #include "data_plane/qos/device_queue.h"
 #include "data_plane/qos/scheduler.h"
 #include "data_plane/shard/batching_policy.h"
@@ -18,10 +19,16 @@ class Task : public qos::ScheduledRequest {
   // From here until Dispatcher::release, the task's cost counts as outstanding in the device.
   virtual void run() = 0;
 
+  // Whether neither a reservation nor a budget required its dispatch.
+  bool is_optional() const {
+    return phase == qos::Phase::kWeight && priority == qos::Priority::kBulk;
+  }
+
  private:
   friend class Dispatcher;
 
-  qos::Flow* flow_ = nullptr;  // While the task is queued.
+  qos::Flow* flow_ = nullptr;                  // While the task is queued.
+  std::optional<Duration> sample_start_time_;  // From the CostEstimator.
   bool is_outstanding_ = false;
 };
 
@@ -41,10 +48,16 @@ class CommitWaiter : public ListNode<CommitWaiter> {
 class Dispatcher {
  public:
   Dispatcher(store::Store& store, qos::CoreScheduler& core, const qos::CostModel& cost_model)
-      : store_(store), core_(core), cost_model_(cost_model), device_queue_(cost_model) {}
+      : store_(store),
+        core_(core),
+        cost_model_(cost_model),
+        device_queue_(cost_model),
+        cost_estimator_(cost_model) {}
 
   qos::Scheduler& get_scheduler() { return scheduler_; }
   BatchingPolicy& get_batching_policy() { return batching_policy_; }
+  qos::CostEstimator& get_cost_estimator() { return cost_estimator_; }
+  const qos::CostEstimator& get_cost_estimator() const { return cost_estimator_; }
 
   // `flow` must outlive the task's time in the queue.
   void enqueue(qos::Flow& flow, Task& task);
@@ -59,6 +72,8 @@ class Dispatcher {
   // Starts the conforming tasks, and schedules a job for the others.
   bool start_tasks();
 
+  // Returns the queued blocks that show saturation. Those that wait for pacing do not.
+  std::uint64_t get_backlog_block_count() const;
   TimePoint get_next_deadline() const;
 
  private:
@@ -75,6 +90,7 @@ class Dispatcher {
   const qos::CostModel cost_model_;
   qos::Scheduler scheduler_;
   qos::DeviceQueue device_queue_;
+  qos::CostEstimator cost_estimator_;
   BatchingPolicy batching_policy_;
   qos::Job bulk_job_{[this] { return start_bulk_tasks(); }};
   IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.

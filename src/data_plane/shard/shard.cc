@@ -40,6 +40,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   // The store commits the writes that a poll has started as one group.
   bool poll(TimePoint now) override {
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
+    context_.dispatcher.get_cost_estimator().advance_time(now);
     bool has_worked = context_.core.run_timers(now);
     has_worked |= context_.store.poll_requests(now);
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
@@ -108,6 +109,10 @@ class PollingShard final : public Shard, private io::SocketObserver {
       }
     }
     return statistics;
+  }
+
+  std::optional<std::uint64_t> get_sustained_iops() const override {
+    return context_.dispatcher.get_cost_estimator().get_sustained_iops();
   }
 
   ReservedDemand measure_demand() override { return context_.members.measure_demand(); }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -53,6 +54,8 @@ class Shard : public io::Poller {
   // Whether a conforming request has arrived recently.
   virtual bool is_protecting() const = 0;
   virtual ShardStatistics get_statistics() const = 0;
+  // See qos::CostEstimator.
+  virtual std::optional<std::uint64_t> get_sustained_iops() const = 0;
   // Returns the demand since the previous call.
   virtual ReservedDemand measure_demand() = 0;
 };

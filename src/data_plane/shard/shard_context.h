@@ -54,6 +54,10 @@ struct ShardContext {
     if (const std::uint64_t page_count = member.get_store().take_dirtied_page_count()) {
       dispatcher.get_scheduler().add_cost(flow, page_count * options.cost_model.get_write_cost(1));
     }
+    if (const Duration cost =
+            dispatcher.get_cost_estimator().charge_write(task.block_count, task.is_optional());
+        cost > task.cost)
+      dispatcher.get_scheduler().add_cost(flow, cost - task.cost);
     if (task.phase != qos::Phase::kWeight) return;
     const TimePoint now = timers.get_time();
     const Duration shared_delay = dispatcher.get_scheduler().scale_pause(

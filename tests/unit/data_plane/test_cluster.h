@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "data_plane/media/device_profile.h"
 #include "data_plane/shard/shard.h"
 #include "data_plane/wire/lease.h"
 #include "simulation/world/simulated_device.h"
@@ -18,12 +19,14 @@ inline constexpr wire::NodeKey kNodeKey{1, 2, 3};
 class TestNode {
  public:
   TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& network,
-           simulation::DiskImage& image, std::uint32_t index, std::uint64_t log_bytes);
+           simulation::DiskImage& image, std::uint32_t index, std::uint64_t log_bytes,
+           const std::optional<media::DeviceProfile>& profile);
 
   simulation::Process process;
   simulation::NetworkInterface interface;
   BufferPool buffer_pool;
-  simulation::SimulatedDevice device;
+  std::unique_ptr<io::Device> outer_device;  // `device`, or the profile that owns it.
+  simulation::SimulatedDevice& device;
   std::unique_ptr<store::Store> store;
   std::unique_ptr<shard::Shard> shard;
 };
@@ -32,11 +35,13 @@ class TestNode {
 class TestCluster {
  public:
   explicit TestCluster(std::uint64_t disk_bytes = std::uint64_t{256} << 20,
-                       std::uint64_t log_bytes = 1 << 20);
+                       std::uint64_t log_bytes = 1 << 20,
+                       const std::optional<media::DeviceProfile>& profile = {});
 
   static Endpoint get_endpoint(std::uint32_t node_index);
   static wire::Lease make_lease(std::uint32_t stripe_count, const qos::Settings& settings = {},
-                                LeaseEpoch lease_epoch = LeaseEpoch{1});
+                                LeaseEpoch lease_epoch = LeaseEpoch{1},
+                                VolumeId volume_id = VolumeId{1});
 
   TestNode& get_node(std::uint32_t index) { return *nodes_[index]; }
   void kill_node(std::uint32_t index) { nodes_[index].reset(); }
@@ -48,6 +53,7 @@ class TestCluster {
 
  private:
   std::uint64_t log_bytes_;
+  std::optional<media::DeviceProfile> profile_;
   std::array<std::unique_ptr<TestNode>, 3> nodes_;
 };
 

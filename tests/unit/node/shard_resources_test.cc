@@ -46,6 +46,18 @@ TEST_F(ShardResourcesTest, MinimumRaisesOnlyAdmissionAndNotAboveAProfile) {
   EXPECT_EQ(resources.overcommitted_iops, 200'000 - 500 * 3 / 4);
 }
 
+TEST_F(ShardResourcesTest, LearnedCapacityLowersAdmissionToTheConfiguredMinimum) {
+  node_.media = MediaKind::kRam;
+  node_.capacity_iops_min = 2000;
+  const ShardResources resources = get_resources();
+  EXPECT_EQ(resources.limit_capacity(std::nullopt).capacity_iops, resources.capacity_iops);
+  EXPECT_EQ(resources.limit_capacity(1'000'000).capacity_iops, resources.capacity_iops);
+  EXPECT_EQ(resources.limit_capacity(1500).capacity_iops, 2000);
+  EXPECT_EQ(resources.limit_capacity(1500).overcommitted_iops, 500);
+  node_.capacity_iops = 50'000;
+  EXPECT_EQ(get_resources().limit_capacity(1500).capacity_iops, 50'000);
+}
+
 TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
   node_.media = MediaKind::kRam;
   EXPECT_LE(get_resources().capacity_iops, 200'000);

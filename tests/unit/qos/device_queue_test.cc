@@ -28,6 +28,18 @@ TEST(DeviceQueueTest, BackgroundRequestsDisplaceOnlyTheWeightPhase) {
   EXPECT_EQ(queue.get_last_phase(kBatching, 2ms), Phase::kShifted);
 }
 
+TEST(DeviceQueueTest, ScaleLowersOnlyTheBoundOfTheWeightPhaseAndRaisesAll) {
+  DeviceQueue queue({.saturation_cost = 80us});
+  queue.add(60us, /*is_conforming=*/true);
+  EXPECT_EQ(queue.get_last_phase(kShort, {}, 0.5), Phase::kShifted);
+  EXPECT_TRUE(queue.has_conforming_room(0.5));
+  queue.add(100us);
+  EXPECT_EQ(queue.get_last_phase(kShort), std::nullopt);
+  EXPECT_FALSE(queue.has_conforming_room());
+  EXPECT_EQ(queue.get_last_phase(kShort, {}, 2), Phase::kWeight);
+  EXPECT_TRUE(queue.has_conforming_room(2));
+}
+
 TEST(DeviceQueueTest, ConformingRequestsHaveBoundedRoomBesideAFullQueue) {
   DeviceQueue queue({.saturation_cost = 80us});
   queue.add(80us + DeviceQueue::kStepRefillInterval);

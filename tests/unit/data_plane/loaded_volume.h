@@ -1,0 +1,135 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+
+#include "data_plane/client/engine.h"
+#include "unit/data_plane/test_cluster.h"
+
+namespace keel::data_plane_test {
+
+struct Load {
+  double rate_iops = 0;  // Of Poisson arrivals, beside
+  int depth = 0;         // this many requests in a closed loop.
+  double read_share = 0;
+  std::uint64_t request_bytes = kBlockBytes;
+};
+
+// A volume of three stripes on a client core of its own, which sends uniform random requests.
+class LoadedVolume final : private client::VolumeObserver, private io::Poller {
+ public:
+  struct Result {
+    std::vector<Duration> read_latencies;
+    std::vector<Duration> write_latencies;
+  };
+
+  // Writes the whole working set.
+  LoadedVolume(TestCluster& cluster, VolumeId volume_id, const qos::Settings& settings,
+               Duration p99_budget)
+      : loop_(cluster.loop),
+        random_(to_integer(volume_id)),
+        process_(cluster.loop),
+        interface_(cluster.network, kClientHost),
+        engine_(client::create_engine(interface_, {.preallocated_bytes = 0})),
+        volume_(engine_->attach(make_lease(volume_id, settings, p99_budget), {}, *this)) {
+    process_.add_poller(interface_);
+    process_.add_poller(*this);
+    process_.add_poller(*engine_);
+    for (std::uint64_t offset = 0; offset < kWorkingSetBytes; offset += kChunkBytes) {
+      submit_request(Operation::kWrite, offset, kChunkBytes);
+      EXPECT_TRUE(loop_.run_until([&] { return outstanding_count_ == 0; }, 10s));
+    }
+  }
+
+  void set_load(const Load& load) {
+    load_ = load;
+    arrival_time_ = load.rate_iops > 0 ? loop_.get_time() : kNever;
+  }
+  // Returns the requests that have completed since the last call.
+  Result take_result() { return std::exchange(result_, {}); }
+
+ private:
+  static constexpr std::uint64_t kWorkingSetBytes = 6 << 20;
+
+  struct TimedRequest final : Request {
+    void on_completion(Status status) override {
+      EXPECT_TRUE(status.is_ok());
+      Result& result = owner->result_;
+      (operation == Operation::kRead ? result.read_latencies : result.write_latencies)
+          .push_back(owner->loop_.get_time() - submission_time);
+      --owner->outstanding_count_;
+      owner->free_requests_.push_back(this);
+    }
+
+    LoadedVolume* owner = nullptr;
+    TimePoint submission_time;
+  };
+
+  static wire::Lease make_lease(VolumeId volume_id, const qos::Settings& settings,
+                                Duration p99_budget) {
+    wire::Lease lease = TestCluster::make_lease(3, settings, LeaseEpoch{1}, volume_id);
+    for (wire::StripeGrant& grant : lease.stripes) grant.p99_budget_us = p99_budget / 1us;
+    return lease;
+  }
+
+  bool poll(TimePoint now) override {
+    const bool has_work = get_next_deadline() <= now;
+    while (get_next_deadline() <= now) {
+      if (arrival_time_ <= now) {
+        const double uniform = random_.draw_between(1, 1'000'000) / 1e6;
+        arrival_time_ += std::chrono::round<Duration>(-std::log(uniform) * 1s / load_.rate_iops);
+      }
+      const std::uint64_t index = random_.draw_below(kWorkingSetBytes / load_.request_bytes);
+      submit_request(random_.draw_chance(load_.read_share) ? Operation::kRead : Operation::kWrite,
+                     index * load_.request_bytes, load_.request_bytes);
+    }
+    return has_work;
+  }
+
+  TimePoint get_next_deadline() const override {
+    return outstanding_count_ < load_.depth ? kImmediately : arrival_time_;
+  }
+
+  void submit_request(Operation operation, std::uint64_t offset_bytes, std::uint64_t length_bytes) {
+    if (free_requests_.empty()) free_requests_.push_back(&requests_.emplace_back());
+    TimedRequest& request = *free_requests_.back();
+    free_requests_.pop_back();
+    request.owner = this;
+    request.submission_time = loop_.get_time();
+    request.operation = operation;
+    request.offset_bytes = offset_bytes;
+    request.length_bytes = length_bytes;
+    request.data = (operation == Operation::kRead ? read_bytes_ : written_bytes_).data();
+    ++outstanding_count_;
+    EXPECT_TRUE(volume_->submit(request).is_ok());
+  }
+
+  void on_volume_change() override {}
+
+  simulation::EventLoop& loop_;
+  simulation::Random random_;
+  Load load_;
+  TimePoint arrival_time_ = kNever;
+  Result result_;
+  int outstanding_count_ = 0;
+  std::vector<std::byte> read_bytes_{kChunkBytes};
+  std::vector<std::byte> written_bytes_{kChunkBytes};
+  std::deque<TimedRequest> requests_;
+  std::vector<TimedRequest*> free_requests_;
+  simulation::Process process_;
+  simulation::NetworkInterface interface_;
+  std::unique_ptr<client::Engine> engine_;
+  std::unique_ptr<client::AttachedVolume> volume_;
+};
+
+inline Duration get_quantile(std::vector<Duration> latencies, double quantile) {
+  if (latencies.empty()) return {};
+  const auto position = latencies.begin() + std::lround(quantile * (latencies.size() - 1));
+  std::ranges::nth_element(latencies, position);
+  return *position;
+}
+
+}  // namespace keel::data_plane_test
