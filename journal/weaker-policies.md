@@ -19,3 +19,18 @@ mClock with rates divided by the stripe count is not selectable.
 [The results](results-0.1.0.md#weaker-algorithms) have the figures. The design's model had predicted 12.6 ms,
 336 µs and 489 µs for the victims, and 6.2 and 1.14 times the cap; the real cluster has the same pattern. The
 model's 0.04 of a skewed reservation under FIFO came out as 0.037.
+
+## A separate implementation
+
+The three algorithms were at first nine branches in `qos::Scheduler`, and every flow carried their counters. A reader could
+not tell the product's algorithm from them, and each change had to keep all four working.
+
+| Option | Result |
+|---|---|
+| Delete them, and compare only in `tests/` | `--qos-algorithm` is released, and the comparison is about the real data plane |
+| Emulate them by editing policies and counters before the scheduler | FIFO and dmClock's limits cannot be expressed so |
+| **`qos/comparison/`: a textbook scheduler, and a subclass that passes all flows to it** | Chosen. The subclass is final, so a call costs one predictable branch and no indirection |
+
+The textbook scheduler no longer inherits what the branches had left on: turns among reserved flows, the store's write
+delays, the charges for map pages, and the backlog that steers reads. The cap gates and the arrival curve still ask for the
+algorithm, once each.

@@ -15,7 +15,7 @@ class PollingEngine final : public Engine {
 
   std::unique_ptr<AttachedVolume> attach(const wire::Lease& lease, const VolumeOptions& options,
                                          VolumeObserver& observer) override {
-    context_.scheduler.set_algorithm(lease.stripes.front().capability.qos.algorithm);
+    context_.scheduler.select_algorithm(lease.stripes.front().capability.qos.algorithm);
     return std::make_unique<LeasedVolume>(context_, lease, options, observer);
   }
 
@@ -49,7 +49,7 @@ class PollingEngine final : public Engine {
   // One step issues slices of one priority, so that their frames need not wait for less urgent
   // ones.
   Duration issue_slices() {
-    qos::Scheduler& scheduler = context_.scheduler;
+    qos::SelectableScheduler& scheduler = context_.scheduler;
     const TimePoint now = context_.core.get_time();
     const qos::Priority priority = scheduler.get_first_priority(now);
     const Duration cost_max = context_.core.get_step_scale() * qos::CoreScheduler::kStepCost;

@@ -3,7 +3,7 @@
 #include "common/base/object_pool.h"
 #include "data_plane/client/engine.h"
 #include "data_plane/client/piece.h"
-#include "data_plane/qos/scheduler.h"
+#include "data_plane/qos/comparison/selectable_scheduler.h"
 #include "data_plane/transport/connection_pool.h"
 
 namespace keel::client {
@@ -35,7 +35,7 @@ struct EngineContext {
   replication::HolderContext holders;
   const Duration read_lease_duration;
   // Tenants share the core's time for encrypting and sending, as they share a shard.
-  qos::Scheduler scheduler;
+  qos::SelectableScheduler scheduler;
   // Since then, the scheduler has had more slices than the core can issue.
   TimePoint saturation_start = kNever;
   // Pipelines that may have a piece to schedule. A submission does not know the time.

@@ -21,8 +21,8 @@ class ArrivalCurve {
   void set_settings(const Settings& settings, std::uint32_t scale = 1) {
     const bool is_enabled = settings.algorithm == Algorithm::kKeel;
     const double rate = is_enabled ? kRateMargin * scale * settings.reservation_iops : 0;
-    small_requests_.configure(rate, scale * kSmallBurstBlockCount);
-    all_requests_.configure(rate, scale * kBurstBlockCount);
+    small_requests_.set_limits(rate, scale * kSmallBurstBlockCount);
+    all_requests_.set_limits(rate, scale * kBurstBlockCount);
   }
 
   // Returns when the next request of that size conforms. Large requests do not delay small ones.
@@ -46,7 +46,7 @@ class ArrivalCurve {
   static constexpr Duration kDebtMax = 30ms;
 
   struct TokenBucket {
-    void configure(double blocks_per_second, std::uint32_t burst_block_count) {
+    void set_limits(double blocks_per_second, std::uint32_t burst_block_count) {
       tag.set_rate(blocks_per_second);
       burst_time = std::min(tag.get_duration(burst_block_count), kBurstTimeMax);
     }

@@ -32,7 +32,7 @@ class RemoteCounter {
   }
 
  private:
-  // The most that an honest counter lags: 4,096 requests of one chunk.
+  // The most that a compliant counter lags: 4,096 requests of one chunk.
   static constexpr std::uint32_t kLagMax = 1 << 16;
 
   bool has_value_ = false;

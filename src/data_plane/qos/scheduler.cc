@@ -24,7 +24,6 @@ constexpr Duration kScaledPauseMax = 50ms;
 constexpr Duration kShiftedDebtMax = 40ms;
 constexpr Duration kShiftedDebtMin = 5ms;
 constexpr std::uint64_t kShiftedDebtRequestCount = 64;
-constexpr Duration kLimitDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 
 // Shifted reservations can exceed a shard's capacity. One dispatch by weight follows this many of
@@ -46,15 +45,10 @@ constexpr Duration kViewChangeCredit = 4s;
 // because a heap does not keep equal tags in order.
 constexpr Duration kTurnTimeRange = 1us;
 
-// Virtual time per nanosecond of cost at weight 1. It resolves kWeightMax to 0.1%.
-constexpr std::uint64_t kWeightScale = std::uint64_t{1} << 20;
-
 // The cost that a flow below its weighted share may use ahead of backlogged flows. Without it, each
 // of its Poisson bursts would be spread over several rounds of all of them.
 constexpr Duration kCreditPerWeight = 640us;
 constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
-
-std::uint64_t to_tag(TimePoint time) { return time.time_since_epoch().count(); }
 
 Duration get_shifted_debt_max(const RateTag& tag, const ScheduledRequest& request) {
   return std::clamp(tag.get_duration(kShiftedDebtRequestCount * request.block_count),
@@ -67,11 +61,6 @@ UsageMeter::Charge get_charge(const ScheduledRequest& request) {
           .is_replicated = request.is_replicated};
 }
 
-template <typename Heap>
-TimePoint get_first_time(const Heap& heap) {
-  return heap.is_empty() ? kNever : TimePoint{Duration{heap.get_first_tag()}};
-}
-
 }  // namespace
 
 FlowPolicy make_shard_policy(const Settings& settings, double share,
@@ -81,7 +70,6 @@ FlowPolicy make_shard_policy(const Settings& settings, double share,
   constexpr std::uint64_t kPaddingBytesMax = 4 * kBlockBytes;
   FlowPolicy policy{share * static_cast<double>(settings.reservation_iops), settings, share};
   policy.replica_cost_percent = replica_cost_percent;
-  if (settings.algorithm != Algorithm::kKeel) policy.base_iops = 0;
   if (settings.limit_bytes_per_second != 0) {
     policy.padding_bytes_per_second = settings.limit_iops * kPaddingBytesMax;
   }
@@ -98,7 +86,7 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
   flow.request_limit_tag_.set_rate(settings.limit_iops);
   flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second + policy.padding_bytes_per_second);
   flow.meter_.set_settings(settings, policy.stripe_share, now);
-  flow.weight_scale_ = kWeightScale / std::clamp<std::uint64_t>(settings.weight, 1, kWeightMax);
+  flow.weight_scale_ = get_weight_scale(settings);
 
   // Debts were computed at the previous rates.
   for (RateTag* tag :
@@ -111,8 +99,6 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
 
 void Scheduler::reset_counters(Flow& flow) {
   flow.delta_ = {};
-  flow.rho_ = {};
-  flow.request_count_ = {};
   flow.restriction_ = {};
   flow.meter_.take_usage();
 }
@@ -126,20 +112,13 @@ void Scheduler::set_restriction(Flow& flow, const Restriction& restriction, Time
 
 void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   KEEL_ASSERT(flow.weight_scale_ != 0);
-  const bool was_empty = flow.is_empty();
   check_base_shares(now);
   flow.get_queue(request).push_back(request);
   add_queued_blocks(flow, request.block_count);
-  request.arrival_index = arrival_count_++;
   flow.meter_.record_arrival(get_charge(request));
   // The last request carries the freshest counters, so they are charged now and not at its
   // dispatch. A flow that is already in the heaps moves at its next dispatch.
-  if (algorithm_ != Algorithm::kMclock) charge_remote_service(flow, request, now);
-  if (was_empty && algorithm_ != Algorithm::kKeel) {
-    for (RateTag* tag : {&flow.shifted_tag_, &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
-      tag->charge(0, now);  // Forfeits the credit.
-    }
-  }
+  charge_remote_service(flow, request, now);
   if (&flow.get_first_request() == &request) schedule_flow(flow, now - kCredit, now);
 }
 
@@ -236,35 +215,25 @@ void Scheduler::set_competing(Flow& flow, bool is_competing) {
   if (is_competing) backlog_block_count_ += flow.queued_block_count_;
 }
 
-std::uint64_t Scheduler::get_weight_credit(const Flow& flow) const {
-  if (algorithm_ != Algorithm::kKeel) return 0;
+std::uint64_t Scheduler::get_weight_credit(const Flow& flow) {
   return std::min(kCreditPerWeight.count() * kWeightScale,
                   kWeightCreditMax.count() * flow.weight_scale_);
 }
 
-// Counters only ever postpone the tags of their own flow, and never its base tag.
+// Counters only ever postpone the tags of their own flow, and never its base tag. They leave its
+// limits alone, because they jump after a stall of this shard, which would delay a client that
+// paces.
 void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& request,
                                       TimePoint now) const {
   const std::uint64_t block_count = flow.delta_.advance_to(request.counters.delta);
+  if (block_count == 0) return;
   // A reservation is a minimum of the volume's total. With rho, a saturated shard would owe a
   // volume what it already gets by weight elsewhere. See journal/reservable-iops.md.
-  const std::uint64_t reserved_block_count =
-      algorithm_ == Algorithm::kKeel ? block_count : flow.rho_.advance_to(request.counters.rho);
-  if (reserved_block_count > 0) {
-    flow.shifted_tag_.charge_until(reserved_block_count,
-                                   now + get_shifted_debt_max(flow.shifted_tag_, request));
-  }
-  // After a stall of this shard the counters jump, which would delay a client that paces.
-  if (algorithm_ == Algorithm::kDmclock) {
-    flow.request_limit_tag_.charge_until(
-        flow.request_count_.advance_to(request.counters.request_count), now + kLimitDebtMax);
-    flow.byte_limit_tag_.charge_until(block_count * kBlockBytes, now + kLimitDebtMax);
-  }
-  if (block_count > 0) {
-    // The volume's remote blocks are assumed to cost as much as those of this request.
-    const Duration cost_per_block = request.cost / std::max(request.block_count, 1U);
-    add_weight_debt(flow, cost_per_block * static_cast<std::int64_t>(block_count), request.cost);
-  }
+  flow.shifted_tag_.charge_until(block_count,
+                                 now + get_shifted_debt_max(flow.shifted_tag_, request));
+  // The volume's remote blocks are assumed to cost as much as those of this request.
+  const Duration cost_per_block = request.cost / std::max(request.block_count, 1U);
+  add_weight_debt(flow, cost_per_block * static_cast<std::int64_t>(block_count), request.cost);
 }
 
 ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, TimePoint now) {
@@ -284,17 +253,13 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
     // The base share is part of the reservation, but is served even while the shifted tag is ahead.
     flow.shifted_tag_.cancel_debt_after(now + get_shifted_debt_max(flow.shifted_tag_, request));
   }
-  if (phase != Phase::kWeight && !is_exempt) {
-    flow.shifted_tag_.charge(block_count, earliest_start);
-    flow.rho_.record_local_service(block_count);
-  }
+  if (phase != Phase::kWeight && !is_exempt) flow.shifted_tag_.charge(block_count, earliest_start);
   if (phase == Phase::kShifted) {
-    shifted_run_length_ += algorithm_ == Algorithm::kKeel;
+    ++shifted_run_length_;
     flow.meter_.record_shifted_service(block_count, request.is_replicated);
   }
   if (flow.restriction_.is_confined) flow.meter_.charge_share(get_charge(request), now);
   flow.request_limit_tag_.charge(request.is_first_part, earliest_start);
-  flow.request_count_.record_local_service(request.is_first_part);
   flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes,
                               now - flow.policy_.limit_credit);
   flow.delta_.record_local_service(block_count);
@@ -326,13 +291,12 @@ TimePoint Scheduler::get_limit_time(Flow& flow) {
 void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now) {
   set_competing(flow, false);
   conforming_heap_.remove(flow);
-  if (flow.is_empty() || algorithm_ == Algorithm::kFifo) {
+  if (flow.is_empty()) {
     base_heap_.remove(flow);
     shifted_heap_.remove(flow);
     surplus_heap_.remove(flow);
     weight_heap_.remove(flow);
     limited_heap_.remove(flow);
-    if (!flow.is_empty()) weight_heap_.set_tag(flow, flow.get_first_request().arrival_index);
     return;
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/base/intrusive_list.h"
@@ -35,6 +36,13 @@ struct FlowPolicy {
 FlowPolicy make_shard_policy(const Settings& settings, double share,
                              std::uint32_t replica_cost_percent = 100);
 
+// Virtual time per nanosecond of cost at weight 1. It resolves kWeightMax to 0.1%.
+inline constexpr std::uint64_t kWeightScale = std::uint64_t{1} << 20;
+
+constexpr std::uint64_t get_weight_scale(const Settings& settings) {
+  return kWeightScale / std::clamp<std::uint64_t>(settings.weight, 1, kWeightMax);
+}
+
 class Flow;
 
 // Derive from it to be scheduled. Its owner keeps it alive while it is queued.
@@ -50,8 +58,7 @@ struct ScheduledRequest : ListNode<Flow> {
   Priority priority = Priority::kBulk;
   // The volume's counters at submission. A flow that this scheduler alone serves leaves them zero.
   ServiceCounters counters;
-  Phase phase = Phase::kWeight;     // Set by dispatch.
-  std::uint64_t arrival_index = 0;  // Set by enqueue.
+  Phase phase = Phase::kWeight;  // Set by dispatch.
 };
 
 // The queue and the tags of one volume or background class. It must be empty when destroyed,
@@ -59,6 +66,10 @@ struct ScheduledRequest : ListNode<Flow> {
 class Flow {
  public:
   bool is_empty() const { return conforming_requests_.empty() && bulk_requests_.empty(); }
+  ScheduledRequest& get_first_request() {
+    return (conforming_requests_.empty() ? bulk_requests_ : conforming_requests_).front();
+  }
+  const FlowPolicy& get_policy() const { return policy_; }
   std::optional<Usage> take_usage() { return meter_.take_usage(); }
 
  private:
@@ -67,9 +78,6 @@ class Flow {
   // Each class of requests is served in FIFO order.
   auto& get_queue(const ScheduledRequest& request) {
     return request.priority == Priority::kBulk ? bulk_requests_ : conforming_requests_;
-  }
-  ScheduledRequest& get_first_request() {
-    return (conforming_requests_.empty() ? bulk_requests_ : conforming_requests_).front();
   }
 
   IntrusiveList<ScheduledRequest, Flow> conforming_requests_;
@@ -95,8 +103,6 @@ class Flow {
   TimePoint pause_end_;             // It is not served in Phase::kWeight before this time.
 
   RemoteCounter delta_;
-  RemoteCounter rho_;
-  RemoteCounter request_count_;
   Restriction restriction_;
   UsageMeter meter_;
   FlowPolicy policy_;
@@ -107,8 +113,8 @@ class Flow {
 // operations take amortized O(log flow_count).
 class Scheduler {
  public:
-  // Applies to all flows, background classes too.
-  void set_algorithm(Algorithm algorithm) { algorithm_ = algorithm; }
+  virtual ~Scheduler() = default;
+
   // Must precede the flow's first request. It may be repeated while requests are queued.
   void set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now);
   // Forgets the ServiceCounters, the usage and the restriction of the flow's last lease holder.
@@ -116,9 +122,9 @@ class Scheduler {
   // A confinement lasts until reset_counters, whatever later restrictions say.
   void set_restriction(Flow& flow, const Restriction& restriction, TimePoint now);
 
-  void enqueue(Flow& flow, ScheduledRequest& request, TimePoint now);
+  virtual void enqueue(Flow& flow, ScheduledRequest& request, TimePoint now);
   // Removes a queued request without charging it.
-  void cancel(Flow& flow, ScheduledRequest& request, TimePoint now);
+  virtual void cancel(Flow& flow, ScheduledRequest& request, TimePoint now);
 
   // Both take effect after the flow's next dispatch, and leave its reservation alone.
   // Charges work that was unknown at dispatch against the flow's weight.
@@ -130,7 +136,7 @@ class Scheduler {
   Duration scale_pause(const Flow& flow, Duration duration, TimePoint now);
 
   // Removes and returns the next request that is eligible in a phase up to `last_phase`, or null.
-  ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
+  virtual ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
   // Dispatches in Phase::kWeight if Phase::kShifted has long kept that from a turn. Else returns
   // null.
   ScheduledRequest* dispatch_starved(TimePoint now);
@@ -141,14 +147,14 @@ class Scheduler {
   Priority get_first_priority(TimePoint now) const;
 
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
-  TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;
+  virtual TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;
   // Returns the queued blocks that wait for other flows, and not for a limit of their own.
   std::uint64_t get_backlog_block_count() const { return backlog_block_count_; }
 
  private:
   void add_queued_blocks(Flow& flow, std::int64_t block_count);
   void set_competing(Flow& flow, bool is_competing);
-  std::uint64_t get_weight_credit(const Flow& flow) const;
+  static std::uint64_t get_weight_credit(const Flow& flow);
   void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
   ScheduledRequest* dispatch_by_weight(TimePoint now);
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
@@ -174,12 +180,10 @@ class Scheduler {
   std::uint64_t backlog_block_count_ = 0;
   TimePoint turn_time_;                   // Of the last dispatch.
   std::uint32_t shifted_run_length_ = 0;  // Since the last turn of Phase::kWeight.
-  std::uint64_t arrival_count_ = 0;
   std::uint64_t conforming_turn_count_ = 0;
   TimePoint base_served_time_;             // When no flow was last due in Phase::kBase.
   std::uint64_t paused_weight_scale_ = 0;  // Of the heaviest flow that scale_pause has seen,
   TimePoint paused_weight_end_;            // until this time.
-  Algorithm algorithm_ = Algorithm::kKeel;
 };
 
 }  // namespace keel::qos

@@ -5,6 +5,8 @@
 #include <limits>
 #include <vector>
 
+#include "common/base/time.h"
+
 namespace keel::qos {
 
 // The position of an element in one TagHeap.
@@ -35,7 +37,7 @@ class TagHeap {
       entries_.emplace_back();
       sift_up(entries_.size() - 1, {tag, &element});
     } else {
-      replace(index, {tag, &element});
+      replace_entry(index, {tag, &element});
     }
   }
 
@@ -46,7 +48,7 @@ class TagHeap {
     element.*kPosition = {};
     const Entry last = entries_.back();
     entries_.pop_back();
-    if (index < entries_.size()) replace(index, last);
+    if (index < entries_.size()) replace_entry(index, last);
   }
 
  private:
@@ -57,12 +59,12 @@ class TagHeap {
     Element* element;
   };
 
-  void store(std::size_t index, Entry entry) {
+  void store_entry(std::size_t index, Entry entry) {
     entries_[index] = entry;
     (entry.element->*kPosition).index = index;
   }
 
-  void replace(std::size_t index, Entry entry) {
+  void replace_entry(std::size_t index, Entry entry) {
     if (is_before(entry.tag, entries_[index].tag)) {
       sift_up(index, entry);
     } else {
@@ -74,10 +76,10 @@ class TagHeap {
     while (index > 0) {
       const std::size_t parent = (index - 1) / kArity;
       if (!is_before(entry.tag, entries_[parent].tag)) break;
-      store(index, entries_[parent]);
+      store_entry(index, entries_[parent]);
       index = parent;
     }
-    store(index, entry);
+    store_entry(index, entry);
   }
 
   // Passes equal tags too, so that the first element yields to others with its tag.
@@ -85,10 +87,10 @@ class TagHeap {
     while (index * kArity + 1 < entries_.size()) {
       const std::size_t child = find_first_of_siblings(index * kArity + 1);
       if (is_before(entry.tag, entries_[child].tag)) break;
-      store(index, entries_[child]);
+      store_entry(index, entries_[child]);
       index = child;
     }
-    store(index, entry);
+    store_entry(index, entry);
   }
 
   // Selects by arithmetic, because a branch on these comparisons is mispredicted half of the time.
@@ -103,5 +105,13 @@ class TagHeap {
 
   std::vector<Entry> entries_;
 };
+
+// These are for a heap whose tags are times.
+inline std::uint64_t to_tag(TimePoint time) { return time.time_since_epoch().count(); }
+
+template <typename Heap>
+TimePoint get_first_time(const Heap& heap) {
+  return heap.is_empty() ? kNever : TimePoint{Duration{heap.get_first_tag()}};
+}
 
 }  // namespace keel::qos

@@ -12,7 +12,7 @@ namespace keel::qos {
 
 inline constexpr Duration kUsageReportInterval = 100ms;
 
-// An honest lease holder has at most this much of its caps between its two gates. That is the
+// A compliant lease holder has at most this much of its caps between its two gates. That is the
 // largest backlog that it can deliver to its shards at once, after a stall.
 inline constexpr Duration kInFlightTimeMax = 200ms;
 

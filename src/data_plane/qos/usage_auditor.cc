@@ -10,24 +10,24 @@ namespace {
 // Older reports are dropped, so no delay can make the usage of a long time arrive at once.
 constexpr Duration kReportAgeMax = 2 * kUsageReportInterval;
 
-// In any interval, the reports of an honest holder add up to at most the interval's length plus
+// In any interval, the reports of a compliant holder add up to at most the interval's length plus
 // this. The last term covers the submission gate's burst and the size of a request.
-constexpr Duration kHonestExcessMax =
+constexpr Duration kCompliantExcessMax =
     kInFlightTimeMax + UsageMeter::kUnreportedTimeMax + kReportAgeMax + 50ms;
 
 // The holder's clock may run faster than the auditor's.
 constexpr double kCapTolerance = 1.03;
-// Shards learn of each other's shifted service late, so an honest total is not exact.
+// Shards learn of each other's shifted service late, so a compliant total is not exact.
 constexpr double kReservationTolerance = 1.5;
 
 constexpr Duration kDemotionTime = 1min;
 constexpr Duration kIdleTimeout = 1min;
 
-// Returns whether the usage now exceeds what an honest holder can cause.
+// Returns whether the usage now exceeds what a compliant holder can cause.
 bool charge_tag(TimePoint& tag, std::uint32_t usage_us, double tolerance, TimePoint now) {
   tag = std::max(tag, now) + std::chrono::floor<Duration>(usage_us / tolerance * 1us);
-  tag = std::min(tag, now + kHonestExcessMax);
-  return tag == now + kHonestExcessMax;
+  tag = std::min(tag, now + kCompliantExcessMax);
+  return tag == now + kCompliantExcessMax;
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 namespace keel::qos {
 
 // Adds up the usage that the shards of each lease report, and restricts a holder whose total is
-// more than an honest one can cause. Performs no I/O and reads no clock. Its state may be lost,
+// more than a compliant one can cause. Performs no I/O and reads no clock. Its state may be lost,
 // and reports may be lost or late: each only delays a restriction. A report must not be repeated.
 class UsageAuditor {
  public:

@@ -2,10 +2,10 @@
 
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
+#include "data_plane/qos/comparison/selectable_scheduler.h"
 #include "data_plane/qos/core_scheduler.h"
 #include "data_plane/qos/cost_estimator.h"
 #include "data_plane/qos/device_queue.h"
-#include "data_plane/qos/scheduler.h"
 #include "data_plane/shard/batching_policy.h"
 #include "data_plane/store/store.h"
 
@@ -54,7 +54,7 @@ class Dispatcher {
         device_queue_(cost_model),
         cost_estimator_(cost_model) {}
 
-  qos::Scheduler& get_scheduler() { return scheduler_; }
+  qos::SelectableScheduler& get_scheduler() { return scheduler_; }
   BatchingPolicy& get_batching_policy() { return batching_policy_; }
   qos::CostEstimator& get_cost_estimator() { return cost_estimator_; }
   const qos::CostEstimator& get_cost_estimator() const { return cost_estimator_; }
@@ -88,7 +88,7 @@ class Dispatcher {
   store::Store& store_;
   qos::CoreScheduler& core_;
   const qos::CostModel cost_model_;
-  qos::Scheduler scheduler_;
+  qos::SelectableScheduler scheduler_;
   qos::DeviceQueue device_queue_;
   qos::CostEstimator cost_estimator_;
   BatchingPolicy batching_policy_;

@@ -60,7 +60,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
     volume.settings = capability.qos;
     volume.arrival_curve.set_settings(capability.qos, kArrivalCurveScale);
     volume.stripe_count = capability.stripe_count;
-    scheduler_.set_algorithm(capability.qos.algorithm);
+    scheduler_.select_algorithm(capability.qos.algorithm);
     update_policy(volume);
   }
   member->stripe_block_count = std::max(
@@ -224,9 +224,7 @@ std::vector<qos::LeaseUsage> MemberTable::take_usage() {
   while (!used_volumes_.empty()) {
     HostedVolume& volume = take_front(used_volumes_);
     const std::optional<qos::Usage> usage = volume.flow.take_usage();
-    if (usage && volume.settings.algorithm == qos::Algorithm::kKeel) {
-      leases.push_back({volume.volume_id, volume.lease_epoch, *usage});
-    }
+    if (usage) leases.push_back({volume.volume_id, volume.lease_epoch, *usage});
   }
   return leases;
 }

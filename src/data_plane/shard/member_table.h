@@ -7,6 +7,7 @@
 
 #include "common/model/member_list.h"
 #include "common/model/member_sizes.h"
+#include "data_plane/qos/comparison/selectable_scheduler.h"
 #include "data_plane/shard/hosted_member.h"
 #include "data_plane/shard/lineage.h"
 #include "data_plane/shard/reserved_demand.h"
@@ -17,7 +18,7 @@ namespace keel::shard {
 // The members of one shard, and what the shard grants each of them: a base share, credit and space.
 class MemberTable {
  public:
-  MemberTable(store::Store& store, qos::Scheduler& scheduler, const TimerQueue& timers,
+  MemberTable(store::Store& store, qos::SelectableScheduler& scheduler, const TimerQueue& timers,
               const qos::CostModel& cost_model)
       : store_(store),
         scheduler_(scheduler),
@@ -66,7 +67,7 @@ class MemberTable {
   void update_policy(HostedVolume& volume);
 
   store::Store& store_;
-  qos::Scheduler& scheduler_;
+  qos::SelectableScheduler& scheduler_;
   const TimerQueue& timers_;
   const std::uint32_t replica_cost_percent_;
   std::map<MemberId, std::shared_ptr<HostedMember>> members_;

@@ -197,7 +197,7 @@ void VolumeModel::send_request(TimePoint arrival_time, std::mt19937& random) {
     replica_request.is_replicated = !request.is_read;
     replica_request.cost = request.is_read ? kCostModel.get_read_cost(workload_.block_count)
                                            : kCostModel.get_write_cost(workload_.block_count);
-    replica_request.counters = workload_.is_honest ? counters_ : ServiceCounters{};
+    replica_request.counters = workload_.has_true_counters ? counters_ : ServiceCounters{};
     shards_[shard_index].receive(replica_request);
   }
 }

@@ -42,9 +42,9 @@ struct Workload {
   double offered_iops = 0;  // and an open loop has Poisson arrivals at this rate.
   double read_share = 0.7;
   std::uint32_t block_count = 1;
-  bool is_read_balanced = true;  // Otherwise all reads go to the first replica.
-  bool is_paced = true;          // Otherwise the client bypasses both gates.
-  bool is_honest = true;         // Otherwise the client's counters stay zero.
+  bool is_read_balanced = true;   // Otherwise all reads go to the first replica.
+  bool is_paced = true;           // Otherwise the client bypasses both gates.
+  bool has_true_counters = true;  // Otherwise the client's counters stay zero.
 };
 
 class VolumeModel;

@@ -93,7 +93,7 @@ TEST(ClusterTest, FalseCountersTakeNoBaseShare) {
                .stripe_shares = std::vector<double>(8, 1),
                .depth = 1024,
                .read_share = 1,
-               .is_honest = false});
+               .has_true_counters = false});
   const VolumeModel& volume = cluster.add_volume({.settings = {.reservation_iops = 100'000},
                                                   .stripe_shares = {1},
                                                   .depth = 256,
@@ -132,8 +132,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Workload{.settings = {250, 3000, 10 * kMebibyte}, .block_count = 16},
                     Workload{.settings = kPremium, .block_count = 16}));
 
-TEST(ClusterTest, EightShardsHoldAnUnpacedOrLyingClientToOneCapAfterOneSecond) {
-  for (const bool is_honest : {true, false}) {
+TEST(ClusterTest, EightShardsHoldAnUnpacedClientWithAnyCountersToOneCapAfterOneSecond) {
+  for (const bool has_true_counters : {true, false}) {
     for (const auto& [settings, cap_iops] : {std::pair{Settings{50, 100}, 100},
                                              {kPremium, 64'000},
                                              {Settings{250, 400'000, 10 * kMebibyte}, 2560}}) {
@@ -146,7 +146,7 @@ TEST(ClusterTest, EightShardsHoldAnUnpacedOrLyingClientToOneCapAfterOneSecond) {
                              .depth = 256,
                              .read_share = stripe_count == 1 ? 1 : 0.3,
                              .is_paced = false,
-                             .is_honest = is_honest})
+                             .has_true_counters = has_true_counters})
                 .get_completions();
         cluster.run_for(2500ms);
         EXPECT_GT(completions.get_window_max(kImmediately + 1s), 0.6 * cap_iops);
@@ -175,7 +175,7 @@ double get_reservation_ratio_beside_false_counters(bool has_auditor) {
                .stripe_shares = std::vector<double>(8, 1),
                .depth = 1024,
                .read_share = 1,
-               .is_honest = false});
+               .has_true_counters = false});
   const VolumeModel& volume = cluster.add_volume({.settings = {.reservation_iops = 50'000},
                                                   .stripe_shares = {63, 1, 1, 1, 1, 1, 1, 1},
                                                   .depth = 256,

@@ -8,6 +8,7 @@
 
 #include "common/base/geometry.h"
 #include "data_plane/qos/cap_gate.h"
+#include "data_plane/qos/comparison/selectable_scheduler.h"
 
 namespace keel::qos {
 namespace {
@@ -63,7 +64,7 @@ class SchedulerTest : public testing::Test {
 
   std::deque<Flow> flows_;
   std::deque<TestRequest> requests_;
-  Scheduler scheduler_;
+  SelectableScheduler scheduler_;
   TimePoint now_;
 };
 
@@ -131,7 +132,7 @@ TEST_F(SchedulerTest, ABoundedViewChangeDoesNotWaitForTheReservation) {
 }
 
 TEST_F(SchedulerTest, FifoIgnoresReservationsAndLimits) {
-  scheduler_.set_algorithm(Algorithm::kFifo);
+  scheduler_.select_algorithm(Algorithm::kFifo);
   Flow& limited = add_flow({.settings = {.limit_iops = 1}});
   Flow& reserved = add_flow({100, {.reservation_iops = 100}});
   for (Flow* flow : {&limited, &limited, &reserved, &limited}) enqueue_request(*flow);
@@ -142,7 +143,7 @@ TEST_F(SchedulerTest, FifoIgnoresReservationsAndLimits) {
 TEST_F(SchedulerTest, DmclockKeepsNoCreditAndMclockAlsoIgnoresCounters) {
   for (const auto& [algorithm, expected_delay] :
        {std::pair{Algorithm::kDmclock, 60ms}, {Algorithm::kMclock, 10ms}}) {
-    scheduler_.set_algorithm(algorithm);
+    scheduler_.select_algorithm(algorithm);
     Flow& flow = add_flow({.settings = {.limit_iops = 100}});
     enqueue_request(flow);
     ASSERT_NE(dispatch_request(), nullptr);
@@ -151,6 +152,35 @@ TEST_F(SchedulerTest, DmclockKeepsNoCreditAndMclockAlsoIgnoresCounters) {
     EXPECT_EQ(scheduler_.get_next_dispatch_time() - now_, expected_delay);
     scheduler_.cancel(flow, request, now_);
   }
+}
+
+TEST_F(SchedulerTest, MclockServesReservationsFirstAndTheRestByWeightUpToTheLimits) {
+  scheduler_.select_algorithm(Algorithm::kMclock);
+  const Flow& reserved = add_backlogged_flow({.settings = {.reservation_iops = 100'000}});
+  const Flow& limited = add_backlogged_flow({.settings = {.limit_iops = 15'000, .weight = 100}});
+  const Flow& light = add_backlogged_flow({.settings = {.weight = 1}});
+  const Flow& heavy = add_backlogged_flow({.settings = {.weight = 3}});
+
+  auto block_counts = serve_backlog(1s);
+  EXPECT_NEAR(block_counts[&reserved], 105'000, 100);
+  EXPECT_NEAR(block_counts[&limited], 15'000, 100);
+  EXPECT_NEAR(block_counts[&light], 20'000, 100);
+  EXPECT_NEAR(block_counts[&heavy], 60'000, 100);
+}
+
+TEST_F(SchedulerTest, ChangeOfTheAlgorithmKeepsQueuedRequestsInOrder) {
+  Flow& flow = add_flow({});
+  for (const Algorithm algorithm :
+       {Algorithm::kKeel, Algorithm::kDmclock, Algorithm::kFifo, Algorithm::kKeel}) {
+    scheduler_.select_algorithm(algorithm);
+    enqueue_request(flow);
+  }
+  scheduler_.cancel(flow, requests_[1], now_);
+  for (const int index : {0, 2, 3}) EXPECT_EQ(dispatch_request(), &requests_[index]);
+
+  scheduler_.select_algorithm(Algorithm::kKeel);
+  enqueue_request(add_flow({100, {.reservation_iops = 100}}));
+  EXPECT_NE(dispatch_request(Phase::kBase), nullptr);
 }
 
 TEST_F(SchedulerTest, DispatchesPhasesInOrderUpToLastPhase) {
@@ -262,8 +292,8 @@ TEST_F(SchedulerTest, ForgedCountersDelayOnlyTheirOwnFlowAndByABoundedTime) {
   ASSERT_NE(dispatch_request(), nullptr);
   EXPECT_LE(scheduler_.get_next_dispatch_time(), now_ + 1100ms);
 
-  const TestRequest& honest_request = enqueue_request(add_flow(policy));
-  EXPECT_EQ(dispatch_request(Phase::kBase), &honest_request);
+  const TestRequest& compliant_request = enqueue_request(add_flow(policy));
+  EXPECT_EQ(dispatch_request(Phase::kBase), &compliant_request);
 }
 
 TEST_F(SchedulerTest, FirstCountersOfAHolderAreNotCharged) {
