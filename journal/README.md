@@ -79,6 +79,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 
 - [Snapshots and clones in the data plane](snapshots.md)
 - [Snapshots in the control plane](snapshot-control.md)
+- [Rolling a volume back to a snapshot](rollback.md)
 - [Keeping clones thin when they move](clone-sharing.md)
 
 ## Control plane

@@ -1,4 +1,4 @@
-"""Takes, clones, writes, grows, reads and deletes snapshots of a recorded volume."""
+"""Takes, clones, writes, grows, rolls back, reads and deletes snapshots of a recorded volume."""
 
 import collections
 import contextlib
@@ -25,6 +25,7 @@ class Copy:
     # None for a snapshot of the recorded volume until the history's checker has its contents.
     expected_data: bytearray | None
     snapshot_id: int | None
+    precedes_rollback: bool = False
 
     @property
     def kind(self):
@@ -53,6 +54,9 @@ class SnapshotWorkload:
     def suspend_for_restore(self):
         """Yields the clone count. The backup lacks them, and each snapshot's name and size."""
         with self.operation_lock:
+            # No holder claims the predecessor that keeps such a snapshot.
+            for snapshot in [copy for copy in self.copies if copy.precedes_rollback]:
+                self.delete_copy(snapshot)
             self.check_copies()  # Attaches the clones, whose holders then claim them.
             yield sum(copy.kind == "volume" for copy in self.copies)
             for snapshot in [copy for copy in self.copies if copy.kind == "snapshot"]:
@@ -74,7 +78,7 @@ class SnapshotWorkload:
         else:
             operation = self.generator.choice(
                 [self.check_copy, self.write_clone, self.write_clone, self.grow_clone,
-                 self.snapshot_clone, self.detach_copy])
+                 self.snapshot_clone, self.roll_back_clone, self.detach_copy])
         log_event("       ", operation.__name__, (copy or self.volume).name)
         operation(copy or self.volume)
         self.operation_counts[operation.__name__] += 1
@@ -124,12 +128,26 @@ class SnapshotWorkload:
         self.cluster.repeat_keel("volume", "resize", clone.name, "--wait=30",
                                  f"--size={len(clone.expected_data)}")
 
+    def list_snapshots(self, volume):
+        return [copy for copy in self.copies if copy.name.startswith(f"{volume.name}@")]
+
+    def roll_back_clone(self, clone):
+        if not self.list_snapshots(clone):
+            self.snapshot_clone(clone)
+            self.write_clone(clone)
+        snapshot = self.generator.choice(self.list_snapshots(clone))
+        self.detach_copy(clone)
+        self.cluster.repeat_keel("volume", "rollback", snapshot.name)
+        clone.expected_data = snapshot.expected_data.ljust(len(clone.expected_data), b"\0")
+        for kept_snapshot in self.list_snapshots(clone):
+            kept_snapshot.precedes_rollback = True
+
     def detach_copy(self, copy):
         self.cluster.repeat_keel(copy.kind, "detach", copy.name, host=copy.host,
                                  final_error="is not attached")
 
     def delete_copy(self, copy):
-        for snapshot in [other for other in self.copies if other.name.startswith(f"{copy.name}@")]:
+        for snapshot in self.list_snapshots(copy):
             self.delete_copy(snapshot)
         self.check_copy(copy)
         self.detach_copy(copy)

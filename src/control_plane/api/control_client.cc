@@ -331,6 +331,13 @@ void ControlClient::delete_snapshot(const SnapshotName& name) {
                  {"snapshot_id", std::to_string(to_integer(snapshot.snapshot_id))}}});
 }
 
+VolumeInfo ControlClient::roll_back_volume(const SnapshotName& name) {
+  const SnapshotInfo snapshot = get_snapshot(name);
+  return transport_->post_json<VolumeInfo>(
+      kRollbackPath, RollbackRequest{get_volume(name.volume_name).volume_id, snapshot.volume_id,
+                                     snapshot.snapshot_id, generate_request_id()});
+}
+
 wire::Lease ControlClient::attach_volume(AttachRequest request) {
   validate_attachment_name(request.volume_name);
   if (!request.request_id) request.request_id = generate_request_id();

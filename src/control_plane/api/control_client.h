@@ -95,6 +95,8 @@ class ControlClient {
   std::vector<SnapshotInfo> list_snapshots(const std::string& volume_name);  // The oldest first.
   // Throws kConflict while the snapshot is attached.
   void delete_snapshot(const SnapshotName& name);
+  // Throws kConflict while the volume is attached, and kInsufficientCapacity if admission refuses.
+  VolumeInfo roll_back_volume(const SnapshotName& name);
 
   // Throws kConflict if another holder has the lease, or an expected_* condition fails.
   wire::Lease attach_volume(AttachRequest request);

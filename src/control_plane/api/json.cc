@@ -27,7 +27,7 @@ KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
                  stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
                  pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
-                 standby_holder, stripes);
+                 standby_holder, predecessors, successor, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, size_bytes, reservation_iops,
@@ -40,6 +40,7 @@ KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapsho
 KEEL_JSON_FIELDS(SalvageRequest, volume_id);
 
 KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id, volume_id);
+KEEL_JSON_FIELDS(RollbackRequest, volume_id, snapshot_volume_id, snapshot_id, request_id);
 KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
                  creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder);
 KEEL_JSON_FIELDS(MemberRetention, member_id, retention);
@@ -70,7 +71,7 @@ KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership
                  is_snapshot_pending, member_progress, member_signatures, attach_epoch,
                  is_handover_requested);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
-                 holder, volume_name, tenant, base_snapshots, is_standby);
+                 holder, volume_name, tenant, base_snapshots, is_standby, lineage_id);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version, excluded_slot, snapshot, member_progress);
@@ -128,6 +129,8 @@ inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<CreateSnapshotRequest> = true;
 template <>
+inline constexpr bool kRejectsUnknownKeys<RollbackRequest> = true;
+template <>
 inline constexpr bool kRejectsUnknownKeys<NodeSelector> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
@@ -174,6 +177,7 @@ KEEL_JSON_INSTANTIATE(MeteredVolumePage);
 KEEL_JSON_INSTANTIATE(std::vector<MeteredVolume>);
 KEEL_JSON_INSTANTIATE(std::vector<MeteredTenant>);
 KEEL_JSON_INSTANTIATE(CreateSnapshotRequest);
+KEEL_JSON_INSTANTIATE(RollbackRequest);
 KEEL_JSON_INSTANTIATE(SnapshotInfo);
 KEEL_JSON_INSTANTIATE(std::vector<SnapshotInfo>);
 KEEL_JSON_INSTANTIATE(std::vector<LostStripe>);

@@ -24,6 +24,7 @@ inline constexpr char kTiersPath[] = "/v1/tiers";
 inline constexpr char kVolumesPath[] = "/v1/volumes";
 inline constexpr char kVolumePath[] = "/v1/volume";
 inline constexpr char kUpdatePath[] = "/v1/volume/update";
+inline constexpr char kRollbackPath[] = "/v1/volume/rollback";
 inline constexpr char kSalvagePath[] = "/v1/volume/salvage";
 inline constexpr char kVolumeActivityPath[] = "/v1/volume/activity";
 inline constexpr char kActivityPath[] = "/v1/activity";

@@ -38,10 +38,19 @@ struct CreateSnapshotRequest {
   std::optional<VolumeId> volume_id;  // As in UpdateVolumeRequest.
 };
 
+struct RollbackRequest {
+  VolumeId volume_id{};  // The rollback gives the volume a new one.
+  // The volume_id and the snapshot_id in the SnapshotInfo of one of the volume's snapshots.
+  VolumeId snapshot_volume_id{};
+  SnapshotId snapshot_id{};
+  // A repeated request with the same value changes nothing. ControlClient chooses one.
+  std::optional<std::string> request_id;
+};
+
 struct SnapshotInfo {
   std::string volume_name;
   std::string name;
-  VolumeId volume_id{};
+  VolumeId volume_id{};  // The one that the volume had when the snapshot was taken.
   SnapshotId snapshot_id{};
   bool is_pending = false;  // The volume's holder has not taken it yet, so it cannot be used.
   std::uint64_t creation_time_ms = 0;  // When it was requested, since the Unix epoch.

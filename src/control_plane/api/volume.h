@@ -147,7 +147,10 @@ struct VolumeInfo {
   // The lease_epoch of the attach whose client has the lease, or gets it back after a repair.
   std::optional<LeaseEpoch> attach_epoch;
   std::optional<std::string> standby_holder;  // The other host of a live migration.
-  std::vector<StripeInfo> stripes;            // Empty in a VolumePage.
+  // The names of the unlisted volumes that keep its snapshots from before its rollbacks.
+  std::vector<std::string> predecessors;
+  std::optional<std::string> successor;  // Of such a volume.
+  std::vector<StripeInfo> stripes;       // Empty in a VolumePage.
 };
 
 // The volumes that a listing covers.

@@ -33,10 +33,9 @@ store::MemberStore* find_snapshot_replica(store::Store& store, store::MemberStor
   if (member.select_snapshot(sequence).sequence == sequence) return &member;
   if (sequence > member.get_record().origin.sequence) return nullptr;
   for (store::MemberStore* const parent : store.list_members()) {
-    if (is_parent_replica(parent->get_record(), member.get_record()) &&
-        parent->select_snapshot(sequence).sequence == sequence) {
-      return parent;
-    }
+    if (!is_parent_replica(parent->get_record(), member.get_record())) continue;
+    if (store::MemberStore* const replica = find_snapshot_replica(store, *parent, sequence))
+      return replica;
   }
   return nullptr;
 }

@@ -78,6 +78,7 @@ struct Lease {
   std::string tenant;
   std::vector<BaseSnapshot> base_snapshots{};  // For Request::base_snapshot_id.
   bool is_standby = false;  // Its epoch only names the attachment, and its grants are not signed.
+  std::optional<VolumeId> lineage_id{};  // After a rollback: the volume's first volume_id.
 
   bool is_read_only() const {
     return !stripes.empty() && stripes.front().capability.is_read_only != 0;

@@ -18,10 +18,11 @@ class Attachment {
              ExportDescriptors descriptors, ExportEnvironment& environment);
   ~Attachment() { close(); }
 
-  // Only its tenant, volume_id and protocol may be read while another thread changes the
+  // Only its tenant, identifiers and protocol may be read while another thread changes the
   // attachment.
   const AttachmentRecord& get_record() const { return record_; }
   VolumeId get_volume_id() const { return record_.volume_id; }
+  VolumeId get_lineage_id() const { return record_.lineage_id; }
   void set_lock_id(const std::string& lock_id) { record_.lock_id = lock_id; }
   void save_name(const StateStore& state_store, const std::string& volume_name);
   // Returns whether the volume has grown beyond the size in the record.

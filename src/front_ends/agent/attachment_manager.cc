@@ -49,6 +49,7 @@ AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& l
   for (const auto& [name, id] : leases::list_base_snapshots(lease))
     record.base_snapshot_names[id] = name;
   record.protocol = protocol;
+  record.lineage_id = lease.lineage_id.value_or(lease.volume_id);
   record.lock_id = state_store.get_lock_id();
   return record;
 }
@@ -172,9 +173,10 @@ std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
     const std::string& identity) const {
   const std::optional<VolumeId> volume_id = parse_identity(identity);
   const auto key = volume_id ? state_store_.find_pre_shared_key(*volume_id) : std::nullopt;
-  if (!key) return std::nullopt;
-  return tls::ExportAccess{
-      *key, get_socket_path(descriptor_store_.get_socket_directory(), *volume_id, Protocol::kNbd)};
+  const std::shared_ptr<Attachment> attachment = key ? find_attachment(*volume_id) : nullptr;
+  if (attachment == nullptr) return std::nullopt;
+  return tls::ExportAccess{*key, get_socket_path(descriptor_store_.get_socket_directory(),
+                                                 attachment->get_lineage_id(), Protocol::kNbd)};
 }
 
 void AttachmentManager::detach_volume(const VolumeName& volume_name, bool force) {
@@ -299,6 +301,7 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
   if (!lock) lock.emplace(*this, lease.volume_id);
   close_attachment(lease.volume_id);  // Its pre-shared key stays valid.
+  close_predecessors(lease);
   std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
@@ -307,6 +310,16 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
     close_attachment(deleted_id);
   }
   return attachment;
+}
+
+// A fenced export from before a rollback would have the same socket.
+void AttachmentManager::close_predecessors(const wire::Lease& lease) {
+  for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
+    if (attachment->get_lineage_id() != lease.lineage_id) continue;
+    const VolumeLock lock(*this, attachment->get_volume_id());
+    state_store_.remove_record(attachment->get_volume_id());
+    close_attachment(attachment->get_volume_id());
+  }
 }
 
 bool AttachmentManager::has_current_lease(const Attachment& attachment,
@@ -350,7 +363,7 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
   Core& core = *cores_[booking->get_core_index()];
   auto attachment = std::make_shared<Attachment>(
       core, std::move(booking), record,
-      descriptor_store_.open_export(record.volume_id, record.protocol), export_environment_);
+      descriptor_store_.open_export(record.lineage_id, record.protocol), export_environment_);
   entries_[record.volume_id] = {attachment, record.get_name()};
   return attachment;
 }
@@ -358,7 +371,7 @@ std::shared_ptr<Attachment> AttachmentManager::add_attachment(const AttachmentRe
 void AttachmentManager::remove_attachment(const Attachment& attachment) {
   const std::lock_guard lock(mutex_);
   entries_.erase(attachment.get_volume_id());
-  descriptor_store_.remove_export(attachment.get_volume_id(), attachment.get_record().protocol);
+  descriptor_store_.remove_export(attachment.get_lineage_id(), attachment.get_record().protocol);
 }
 
 void AttachmentManager::close_attachment(VolumeId volume_id) {

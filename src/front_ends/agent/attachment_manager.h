@@ -55,6 +55,7 @@ class AttachmentManager {
 
   std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name,
                                                 const AttachOptions& options);
+  void close_predecessors(const wire::Lease& lease);
   bool has_current_lease(const Attachment& attachment, const AttachOptions& options) const;
   std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record, CoreBooking booking);

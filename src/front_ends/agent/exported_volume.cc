@@ -40,7 +40,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
     info_.uri = descriptors.socket_path;
     export_ = std::make_unique<vhost::Export>(
         core.get_server(), core.get_queue_poller(), environment.unmapper,
-        format_identity(record.volume_id), volume, std::move(listener),
+        format_identity(record.lineage_id), volume, std::move(listener),
         std::move(descriptors.session_store).value(), std::move(descriptors.saved_session));
   }
   for (const auto& [id, name] : record.base_snapshot_names)

@@ -3,10 +3,12 @@
 namespace keel::agent {
 namespace {
 
-// `selector` is a name or a VolumeId.
+// `selector` is a name or a VolumeId. A volume that a rollback has replaced counts as deleted.
 std::optional<api::VolumeInfo> find_selected_volume(api::ControlClient client,
                                                     const auto& selector) try {
-  return client.get_volume(selector);
+  api::VolumeInfo volume = client.get_volume(selector);
+  if (volume.successor) return std::nullopt;
+  return volume;
 } catch (const Error& error) {
   if (error.get_code() != StatusCode::kNotFound) throw;
   return std::nullopt;

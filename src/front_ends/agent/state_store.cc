@@ -20,7 +20,7 @@ namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
                                    size_bytes, tenant, is_read_only, reservation_iops,
-                                   base_snapshot_names, protocol, lock_id)
+                                   base_snapshot_names, protocol, lock_id, lineage_id)
 
 namespace {
 
@@ -69,9 +69,10 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
     if (entry.path().extension() != kRecordExtension) continue;
     try {
       auto json = nlohmann::json::parse(config::read_text_file(entry.path()));
-      // The records of release 0.1.0 have neither.
+      // The records of release 0.1.0 have none of these.
       json.emplace("protocol", Protocol::kNbd);
       json.emplace("lock_id", "");
+      json.emplace("lineage_id", json.at("volume_id"));
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));

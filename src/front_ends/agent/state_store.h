@@ -25,7 +25,8 @@ struct AttachmentRecord {
   std::uint64_t reservation_iops = 0;  // At the attach. It selects the core.
   std::map<std::uint32_t, std::string> base_snapshot_names{};  // By id.
   Protocol protocol = Protocol::kNbd;
-  std::string lock_id{};  // StateStore::get_lock_id in the process that got lease_epoch.
+  std::string lock_id{};            // StateStore::get_lock_id in the process that got lease_epoch.
+  VolumeId lineage_id = volume_id;  // It names the socket and the device, also after a rollback.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;

@@ -74,6 +74,9 @@ void print_volume(const VolumeInfo& volume, Format format) {
       {"Attached to:", format_holder(volume)}};
   if (volume.standby_holder) rows.push_back({"In standby:", *volume.standby_holder});
   if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
+  if (!volume.predecessors.empty())
+    rows.push_back({"Predecessors:", fmt::to_string(fmt::join(volume.predecessors, ", "))});
+  if (volume.successor) rows.push_back({"Keeps snapshots of:", *volume.successor});
   if (volume.snapshot_count > 0)
     rows.push_back({"Snapshots:", format_count(volume.snapshot_count)});
   if (volume.is_update_pending) rows.push_back({"Pending:", format_pending_update(volume)});
@@ -174,6 +177,18 @@ void add_clone_command(CLI::App& group) {
   command.add_option("NAME", request->name, "The new volume's name")->required();
   add_size_option(command, request->size_bytes)->required(false);
   add_rate_options(command, *request, [](api::Rate) {});
+}
+
+void add_rollback_command(CLI::App& group) {
+  const auto name = std::make_shared<std::string>();
+  add_command(group, "rollback",
+              "Discard a detached volume's contents for those of a snapshot; all snapshots stay",
+              [name](Format format) {
+                const api::SnapshotName snapshot_name = api::parse_snapshot_name(*name);
+                print_volume(connect_to_controllers().roll_back_volume(snapshot_name), format);
+              })
+      .add_option("SNAPSHOT", *name, "VOLUME@SNAPSHOT")
+      ->required();
 }
 
 struct UpdateOptions {
@@ -329,6 +344,7 @@ void add_volume_commands(CLI::App& app) {
   CLI::App& group = add_group(app, "volume", "Create, attach, inspect, change and delete volumes");
   add_create_command(group);
   add_clone_command(group);
+  add_rollback_command(group);
   add_update_command(group);
   add_resize_command(group);
   add_rename_command(group);

@@ -2,6 +2,7 @@
 
 #include "common/base/geometry.h"
 #include "control_plane/controller/logic/access/tenants.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -383,6 +384,142 @@ TEST_F(SnapshotTest, ReaderOfASilentHolderDoesNotBlockADrain) {
   set_node_state(get_node_index(store_id), api::NodeState::kDraining);
   repair_until([&] { return state.get_store(store_id).members.empty(); });
   EXPECT_EQ(get_info("first").holder, "host");
+}
+
+// The volume is detached, and has the snapshots "first" and "second".
+class RollbackTest : public SnapshotTest {
+ protected:
+  RollbackTest() {
+    take_snapshot("first");
+    take_snapshot("second");
+    release_lease();
+  }
+
+  void release_lease() { detach_volume(make_clean_report(lease, ++report_number)); }
+
+  api::RollbackRequest make_request(const std::string& name) {
+    const api::SnapshotInfo snapshot = get_info(name);
+    return {state.get_volume("a").volume_id, snapshot.volume_id, snapshot.snapshot_id,
+            std::to_string(random())};
+  }
+  void execute_rollback(const api::RollbackRequest& request) {
+    execute_plan([&](const Context& context) { return plan_rollback(context, request); });
+  }
+
+  std::vector<std::string> list_base_names(const std::string& name) {
+    std::vector<std::string> names;
+    for (const wire::BaseSnapshot& base : attach_volume(name).base_snapshots)
+      names.push_back(base.name);
+    return names;
+  }
+};
+
+TEST_F(RollbackTest, RetryChangesNothingAndDelayedRequestIsRefused) {
+  const api::RollbackRequest request = make_request("first");
+  execute_rollback(request);
+  lease = attach_volume();
+  EXPECT_THAT(plan_rollback(get_context(), request), IsEmpty());
+  release_lease();
+  execute_rollback(make_request("second"));
+  EXPECT_ERROR(execute_rollback(request), kConflict, "another request has rolled it back");
+}
+
+TEST_F(RollbackTest, ConcurrentAttachOrSnapshotDeletionFailsTheTransaction) {
+  execute_rollback(make_request("second"));
+  Transaction transaction = plan_rollback(get_context(), make_request("second"));
+  delete_snapshot("second");
+  EXPECT_FALSE(commit_transaction(transaction));
+
+  transaction = plan_rollback(get_context(), make_request("first"));
+  lease = attach_volume();
+  EXPECT_FALSE(commit_transaction(transaction));
+  EXPECT_ERROR(execute_rollback(make_request("first")), kConflict, "is attached to \"host\"");
+}
+
+TEST_F(RollbackTest, AttachmentWhoseLeaseHasEndedStillPreventsIt) {
+  attach_volume();
+  VolumeRecord volume = state.get_volume("a");
+  start_lease(volume, HolderKind::kRepair, "controller");
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  EXPECT_ERROR(execute_rollback(make_request("first")), kConflict, "is attached to \"host\"");
+}
+
+TEST_F(RollbackTest, PredecessorIsNeitherListedNorChangedAndTakesNoQuota) {
+  const api::TenantUsage usage = state.get_tenant_usage(api::kDefaultTenant);
+  execute_rollback(make_request("first"));
+  const api::TenantUsage next_usage = state.get_tenant_usage(api::kDefaultTenant);
+  EXPECT_EQ(next_usage.volume_count, 1);
+  EXPECT_EQ(next_usage.size_bytes, usage.size_bytes);
+  EXPECT_EQ(next_usage.reservation_iops, usage.reservation_iops);
+  EXPECT_EQ(next_usage.snapshot_count, 2);
+
+  const std::vector<api::VolumeInfo> volumes = list_volumes(get_context(), {}).volumes;
+  ASSERT_EQ(volumes.size(), 1);
+  const std::string name = volumes.front().predecessors.at(0);
+  EXPECT_ERROR(attach_volume(name), kConflict, "a rollback has replaced it");
+  EXPECT_ERROR(request_snapshot("third", name), kConflict, "a rollback has replaced");
+  EXPECT_ERROR(plan_update(get_context(), {.name = name, .weight = 2, .request_id = "update"}),
+               kConflict, "a rollback has replaced");
+  EXPECT_ERROR(create_small_volume("a@second"), kConflict, "is the name of a snapshot");
+}
+
+TEST_F(RollbackTest, VolumeKeepsItsIoTotals) {
+  VolumeRecord volume = state.get_volume("a");
+  volume.io.totals.write_count = 7;
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  execute_rollback(make_request("first"));
+  EXPECT_EQ(state.get_volume("a").io.totals.write_count, 7);
+  EXPECT_EQ(state.find_volume(volume.volume_id)->io.totals, IoTotals{});
+}
+
+TEST_F(RollbackTest, PredecessorsLastOnlyAsLongAsTheirSnapshots) {
+  for (int count = 0; count < 3; ++count) execute_rollback(make_request("first"));
+  EXPECT_EQ(state.get_volumes().size(), 2);
+  delete_snapshot("first");
+  delete_snapshot("second");
+  EXPECT_EQ(state.get_volumes().size(), 1);
+  execute_plan([&, volume_id = state.get_volume("a").volume_id](const Context& context) {
+    return plan_delete(context, volume_id);
+  });
+  EXPECT_EQ(get_status().booked_bytes, 0);
+}
+
+TEST_F(RollbackTest, SnapshotHasBitmapsOnlyForItsAncestors) {
+  execute_rollback(make_request("first"));
+  lease = attach_volume();
+  take_snapshot("third");
+  take_snapshot("fourth");
+  release_lease();
+  execute_rollback(make_request("third"));
+  lease = attach_volume();
+  take_snapshot("fifth");
+  EXPECT_THAT(list_base_names("a@second"), ElementsAre("first"));
+  EXPECT_THAT(list_base_names("a@fourth"), ElementsAre("first", "third"));
+  EXPECT_THAT(list_base_names("a@fifth"), ElementsAre("first", "third"));
+}
+
+TEST_F(RollbackTest, RenameConflictsWithTheAttachOfAnEarlierSnapshot) {
+  execute_rollback(make_request("first"));
+  const api::UpdateVolumeRequest rename{.name = "a", .request_id = "rename", .new_name = "b"};
+  const Transaction transaction = plan_update(get_context(), rename);
+  attach_volume("a@second");
+  EXPECT_FALSE(commit_transaction(transaction));
+  EXPECT_ERROR(plan_update(get_context(), rename), kConflict, "\"a@second\" is attached");
+}
+
+TEST_F(RollbackTest, KeepsAReservationThatFillsItsShardsAndNeedsTheSpaceOfAClone) {
+  for (const std::uint64_t iops : {10'000, 1'000, 50}) {
+    fill_cluster({.name = std::to_string(iops),
+                  .size_bytes = 1 << 20,
+                  .tier = "premium",
+                  .reservation_iops = iops});
+  }
+  const std::uint64_t reservation_iops = state.get_volume("a").qos.reservation_iops;
+  execute_rollback(make_request("first"));
+  EXPECT_EQ(state.get_volume("a").get_granted_qos().reservation_iops, reservation_iops);
+
+  policy.space_overcommit = 1e-6;
+  EXPECT_ERROR(execute_rollback(make_request("second")), kInsufficientCapacity, "booked space");
 }
 
 }  // namespace

@@ -4,15 +4,16 @@
 
 #include <filesystem>
 #include <map>
+#include <span>
 
 #include "control_plane/controller/logic/state/records.h"
 
 namespace keel::controller {
 
 // Applies to a backup's `records` the later changes that nodes cannot report, and whose loss would
-// be unsafe: revocations of tokens, and growth of volumes. Throws Error unless `path` is an audit
-// log.
-void replay_audit_log(const std::filesystem::path& path, absl::Time backup_time,
-                      std::map<std::string, Record>& records);
+// be unsafe: revocations of tokens, and the growth and rollbacks of volumes. Throws Error unless
+// each of `paths` is an audit log.
+void replay_audit_logs(std::span<const std::filesystem::path> paths, absl::Time backup_time,
+                       std::map<std::string, Record>& records);
 
 }  // namespace keel::controller

@@ -92,8 +92,7 @@ std::map<std::string, Record> prepare_records(const ControllerConfig& config, co
     if (const auto* volume = std::get_if<VolumeRecord>(&record))
       cluster_keys.unwrap_key(volume->volume_key);
   }
-  for (const std::filesystem::path& path : options.audit_logs)
-    replay_audit_log(path, absl::FromUnixMicros(backup.time_us), records);
+  replay_audit_logs(options.audit_logs, absl::FromUnixMicros(backup.time_us), records);
   return records;
 }
 

@@ -4,6 +4,8 @@
 
 #include "control_plane/api/protocol.h"
 #include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 
@@ -29,6 +31,7 @@ std::vector<Route> SnapshotApi::get_routes() {
        owners_and_hosts},
       {kGet, kSnapshotPath, bind(&SnapshotApi::show_snapshot), kDefaultCost, owners_and_hosts},
       {kDelete, kSnapshotPath, bind(&SnapshotApi::delete_snapshot), kDefaultCost, owners},
+      {kPost, kRollbackPath, bind(&SnapshotApi::roll_back_volume), kDefaultCost, owners},
       {kGet, kWatchPath, bind(&SnapshotApi::watch_leases), kExemptCost, {kHost}},
   };
 }
@@ -86,13 +89,21 @@ std::string SnapshotApi::delete_snapshot(const ApiRequest& request) {
       static_cast<SnapshotId>(get_integer_parameter(request, "snapshot_id", UINT32_MAX));
   return execute_plan(request, [&](const Context& context) {
     const ClusterState::SnapshotMap& snapshots = context.state.get_snapshots(volume_id);
-    if (const VolumeRecord* volume = context.find_volume(volume_id);
-        volume != nullptr && snapshots.contains(snapshot_id)) {
-      request.audit_object =
-          to_string(api::SnapshotName{volume->name, snapshots.at(snapshot_id).name});
-    }
+    if (context.find_volume(volume_id) != nullptr && snapshots.contains(snapshot_id))
+      request.audit_object = format_snapshot_name(context.state, snapshots.at(snapshot_id));
     return plan_snapshot_deletion(context, volume_id, snapshot_id);
   });
+}
+
+std::string SnapshotApi::roll_back_volume(const ApiRequest& request) {
+  const auto rollback = decode_identified_request<api::RollbackRequest>(request);
+  return execute_request(
+      request, [&](const Context& context) { return plan_rollback(context, rollback); },
+      [&](const Context& context) {
+        const VolumeRecord& volume = get_rollback_volume(context, rollback);
+        request.audit_object = api::format_volume_id(volume.volume_id);
+        return describe_volume(context, volume);
+      });
 }
 
 // The response is written at once, and without news it stays in the connection's buffer until there

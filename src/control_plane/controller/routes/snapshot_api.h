@@ -21,6 +21,7 @@ class SnapshotApi : RequestExecutor {
   std::string show_snapshot(const ApiRequest& request);
   std::string show_snapshots(const ApiRequest& request);
   std::string delete_snapshot(const ApiRequest& request);
+  std::string roll_back_volume(const ApiRequest& request);
   std::string watch_leases(const ApiRequest& request);
 
   // Returns when the snapshot is complete or deleted, or after kCompletionTimeout.

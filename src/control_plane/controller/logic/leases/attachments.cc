@@ -20,8 +20,9 @@ void check_attach_conditions(const VolumeRecord& volume, const api::AttachReques
     throw Error(StatusCode::kInvalidArgument,
                 "is_standby excludes is_forced and expected_lease_epoch");
   }
+  if (volume.is_predecessor()) refuse_attach(volume, "a rollback has replaced it");
   if (request.expected_volume_id && *request.expected_volume_id != volume.volume_id)
-    refuse_attach(volume, "it was deleted and created again");
+    refuse_attach(volume, "it was rolled back, or deleted and created again");
   if (const std::optional<LeaseEpoch> epoch = request.expected_lease_epoch) {
     if (epoch == lease.attach_epoch || is_standby_attachment(lease, epoch)) return;
     refuse_attach(volume,
@@ -155,11 +156,8 @@ std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
   std::vector<const VolumeRecord*> volumes;
   for (const auto& [name, volume] : state.get_volumes()) {
     const LeaseRecord& lease = volume->lease;
-    const bool has_attachment =
-        lease.holder_kind == HolderKind::kClient
-            ? is_holder_on_host(lease.holder, host)
-            : !lease.has_attachment_ended && is_holder_on_host(lease.former_holder, host);
-    if (has_attachment || (lease.standby && is_holder_on_host(lease.standby->holder, host))) {
+    if (is_holder_on_host(lease.get_attachment_holder(), host) ||
+        (lease.standby && is_holder_on_host(lease.standby->holder, host))) {
       volumes.push_back(volume.get());
     }
   }

@@ -81,16 +81,24 @@ std::vector<wire::StripeGrant> build_grants(const Context& context, const Volume
   return grants;
 }
 
-// Returns the snapshots that are older than the reader's.
+// Returns the snapshots from which the reader's descends, the oldest first. They exclude those
+// whose later writes a rollback has discarded, because sequences do not show that change.
 std::vector<wire::BaseSnapshot> list_base_snapshots(const ClusterState& state,
                                                     const VolumeRecord& reader) {
   std::vector<wire::BaseSnapshot> bases;
-  for (const auto& [snapshot_id, snapshot] : state.get_snapshots(reader.origin->volume_id)) {
-    if (snapshot_id == reader.origin->snapshot_id) break;
-    bases.push_back({.snapshot_id = snapshot_id, .name = snapshot.name});
-    for (const SnapshotStripe& stripe : snapshot.stripes)
-      bases.back().sequences.push_back(stripe.sequence);
+  const VolumeRecord* child = &reader;
+  while (const VolumeRecord* parent = state.find_volume(child->origin->volume_id)) {
+    for (const auto& [snapshot_id, snapshot] : state.get_snapshots(parent->volume_id)) {
+      if (snapshot_id > child->origin->snapshot_id || snapshot_id == reader.origin->snapshot_id)
+        break;
+      bases.push_back({.snapshot_id = snapshot_id, .name = snapshot.name});
+      for (const SnapshotStripe& stripe : snapshot.stripes)
+        bases.back().sequences.push_back(stripe.sequence);
+    }
+    if (parent->get_lineage_id() == parent->volume_id) break;
+    child = parent;
   }
+  std::ranges::sort(bases, {}, &wire::BaseSnapshot::snapshot_id);
   return bases;
 }
 
@@ -225,6 +233,7 @@ wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
                     .volume_name = volume.name,
                     .tenant = volume.tenant};
   lease.stripes = build_grants(context, volume);
+  if (volume.lineage) lease.lineage_id = volume.lineage->lineage_id;
   if (volume.is_reader) lease.base_snapshots = list_base_snapshots(context.state, volume);
   return lease;
 }

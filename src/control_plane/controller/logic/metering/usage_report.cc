@@ -18,7 +18,8 @@ api::MeteredTenant meter_tenant(const ClusterState& state, const std::string& na
        entry != volumes.end() && entry->second->tenant == name; ++entry) {
     const VolumeRecord& volume = *entry->second;
     tenant.io += volume.io.totals;
-    if (!volume.is_reader) tenant.allocated_bytes += sum_allocated_bytes(volume);
+    if (!volume.is_reader && !volume.is_predecessor())
+      tenant.allocated_bytes += sum_allocated_bytes(volume);
   }
   return tenant;
 }

@@ -7,6 +7,7 @@
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/recovery_progress.h"
 #include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -185,7 +186,10 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
                        .lease_epoch = volume.lease.epoch,
                        .overrides = volume.overrides};
   if (volume.origin) info.origin = volume.origin->name;
-  info.snapshot_count = volume.snapshot_ids.size();
+  info.snapshot_count = count_snapshots(context.state, volume);
+  for (const VolumeRecord* record : context.state.list_lineage(volume))
+    if (record != &volume) info.predecessors.push_back(record->name);
+  if (volume.is_predecessor()) info.successor = context.state.get_current_volume(volume).name;
   if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
   info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
   if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;

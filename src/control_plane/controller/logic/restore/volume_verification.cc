@@ -21,10 +21,6 @@ Counter skip_untraced_values(const Context& context, Counter highest_known) {
 
 MemberId get_member_id(const OrphanRecord* member) { return member->entry.record.member_id; }
 
-Member make_missing_member(MemberId member_id) {
-  return {member_id, kMissingStoreId, /*is_lost=*/true};
-}
-
 // The stripe's members existed at its grant_revision, so a store without a list that recent has not
 // deleted its member. If it has not reported it, it has yet to create it.
 std::vector<OrphanRecord> list_uncreated_members(const ClusterState& state,
@@ -168,6 +164,12 @@ void drop_missing_members(const Orphans& found, StripeRecord& stripe) {
       member = make_missing_member(member.member_id);
 }
 
+// A rollback that was replayed from the audit log does not know the sequence of its snapshot.
+void adopt_origin(const OrphanRecord& member, StripeRecord& stripe, LeaseRecord& lease) {
+  stripe.origin_sequence = member.entry.record.origin.sequence;
+  lease.epoch_floor = std::max(lease.epoch_floor, get_epoch(stripe.origin_sequence));
+}
+
 // Returns whether the lease continues, because its holder has claimed it and no member knows a
 // later one.
 bool verify_lease(const Context& context, VolumeRecord& volume) {
@@ -230,6 +232,7 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
       transaction.push_back(
           state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
     is_claimed ? drop_missing_members(members, stripe) : assign_members(context, members, stripe);
+    if (!members.empty()) adopt_origin(*members.front(), stripe, volume.lease);
     stripe.is_clean = false;
     stripe.replicated_snapshot_id = {};
     // Each version took a revision, so this one is above all that the lost database issued.

@@ -8,6 +8,10 @@ namespace keel::controller {
 // a member empty, and it would then answer for writes that it never had.
 inline constexpr StoreId kMissingStoreId{UINT64_MAX};
 
+inline Member make_missing_member(MemberId member_id) {
+  return {member_id, kMissingStoreId, /*is_lost=*/true};
+}
+
 // Takes a restored volume's members and lease epoch from its holder's claim, or else from the
 // stores' inventories. The result is right if the inventories lack at most one current member of
 // each stripe. Members that it does not choose stay orphans. Call it until the volume is verified.

@@ -141,8 +141,11 @@ Write ClusterState::make_write(NodeRecord node) const {
 }
 
 Transaction ClusterState::make_deletion(const VolumeRecord& volume) const {
+  // A predecessor's create_request_id stays in use by its successor.
   Transaction transaction =
-      make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
+      volume.is_predecessor()
+          ? Transaction{make_write(get_record_key(volume), std::monostate{})}
+          : make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
   if (volume.io.totals == IoTotals{}) return transaction;
   constexpr std::uint64_t kKeyCount = 32;
   const std::string key = get_deleted_io_prefix(volume.tenant) +
@@ -333,8 +336,11 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
     for (std::uint32_t index = 0; index < previous->stripes.size(); ++index)
       if (!has_same_membership(previous.get(), next.get(), index))
         index_stripe(*previous, index, false);
-    drop_deleted_snapshots(*previous, next.get());
-    if (now) record_released_space(*previous, next.get(), *now);
+    // A rollback may give the key to another volume.
+    const VolumeRecord* kept =
+        next && next->volume_id == previous->volume_id ? next.get() : nullptr;
+    drop_deleted_snapshots(*previous, kept);
+    if (now) record_released_space(*previous, kept, *now);
     volumes_by_id_.erase(previous->volume_id);
     volumes_.erase(entry);
   }
@@ -384,28 +390,60 @@ const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId volume_id) const 
   return get_or_empty(clone_ids_, volume_id);
 }
 
+const VolumeRecord& ClusterState::get_current_volume(const VolumeRecord& volume) const {
+  const VolumeRecord& owner = volume.is_reader ? *find_volume(volume.origin->volume_id) : volume;
+  if (!owner.is_predecessor()) return owner;
+  const VolumeRecord* successor = find_volume(get_or_empty(successor_ids_, owner.get_lineage_id()));
+  return successor != nullptr ? *successor : owner;
+}
+
+std::vector<const VolumeRecord*> ClusterState::list_lineage(const VolumeRecord& volume) const {
+  std::vector<const VolumeRecord*> lineage;
+  if (volume.lineage && !volume.is_predecessor()) {
+    for (const VolumeId volume_id : get_or_empty(predecessor_ids_, volume.get_lineage_id()))
+      lineage.push_back(find_volume(volume_id));
+  }
+  // Each record continues the snapshot_id of the previous one.
+  std::ranges::sort(lineage, {}, &VolumeRecord::snapshot_ids);
+  lineage.push_back(&volume);
+  return lineage;
+}
+
 std::uint64_t ClusterState::get_family_size(VolumeId family_id) const {
   return get_or_empty(family_sizes_, family_id);
 }
 
 void ClusterState::index_usage(const VolumeRecord& volume, bool is_added) {
-  adjust_counter(volume_totals_.volume_count, 1, is_added);
-  adjust_counter(volume_totals_.snapshot_count, volume.snapshot_ids.size(), is_added);
-  adjust_counter(volume_totals_.attached_count, volume.lease.holder_kind == HolderKind::kClient,
-                 is_added);
-  adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
   api::TenantUsage& usage = tenant_usages_[volume.tenant];
-  adjust_counter(usage.volume_count, 1, is_added);
-  adjust_counter(usage.size_bytes, volume.size_bytes, is_added);
-  adjust_counter(usage.reservation_iops, volume.qos.reservation_iops, is_added);
+  adjust_counter(volume_totals_.snapshot_count, volume.snapshot_ids.size(), is_added);
   adjust_counter(usage.snapshot_count, volume.snapshot_ids.size(), is_added);
   std::uint64_t& family_size = family_sizes_[volume.get_family_id()];
   adjust_counter(family_size, 1 + volume.snapshot_ids.size(), is_added);
   if (family_size == 0) family_sizes_.erase(volume.get_family_id());
+  if (volume.is_predecessor()) return;
+
+  adjust_counter(volume_totals_.volume_count, 1, is_added);
+  adjust_counter(volume_totals_.attached_count, volume.lease.holder_kind == HolderKind::kClient,
+                 is_added);
+  adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
+  adjust_counter(usage.volume_count, 1, is_added);
+  adjust_counter(usage.size_bytes, volume.size_bytes, is_added);
+  adjust_counter(usage.reservation_iops, volume.qos.reservation_iops, is_added);
+}
+
+void ClusterState::index_lineage(const VolumeRecord& volume, bool is_added) {
+  if (volume.is_predecessor()) {
+    adjust_index(predecessor_ids_, volume.get_lineage_id(), volume.volume_id, is_added);
+  } else if (is_added) {
+    successor_ids_[volume.get_lineage_id()] = volume.volume_id;
+  } else {
+    successor_ids_.erase(volume.get_lineage_id());
+  }
 }
 
 void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   if (!volume.is_reader) index_usage(volume, is_added);
+  if (volume.lineage) index_lineage(volume, is_added);
   adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
   if (volume.origin) adjust_index(clone_ids_, volume.origin->volume_id, volume.volume_id, is_added);
   if (volume.lease.holder_kind != HolderKind::kNone)

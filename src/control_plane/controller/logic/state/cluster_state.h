@@ -70,7 +70,7 @@ struct NodeEntry {
   std::optional<TimePoint> state_time;      // Of the last change of record.state, likewise.
 };
 
-// Readers count only in stripe_count.
+// Readers count only in stripe_count, and predecessors also in snapshot_count.
 struct VolumeTotals {
   std::uint64_t volume_count = 0;
   std::uint64_t snapshot_count = 0;
@@ -138,6 +138,10 @@ class ClusterState {
   const std::set<VolumeId>& get_standby_volume_ids() const { return standby_volume_ids_; }
   // The clones and readers of the volume's own snapshots.
   const std::set<VolumeId>& get_clone_ids(VolumeId volume_id) const;
+  // Returns the volume as whose snapshot or predecessor users know `volume`, or else `volume`.
+  const VolumeRecord& get_current_volume(const VolumeRecord& volume) const;
+  // Returns the predecessors of `volume`, and then `volume`. A predecessor itself has none.
+  std::vector<const VolumeRecord*> list_lineage(const VolumeRecord& volume) const;
   // Counts volumes and snapshots.
   std::uint64_t get_family_size(VolumeId family_id) const;
   FamilyStores list_family_stores(const FamilyKey& key) const {
@@ -194,6 +198,7 @@ class ClusterState {
   void record_released_space(const VolumeRecord& previous, const VolumeRecord* next, TimePoint now);
   void index_volume(const VolumeRecord& volume, bool is_added);
   void index_usage(const VolumeRecord& volume, bool is_added);
+  void index_lineage(const VolumeRecord& volume, bool is_added);
   void drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next);
   void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
   void book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
@@ -215,7 +220,9 @@ class ClusterState {
   absl::node_hash_map<VolumeId, SnapshotMap> snapshots_;
   std::set<VolumeId> snapshotting_volume_ids_;
   std::set<VolumeId> standby_volume_ids_;
-  absl::flat_hash_map<VolumeId, std::set<VolumeId>> clone_ids_;  // By parent.
+  absl::flat_hash_map<VolumeId, std::set<VolumeId>> clone_ids_;        // By parent.
+  absl::flat_hash_map<VolumeId, std::set<VolumeId>> predecessor_ids_;  // By lineage_id.
+  absl::flat_hash_map<VolumeId, VolumeId> successor_ids_;              // The latest, by lineage_id.
   absl::flat_hash_map<VolumeId, std::uint64_t> family_sizes_;
   FamilyIndex family_index_;
   std::map<std::string, TenantRecord> tenants_{{api::kDefaultTenant, {}}};

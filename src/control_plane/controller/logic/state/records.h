@@ -125,6 +125,11 @@ struct LeaseRecord {
   std::string former_holder{};
 
   bool is_handover_requested() const { return standby && standby->has_requests; }
+  // Returns the holder of the active attachment, or an empty string if there is none.
+  std::string_view get_attachment_holder() const {
+    if (holder_kind == HolderKind::kClient) return holder;
+    return has_attachment_ended ? std::string_view{} : former_holder;
+  }
   LeaseEpoch get_last_epoch() const { return std::max(epoch, epoch_floor); }
 };
 
@@ -158,6 +163,13 @@ struct IoAccount {
   LeaseEpoch dropped_epoch{};             // The highest attach_epoch that has left `attachments`.
 };
 
+// Joins the records that a volume has had through its rollbacks. See rollback.h.
+struct LineageRecord {
+  VolumeId lineage_id{};  // The volume_id before the first rollback.
+  std::string rollback_request_id;
+  bool is_predecessor = false;
+};
+
 struct VolumeRecord {
   std::string name;
   std::string tenant = api::kDefaultTenant;
@@ -181,7 +193,10 @@ struct VolumeRecord {
   std::vector<SnapshotId> snapshot_ids;  // Of its SnapshotRecords, ascending.
   bool is_snapshot_pending = false;      // That of last_snapshot_id.
   IoAccount io;
+  std::optional<LineageRecord> lineage;
 
+  bool is_predecessor() const { return lineage && lineage->is_predecessor; }
+  VolumeId get_lineage_id() const { return lineage ? lineage->lineage_id : volume_id; }
   bool is_pending(SnapshotId snapshot_id) const {
     return is_snapshot_pending && snapshot_id == last_snapshot_id;
   }

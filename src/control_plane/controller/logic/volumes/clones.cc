@@ -10,7 +10,7 @@ namespace {
 
 VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot,
                           const api::AttachRequest& request) {
-  const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
+  const VolumeRecord& parent = get_snapshot_volume(context.state, snapshot);
   VolumeRecord reader{.name = request.volume_name,
                       .tenant = parent.tenant,
                       .volume_id = context.generate_id<VolumeId>(),
@@ -48,14 +48,14 @@ void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot)
       throw Error(StatusCode::kBusy,
                   fmt::format("snapshot \"{}\" is not known to be on both replicas; clone it when "
                               "`keel volume show` reports its volume as clean",
-                              to_string(api::SnapshotName{volume.name, snapshot.name})));
+                              format_snapshot_name(state, snapshot)));
     }
   }
 }
 
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone) {
   const VolumeRecord& parent = *context.state.find_volume(snapshot.volume_id);
-  clone.origin = {.name = to_string(api::SnapshotName{parent.name, snapshot.name}),
+  clone.origin = {.name = format_snapshot_name(context.state, snapshot),
                   .volume_id = parent.volume_id,
                   .snapshot_id = snapshot.snapshot_id,
                   .family_id = parent.get_family_id()};
@@ -79,8 +79,12 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
 void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,
                           Transaction& transaction) {
   const VolumeRecord& parent = *state.find_volume(clone.origin->volume_id);
-  if (std::ranges::count(transaction, get_record_key(parent), &Write::key) == 0)
-    transaction.push_back(state.make_write(parent));
+  const auto add_condition = [&](const VolumeRecord& volume) {
+    if (std::ranges::count(transaction, get_record_key(volume), &Write::key) == 0)
+      transaction.push_back(state.make_write(volume));
+  };
+  add_condition(parent);
+  if (clone.is_reader) add_condition(state.get_current_volume(parent));
 }
 
 VolumeRecord get_attachment_record(const Context& context, const api::AttachRequest& request) {
@@ -92,6 +96,12 @@ VolumeRecord get_attachment_record(const Context& context, const api::AttachRequ
 }
 
 void check_writable(const VolumeRecord& volume) {
+  if (volume.is_predecessor()) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("a rollback has replaced volume \"{}\", which only keeps snapshots; "
+                            "repeat the command with the volume's own name",
+                            volume.name));
+  }
   if (!volume.is_reader) return;
   throw Error(StatusCode::kInvalidArgument,
               fmt::format("\"{}\" is a snapshot, and not a volume; see `keel snapshot --help`",

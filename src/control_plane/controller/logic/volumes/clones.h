@@ -17,14 +17,15 @@ void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot)
 // Gives `clone` the key, the stripes and the stores of the snapshot's volume.
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone);
 
-// Makes the transaction that creates `clone` fail if its snapshot is deleted or its parent moves.
+// Makes the transaction that creates `clone` fail if its snapshot is deleted or its parent moves,
+// and that of a reader also if the volume is renamed.
 void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,
                           Transaction& transaction);
 
 // Returns the volume or the reader that `request` names. The reader may be a new one.
 VolumeRecord get_attachment_record(const Context& context, const api::AttachRequest& request);
 
-// Throws Error with kInvalidArgument if `volume` is a reader.
+// Throws Error with kInvalidArgument if `volume` is a reader, and kConflict if it is a predecessor.
 void check_writable(const VolumeRecord& volume);
 
 // Returns whether a reader of `volume` waits for a stale replica of `volume` to copy its snapshot,

@@ -31,7 +31,7 @@ bool is_created(const Context& context, const std::string& name, const std::stri
 
 void check_creation(const ClusterState& state, const VolumeRecord& volume) {
   check_writable(volume);
-  if (volume.snapshot_ids.size() >= kSnapshotCountMax) {
+  if (count_snapshots(state, volume) >= kSnapshotCountMax) {
     throw Error(StatusCode::kInsufficientCapacity,
                 fmt::format("volume \"{}\" has its maximum of {} snapshots; delete one",
                             volume.name, kSnapshotCountMax));
@@ -48,6 +48,20 @@ void check_creation(const ClusterState& state, const VolumeRecord& volume) {
         StatusCode::kBusy,
         fmt::format("another snapshot of volume \"{}\" is pending; wait for it or delete it",
                     volume.name));
+  }
+}
+
+// `snapshot_ids` must ascend.
+void check_no_reader(const ClusterState& state, VolumeId volume_id,
+                     std::span<const SnapshotId> snapshot_ids) {
+  for (const VolumeId clone_id : state.get_clone_ids(volume_id)) {
+    const VolumeRecord& clone = *state.find_volume(clone_id);
+    if (clone.is_reader && std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) {
+      throw Error(StatusCode::kConflict,
+                  fmt::format("snapshot \"{}\" is attached to \"{}\"; detach it first, after "
+                              "`keel snapshot attach --force` if that holder is gone",
+                              clone.origin->name, clone.lease.holder));
+    }
   }
 }
 
@@ -106,7 +120,7 @@ Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
   const auto entry = snapshots.find(snapshot_id);
   if (context.find_volume(volume_id) == nullptr || entry == snapshots.end()) return {};
   const SnapshotRecord& snapshot = entry->second;
-  check_snapshots_unused(state, volume_id, {&snapshot_id, 1});
+  check_no_reader(state, volume_id, {&snapshot_id, 1});
 
   VolumeRecord volume = *context.find_volume(volume_id);
   Transaction transaction =
@@ -120,21 +134,17 @@ Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
     transfer_booking(snapshot, next, volume);
     transaction.push_back(state.make_write(std::move(next)));
   }
-  transaction.push_back(state.make_write(std::move(volume)));
+  if (volume.is_predecessor() && volume.snapshot_ids.empty()) {
+    std::ranges::move(state.make_deletion(volume), std::back_inserter(transaction));
+  } else {
+    transaction.push_back(state.make_write(std::move(volume)));
+  }
   return transaction;
 }
 
-void check_snapshots_unused(const ClusterState& state, VolumeId volume_id,
-                            std::span<const SnapshotId> snapshot_ids) {
-  for (const VolumeId clone_id : state.get_clone_ids(volume_id)) {
-    const VolumeRecord& clone = *state.find_volume(clone_id);
-    if (clone.is_reader && std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) {
-      throw Error(StatusCode::kConflict,
-                  fmt::format("snapshot \"{}\" is attached to \"{}\"; detach it first, after "
-                              "`keel snapshot attach --force` if that holder is gone",
-                              clone.origin->name, clone.lease.holder));
-    }
-  }
+void check_snapshots_unused(const ClusterState& state, const VolumeRecord& volume) {
+  for (const VolumeRecord* owner : state.list_lineage(volume))
+    check_no_reader(state, owner->volume_id, owner->snapshot_ids);
 }
 
 void complete_snapshot(const ClusterState& state, const wire::LeaseReport& report,
@@ -180,9 +190,33 @@ const SnapshotRecord* find_snapshot(const Context& context, std::string_view tex
   const std::optional<SnapshotName> name = api::split_snapshot_name(text);
   const VolumeRecord* volume = name ? context.find_volume(name->volume_name) : nullptr;
   if (volume == nullptr) return nullptr;
-  for (const auto& [snapshot_id, snapshot] : context.state.get_snapshots(volume->volume_id))
-    if (snapshot.name == name->name) return &snapshot;
+  for (const SnapshotRecord* snapshot : list_snapshot_records(context.state, *volume))
+    if (snapshot->name == name->name) return snapshot;
   return nullptr;
+}
+
+std::vector<const SnapshotRecord*> list_snapshot_records(const ClusterState& state,
+                                                         const VolumeRecord& volume) {
+  std::vector<const SnapshotRecord*> snapshots;
+  for (const VolumeRecord* owner : state.list_lineage(volume))
+    for (const auto& [snapshot_id, snapshot] : state.get_snapshots(owner->volume_id))
+      snapshots.push_back(&snapshot);
+  return snapshots;
+}
+
+std::size_t count_snapshots(const ClusterState& state, const VolumeRecord& volume) {
+  std::size_t snapshot_count = 0;
+  for (const VolumeRecord* owner : state.list_lineage(volume))
+    snapshot_count += owner->snapshot_ids.size();
+  return snapshot_count;
+}
+
+const VolumeRecord& get_snapshot_volume(const ClusterState& state, const SnapshotRecord& snapshot) {
+  return state.get_current_volume(*state.find_volume(snapshot.volume_id));
+}
+
+std::string format_snapshot_name(const ClusterState& state, const SnapshotRecord& snapshot) {
+  return to_string(SnapshotName{get_snapshot_volume(state, snapshot).name, snapshot.name});
 }
 
 void check_family_size(const ClusterState& state, const VolumeRecord& volume) {
@@ -195,7 +229,7 @@ void check_family_size(const ClusterState& state, const VolumeRecord& volume) {
 
 api::SnapshotInfo describe_snapshot(const ClusterState& state, const SnapshotRecord& snapshot) {
   const VolumeRecord& volume = *state.find_volume(snapshot.volume_id);
-  api::SnapshotInfo info{.volume_name = volume.name,
+  api::SnapshotInfo info{.volume_name = get_snapshot_volume(state, snapshot).name,
                          .name = snapshot.name,
                          .volume_id = volume.volume_id,
                          .snapshot_id = snapshot.snapshot_id,
@@ -206,7 +240,7 @@ api::SnapshotInfo describe_snapshot(const ClusterState& state, const SnapshotRec
     info.allocated_bytes += stripe.allocated_block_count * kBlockBytes;
     info.booked_bytes += stripe.booked_block_count * kBlockBytes;
   }
-  const std::string reader_name = to_string(SnapshotName{volume.name, snapshot.name});
+  const std::string reader_name = to_string(SnapshotName{info.volume_name, snapshot.name});
   if (const VolumeRecord* reader = state.find_volume(reader_name, volume.tenant))
     info.holder = reader->lease.holder;
   return info;
@@ -215,8 +249,8 @@ api::SnapshotInfo describe_snapshot(const ClusterState& state, const SnapshotRec
 std::vector<api::SnapshotInfo> list_snapshots(const ClusterState& state,
                                               const VolumeRecord& volume) {
   std::vector<api::SnapshotInfo> infos;
-  for (const auto& [snapshot_id, snapshot] : state.get_snapshots(volume.volume_id))
-    infos.push_back(describe_snapshot(state, snapshot));
+  for (const SnapshotRecord* snapshot : list_snapshot_records(state, volume))
+    infos.push_back(describe_snapshot(state, *snapshot));
   return infos;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "control_plane/api/snapshot.h"
 #include "control_plane/controller/logic/state/context.h"
 
@@ -20,13 +18,11 @@ inline constexpr std::size_t kFamilySizeMax = 16'384;
 Transaction plan_snapshot_creation(const Context& context,
                                    const api::CreateSnapshotRequest& request,
                                    std::uint64_t creation_time_ms);
-// A snapshot that does not exist counts as deleted.
+// A snapshot that does not exist counts as deleted. A predecessor is deleted with its last one.
 Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
                                    SnapshotId snapshot_id);
-// Throws Error with kConflict if one of the volume's `snapshot_ids`, which ascend, cannot be
-// deleted.
-void check_snapshots_unused(const ClusterState& state, VolumeId volume_id,
-                            std::span<const SnapshotId> snapshot_ids);
+// Throws Error with kConflict if one of the volume's snapshots is attached.
+void check_snapshots_unused(const ClusterState& state, const VolumeRecord& volume);
 
 // If `report` has the pending snapshot on every stripe, updates `volume` and adds the snapshot's
 // write to `transaction`.
@@ -38,6 +34,15 @@ const SnapshotRecord& get_snapshot(const Context& context, const api::SnapshotNa
 const SnapshotRecord& get_complete_snapshot(const Context& context, const api::SnapshotName& name);
 // Returns the snapshot whose name is `text` in the form VOLUME@SNAPSHOT, or null.
 const SnapshotRecord* find_snapshot(const Context& context, std::string_view text);
+
+// Both include the snapshots of the volume's predecessors. The oldest comes first.
+std::vector<const SnapshotRecord*> list_snapshot_records(const ClusterState& state,
+                                                         const VolumeRecord& volume);
+std::size_t count_snapshots(const ClusterState& state, const VolumeRecord& volume);
+// Returns the volume that lists `snapshot`. After a rollback, it has another volume_id.
+const VolumeRecord& get_snapshot_volume(const ClusterState& state, const SnapshotRecord& snapshot);
+// Returns VOLUME@SNAPSHOT.
+std::string format_snapshot_name(const ClusterState& state, const SnapshotRecord& snapshot);
 
 // Throws Error with kInsufficientCapacity if the family of `volume` cannot grow.
 void check_family_size(const ClusterState& state, const VolumeRecord& volume);

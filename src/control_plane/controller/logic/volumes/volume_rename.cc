@@ -6,7 +6,6 @@
 #include "keel/status.h"
 
 namespace keel::controller {
-namespace {
 
 void check_name_unused(const Context& context, const std::string& name) {
   if (context.find_volume(name) == nullptr && find_snapshot(context, name) == nullptr) return;
@@ -14,17 +13,15 @@ void check_name_unused(const Context& context, const std::string& name) {
               fmt::format("a volume or snapshot \"{}\" already exists; choose another name", name));
 }
 
-}  // namespace
-
 Transaction plan_rename(const Context& context, const VolumeRecord& volume,
                         const std::string& new_name) {
   const ClusterState& state = context.state;
   api::validate_name("new_name", new_name);
   check_name_unused(context, new_name);
-  for (const auto& [snapshot_id, snapshot] : state.get_snapshots(volume.volume_id))
-    check_name_unused(context, to_string(api::SnapshotName{new_name, snapshot.name}));
+  for (const SnapshotRecord* snapshot : list_snapshot_records(state, volume))
+    check_name_unused(context, to_string(api::SnapshotName{new_name, snapshot->name}));
   // The record of an attached snapshot has the volume's name in its own.
-  check_snapshots_unused(state, volume.volume_id, volume.snapshot_ids);
+  check_snapshots_unused(state, volume);
 
   VolumeRecord renamed = volume;
   renamed.name = new_name;

@@ -59,7 +59,7 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
 VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest request) {
   const SnapshotRecord& snapshot =
       get_complete_snapshot(context, api::parse_snapshot_name(request.origin.value()));
-  const VolumeRecord& parent = *context.find_volume(snapshot.volume_id);
+  const VolumeRecord& parent = get_snapshot_volume(context.state, snapshot);
   if (request.size_bytes == 0) request.size_bytes = snapshot.size_bytes;
   validate_range("size_bytes", request.size_bytes, snapshot.size_bytes, kVolumeBytesMax);
   if (request.stripe_count) {
@@ -174,23 +174,27 @@ Transaction plan_create(const Context& context, const api::CreateVolumeRequest& 
 Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes_snapshots) {
   const VolumeRecord* volume = context.find_volume(volume_id);
   if (volume == nullptr) return {};
-  check_writable(*volume);
+  if (!volume->is_predecessor()) check_writable(*volume);
   if (volume->lease.holder_kind == HolderKind::kClient) {
     throw Error(StatusCode::kConflict,
                 fmt::format("volume \"{}\" is attached to \"{}\"; detach it first, after "
                             "`keel volume attach --force` if that holder is gone",
                             volume->name, volume->lease.holder));
   }
-  if (volume->snapshot_ids.empty()) return context.state.make_deletion(*volume);
-  if (!deletes_snapshots) {
+  const ClusterState& state = context.state;
+  if (const std::size_t snapshot_count = count_snapshots(state, *volume);
+      snapshot_count > 0 && !deletes_snapshots) {
     throw Error(
         StatusCode::kConflict,
         fmt::format("volume \"{}\" has snapshot_count={}; delete its snapshots first, or use "
                     "--with-snapshots",
-                    volume->name, volume->snapshot_ids.size()));
+                    volume->name, snapshot_count));
   }
-  check_snapshots_unused(context.state, volume_id, volume->snapshot_ids);
-  return plan_snapshot_deletion(context, volume_id, volume->snapshot_ids.back());
+  check_snapshots_unused(state, *volume);
+  const VolumeRecord& oldest = *state.list_lineage(*volume).front();
+  if (!oldest.snapshot_ids.empty())
+    return plan_snapshot_deletion(context, oldest.volume_id, oldest.snapshot_ids.back());
+  return state.make_deletion(oldest);
 }
 
 }  // namespace keel::controller

@@ -1,0 +1,112 @@
+#include "control_plane/controller/logic/volumes/rollback.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/replacement.h"
+#include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
+#include "control_plane/controller/logic/volumes/volume_rename.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+void check_rollback(const VolumeRecord& volume, const api::RollbackRequest& request) {
+  if (volume.volume_id != request.volume_id) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("volume \"{}\" has volume_id={}, and not {}; another request has rolled it "
+                    "back, or the snapshot belongs to another volume",
+                    volume.name, api::format_volume_id(volume.volume_id),
+                    api::format_volume_id(request.volume_id)));
+  }
+  if (const std::string_view holder = volume.lease.get_attachment_holder(); !holder.empty()) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("volume \"{}\" is attached to \"{}\"; detach it before the rollback, "
+                            "or run `keel host release` if that host is dead",
+                            volume.name, holder));
+  }
+  if (volume.is_snapshot_pending) {
+    throw Error(StatusCode::kBusy,
+                fmt::format("a snapshot of volume \"{}\" is pending; wait for it or delete it",
+                            volume.name));
+  }
+}
+
+const SnapshotRecord& get_target_snapshot(const ClusterState& state,
+                                          const api::RollbackRequest& request) {
+  const ClusterState::SnapshotMap& snapshots = state.get_snapshots(request.snapshot_volume_id);
+  if (const auto entry = snapshots.find(request.snapshot_id); entry != snapshots.end())
+    return entry->second;
+  throw Error(StatusCode::kNotFound,
+              fmt::format("the snapshot with snapshot_id={} does not exist; see `keel snapshot "
+                          "list`",
+                          to_integer(request.snapshot_id)));
+}
+
+}  // namespace
+
+Transaction plan_rollback(const Context& context, const api::RollbackRequest& request) {
+  const ClusterState& state = context.state;
+  api::validate_name("request_id", request.request_id.value_or(""));
+  const VolumeRecord& volume = get_rollback_volume(context, request);
+  if (volume.lineage && volume.lineage->rollback_request_id == request.request_id) return {};
+  check_rollback(volume, request);
+  const SnapshotRecord& snapshot = get_target_snapshot(state, request);
+  check_family_size(state, volume);
+  check_replicated(state, snapshot);
+
+  VolumeRecord predecessor = volume;
+  if (predecessor.interim_allocation) cancel_moves(context, predecessor);
+  VolumeRecord successor =
+      split_lineage(predecessor, context.generate_id<VolumeId>(), *request.request_id);
+  inherit_snapshot(context, snapshot, successor);
+  // The predecessor's space counts also if it is deleted, because nodes free it only later.
+  Placer placer(context);
+  placer.refit_volume(volume, predecessor);
+  placer.place_clone(successor);
+
+  // ClusterState needs the predecessor's new key first, as for a rename.
+  Transaction transaction;
+  if (!predecessor.snapshot_ids.empty()) {
+    check_name_unused(context, predecessor.name);
+    predecessor.reissue_grants();
+    transaction.push_back(state.make_write(std::move(predecessor)));
+  }
+  if (snapshot.volume_id != volume.volume_id) add_parent_condition(state, successor, transaction);
+  transaction.push_back(state.make_write(std::move(successor)));
+  transaction.push_back(state.make_admission_write());
+  return transaction;
+}
+
+const VolumeRecord& get_rollback_volume(const Context& context,
+                                        const api::RollbackRequest& request) {
+  return context.state.get_current_volume(select_volume(context, "", request.snapshot_volume_id));
+}
+
+VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
+                           const std::string& request_id) {
+  VolumeRecord successor{.name = volume.name,
+                         .tenant = volume.tenant,
+                         .volume_id = successor_id,
+                         .size_bytes = volume.size_bytes,
+                         .tier = volume.tier,
+                         .qos = volume.qos,
+                         .volume_key = volume.volume_key,
+                         .create_request_id = volume.create_request_id,
+                         .overrides = volume.overrides,
+                         .update_request_ids = volume.update_request_ids,
+                         .last_snapshot_id = volume.last_snapshot_id,
+                         .io = {.totals = std::exchange(volume.io.totals, {})},
+                         .lineage = LineageRecord{volume.get_lineage_id(), request_id}};
+  volume.name = "predecessor-" + api::format_volume_id(volume.volume_id);
+  volume.size_bytes = volume.get_granted_allocation().size_bytes;
+  volume.interim_allocation.reset();
+  volume.overrides.reservation_iops = volume.qos.reservation_iops = 0;
+  volume.lineage = {.lineage_id = volume.get_lineage_id(), .is_predecessor = true};
+  return successor;
+}
+
+}  // namespace keel::controller
