@@ -109,6 +109,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 ## Security
 
 - [Tokens, tenants and keys](access-control.md)
+- [Limiting a host to its volumes](host-assignments.md)
 - [The cost of TLS, tokens and the audit log](control-plane-tls.md)
 - [A key for each node](node-keys.md)
 

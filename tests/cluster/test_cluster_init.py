@@ -46,6 +46,7 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     # Without a reservation, a write waits for the failover.
     volume = json.loads(
         run_client("volume", "create", "data", "--size=1MiB", "--reservation-iops=0", "--json"))
+    run_client("volume", "assign", "data", f"{prefix}.1")
     disk = CheckedDisk(run_client("volume", "attach", "data", machine=f"{prefix}.1").strip())
     disk.fill_volume()
     targets = json.loads((tmp_path / "keel-targets.json").read_text())[0]["targets"]

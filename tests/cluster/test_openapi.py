@@ -66,6 +66,8 @@ def client(shared_cluster):
 def call_volume_operations(call):
     volume = call("create_volume", {"name": "orders/ü", "size_bytes": MIB, "limit_iops": 500})
     call("update_volume", {"name": volume["name"], "weight": 2, "reset_rates": ["limit_iops"]})
+    for operation_id in "assign_volume", "unassign_volume":
+        call(operation_id, {"volume_id": volume["volume_id"], "host_name": "host"})
     call("get_volume", name=volume["name"])
     assert call("list_lost_stripes", volume_id=volume["volume_id"]) == []
     call("salvage_volume", {"volume_id": volume["volume_id"]})

@@ -53,6 +53,7 @@ void validate_token(const TokenInfo& token) {
   validate_name("token name", token.name);
   if (token.tenant) validate_name("tenant name", *token.tenant);
   if (token.node_name) validate_name("node name", *token.node_name);
+  if (token.host_name) validate_name("host name", *token.host_name);
   require(token.sha256 != security::Sha256{} && token.sha256 != security::compute_sha256(""),
           "sha256 must be the hash of a token that is not empty");
   require(!token.roles.empty() && token.roles.size() < JsonEnumerators<Role>::kNames.size(),
@@ -62,6 +63,8 @@ void validate_token(const TokenInfo& token) {
   require(!token.tenant || token.roles.size() == 1, "the role tenant excludes other roles");
   require(!token.node_name || token.has_role(Role::kNode),
           "a token that names a node needs the role node");
+  require(!token.host_name || token.roles == std::vector{Role::kHost},
+          "a token that names a host has the role host and no other");
 }
 
 }  // namespace keel::api

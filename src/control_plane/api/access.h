@@ -13,7 +13,7 @@ namespace keel::api {
 
 enum class Role : std::uint8_t {
   kAdmin,   // Manages the cluster and the volumes of every tenant.
-  kHost,    // Attaches the volumes of every tenant.
+  kHost,    // Attaches volumes: those of TokenInfo::host_name, or else all.
   kNode,    // Sends a storage node's heartbeats and usage.
   kTenant,  // Manages the volumes of one tenant.
 };
@@ -30,6 +30,7 @@ struct TokenInfo {
   std::vector<Role> roles;
   std::optional<std::string> tenant;     // With kTenant, which excludes other roles.
   std::optional<std::string> node_name;  // With kNode: the only node that it may speak for.
+  std::optional<std::string> host_name;  // With kHost alone: the host whose volumes it reaches.
 
   bool has_role(Role role) const { return std::ranges::count(roles, role) > 0; }
   std::string get_id() const { return security::format_hex(std::span{sha256}.first(8)); }

@@ -365,9 +365,19 @@ void ControlClient::detach_volume(const wire::LeaseReport& report) {
   transport_->send_with_retries({"POST", kDetachPath, encode_json(report)});
 }
 
-std::vector<VolumeInfo> ControlClient::list_host_volumes(const std::string& name) {
+std::vector<VolumeInfo> ControlClient::list_host_volumes(const std::string& name,
+                                                         bool lists_assigned) {
   validate_name("the host name", name);
-  return transport_->get_json<std::vector<VolumeInfo>>(kHostVolumesPath, {{"name", name}});
+  return transport_->get_json<std::vector<VolumeInfo>>(
+      kHostVolumesPath, {{"name", name}, {"assigned", fmt::to_string(lists_assigned)}});
+}
+
+VolumeInfo ControlClient::set_assignment(VolumeId volume_id, const std::string& host_name,
+                                         bool is_assigned) {
+  validate_name("the host name", host_name);
+  return transport_->post_json<VolumeInfo>(
+      is_assigned ? kAssignPath : kUnassignPath,
+      AssignmentRequest{volume_id, host_name, generate_request_id()});
 }
 
 void ControlClient::release_host(const std::string& name) {

@@ -109,7 +109,9 @@ class ControlClient {
   // empty if the holder never used the lease.
   void detach_volume(const wire::LeaseReport& report);
   // `name` is an agent's or a holder's. The volumes are those of all tenants, without `stripes`.
-  std::vector<VolumeInfo> list_host_volumes(const std::string& name);
+  std::vector<VolumeInfo> list_host_volumes(const std::string& name, bool lists_assigned = false);
+  // The removal throws kConflict while the host has the volume or one of its snapshots attached.
+  VolumeInfo set_assignment(VolumeId volume_id, const std::string& host_name, bool is_assigned);
   void release_host(const std::string& name);
 
   // Throws kConflict if the node is removed, or its name or stores belong to another node or

@@ -22,12 +22,13 @@ KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, 
                  limit_bytes_per_second, weight, stripe_count, request_id, origin);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name);
+KEEL_JSON_FIELDS(AssignmentRequest, volume_id, host_name, request_id);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
                  stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
                  pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
-                 standby_holder, predecessors, successor, stripes);
+                 standby_holder, host_names, predecessors, successor, stripes);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, size_bytes, reservation_iops,
@@ -131,6 +132,8 @@ inline constexpr bool kRejectsUnknownKeys<CreateSnapshotRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<RollbackRequest> = true;
 template <>
+inline constexpr bool kRejectsUnknownKeys<AssignmentRequest> = true;
+template <>
 inline constexpr bool kRejectsUnknownKeys<NodeSelector> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
@@ -170,6 +173,7 @@ std::string_view to_string(NodeState state) {
 KEEL_JSON_INSTANTIATE(std::vector<Tier>);
 KEEL_JSON_INSTANTIATE(CreateVolumeRequest);
 KEEL_JSON_INSTANTIATE(UpdateVolumeRequest);
+KEEL_JSON_INSTANTIATE(AssignmentRequest);
 KEEL_JSON_INSTANTIATE(VolumeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<VolumeInfo>);
 KEEL_JSON_INSTANTIATE(VolumePage);

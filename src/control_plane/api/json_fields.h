@@ -38,7 +38,7 @@ KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  demand, overcommitted_iops);
 KEEL_JSON_FIELDS(wire::MemberProgress, member_id, accepted_view_id, last_sequence);
 KEEL_JSON_FIELDS(OfflineShard, shard_index, cause, endpoint, reason);
-KEEL_JSON_FIELDS(TokenInfo, name, sha256, roles, tenant, node_name);
+KEEL_JSON_FIELDS(TokenInfo, name, sha256, roles, tenant, node_name, host_name);
 KEEL_JSON_FIELDS(Quota, volume_count, size_bytes, reservation_iops, snapshot_count);
 
 // A mistyped key would remove a restriction.

@@ -153,7 +153,12 @@ std::vector<Operation> list_lease_operations() {
        "List the volumes that a compute host has attached",
        nullptr,
        describe_json<std::vector<VolumeInfo>>,
-       {{"name", "An agent's or a holder's name", /*is_required=*/true}}},
+       {{"name", "An agent's or a holder's name", /*is_required=*/true},
+        {"assigned", "true lists the volumes that are assigned to the host instead"}}},
+      {"post", kAssignPath, "assign_volume", "Let a compute host's token reach a volume",
+       describe_json<AssignmentRequest>, describe_json<VolumeInfo>},
+      {"post", kUnassignPath, "unassign_volume", "End the assignment of a volume to a compute host",
+       describe_json<AssignmentRequest>, describe_json<VolumeInfo>},
       {"post", kHostReleasePath, "release_host", "End all attachments of a compute host",
        describe_json<NodeSelector>, nullptr},
   };

@@ -83,6 +83,14 @@ struct UpdateVolumeRequest {
   std::optional<std::string> new_name;
 };
 
+// Adds a compute host to a volume's host_names, or removes it.
+struct AssignmentRequest {
+  VolumeId volume_id{};
+  std::string host_name;
+  // A repeated request with the same value changes nothing. ControlClient chooses one.
+  std::optional<std::string> request_id;
+};
+
 // The settings of a volume that admission books.
 struct Allocation {
   std::uint64_t size_bytes = 0;
@@ -147,6 +155,7 @@ struct VolumeInfo {
   // The lease_epoch of the attach whose client has the lease, or gets it back after a repair.
   std::optional<LeaseEpoch> attach_epoch;
   std::optional<std::string> standby_holder;  // The other host of a live migration.
+  std::vector<std::string> host_names;        // The hosts that it is assigned to.
   // The names of the unlisted volumes that keep its snapshots from before its rollbacks.
   std::vector<std::string> predecessors;
   std::optional<std::string> successor;  // Of such a volume.

@@ -12,7 +12,7 @@ namespace keel::agent {
 struct AgentDaemon::Components {
   explicit Components(const AgentConfig& config)
       : manager(config),
-        control_server(config.control_socket, config.controller_access, manager),
+        control_server(config.control_socket, config.controller_access, config.name, manager),
         metrics_server(config.metrics_listen, [this](metrics::MetricSet& metrics) {
           add_agent_metrics(metrics, manager.sample_volumes());
         }) {

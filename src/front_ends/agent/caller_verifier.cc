@@ -7,7 +7,12 @@
 namespace keel::agent {
 namespace {
 
-void check_host_role(const api::TokenInfo& token) {
+void check_host_role(const api::TokenInfo& token, const std::string& host_name) {
+  if (token.host_name && token.host_name != host_name) {
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("token \"{}\" is limited to another host, \"{}\"; this agent is \"{}\"",
+                            token.name, *token.host_name, host_name));
+  }
   if (token.has_role(api::Role::kHost)) return;
   throw Error(
       StatusCode::kPermissionDenied,
@@ -17,8 +22,9 @@ void check_host_role(const api::TokenInfo& token) {
 
 }  // namespace
 
-CallerVerifier::CallerVerifier(const config::ClientConfig& controller_access)
+CallerVerifier::CallerVerifier(const config::ClientConfig& controller_access, std::string host_name)
     : controller_access_(controller_access),
+      host_name_(std::move(host_name)),
       own_sha256_(security::compute_sha256(controller_access.token)) {}
 
 void CallerVerifier::verify_token(const std::string& token) {
@@ -29,7 +35,7 @@ void CallerVerifier::verify_token(const std::string& token) {
 
   if (const auto client = find_client(sha256)) {
     try {
-      return check_host_role(client->get_own_token());
+      return check_host_role(client->get_own_token(), host_name_);
     } catch (const Error& error) {
       if (error.get_code() == StatusCode::kUnavailable) return;
       const std::scoped_lock lock(mutex_);
@@ -39,7 +45,7 @@ void CallerVerifier::verify_token(const std::string& token) {
   }
   api::ControlClientOptions options = api::make_client_options(controller_access_);
   options.token = token;
-  check_host_role(api::ControlClient{options}.get_own_token());
+  check_host_role(api::ControlClient{options}.get_own_token(), host_name_);
   options.retry_timeout = 0s;
   const std::scoped_lock lock(mutex_);
   clients_[sha256] = std::make_shared<api::ControlClient>(options);

@@ -10,10 +10,10 @@
 namespace keel::agent {
 
 // Keeps callers of the control socket from acting with the agent's token, unless theirs is also a
-// host's. Thread-safe.
+// host's, and not limited to another than `host_name`. Thread-safe.
 class CallerVerifier {
  public:
-  explicit CallerVerifier(const config::ClientConfig& controller_access);
+  CallerVerifier(const config::ClientConfig& controller_access, std::string host_name);
 
   // Throws Error with kPermissionDenied. It asks a controller about any token but the agent's own.
   // While none answers, the previous answer holds.
@@ -23,6 +23,7 @@ class CallerVerifier {
   std::shared_ptr<api::ControlClient> find_client(const security::Sha256& sha256);
 
   const config::ClientConfig controller_access_;
+  const std::string host_name_;
   const security::Sha256 own_sha256_;
   std::mutex mutex_;
   // The tokens that were accepted last time, each with its open connections.

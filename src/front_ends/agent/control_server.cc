@@ -51,11 +51,11 @@ AttachOptions get_attach_options(const json& body) {
 }  // namespace
 
 ControlServer::ControlServer(std::filesystem::path socket_path,
-                             const config::ClientConfig& controller_access,
+                             const config::ClientConfig& controller_access, std::string host_name,
                              AttachmentManager& manager)
     : socket_path_(std::move(socket_path)),
       routes_(make_routes(manager)),
-      verifier_(controller_access),
+      verifier_(controller_access, std::move(host_name)),
       server_(reactor::open_unix_listener(socket_path_, 0600), make_server_options(),
               std::bind_front(&ControlServer::handle_request, this)) {}
 

@@ -16,7 +16,7 @@ class ControlServer {
  public:
   // `manager` must outlive the server. Throws Error.
   ControlServer(std::filesystem::path socket_path, const config::ClientConfig& controller_access,
-                AttachmentManager& manager);
+                std::string host_name, AttachmentManager& manager);
   // Waits for the requests in progress.
   ~ControlServer();
 

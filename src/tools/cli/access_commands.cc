@@ -21,6 +21,7 @@ void create_token(TokenInfo info, Format format) {
   info.sha256 = security::compute_sha256(token);
   if (info.roles.empty() && info.tenant) info.roles = {api::Role::kTenant};
   if (info.roles.empty() && info.node_name) info.roles = {api::Role::kNode};
+  if (info.roles.empty() && info.host_name) info.roles = {api::Role::kHost};
   connect_to_controllers().create_token(info);
   if (format == Format::kText) return fmt::print("{}\n", token);
   print_json({{"name", info.name}, {"id", info.get_id()}, {"token", token}});
@@ -31,8 +32,9 @@ void list_tokens(Format format) {
   if (format == Format::kJson) return print_control_json(tokens);
   std::vector<Row> rows{{"NAME", "ID", "ROLES", "LIMITED TO"}};
   for (const TokenInfo& token : tokens) {
-    rows.push_back({token.name, token.get_id(), api::format_roles(token.roles, ","),
-                    token.tenant.value_or(token.node_name.value_or("-"))});
+    rows.push_back(
+        {token.name, token.get_id(), api::format_roles(token.roles, ","),
+         token.tenant.value_or(token.node_name.value_or(token.host_name.value_or("-")))});
   }
   print_table(rows);
 }
@@ -70,6 +72,8 @@ void add_token_commands(CLI::App& app) {
       ->type_name("ROLE")
       ->trigger_on_parse();
   scope.add_option("--tenant", info->tenant, "A token for the volumes of this tenant");
+  scope.add_option("--host", info->host_name,
+                   "A token for the volumes that are assigned to this host");
   scope.add_option("--node", info->node_name, "A token for the storage node of this name");
   add_command(group, "list", "Print every valid token's name, ID and roles", list_tokens);
   add_command(group, "revoke", "Make every controller refuse a token",

@@ -19,12 +19,17 @@ void initialize_cluster(const setup::ClusterFilesOptions& options, Format format
     return print_json({{"machine_directories", result.machine_directories},
                        {"client_config", client_config},
                        {"is_new_cluster", result.is_new_cluster},
+                       {"has_unlimited_host_tokens", result.has_unlimited_host_tokens},
                        {"changed_keys", result.changed_keys},
                        {"edited_keys", result.edited_keys}});
   }
   if (result.is_new_cluster)
     fmt::print(
         "Generated the credentials of a new cluster. Do not install them in an existing one.\n");
+  if (result.has_unlimited_host_tokens)
+    fmt::print(
+        "Each host's token can attach every volume. Run `keel host assign` for each host, then "
+        "repeat this command with --limit-host-tokens.\n");
   for (const auto& [path, keys] : result.changed_keys)
     fmt::print("Changed {} in {}.\n", fmt::join(keys, ", "), path);
   for (const auto& [path, keys] : result.edited_keys)
@@ -72,6 +77,8 @@ void add_setup_commands(CLI::App& cluster) {
                      "[client], also below [machine.\"ADDRESS\"]");
   command.add_flag("--renew-certificates", options->renews_certificates,
                    "Replace the certificates of the control machines");
+  command.add_flag("--limit-host-tokens", options->limits_host_tokens,
+                   "Limit the hosts of a cluster from version 0.1.0 to their assigned volumes");
   command.add_flag("--add-cluster-key", options->adds_cluster_key,
                    "Append a key to cluster.keys, for `keel cluster rotate-key`");
   add_command(cluster, "rotate-key", "Wrap every volume key with the last key in cluster.keys",

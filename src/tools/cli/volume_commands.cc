@@ -73,6 +73,8 @@ void print_volume(const VolumeInfo& volume, Format format) {
       {"Health:", std::string{to_string(volume.health)}},
       {"Attached to:", format_holder(volume)}};
   if (volume.standby_holder) rows.push_back({"In standby:", *volume.standby_holder});
+  if (!volume.host_names.empty())
+    rows.push_back({"Assigned to:", fmt::to_string(fmt::join(volume.host_names, ", "))});
   if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
   if (!volume.predecessors.empty())
     rows.push_back({"Predecessors:", fmt::to_string(fmt::join(volume.predecessors, ", "))});
@@ -290,6 +292,20 @@ void add_rename_command(CLI::App& group) {
   command.add_option("NEW_NAME", *new_name, "A name that the tenant does not use")->required();
 }
 
+void add_assignment_command(CLI::App& group, const std::string& command_name,
+                            const std::string& description, bool is_assigned) {
+  const auto host_name = std::make_shared<std::string>();
+  add_volume_command(group, command_name, description,
+                     [host_name, is_assigned](const std::string& name, Format format) {
+                       api::ControlClient client = connect_to_controllers();
+                       const VolumeId volume_id = client.get_volume(name).volume_id;
+                       print_volume(client.set_assignment(volume_id, *host_name, is_assigned),
+                                    format);
+                     })
+      .add_option("HOST", *host_name, "The name in its agent's configuration and in its token")
+      ->required();
+}
+
 void add_list_command(CLI::App& group) {
   const auto has_all_tenants = std::make_shared<bool>(false);
   add_command(group, "list", "Print a tenant's volumes",
@@ -348,6 +364,9 @@ void add_volume_commands(CLI::App& app) {
   add_update_command(group);
   add_resize_command(group);
   add_rename_command(group);
+  add_assignment_command(group, "assign", "Let a compute host attach a volume and its snapshots",
+                         true);
+  add_assignment_command(group, "unassign", "End the assignment of a volume to a host", false);
   add_attach_command(group);
   add_detach_command(group);
   add_volume_command(group, "show", "Print a volume's settings, health and placement",

@@ -169,7 +169,8 @@ void issue_tokens(const Layout& layout) {
   credentials.issue_admin_token({api::Role::kAdmin, api::Role::kHost, api::Role::kNode});
   for (const Service& service : layout.services) {
     if (service.role == Role::kNode) credentials.issue_node_token(service.name, service.directory);
-    if (service.role == Role::kAgent) credentials.issue_host_token(service.name, service.directory);
+    if (service.role == Role::kAgent)
+      credentials.issue_host_token(service.name, service.directory, /*is_limited=*/false);
   }
   credentials.write_tokens_file();
 }

@@ -27,9 +27,13 @@ fs::path prepare_directory(const fs::path& output_directory, const Machine& mach
   return directory;
 }
 
-void write_credentials(const ClusterFilesOptions& options, const AddressList& machines) {
+void write_credentials(const ClusterFilesOptions& options, const AddressList& machines,
+                       ClusterFilesResult& result) {
   const fs::path& root = options.output_directory;
   Credentials credentials{root};
+  // A limited token cannot attach the volumes of a cluster that has not assigned them yet.
+  result.has_unlimited_host_tokens =
+      !options.limits_host_tokens && credentials.has_unlimited_host_token();
   if (options.adds_cluster_key) credentials.add_cluster_key();
   credentials.issue_admin_token({api::Role::kAdmin});
   for (const Machine& machine : machines.storage) {
@@ -38,7 +42,8 @@ void write_credentials(const ClusterFilesOptions& options, const AddressList& ma
   }
   for (const Machine& machine : machines.compute)
     credentials.issue_host_token(machine.name,
-                                 prepare_directory(root, machine, {kAuthorityFileName}));
+                                 prepare_directory(root, machine, {kAuthorityFileName}),
+                                 !result.has_unlimited_host_tokens);
   credentials.write_tokens_file();
   for (const Machine& machine : machines.control) {
     const fs::path directory = prepare_directory(
@@ -105,7 +110,7 @@ ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
       merge_existing_files(root, generate_config_files(machines, previous_settings), files, result);
   const std::string metrics_targets = format_metrics_targets(files);
 
-  write_credentials(options, machines);
+  write_credentials(options, machines, result);
   for (const fs::path& path : paths) write_config_file(root / path, files.at(path));
   config::write_private_file(root / kMetricsTargetsFileName, metrics_targets);
   write_config_file(applied_path, settings.get_table());

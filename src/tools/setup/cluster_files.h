@@ -16,10 +16,12 @@ struct ClusterFilesOptions {
   std::filesystem::path settings_file;  // Optional. See Settings.
   bool renews_certificates = false;
   bool adds_cluster_key = false;
+  bool limits_host_tokens = false;  // Also if an earlier call has written unlimited ones.
 };
 
 struct ClusterFilesResult {
   bool is_new_cluster = false;
+  bool has_unlimited_host_tokens = false;
   std::set<std::filesystem::path> machine_directories;
   // By the path of a file that existed: the keys that have changed, and the edits that were kept.
   std::map<std::string, std::vector<std::string>> changed_keys;

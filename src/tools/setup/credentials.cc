@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "common/config/files.h"
+#include "common/config/table.h"
 #include "control_plane/security/certificates.h"
 #include "keel/status.h"
 
@@ -18,6 +19,7 @@ using config::read_text_file;
 using config::write_private_file;
 
 constexpr char kAuthorityKeyFileName[] = "ca.key";
+constexpr char kHostTokenPrefix[] = "host@";
 
 }  // namespace
 
@@ -64,8 +66,11 @@ void Credentials::issue_admin_token(std::vector<api::Role> roles) {
   issue_token({.name = "admin", .roles = std::move(roles)}, directory_ / kAdminTokenFileName);
 }
 
-void Credentials::issue_host_token(const std::string& host_name, const fs::path& output_directory) {
-  issue_token({.name = "host@" + host_name, .roles = {api::Role::kHost}},
+void Credentials::issue_host_token(const std::string& host_name, const fs::path& output_directory,
+                                   bool is_limited) {
+  issue_token({.name = kHostTokenPrefix + host_name,
+               .roles = {api::Role::kHost},
+               .host_name = is_limited ? std::optional{host_name} : std::nullopt},
               output_directory / kHostTokenFileName);
 }
 
@@ -88,11 +93,22 @@ void Credentials::write_tokens_file() const {
     toml::table entry{
         {"name", token.name}, {"sha256", security::format_hex(token.sha256)}, {"roles", roles}};
     if (token.node_name) entry.insert("node_name", *token.node_name);
+    if (token.host_name) entry.insert("host_name", *token.host_name);
     entries.push_back(std::move(entry));
   }
   std::ostringstream text;
   text << toml::table{{"token", std::move(entries)}} << '\n';
   write_private_file(directory_ / kTokensFileName, text.str());
+}
+
+bool Credentials::has_unlimited_host_token() const {
+  const fs::path path = directory_ / kTokensFileName;
+  return fs::exists(path) &&
+         std::ranges::any_of(config::Table::load_file(path).get_tables("token"),
+                             [](const config::Table& token) {
+                               return token.get_string("name").starts_with(kHostTokenPrefix) &&
+                                      !token.has_key("host_name");
+                             });
 }
 
 void create_private_directory(const fs::path& path) {

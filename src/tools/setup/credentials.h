@@ -36,11 +36,13 @@ class Credentials {
 
   // Each generates a token unless its file exists, and remembers it for write_tokens_file.
   void issue_admin_token(std::vector<api::Role> roles);
-  void issue_host_token(const std::string& host_name,
-                        const std::filesystem::path& output_directory);
+  void issue_host_token(const std::string& host_name, const std::filesystem::path& output_directory,
+                        bool is_limited);
   void issue_node_token(const std::string& node_name,
                         const std::filesystem::path& output_directory);
   void write_tokens_file() const;
+  // Returns whether an earlier write_tokens_file has written a host's token without a host_name.
+  bool has_unlimited_host_token() const;
 
  private:
   void issue_token(api::TokenInfo token, const std::filesystem::path& path);

@@ -111,6 +111,7 @@ def mount_volume(guest, name, device, connect_command, mount_options="noauto"):
     """Mounts a new volume of the guest's cluster at /srv/NAME, and checks it after the body."""
     guest.run_script(f"""
         {ADMIN_KEEL} volume create {name} --size 64MiB --stripes 3 --reservation-iops 0
+        {ADMIN_KEEL} volume assign {name} 127.0.0.1
         uri=$(keel volume attach {name})
         socket=${{uri#*socket=}}
         modprobe nbd
@@ -201,6 +202,7 @@ def test_vhost_connection_survives_a_crash_and_a_restart_of_the_agent(guest):
 def test_removal_stops_the_daemons_and_keeps_the_data(guest):
     guest.run_script(f"""
         {ADMIN_KEEL} volume create kept --size 1MiB --reservation-iops 0
+        {ADMIN_KEEL} volume assign kept 127.0.0.1
         uri=$(keel volume attach kept)
         qemu-io -f raw -c 'write -P 7 0 1M' $uri
         dpkg --purge keel

@@ -10,6 +10,7 @@
 #include "common/reactor/file_descriptor.h"
 #include "control_plane/api/json.h"
 #include "control_plane/api/protocol.h"
+#include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
@@ -94,6 +95,8 @@ class Replay {
     if (event.path == api::kRevokePath) replay_revocation(event);
     if (event.path == api::kUpdatePath) replay_growth(event);
     if (event.path == api::kRollbackPath) replay_rollback(event);
+    if (event.path == api::kAssignPath && event.is_confirmed) replay_assignment(event, true);
+    if (event.path == api::kUnassignPath) replay_assignment(event, false);
   } catch (const Error&) {
     // The request is invalid, so it was not applied.
   }
@@ -110,6 +113,13 @@ class Replay {
     validate_size(*update.size_bytes);
     for (VolumeRecord* volume : list_successors(identify_volume(event, update.name)))
       volume->size_bytes = std::max(volume->size_bytes, *update.size_bytes);
+  }
+
+  void replay_assignment(const Event& event, bool is_assigned) {
+    const auto request = api::decode_json<api::AssignmentRequest>(event.body);
+    const std::vector<VolumeRecord*> volumes = list_successors(request.volume_id);
+    if (!precedes_backup(event) && !volumes.empty() && !volumes.back()->is_predecessor())
+      set_assignment(*volumes.back(), request.host_name, is_assigned);
   }
 
   // The verification finds the successor's members and the sequences of its origin. The predecessor

@@ -1,8 +1,11 @@
 #include "control_plane/controller/routes/access_api.h"
 
 #include "control_plane/api/protocol.h"
+#include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/access/tenants.h"
 #include "control_plane/controller/logic/access/volume_keys.h"
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
 
 namespace keel::controller {
 namespace {
@@ -34,6 +37,8 @@ std::vector<Route> AccessApi::get_routes() {
       {kPost, kTenantUpdatePath,
        std::bind_front(&AccessApi::change_tenant, this, plan_tenant_update)},
       {kDelete, kTenantPath, std::bind_front(&AccessApi::delete_tenant, this)},
+      {kPost, kAssignPath, std::bind_front(&AccessApi::change_assignment, this, true)},
+      {kPost, kUnassignPath, std::bind_front(&AccessApi::change_assignment, this, false)},
       {kPost, kRotateKeyPath, std::bind_front(&AccessApi::rotate_cluster_key, this), kListingCost},
       {kDelete, kControllerPath, std::bind_front(&AccessApi::remove_controller, this)},
   };
@@ -90,6 +95,18 @@ std::string AccessApi::delete_tenant(const ApiRequest& request) {
   api::validate_name("tenant name", name);
   return execute_plan(request,
                       [&](const Context& context) { return plan_tenant_deletion(context, name); });
+}
+
+std::string AccessApi::change_assignment(bool is_assigned, const ApiRequest& request) {
+  const auto change = decode_identified_request<api::AssignmentRequest>(request);
+  return execute_request(
+      request,
+      [&](const Context& context) { return plan_assignment(context, change, is_assigned); },
+      [&](const Context& context) {
+        const VolumeRecord& volume = select_volume(context, "", change.volume_id);
+        request.audit_object = volume.name;
+        return describe_volume(context, volume);
+      });
 }
 
 std::string AccessApi::remove_controller(const ApiRequest& request) {

@@ -26,6 +26,7 @@ class AccessApi : RequestExecutor {
   std::string change_tenant(TenantPlanner plan, const ApiRequest& request);
   std::string show_tenant(const ApiRequest& request);
   std::string delete_tenant(const ApiRequest& request);
+  std::string change_assignment(bool is_assigned, const ApiRequest& request);
   std::string remove_controller(const ApiRequest& request);
   std::string rotate_cluster_key(const ApiRequest& request);
 

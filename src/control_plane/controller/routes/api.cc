@@ -7,6 +7,7 @@
 #include "control_plane/api/json.h"
 #include "control_plane/api/protocol.h"
 #include "control_plane/controller/control_plane_status.h"
+#include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/monitoring/status.h"
@@ -189,16 +190,24 @@ std::string Api::show_lease_digest(const ApiRequest& request) {
 
 std::string Api::detach_volume(const ApiRequest& request) {
   const auto report = decode_json<wire::LeaseReport>(request.body);
-  return execute_plan(request,
-                      [&](const Context& context) { return plan_detach(context, report); });
+  return execute_plan(request, [&](const Context& context) {
+    Transaction transaction = plan_detach(context, report);
+    if (transaction.empty() || context.is_visible(*context.state.find_volume(report.volume_id)))
+      return transaction;
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("the volume with volume_id={} is not assigned to host \"{}\"",
+                            api::format_volume_id(report.volume_id), *context.host_name));
+  });
 }
 
 std::string Api::show_host_volumes(const ApiRequest& request) {
   const std::string name = get_parameter(request, "name");
   api::validate_name("name", name);
+  const auto list_volumes =
+      get_parameter(request, "assigned") == "true" ? list_assigned_volumes : list_host_volumes;
   return execute_request(request, {}, [&](const Context& context) {
     std::vector<api::VolumeInfo> volumes;
-    for (const VolumeRecord* volume : list_host_volumes(context.state, name))
+    for (const VolumeRecord* volume : list_volumes(context.state, name))
       volumes.push_back(summarize_volume(context, *volume));
     return volumes;
   });

@@ -16,6 +16,7 @@ api::TokenInfo read_token(const config::Table& table) {
     table.reject_value("sha256", "expected 64 hexadecimal digits");
   }
   if (table.has_key("node_name")) token.node_name = table.get_string("node_name");
+  if (table.has_key("host_name")) token.host_name = table.get_string("host_name");
   const std::vector<std::string> roles = table.get_strings("roles");
   try {
     for (const std::string& role : roles) token.roles.push_back(api::parse_role(role));

@@ -17,7 +17,7 @@ namespace keel::controller {
 //   name = "node@10.0.1.7"
 //   sha256 = "9f86d081..."   # of the token, in 64 hexadecimal digits
 //   roles = ["node"]         # admin, host or node
-//   node_name = "10.0.1.7"   # optional
+//   node_name = "10.0.1.7"   # optional; a host's token has host_name instead
 class Authenticator {
  public:
   // `database` must outlive this object. Throws Error if the file is invalid.

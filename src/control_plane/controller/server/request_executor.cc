@@ -14,6 +14,7 @@ Context scope_context(const Context& context, const ApiRequest& request) {
   context.state.get_tenant(request.tenant);
   Context scoped = context.with_tenant(request.tenant);
   scoped.may_override_rates = !request.token.tenant || context.policy.tenants_override_rates;
+  scoped.host_name = request.token.host_name;
   return scoped;
 }
 

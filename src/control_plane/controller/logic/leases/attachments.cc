@@ -126,8 +126,8 @@ void remove_standby(VolumeRecord& volume) {
   volume.reissue_grants();
 }
 
-Transaction plan_suspensions(const ClusterState& state,
-                             std::span<const api::HolderReport> reports) {
+Transaction plan_suspensions(const Context& context, std::span<const api::HolderReport> reports) {
+  const ClusterState& state = context.state;
   Transaction transaction;
   std::set<VolumeId> volume_ids;
   for (const api::HolderReport& holder_report : reports) {
@@ -136,7 +136,9 @@ Transaction plan_suspensions(const ClusterState& state,
     if (!report.suspension) continue;
     const VolumeRecord* volume = state.find_volume(report.volume_id);
     // A refusal would fail the reports of the holder's other volumes too.
-    if (volume == nullptr || volume->lease.get_last_epoch() == kLeaseEpochMax) continue;
+    if (volume == nullptr || !context.is_visible(*volume) ||
+        volume->lease.get_last_epoch() == kLeaseEpochMax)
+      continue;
     auto changed = plan_suspension(*volume, report, *report.suspension);
     if (changed && volume_ids.insert(report.volume_id).second)
       transaction.push_back(state.make_write(std::move(*changed)));
@@ -146,21 +148,22 @@ Transaction plan_suspensions(const ClusterState& state,
 
 bool is_holder_on_host(std::string_view holder, std::string_view host) {
   constexpr std::string_view kAgentPrefix = "agent@";
+  if (holder.starts_with("pid-") && holder.substr(holder.find('@') + 1) == host) return true;
   return holder == host ||
          (holder.starts_with(kAgentPrefix) &&
           holder.substr(0, holder.rfind('/')).substr(kAgentPrefix.size()) == host);
 }
 
+bool is_attached_on_host(const LeaseRecord& lease, std::string_view host) {
+  return is_holder_on_host(lease.get_attachment_holder(), host) ||
+         (lease.standby && is_holder_on_host(lease.standby->holder, host));
+}
+
 std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
                                                    std::string_view host) {
   std::vector<const VolumeRecord*> volumes;
-  for (const auto& [name, volume] : state.get_volumes()) {
-    const LeaseRecord& lease = volume->lease;
-    if (is_holder_on_host(lease.get_attachment_holder(), host) ||
-        (lease.standby && is_holder_on_host(lease.standby->holder, host))) {
-      volumes.push_back(volume.get());
-    }
-  }
+  for (const auto& [name, volume] : state.get_volumes())
+    if (is_attached_on_host(volume->lease, host)) volumes.push_back(volume.get());
   return volumes;
 }
 

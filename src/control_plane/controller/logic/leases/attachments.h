@@ -22,11 +22,13 @@ void end_attachment(VolumeRecord& volume, bool is_releasable);
 void remove_standby(VolumeRecord& volume);
 
 // Returns the next writes for those of `reports` that have a suspension.
-Transaction plan_suspensions(const ClusterState& state, std::span<const api::HolderReport> reports);
+Transaction plan_suspensions(const Context& context, std::span<const api::HolderReport> reports);
 
-// `host` is a holder's name, or the name of an agent, whose holders are "agent@NAME/AGENT_ID".
+// `host` is a holder's name, or its part NAME: an agent's holder is "agent@NAME/AGENT_ID", and that
+// of the library is "pid-NUMBER@NAME".
 bool is_holder_on_host(std::string_view holder, std::string_view host);
-// Returns the volumes that `host` has attached, also in standby.
+// Both count an attachment in standby too.
+bool is_attached_on_host(const LeaseRecord& lease, std::string_view host);
 std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
                                                    std::string_view host);
 // Returns the next writes that end the attachments of `host`, which may still be running.

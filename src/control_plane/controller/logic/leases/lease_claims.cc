@@ -4,6 +4,7 @@
 #include <openssl/crypto.h>
 
 #include "common/base/geometry.h"
+#include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
@@ -101,6 +102,8 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
                   .claimed_snapshot_id = claim.stripes.front().last_snapshot_id};
   // A holder that has not taken over could not tell a rolled-back member from a current one.
   if (claim.is_takeover) end_lease(volume, /*is_releasable=*/false);
+  // The signed grants prove an assignment that the backup may lack.
+  if (context.host_name) set_assignment(volume, *context.host_name, /*is_assigned=*/true);
   copy_settings(context.policy, claim.stripes.front(), volume);
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {

@@ -267,7 +267,9 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
     // The holder repeats its whole report once it has the grants of the verified volume.
     if (state.precedes_restore(grants_revision)) continue;
     const VolumeRecord* current = find_held_volume(state, report);
-    if (current == nullptr || report.report_number < current->lease.report_number) continue;
+    if (current == nullptr || !context.is_visible(*current) ||
+        report.report_number < current->lease.report_number)
+      continue;
     const bool is_new = report.report_number != current->lease.report_number;
     const std::optional<Revision> update_revision = current->lease.unconfirmed_update_revision;
     const bool confirms_update = update_revision && grants_revision >= *update_revision;
@@ -282,7 +284,7 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
     transaction.push_back(state.make_write(std::move(volume)));
     if (transaction.size() >= kTransactionVolumeCountMax) break;
   }
-  return transaction.empty() ? plan_suspensions(state, reports) : transaction;
+  return transaction.empty() ? plan_suspensions(context, reports) : transaction;
 }
 
 api::LeaseUpdate build_lease_update(const Context& context, const api::HolderReport& report) {
@@ -309,6 +311,10 @@ api::LeaseUpdate build_lease_update(const Context& context, const api::HolderRep
   } else if (volume->lease.get_last_epoch() >= update.lease_epoch) {
     describe_ended_lease(context, *volume, report.report, update);
   }
+  // A host without the assignment learns only that it is fenced. Otherwise its I/O continues, so
+  // that a token which was limited too early fails no request.
+  if (volume != nullptr && !context.is_visible(*volume))
+    return {update.volume_id, update.lease_epoch, update.is_fenced};
   return update;
 }
 

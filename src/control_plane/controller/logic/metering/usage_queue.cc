@@ -26,7 +26,8 @@ bool UsageQueue::add_report(const Context& context, const wire::LeaseReport& rep
   const std::optional<AttachmentIo> reported = get_reported_io(report);
   const VolumeRecord* volume = context.state.find_volume(report.volume_id);
   // The state may lag behind the attach, or come from a backup.
-  if (!reported || volume == nullptr || reported->attach_epoch > volume->lease.get_last_epoch())
+  if (!reported || volume == nullptr || !context.is_visible(*volume) ||
+      reported->attach_epoch > volume->lease.get_last_epoch())
     return false;
   if (get_unrecorded_io(*volume, *reported) == IoTotals{}) return true;
   const std::scoped_lock lock(mutex_);

@@ -11,7 +11,9 @@ void ActivityTable::record_reports(const Context& context,
   for (const api::HolderReport& report : reports) {
     if (!report.activity) continue;
     const VolumeRecord* volume = context.state.find_volume(report.report.volume_id);
-    if (volume == nullptr || volume->lease.epoch != report.report.lease_epoch) continue;
+    if (volume == nullptr || volume->lease.epoch != report.report.lease_epoch ||
+        !context.is_visible(*volume))
+      continue;
     Interval interval{context.now, api::summarize_interval(*report.activity, volume->qos)};
     interval.summary.faults = list_shard_faults(context, *volume, *report.activity);
     Entry& entry = entries_.try_emplace(volume->volume_id, Entry{interval, interval}).first->second;
@@ -40,7 +42,8 @@ void ActivityTable::visit_active_volumes(const Context& context, auto&& visitor)
   const std::scoped_lock lock(mutex_);
   for (const auto& [volume_id, entry] : entries_) {
     if (context.now - entry.latest.report_time > kIdleTimeout) continue;
-    if (const VolumeRecord* volume = context.state.find_volume(volume_id)) visitor(entry, *volume);
+    const VolumeRecord* volume = context.state.find_volume(volume_id);
+    if (volume != nullptr && context.is_visible(*volume)) visitor(entry, *volume);
   }
 }
 

@@ -186,6 +186,7 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
                        .lease_epoch = volume.lease.epoch,
                        .overrides = volume.overrides};
   if (volume.origin) info.origin = volume.origin->name;
+  info.host_names = context.state.get_current_volume(volume).host_names;
   info.snapshot_count = count_snapshots(context.state, volume);
   for (const VolumeRecord* record : context.state.list_lineage(volume))
     if (record != &volume) info.predecessors.push_back(record->name);

@@ -28,22 +28,27 @@ struct Context {
   std::function<std::uint64_t()> generate_random;
   std::string_view tenant = api::kDefaultTenant;  // The one whose volumes a request names.
   bool may_override_rates = true;
+  std::optional<std::string_view> host_name{};  // That of the request's token.
 
   Context with_tenant(std::string_view name) const {
     Context context = *this;
     context.tenant = name;
     return context;
   }
-  // Requests must look up volumes with these, which treat those of other tenants as absent.
-  const VolumeRecord& get_volume(std::string_view name) const {
-    return state.get_volume(name, tenant);
+  // Returns whether the request's token may reach `volume`, apart from its tenant.
+  bool is_visible(const VolumeRecord& volume) const {
+    return !host_name || state.get_current_volume(volume).is_assigned_to(*host_name);
   }
+  // Requests must look up volumes with these, which treat those of other tenants and those that are
+  // not visible as absent.
+  const VolumeRecord& get_volume(std::string_view name) const;
   const VolumeRecord* find_volume(std::string_view name) const {
-    return state.find_volume(name, tenant);
+    const VolumeRecord* volume = state.find_volume(name, tenant);
+    return volume != nullptr && is_visible(*volume) ? volume : nullptr;
   }
   const VolumeRecord* find_volume(VolumeId volume_id) const {
     const VolumeRecord* volume = state.find_volume(volume_id);
-    return volume != nullptr && volume->tenant == tenant ? volume : nullptr;
+    return volume != nullptr && volume->tenant == tenant && is_visible(*volume) ? volume : nullptr;
   }
 
   template <typename Id>

@@ -194,7 +194,11 @@ struct VolumeRecord {
   bool is_snapshot_pending = false;      // That of last_snapshot_id.
   IoAccount io;
   std::optional<LineageRecord> lineage;
+  std::vector<std::string> host_names;  // See assignments.h.
 
+  bool is_assigned_to(std::string_view host_name) const {
+    return std::ranges::count(host_names, host_name) > 0;
+  }
   bool is_predecessor() const { return lineage && lineage->is_predecessor; }
   VolumeId get_lineage_id() const { return lineage ? lineage->lineage_id : volume_id; }
   bool is_pending(SnapshotId snapshot_id) const {

@@ -18,7 +18,7 @@ void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot)
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone);
 
 // Makes the transaction that creates `clone` fail if its snapshot is deleted or its parent moves,
-// and that of a reader also if the volume is renamed.
+// and that of a reader also if the volume is renamed or unassigned.
 void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,
                           Transaction& transaction);
 

@@ -100,7 +100,8 @@ VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
                          .update_request_ids = volume.update_request_ids,
                          .last_snapshot_id = volume.last_snapshot_id,
                          .io = {.totals = std::exchange(volume.io.totals, {})},
-                         .lineage = LineageRecord{volume.get_lineage_id(), request_id}};
+                         .lineage = LineageRecord{volume.get_lineage_id(), request_id},
+                         .host_names = std::exchange(volume.host_names, {})};
   volume.name = "predecessor-" + api::format_volume_id(volume.volume_id);
   volume.size_bytes = volume.get_granted_allocation().size_bytes;
   volume.interim_allocation.reset();

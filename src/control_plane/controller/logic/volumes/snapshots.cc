@@ -23,7 +23,8 @@ bool is_created(const Context& context, const std::string& name, const std::stri
   }
   const SnapshotRecord* snapshot = find_snapshot(context, name);
   if (snapshot != nullptr && snapshot->create_request_id == request_id) return true;
-  if (snapshot == nullptr && context.find_volume(name) == nullptr) return false;
+  if (snapshot == nullptr && context.state.find_volume(name, context.tenant) == nullptr)
+    return false;
   throw Error(StatusCode::kConflict,
               fmt::format("{} \"{}\" already exists; choose another name or delete it",
                           snapshot != nullptr ? "snapshot" : "volume", name));

@@ -1,0 +1,69 @@
+#include "control_plane/controller/logic/access/assignments.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+// A holder without the assignment would get no further grants, and so stall at the next repair.
+void check_detached(const ClusterState& state, const VolumeRecord& volume, std::string_view host) {
+  const auto check_record = [&](const VolumeRecord& record) {
+    if (!is_attached_on_host(record.lease, host)) return;
+    throw Error(StatusCode::kConflict,
+                fmt::format("\"{}\" is attached on host \"{}\"; detach it there, or run `keel host "
+                            "release` if that host is dead",
+                            record.name, host));
+  };
+  check_record(volume);
+  for (const VolumeRecord* owner : state.list_lineage(volume)) {
+    for (const VolumeId clone_id : state.get_clone_ids(owner->volume_id))
+      if (const VolumeRecord& clone = *state.find_volume(clone_id); clone.is_reader)
+        check_record(clone);
+  }
+}
+
+}  // namespace
+
+Transaction plan_assignment(const Context& context, const api::AssignmentRequest& request,
+                            bool is_assigned) {
+  api::validate_name("host_name", request.host_name);
+  api::validate_name("request_id", request.request_id.value_or(""));
+  VolumeRecord volume = select_volume(context, "", request.volume_id);
+  if (std::ranges::count(volume.update_request_ids, *request.request_id) > 0) return {};
+  check_writable(volume);
+  if (!is_assigned && volume.is_assigned_to(request.host_name))
+    check_detached(context.state, volume, request.host_name);
+  append_request_id(volume.update_request_ids, *request.request_id);
+  set_assignment(volume, request.host_name, is_assigned);
+  if (is_assigned && volume.host_names.size() > kVolumeHostCountMax) {
+    throw Error(StatusCode::kInsufficientCapacity,
+                fmt::format("volume \"{}\" has its maximum of {} hosts; unassign one", volume.name,
+                            kVolumeHostCountMax));
+  }
+  // A holder whose token was limited before this assignment has missed grants.
+  if (is_assigned) volume.reissue_grants();
+  return {context.state.make_write(std::move(volume))};
+}
+
+void set_assignment(VolumeRecord& volume, std::string_view host_name, bool is_assigned) {
+  if (!is_assigned) {
+    std::erase(volume.host_names, host_name);
+  } else if (!volume.is_assigned_to(host_name)) {
+    volume.host_names.emplace_back(host_name);
+  }
+}
+
+std::vector<const VolumeRecord*> list_assigned_volumes(const ClusterState& state,
+                                                       std::string_view host_name) {
+  std::vector<const VolumeRecord*> volumes;
+  for (const auto& [name, volume] : state.get_volumes())
+    if (volume->is_assigned_to(host_name)) volumes.push_back(volume.get());
+  return volumes;
+}
+
+}  // namespace keel::controller

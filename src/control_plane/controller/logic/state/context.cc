@@ -1,0 +1,19 @@
+#include "control_plane/controller/logic/state/context.h"
+
+#include <fmt/format.h>
+
+#include "control_plane/api/snapshot.h"
+#include "keel/status.h"
+
+namespace keel::controller {
+
+const VolumeRecord& Context::get_volume(std::string_view name) const {
+  if (!host_name || find_volume(name) != nullptr) return state.get_volume(name, tenant);
+  api::validate_attachment_name(name);
+  throw Error(StatusCode::kNotFound,
+              fmt::format("volume \"{}\" does not exist, or is not assigned to host \"{}\"; an "
+                          "administrator assigns it with `keel volume assign`",
+                          name, *host_name));
+}
+
+}  // namespace keel::controller
