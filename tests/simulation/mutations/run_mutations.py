@@ -57,8 +57,12 @@ def run_build_command(*command: str | Path) -> None:
 def configure_copy(directory: Path) -> None:
     shutil.copytree(SOURCE_DIRECTORY, directory, dirs_exist_ok=True, copy_function=shutil.copy,
                     ignore=shutil.ignore_patterns(".git", "build", "build-*"))
+    # Reuses the objects of scripts/build. It stores none, because they would lack their warnings.
+    os.environ.update(CCACHE_BASEDIR=str(directory.resolve()), CCACHE_NOHASHDIR="1",
+                      CCACHE_IGNOREOPTIONS="-w", CCACHE_READONLY="1")
     run_build_command("cmake", "-S", directory, "-B", directory / "build", "-G", "Ninja",
                       "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache",
+                      "-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold",
                       # A mutation may leave a variable unused.
                       "-DCMAKE_CXX_FLAGS=-w")
 
