@@ -7,6 +7,7 @@ import math
 import shutil
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 
 import harness
@@ -46,12 +47,16 @@ def limit_links(ports: list[str]) -> Iterator[None]:
         subprocess.run(["tc", "qdisc", "delete", "dev", "lo", "root"], check=True)
 
 
+def make_groups() -> list[Json]:
+    return [group | {"prefill": False}
+            for group in fleet_scenario.make_tenants(FLEET_SIZE, f"0-{WORKER_COUNT - 1}")]
+
+
 def make_scenario(read_share: float) -> Json:
     make_phase = functools.partial(fleet_scenario.make_load_phase, read_share=read_share)
     faults = [{"at": "1s", "action": "isolate", "node": FAILED_NODE_NUMBER},
               {"at": "6s", "action": "reconnect", "node": FAILED_NODE_NUMBER}]
-    tenants = fleet_scenario.make_tenants(FLEET_SIZE, f"0-{WORKER_COUNT - 1}")
-    return {"group": [group | {"prefill": False} for group in tenants],
+    return {"group": make_groups(),
             "phase": [
                 make_phase("normal", NORMAL_NODE_IOPS, 5, warm_up="8s"),
                 make_phase("overload", OVERLOAD_NODE_IOPS, 8),
@@ -66,22 +71,62 @@ def judge_phase(case: str, phase: Json) -> list[Figure]:
             Figure(case, f"{name}: failovers", total["failover_count"])]
 
 
-def run_congestion(arguments: argparse.Namespace, case: str,
-                   read_share: float) -> fixture.Result:
+def run_fleet(arguments: argparse.Namespace, scenario: Json) -> tuple[Json, list[Json]] | None:
+    """Returns the report, and samples of the cluster's state from the first phase on."""
     if not (shutil.which("tc") and shutil.which("nft") and harness.enter_network_namespace()):
-        print(f"warning: skipping {case}, which needs root, tc and nft", file=sys.stderr)
-        return [], {}
+        print("warning: skipping a case that needs root, tc and nft", file=sys.stderr)
+        return None
     cpu_plan = harness.CpuPlan(FLEET_SIZE, 1, arguments.cpus, aggressor_agent=[], workers=[])
     with harness.run_cluster(arguments.keel, cpu_plan) as directory:
         cluster = Cluster(arguments, directory, cpu_plan,
                           [f"--clients={WORKER_CLIENT_COUNT}",
                            "--partition-command", harness.BENCH_DIRECTORY / "partition-node"])
+
+        def sample_state() -> list[Json]:
+            cluster.wait_for_first_phase()
+            start_time = time.monotonic()
+            samples = []
+            while not cluster.is_bench_finished.wait(0.5):
+                samples.append(cluster.call_api("/v1/status") | {
+                    "seconds": time.monotonic() - start_time,
+                    "sync_listing_count": cluster.count_sync_listings()})
+            return samples
+
         with limit_links(list(cluster.get_shard_ports().values())):
-            report, _ = cluster.run_bench(make_scenario(read_share), lambda: None)
+            return cluster.run_bench(scenario, sample_state)
+
+
+def run_congestion(arguments: argparse.Namespace, case: str, read_share: float) -> fixture.Result:
+    if not (result := run_fleet(arguments, make_scenario(read_share))):
+        return [], {}
+    report, _ = result
     return [*(figure for phase in report["phases"] for figure in judge_phase(case, phase)),
             Figure(case, "reconnect until every stripe is clean, s",
                    report["phases"][-1]["recovery"]["duration_seconds"] or math.inf,
                    maximum=RETURN_SECONDS_MAX)], report
 
 
-CASES: dict[str, fixture.Case] = {"congestion": run_congestion}
+def run_twice_peak(arguments: argparse.Namespace, case: str, read_share: float) -> fixture.Result:
+    """The links' queues give every packet milliseconds of jitter, and there is no fault."""
+    peak_iops = PACKET_RATE / (2 * (2 - read_share))  # Each lone message has a reply.
+    make_phase = functools.partial(fleet_scenario.make_load_phase, read_share=read_share)
+    phases = [make_phase("70%", 0.7 * peak_iops, 15, warm_up="8s"),
+              make_phase("100%", peak_iops, 5), make_phase("200%", 2 * peak_iops, 10),
+              make_phase("afterwards", 0.7 * peak_iops, 5, warm_up="5s")]
+    if not (result := run_fleet(arguments, {"group": make_groups(), "phase": phases})):
+        return [], {}
+    report, samples = result
+    before, peak, overload, afterwards = (phase["total"] for phase in report["phases"])
+    listing_counts = [sample["sync_listing_count"] for sample in samples
+                      if 5 < sample["seconds"] < 20]
+    return [*(figure for phase in report["phases"] for figure in judge_phase(case, phase)),
+            Figure(case, "70%: sync listings", listing_counts[-1] - listing_counts[0], maximum=0),
+            Figure(case, "highest share of degraded stripes",
+                   max(sample["degraded_stripe_count"] / max(sample["stripe_count"], 1)
+                       for sample in samples), maximum=0.01),
+            Figure(case, "IOPS at 200% / at 100%", overload["iops"] / peak["iops"], minimum=0.95),
+            Figure(case, "p99 afterwards / before",
+                   afterwards["latency"]["p99_us"] / before["latency"]["p99_us"])], report
+
+
+CASES: dict[str, fixture.Case] = {"congestion": run_congestion, "twice-peak": run_twice_peak}

@@ -24,6 +24,10 @@ constexpr Duration kRejoinTimeoutMax = 4s;
 constexpr int kBypassMessageCount = 5;
 constexpr Duration kBypassRetryInterval = 500us;
 
+// All stripes of a node find its failure at once. The idle ones spread their view changes over this
+// time, or the requests of the others would wait behind them.
+constexpr Duration kIdleFailoverDelayMax = 200ms;
+
 // A pair is as slow as its slower member, so a failover must remove all members of a worse kind.
 // Where all members are slow now and then, leaving each in turn would keep the stripe degraded.
 bool justifies_failover(const PairDefects& present, const PairDefects& best) {
@@ -62,7 +66,8 @@ void Holder::submit(StripeOperation& operation) {
   if (operation.is_conforming()) context_.hedge_budget.record_conforming_request();
   priority_ = operation.priority;
   activity_time_ = group_.get_time();
-  needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left();
+  needs_step_ |=
+      !group_.is_connected() || !writes_.has_sequences_left() || idle_failover_time_ != kNever;
   link_once(context_.runnable, *this);
 }
 
@@ -181,7 +186,7 @@ void Holder::step() {
     check_view();
     if (repair_.step()) reads_.retry_corrupt();
   }
-  if (is_serving()) {
+  if (is_serving() && idle_failover_time_ == kNever) {
     reads_.hedge_late_reads();
     // After an idle period, a view is still accepted while its channels open again.
     const std::optional<Pair> pair =
@@ -242,12 +247,14 @@ void Holder::check_view() {
     if (group_.get_link(slot).is_lost) break_view();
   }
   const std::optional<Pair> best = group_.choose_pair();
-  if (!best || may_postpone_failover()) return;
+  const TimePoint idle_failover_time = std::exchange(idle_failover_time_, kNever);
+  if (!best || prefers_bypass()) return;
 
   const PairDefects defects = group_.count_defects(group_.get_pair());
   const PairDefects best_defects = group_.count_defects(*best);
   const bool is_view_broken = state_ == State::kViewBroken || state_ == State::kViewChangeFailed;
   if (is_view_broken || justifies_failover(defects, best_defects)) {
+    if (postpone_idle_failover(idle_failover_time)) return;
     if (has_served_) record_failover();
     propose_view(*best);
   } else if (view_change_ && best_defects.unhealthy_count == 0 &&
@@ -259,8 +266,20 @@ void Holder::check_view() {
   }
 }
 
+bool Holder::postpone_idle_failover(TimePoint time) {
+  if (!has_served_ || view_change_ || is_flush_requested_ || !reads_.is_idle() ||
+      !writes_.is_idle())
+    return false;
+  if (time == kNever)
+    time = group_.get_time() + draw_duration(group_.get_random(), kIdleFailoverDelayMax);
+  if (group_.get_time() >= time) return false;
+  idle_failover_time_ = time;
+  group_.schedule_step(time);
+  return true;
+}
+
 // A silent replica is bypassed once an operation waits for it, so an idle stripe costs nothing.
-bool Holder::may_postpone_failover() const {
+bool Holder::prefers_bypass() const {
   const std::optional<std::uint32_t> slot = bypass_.find_stalled_replica();
   return slot && !is_flush_requested_ &&
          (is_serving() || (state_ == State::kChangingView && bypass_.find_missed_writes(*slot)));
@@ -356,7 +375,7 @@ bool Holder::flush_members() {
 }
 
 void Holder::update_report() {
-  wire::StripeReport report{.is_available = is_serving(),
+  wire::StripeReport report{.is_available = is_serving() || idle_failover_time_ != kNever,
                             .excluded_slot = group_.get_pair().excluded_slot,
                             .snapshot = snapshots_.get_summary()};
   if (group_.is_swap_requested())

@@ -110,8 +110,10 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void inspect_members();
   void step_takeover();
   void check_view();
+  // Returns whether a failover waits until `time`, which it chooses if that is kNever.
+  bool postpone_idle_failover(TimePoint time);
   void bypass_replica(std::uint32_t slot);
-  bool may_postpone_failover() const;
+  bool prefers_bypass() const;
   void record_failover();
   void propose_view(Pair pair);
   void check_idle();
@@ -151,10 +153,11 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   TimePoint view_start_time_;
   TimePoint activity_time_;
   TimePoint inspection_time_;
+  TimePoint idle_failover_time_ = kNever;  // kNever unless a failover is being postponed.
   Duration rejoin_timeout_;
   std::uint64_t failover_count_ = 0;
   wire::StripeReport report_;
-  // Since a bypass, report_ stays as it was until the stripe is clean again, or until this time.
+  // After a bypass, report_ stays as it was until the stripe is clean again, or until this time.
   std::optional<TimePoint> report_delay_end_;
 };
 

@@ -120,7 +120,7 @@ Duration Connection::receive_stream() {
 void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) {
   if (header.is_probe != 0) {
     may_send_datagrams_ = !is_shard();
-    if (is_shard()) route_->send_probe();
+    is_shard() ? send_probe() : on_probe_echo();
   } else if (header.frame_index > received_frame_count_) {
     send({.type = MessageType::kRetransmit}, {}, {}, input_priority_.get());
     // The previous request for this frame may be lost too, and the peer then takes no datagram.

@@ -52,6 +52,8 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
 
   // Uses only the stream until the shard echoes another probe.
   void suspend_datagrams() { may_send_datagrams_ = false; }
+  // The shard's echo does not wait for a segment that the stream has lost.
+  void send_probe() const { route_->send_probe(); }
   bool has_unread_datagrams() const { return route_ && route_->get_port().has_unread_input(); }
 
   // In on_frame: returns an upper bound on how long the frame has waited in the TCP socket.
@@ -61,6 +63,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
 
   virtual void on_receive(bool /*is_datagram*/) {}
   virtual void on_datagram_sent() {}
+  virtual void on_probe_echo() {}
   // Returns false if the frame violates the protocol, which disconnects.
   virtual bool on_frame(const wire::Frame& frame) = 0;
   // May destroy the connection.

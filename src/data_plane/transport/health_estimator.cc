@@ -15,6 +15,12 @@ constexpr Duration kReplyTimeoutDecayTime = 10s;
 constexpr Duration kDecayIntervalMin = kReplyTimeoutDecayTime / 256;
 constexpr Duration kDecayIntervalMax = kReplyTimeoutDecayTime / 32;
 constexpr Duration kPingDelayMin = 5ms;
+// After this time without an answer, either transport may be the cause.
+constexpr Duration kDatagramPingTimeMax = 4ms;
+// Probes follow at doubling intervals, so this multiple of a silence tolerates the loss of one.
+constexpr int kEchoSilenceFactor = 5;
+// This covers two consecutive retransmission timeouts of Linux.
+constexpr Duration kStreamSilenceMax = 1s;
 constexpr Duration kUnreachableDelay = 500ms;
 // A connection that has become fast again is not pinged, so no sample would lower the estimate.
 constexpr Duration kRoundTripLifetime = 10s;
@@ -65,15 +71,15 @@ void HealthEstimator::stop_waiting() {
   silence_ = deadline_silence_ = ping_pause_ = {};
 }
 
-bool HealthEstimator::check_silence(TimePoint now) {
-  if (now < deadline_) return false;
+HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
+  if (now < deadline_) return Ping::kNone;
   // An overdue check means that this core has stalled, perhaps before it sent the request.
   const Duration delay = now - deadline_;
   is_check_repeated_ =
       !is_check_repeated_ && delay > reply_timeout_ && silence_health_ < Health::kStalled;
   if (is_check_repeated_) {
     deadline_ = now + reply_timeout_;
-    return false;
+    return Ping::kNone;
   }
   network_.stall_timeout.advance_time(now);
   network_.failure_timeout.advance_time(now);
@@ -81,6 +87,7 @@ bool HealthEstimator::check_silence(TimePoint now) {
   if (silence_health_ == Health::kGood) {
     silence_ = get_first_ping_delay();
     first_ping_silence_ = next_ping_silence_ = silence_;
+    first_echo_silence_ = last_echo_silence_ = {};
     // Waiting for the ping tells a stall from a lost packet. It is not worth the delay if stalls
     // are frequent.
     silence_health_ = stalls_frequently(now) ? Health::kStalled : Health::kLate;
@@ -90,12 +97,17 @@ bool HealthEstimator::check_silence(TimePoint now) {
 
   // Each repeated ping also has the peers retransmit what they have lost.
   const bool needs_ping = silence_ >= next_ping_silence_;
-  if (needs_ping) next_ping_silence_ = silence_ + std::max(silence_, 2 * round_trip_);
+  const Duration ping_time = silence_ - first_ping_silence_;
+  const Duration interval_min =
+      expects_prompt_reply_ ? network_.stall_timeout.get_duration() / 4 : get_ping_delay();
+  if (needs_ping)
+    next_ping_silence_ = silence_ + std::max({ping_time, interval_min, 2 * round_trip_});
   deadline_silence_ = next_ping_silence_;
   const Duration stall_silence =
       first_ping_silence_ + network_.stall_timeout.get_duration() + 2 * round_trip_;
   const Duration failure_silence =
-      get_ping_delay() + network_.failure_timeout.get_duration() + 2 * round_trip_;
+      std::max(get_ping_delay() + network_.failure_timeout.get_duration() + 2 * round_trip_,
+               std::min(kEchoSilenceFactor * last_echo_silence_, kStreamSilenceMax));
   for (const auto& [health, threshold] :
        {std::pair{Health::kStalled, stall_silence},
         {Health::kSilent, failure_silence},
@@ -106,7 +118,9 @@ bool HealthEstimator::check_silence(TimePoint now) {
   // Short intervals bound the time in which a stall of this core would go unnoticed.
   deadline_silence_ = std::min(deadline_silence_, silence_ + get_ping_delay());
   deadline_ = now + (deadline_silence_ - silence_);
-  return needs_ping;
+  if (!needs_ping) return Ping::kNone;
+  if (ping_time >= kDatagramPingTimeMax) return Ping::kStreamAndProbe;
+  return expects_prompt_reply_ ? Ping::kDatagram : Ping::kStream;
 }
 
 void HealthEstimator::record_receive(TimePoint now) {
@@ -114,6 +128,7 @@ void HealthEstimator::record_receive(TimePoint now) {
   Duration silence{};
   if (silence_health_ != Health::kGood) {
     silence = std::clamp(deadline_silence_ - (deadline_ - now), silence_, deadline_silence_);
+    if (first_echo_silence_ > Duration{}) silence = first_echo_silence_;
     record_ended_silence(silence, now);
     expects_prompt_reply_ = false;
   } else if (expects_prompt_reply_) {
@@ -128,6 +143,11 @@ void HealthEstimator::record_receive(TimePoint now) {
   is_check_repeated_ = false;
   silence_ = {};
   deadline_ = now + get_first_ping_delay();
+}
+
+void HealthEstimator::record_echo() {
+  last_echo_silence_ = silence_;
+  if (first_echo_silence_ == Duration{}) first_echo_silence_ = silence_;
 }
 
 void HealthEstimator::record_ended_silence(Duration silence, TimePoint now) {

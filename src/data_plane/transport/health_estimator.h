@@ -33,6 +33,15 @@ struct NetworkEstimate {
 // ahead of it. The estimator performs no I/O. See journal/shard-health.md.
 class HealthEstimator {
  public:
+  enum class Ping : std::uint8_t {
+    kNone,
+    // A shard that pauses for a moment is pinged by hundreds of clients at once, which over TCP
+    // would prolong the pause many times.
+    kDatagram,
+    kStream,
+    kStreamAndProbe,
+  };
+
   // `network` must outlive the estimator.
   explicit HealthEstimator(NetworkEstimate& network);
   HealthEstimator(const HealthEstimator&) = delete;
@@ -59,10 +68,13 @@ class HealthEstimator {
   void stop_waiting();
   // Returns when check_silence is due, or kNever.
   TimePoint get_deadline() const { return deadline_; }
-  // Returns whether the caller is to send a ping.
-  [[nodiscard]] bool check_silence(TimePoint now);
+  // Returns the ping that the caller is to send.
+  [[nodiscard]] Ping check_silence(TimePoint now);
 
   void record_receive(TimePoint now);
+  // The shard has echoed a probe. If the silence continues, it is that of a stream that waits for
+  // a retransmission, which delays kSilent by up to a second.
+  void record_echo();
   // `flags` are those of a reply's header.
   void record_reply(std::uint8_t flags, bool is_ping);
   // The shard has answered all pings, the last one after `sample`. If it answers no request, the
@@ -96,6 +108,8 @@ class HealthEstimator {
   Duration deadline_silence_{};  // At deadline_.
   Duration first_ping_silence_{};
   Duration next_ping_silence_{};
+  Duration first_echo_silence_{};
+  Duration last_echo_silence_{};
   Duration ping_pause_{};
 
   // About one prompt reply in a hundred exceeds this, on any network and at any load.

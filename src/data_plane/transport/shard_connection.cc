@@ -23,10 +23,6 @@ constexpr Duration kPriorityRequestLifetime = 500ms;
 constexpr Duration kSharedProbeInterval = 4ms;
 constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
 
-// A shard that pauses for a moment is pinged by hundreds of clients at once, which over TCP would
-// prolong the pause many times. After a longer silence, datagrams may not be arriving.
-constexpr Duration kStreamPingSilenceMin = 5ms;
-
 // After this many timeouts in a row, datagrams seem not to arrive at all.
 constexpr unsigned kDatagramTimeoutCountMax = 6;
 
@@ -193,13 +189,14 @@ void ShardConnection::check_silence() {
   if (has_unread_datagrams() && health_ < Health::kStalled)
     return timers.schedule(check_timer_, now + qos::CoreScheduler::kStepCost);
   const bool is_first_ping = health_ == Health::kGood;
-  if (estimator_.check_silence(now) && is_established_) {
+  using Ping = HealthEstimator::Ping;
+  if (const Ping ping = estimator_.check_silence(now); ping != Ping::kNone && is_established_) {
     if (is_first_ping && std::exchange(has_unanswered_datagram_, false) &&
         ++datagram_timeout_count_ >= kDatagramTimeoutCountMax) {
       suspend_datagrams();
     }
-    const bool may_use_datagram = estimator_.get_silence() < kStreamPingSilenceMin;
-    send_ping(may_use_datagram ? qos::Priority::kHighest : qos::Priority::kBulk);
+    send_ping(ping == Ping::kDatagram ? qos::Priority::kHighest : qos::Priority::kBulk);
+    if (ping == Ping::kStreamAndProbe) send_probe();
   }
   if (estimator_.get_silence() >= kDisconnectSilence) return disconnect();
   update_timers();

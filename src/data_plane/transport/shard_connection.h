@@ -46,6 +46,7 @@ class ShardConnection final : public Connection {
  private:
   void on_receive(bool is_datagram) override;
   void on_datagram_sent() override;
+  void on_probe_echo() override { estimator_.record_echo(); }
   bool on_frame(const wire::Frame& frame) override;
   void on_disconnect() override;
 

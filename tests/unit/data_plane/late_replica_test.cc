@@ -164,6 +164,56 @@ TEST_F(LateReplicaTest, BypassOfASilentReplicaBecomesAFailoverThatNoWriteWaitsFo
   expect_last_write_on_first_replica();
 }
 
+TEST_F(LateReplicaTest, SilenceOfSeveralPingTimeoutsCausesNoSyncAndLeavesIdleStripesAlone) {
+  const std::uint64_t report_number = client_.get_volume().get_report().report_number;
+  set_paused(0, true);
+  EXPECT_LT(run_requests(Operation::kWrite, 10), 4ms);
+  cluster_.loop.run_for(400ms);
+  set_paused(0, false);
+  cluster_.loop.run_for(1s);
+  EXPECT_EQ(get_statistics().bypass_count, 1);
+  EXPECT_EQ(get_statistics().failover_count, 0);
+  EXPECT_EQ(get_shard_statistics(0).sync_listing_count, 0);
+  EXPECT_EQ(client_.get_volume().get_report().report_number, report_number);
+  expect_last_write_on_first_replica();
+}
+
+TEST_F(LateReplicaTest, WritesWaitLessThan1MsForAReplicaThatStallsEvery100Ms) {
+  for (int round = 0; round < 30; ++round) {
+    set_paused(0, true);
+    cluster_.loop.schedule(5ms, [this] { set_paused(0, false); });
+    ASSERT_LT(run_requests(Operation::kWrite, 250), round < 3 ? 4ms : 1ms) << round;
+  }
+  EXPECT_EQ(get_statistics().failover_count, 0);
+}
+
+TEST_F(LateReplicaTest, LossOfOnePercentOfTheDatagramsCausesNoViewChange) {
+  cluster_.network.set_options(
+      {.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.01});
+  run_requests(Operation::kWrite, 10'000);
+  EXPECT_EQ(get_statistics().bypass_count + get_statistics().failover_count, 0);
+}
+
+TEST_F(LateReplicaTest, JitterOfMillisecondsCausesFewBypassesAndNoSync) {
+  constexpr int kWriteCount = 3000;
+  cluster_.network.set_options({.latency = {.outlier_probability = 0.3, .outlier_maximum = 20ms}});
+  for (int index = 0; index < kWriteCount; ++index)
+    client_.run(Operation::kWrite, index % 3 * kChunkBytes, kBlockBytes);
+  EXPECT_LT(get_statistics().bypass_count, kWriteCount / 25);
+  EXPECT_EQ(get_statistics().failover_count, 0);
+  for (std::uint32_t index = 0; index < 3; ++index)
+    EXPECT_EQ(get_shard_statistics(index).sync_listing_count, 0);
+}
+
+TEST_F(LateReplicaTest, OnlyAStripeWithARequestLeavesAKilledNodeAtOnce) {
+  cluster_.kill_node(0);
+  EXPECT_LT(run_requests(Operation::kWrite, 1), 1ms);
+  EXPECT_EQ(get_statistics().failover_count, 1);
+  EXPECT_TRUE(client_.get_volume().get_report().stripes[2].is_available);
+  cluster_.loop.run_for(200ms);
+  EXPECT_EQ(get_statistics().failover_count, 2);
+}
+
 TEST_F(LateReplicaTest, TooManyMissedBlocksAreSyncedInstead) {
   set_paused(0, true);
   for (int index = 0; index < 20; ++index) client_.run(Operation::kWrite, 0, kChunkBytes, ++fill_);

@@ -8,6 +8,8 @@
 namespace keel::transport {
 namespace {
 
+using Ping = HealthEstimator::Ping;
+
 class HealthEstimatorTest : public testing::Test {
  protected:
   // Runs the checks that are due within `duration`, and returns the number of pings.
@@ -15,7 +17,7 @@ class HealthEstimatorTest : public testing::Test {
     int ping_count = 0;
     const TimePoint end_time = now + duration;
     while (waiting.get_deadline() <= end_time)
-      ping_count += waiting.check_silence(now = waiting.get_deadline()) ? 1 : 0;
+      ping_count += waiting.check_silence(now = waiting.get_deadline()) != Ping::kNone ? 1 : 0;
     now = end_time;
     return ping_count;
   }
@@ -40,7 +42,7 @@ TEST_F(HealthEstimatorTest, SilenceRaisesTheHealthInOrderWithDoublingPingInterva
   EXPECT_EQ(wait_for(estimator, 499us), 0);
   EXPECT_EQ(wait_for(estimator, 2ms), 3);
   EXPECT_EQ(estimator.get_health(), Health::kLate);
-  EXPECT_EQ(wait_for(estimator, 42ms), 4);
+  EXPECT_EQ(wait_for(estimator, 42ms), 5);
   EXPECT_EQ(estimator.get_health(), Health::kStalled);
   EXPECT_EQ(wait_for(estimator, 500ms), 4);
   EXPECT_EQ(estimator.get_health(), Health::kSilent);
@@ -48,6 +50,22 @@ TEST_F(HealthEstimatorTest, SilenceRaisesTheHealthInOrderWithDoublingPingInterva
   EXPECT_EQ(estimator.get_health(), Health::kUnreachable);
   estimator.record_receive(now);
   EXPECT_EQ(estimator.get_health(), Health::kGood);
+}
+
+TEST_F(HealthEstimatorTest, EchoesExcuseTheRetransmissionTimeoutsOfAStreamForOneSecond) {
+  const auto echo_probes_for = [&](Duration duration) {
+    estimator.expect_reply(now);
+    for (const TimePoint end_time = now + duration; now < end_time;)
+      if (wait_for(estimator, 1ms) > 0) estimator.record_echo();
+  };
+  for (int index = 0; index < 10; ++index) {
+    echo_probes_for(600ms);
+    ASSERT_EQ(estimator.get_health(), Health::kStalled);
+    estimator.record_receive(now);
+    ASSERT_FALSE(estimator.is_slow());
+  }
+  echo_probes_for(1001ms);
+  EXPECT_EQ(estimator.get_health(), Health::kSilent);
 }
 
 TEST_F(HealthEstimatorTest, FrequentStallsAreRecognizedWithoutAPingUntilTheyEnd) {
@@ -84,7 +102,7 @@ TEST_F(HealthEstimatorTest, ALongWaitTakesFewPingsAndANewRequestHasTheUsualTimeo
   estimator.expect_reply(now);
   const TimePoint start_time = now;
   for (int ping_count = 0; ping_count < 10; ++ping_count) {
-    ASSERT_TRUE(estimator.check_silence(now = estimator.get_deadline()));
+    ASSERT_EQ(estimator.check_silence(now = estimator.get_deadline()), Ping::kStream);
     estimator.record_receive(now);
     estimator.record_round_trip(0us, 1s, now);
   }
