@@ -11,6 +11,7 @@ constexpr int kHungFactor = 10;
 // A rating outlasts its request, so that holders do not return to a device that is slow for most
 // requests.
 constexpr Duration kHoldTime = 1s;
+constexpr Duration kConfirmationDelay = 2ms;
 
 constexpr int kLateFactor = 10;
 constexpr Duration kLateThresholdMin = 2ms;
@@ -25,14 +26,27 @@ MediaMonitor::MediaMonitor(Duration slow_threshold, Duration usual_latency)
       late_threshold_(std::max(kLateFactor * usual_latency, kLateThresholdMin)) {}
 
 std::uint8_t MediaMonitor::check(TimePoint oldest_request_time, TimePoint now) {
-  if (oldest_request_time < now - slow_threshold_) slow_end_ = now + kHoldTime;
-  if (oldest_request_time < now - kHungFactor * slow_threshold_) hung_end_ = now + kHoldTime;
+  // After a pause of the shard, a request is old although the device has had no chance to run it.
+  if (oldest_request_time >= now - slow_threshold_) {
+    confirmation_time_ = kNever;
+  } else if (confirmation_time_ == kNever) {
+    confirmation_time_ = now + kConfirmationDelay;
+  } else if (now >= confirmation_time_) {
+    confirmation_time_ = kImmediately;
+    slow_end_ = now + kHoldTime;
+    if (oldest_request_time < now - kHungFactor * slow_threshold_) hung_end_ = now + kHoldTime;
+  }
   if (now >= next_sample_time_) sample_request(oldest_request_time, now);
   if (now < hung_end_) return wire::kFlagHungMedia;
   return now < slow_end_ || is_mostly_late_ ? wire::kFlagSlowMedia : 0;
 }
 
 TimePoint MediaMonitor::get_next_deadline() const {
+  return std::min(get_sample_deadline(),
+                  confirmation_time_ == kImmediately ? kNever : confirmation_time_);
+}
+
+TimePoint MediaMonitor::get_sample_deadline() const {
   return sampled_request_time_ == kNever ? kNever : sampled_request_time_ + late_threshold_;
 }
 
@@ -46,7 +60,7 @@ void MediaMonitor::sample_request(TimePoint oldest_request_time, TimePoint now) 
     return;
   }
   const bool is_outstanding = oldest_request_time == sampled_request_time_;
-  if (is_outstanding && now < get_next_deadline()) return;
+  if (is_outstanding && now < get_sample_deadline()) return;
   sampled_request_time_ = kNever;
   next_sample_time_ = now + kSampleInterval;
   late_score_ = std::clamp(late_score_ + (is_outstanding ? 1 : -1), 0, kLateScoreMax);

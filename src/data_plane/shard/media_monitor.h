@@ -18,10 +18,13 @@ class MediaMonitor {
   TimePoint get_next_deadline() const;
 
  private:
+  TimePoint get_sample_deadline() const;
   void sample_request(TimePoint oldest_request_time, TimePoint now);
 
   const Duration slow_threshold_;
   const Duration late_threshold_;
+  // An old request counts from this time on. It is kNever without one, and then kImmediately.
+  TimePoint confirmation_time_ = kNever;
   TimePoint slow_end_;
   TimePoint hung_end_;
 

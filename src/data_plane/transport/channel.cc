@@ -104,7 +104,7 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   header.channel_id = id_;
   header.credit = std::max<std::uint8_t>(header.credit, 1);
   used_credit_ += header.credit;
-  connection_->record_request(header.credit);
+  connection_->record_request(header.credit, prevents_drain(header.type));
   pool_.edit_request(header);
   connection_->send(header, body, {&data, 1}, header.priority);
   drain_blocker_count_ += prevents_drain(header.type);
@@ -162,8 +162,9 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (header.credit > used_credit_) return false;
   used_credit_ -= header.credit;
-  connection_->record_reply(header.credit);
-  if (prevents_drain(header.type) && drain_blocker_count_ > 0) --drain_blocker_count_;
+  const bool is_drain_blocker = prevents_drain(header.type) && drain_blocker_count_ > 0;
+  drain_blocker_count_ -= is_drain_blocker;
+  connection_->record_reply(header.credit, is_drain_blocker);
   credit_window_ = std::clamp<std::uint32_t>(header.credit_window, wire::kCreditWindowMin,
                                              wire::kCreditWindowMax);
 
@@ -197,10 +198,9 @@ void Channel::handle_disconnect() {
 
 void Channel::reset() {
   cancel_move();
-  drain_blocker_count_ = 0;
   open_timer_.cancel();
   if (id_ != 0) connection_->unregister_channel(std::exchange(id_, 0));
-  connection_->record_reply(std::exchange(used_credit_, 0));
+  connection_->record_reply(std::exchange(used_credit_, 0), std::exchange(drain_blocker_count_, 0));
   is_open_ = false;
 }
 

@@ -64,6 +64,11 @@ void HealthEstimator::expect_prompt_reply(TimePoint now) {
   deadline_ = std::min(deadline_, now + get_first_ping_delay());
 }
 
+void HealthEstimator::expect_no_prompt_reply(TimePoint now) {
+  if (silence_health_ == Health::kGood && std::exchange(expects_prompt_reply_, false))
+    deadline_ = now + get_ping_delay();
+}
+
 void HealthEstimator::stop_waiting() {
   silence_health_ = Health::kGood;
   deadline_ = kNever;
@@ -155,12 +160,13 @@ void HealthEstimator::record_ended_silence(Duration silence, TimePoint now) {
   network_.failure_timeout.record_silence(silence, failure_round_, network_.connection_count, now);
   network_.stall_timeout.record_silence(ping_time / 2, stall_round_, network_.connection_count,
                                         now);
-  if (ping_time >= network_.stall_timeout.get_duration()) {
+  const Duration stall_timeout = network_.stall_timeout.get_duration();
+  if (ping_time >= stall_timeout) {
     stall_history_end_ =
         std::min(std::max(stall_history_end_, now) + kStallInterval, now + 4 * kStallInterval);
-    // The requests at the end of each stall would otherwise teach the timeout to tolerate it.
     reply_timeout_ = std::max(reply_timeout_ / 2, kReplyTimeoutMin);
-  } else if (expects_prompt_reply_ && !stalls_frequently(now)) {
+  } else if (expects_prompt_reply_ && ping_time < stall_timeout / 4 && !stalls_frequently(now)) {
+    // Other silences may be the end of a stall, which the timeout must not learn to tolerate.
     reply_timeout_ = std::min(reply_timeout_ + reply_timeout_ / 2, 2 * get_ping_delay());
   }
 }

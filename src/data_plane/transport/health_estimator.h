@@ -64,6 +64,7 @@ class HealthEstimator {
   // The shard owes a reply. A prompt one is that to a conforming request or to a datagram.
   void expect_reply(TimePoint now);
   void expect_prompt_reply(TimePoint now);
+  void expect_no_prompt_reply(TimePoint now);
   // The shard owes no reply.
   void stop_waiting();
   // Returns when check_silence is due, or kNever.

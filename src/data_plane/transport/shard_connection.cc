@@ -70,16 +70,19 @@ std::uint32_t ShardConnection::get_backlog() const {
                                                                           : 0;
 }
 
-void ShardConnection::record_request(std::uint32_t credit) {
+void ShardConnection::record_request(std::uint32_t credit, std::uint32_t background_credit) {
+  background_credit_ += background_credit;
   unanswered_credit_ += credit;
   estimator_.expect_reply(pool_.get_timers().get_time());
   update_timers();
 }
 
-void ShardConnection::record_reply(std::uint32_t credit) {
+void ShardConnection::record_reply(std::uint32_t credit, std::uint32_t background_credit) {
+  background_credit_ -= background_credit;
   unanswered_credit_ -= credit;
-  if (unanswered_credit_ > 0) return;
+  if (unanswered_credit_ > background_credit_) return;
   has_unanswered_datagram_ = false;
+  estimator_.expect_no_prompt_reply(pool_.get_timers().get_time());
   update_timers();
 }
 

@@ -36,8 +36,9 @@ class ShardConnection final : public Connection {
     channels_by_id_[channel_id] = &channel;
   }
 
-  void record_request(std::uint32_t credit);
-  void record_reply(std::uint32_t credit);
+  // `background_credit` is the part of `credit` for syncs, repairs and handshakes.
+  void record_request(std::uint32_t credit, std::uint32_t background_credit);
+  void record_reply(std::uint32_t credit, std::uint32_t background_credit);
   void record_bulk_request(std::uint32_t block_count);
   void record_priority_request(VolumeId volume_id);
   // Whether a recent priority request was the last one, and came from another volume.
@@ -64,6 +65,7 @@ class ShardConnection final : public Connection {
   absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
   std::uint32_t last_channel_id_ = 0;
   std::uint64_t unanswered_credit_ = 0;
+  std::uint64_t background_credit_ = 0;
   VolumeId priority_volume_id_{};
   TimePoint priority_request_time_;
 

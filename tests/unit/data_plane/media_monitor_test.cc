@@ -22,5 +22,15 @@ TEST(MediaMonitorTest, BusyDeviceRecoversAlthoughItsFewLateRequestsTakeMostOfThe
   EXPECT_EQ(monitor.check(kNever, now), 0);
 }
 
+TEST(MediaMonitorTest, RequestCountsAsSlowOnlyIfItOutlastsAPauseOfTheShard) {
+  MediaMonitor monitor{50ms, 100us};
+  const TimePoint start_time{1h};
+  EXPECT_EQ(monitor.check(start_time, start_time + 300ms), 0);
+  EXPECT_EQ(monitor.check(kNever, start_time + 301ms), 0);
+
+  EXPECT_EQ(monitor.check(start_time + 1s, start_time + 1300ms), 0);
+  EXPECT_EQ(monitor.check(start_time + 1s, start_time + 1302ms), wire::kFlagSlowMedia);
+}
+
 }  // namespace
 }  // namespace keel::shard
