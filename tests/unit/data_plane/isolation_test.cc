@@ -115,9 +115,13 @@ TEST_F(IsolationTest, BulkVolumeMovesToASecondConnectionAndBackWithoutFailoverOr
 }
 
 TEST_F(IsolationTest, VolumeWithinItsReservationKeepsItsLatency) {
+  // Random outliers would decide the means.
+  cluster_.network.set_options({.latency = {.outlier_probability = 0}});
+  for (std::uint32_t index = 0; index < 3; ++index)
+    cluster_.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
   attach_volumes({.reservation_iops = 8000});
-  measure_read();
-  const Duration alone = measure_read();
+  Duration alone{};
+  for (int count = 0; count < 50; ++count) alone += measure_read() / 50;
   EXPECT_LT(measure_reads_beside_writes() / 1us, 1.5 * alone / 1us);
 }
 
