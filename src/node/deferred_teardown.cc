@@ -21,7 +21,8 @@ namespace {
 
 constexpr std::size_t kStackBytes = 64 << 10;
 
-// It shares the thread-local storage of its parent's thread, so it makes only raw system calls.
+// The child process shares the thread-local storage of its parent's thread, so it makes only raw
+// system calls.
 __attribute__((no_sanitize("address", "thread"))) int wait_for_parent_exit(void* argument) {
   auto* const parent = static_cast<pollfd*>(argument);
   syscall(SYS_prctl, PR_SET_NAME, "keel-teardown");

@@ -14,7 +14,8 @@ namespace keel::node {
 
 struct NodeReport {
   std::vector<ShardReport> shards;
-  TimePoint heartbeat_time = BootClock::now();  // Of the last answered heartbeat, or of the start.
+  // The time of the last answered heartbeat, or of the start.
+  TimePoint heartbeat_time = BootClock::now();
 };
 
 // Sends the shards' reports to the controller, and passes its directives to them. It retries for as

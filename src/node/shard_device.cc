@@ -66,7 +66,8 @@ bool format_blank_shard(const NodeConfig& node, const ShardConfig& shard) {
   if (has_store(node, shard.path)) return false;
   reactor::Reactor reactor;
   BufferPool buffer_pool;
-  std::unique_ptr<store::Store> store;  // It outlives the device, which may still use its requests.
+  // The store outlives the device, which may still use its requests.
+  std::unique_ptr<store::Store> store;
   const auto device = open_device(reactor, node, {shard.path, shard.size_bytes});
   store = store::open_store(*device, buffer_pool, make_store_options(node, false));
   reactor.add_poller(*device);

@@ -32,7 +32,7 @@ std::optional<std::string> identify_disk(const fs::path& path) {
   return (exists(entry / "partition") ? entry.parent_path() : entry).native();
 }
 
-// Otherwise each file without a size would offer all the free space to admission.
+// Without this split, each file without a size would offer all the free space to admission.
 void split_free_space(std::vector<media::DeviceOptions>& files) {
   if (files.size() == 1 || is_block_file(files.front().path)) return;
   const fs::path& path = files.front().path;

@@ -151,7 +151,8 @@ void ShardRunner::close_store() {
   reactor_.remove_poller(*this);
   reactor_.remove_poller(*device_);
   shard_.reset();
-  device_.reset();  // Before the store, whose requests the kernel may still be serving.
+  // The device closes first, because the kernel may still be serving the store's requests.
+  device_.reset();
   store_.reset();
   next_generation_ = 0;
   report_commit_index_.reset();

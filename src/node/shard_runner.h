@@ -16,11 +16,11 @@ namespace keel::node {
 struct ShardReport {
   api::StoreHeartbeat heartbeat;
   bool is_serving = false;
-  std::optional<api::OfflineShard> offline;  // It replaces `heartbeat`.
+  std::optional<api::OfflineShard> offline;  // If it is set, `heartbeat` is unused.
   RecoveryBudget recovery_budget;
   TimePoint time = BootClock::now();
   std::optional<api::StoreInventory> inventory;
-  std::vector<api::MemberAllocation> allocations;  // Of all replicas, while the shard serves.
+  std::vector<api::MemberAllocation> allocations;  // A serving shard lists all its replicas.
 };
 
 // The life cycle of one shard, on the thread of its reactor: it opens the store, and serves once

@@ -21,7 +21,7 @@ class ShardThread {
   // Throws what kept the runner from being created. Later exceptions go to `on_failure`; a failed
   // device causes none. Call it first.
   void wait_until_started();
-  // Whether the last request for a report is still unanswered.
+  // Returns whether the last request for a report is still unanswered.
   bool is_report_pending() const { return pending_report_.valid(); }
 
   // Asks for a new report, unless the last request is still unanswered.

@@ -7,7 +7,7 @@
 
 namespace keel {
 
-// A numeric IP address and port. It is part of the wire format.
+// A numeric IP address and port. BlockInfo is part of the wire format.
 struct Endpoint {
   std::array<std::uint8_t, 16> address{};  // IPv6, or an IPv4-mapped IPv6 address
   std::uint16_t port = 0;

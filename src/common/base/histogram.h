@@ -83,7 +83,7 @@ class LatencyHistogram {
   BucketCounts bucket_counts_{};
 };
 
-// For the samples of a few seconds: accurate to 3.2% in 1.8 KiB.
+// This histogram holds the samples of a few seconds. It is accurate to 3.2% in 1.8 KiB.
 using IntervalHistogram = LatencyHistogram<4, std::uint32_t>;
 
 }  // namespace keel

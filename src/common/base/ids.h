@@ -24,7 +24,8 @@ enum class SnapshotId : std::uint32_t {};
 enum class Revision : std::uint64_t {};
 
 // A write's position in its stripe's history, and the identifier of an acknowledgement pair. Both
-// hold the LeaseEpoch above a counter, so a later holder never reuses or undercuts a value.
+// hold the LeaseEpoch above a counter, so a later holder always has higher values than its
+// predecessors.
 enum class Sequence : std::uint64_t {};
 enum class ViewId : std::uint64_t {};
 

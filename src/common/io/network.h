@@ -18,7 +18,8 @@ class SocketObserver {
   // listener calls it in every iteration while it has a connection to accept.
   virtual void on_readable() = 0;
 
-  // Called once after a send that accepted fewer bytes than it was given, when there is room again.
+  // Called once after a send that accepted fewer bytes than it was given, when the send buffer has
+  // free space again.
   virtual void on_writable() {}
 };
 

@@ -43,12 +43,14 @@ class EventLogger {
   }
 
  private:
-  // Not spdlog's default logger, which in libkeel belongs to the application.
+  // This logger is separate from spdlog's default logger, which in libkeel belongs to the
+  // application.
   spdlog::logger logger_{"keel", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()};
   Format format_{};
 };
 
-// It is never destroyed, because a Client with static storage duration logs until its own end.
+// The logger is never destroyed, because a Client with static storage duration logs until its own
+// end.
 EventLogger& get_logger() {
   static EventLogger& logger = *new EventLogger;
   return logger;

@@ -20,7 +20,7 @@ inline constexpr std::size_t kListedExtentCountMax = 256;
 // blocks in BlockState::kLost; only listings and merges have it.
 enum class ExtentKind : std::uint32_t { kData, kTrim, kSnapshot, kLost };
 
-// Consecutive blocks of a stripe that one write or trim set. It is part of the wire format.
+// Consecutive blocks of a stripe that one write or trim set. BlockInfo is part of the wire format.
 struct Extent {
   Sequence sequence{};
   std::uint64_t first_block = 0;
@@ -55,12 +55,12 @@ enum class BlockState : std::uint32_t {
   kZero,     // Trimmed, or with sequence zero never written. Its data is unspecified.
   kData,     // Verified against its checksum.
   kCorrupt,  // Unreadable, or fails its checksum. Its sequence and checksum are still valid.
-  // Its map page was corrupt. Its sequence is an upper bound, and any version that has at least
-  // that sequence replaces it.
+  // The block's map page was corrupt. Its sequence is an upper bound, and any version that has at
+  // least that sequence replaces it.
   kLost,
 };
 
-// It is part of the wire format.
+// BlockInfo is part of the wire format.
 struct BlockInfo {
   Sequence sequence{};
   std::uint32_t checksum = 0;

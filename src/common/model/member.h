@@ -9,7 +9,7 @@ namespace keel {
 
 enum class MemberRole : std::uint8_t { kReplica, kWitness };
 
-// What a member is. It never changes.
+// The identity of a member, which never changes.
 struct MemberRecord {
   MemberId member_id{};
   VolumeId volume_id{};

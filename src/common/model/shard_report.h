@@ -40,7 +40,8 @@ struct ShardStatistics {
   std::uint64_t corrupt_page_count = 0;      // See store::Store::get_corrupt_page_count.
   std::vector<MemberId> corrupt_member_ids;  // Members with corrupt blocks that await repair.
   MemberSizes member_sizes;
-  std::vector<HolderSilence> holder_silences;  // Of the queried volumes that have had a request.
+  // One entry for each queried volume that has had a request.
+  std::vector<HolderSilence> holder_silences;
 };
 
 inline constexpr std::size_t kBusiestMemberCountMax = 16;

@@ -12,7 +12,7 @@ namespace keel {
 // The most snapshots that one volume keeps.
 inline constexpr std::uint32_t kSnapshotCountMax = 256;
 
-// One member's copy of a snapshot. It is part of the wire format.
+// One member's copy of a snapshot. BlockInfo is part of the wire format.
 struct SnapshotSummary {
   SnapshotId snapshot_id{};
   SnapshotId previous_snapshot_id{};  // The next older one that the member has, if any.
@@ -37,7 +37,7 @@ struct SnapshotRetention {
 };
 
 // The snapshot from which one stripe of a clone starts, or zeros. The clone's own sequences are
-// higher. It is part of the wire format.
+// higher. BlockInfo is part of the wire format.
 struct Origin {
   VolumeId volume_id{};
   Sequence sequence{};
@@ -46,7 +46,7 @@ struct Origin {
 };
 
 // The origins of a clone's parent and of its earlier ancestors, the nearest first, and then zeros.
-// A longer ancestry omits entries from its middle. It is part of the wire format.
+// A longer ancestry omits entries from its middle. BlockInfo is part of the wire format.
 inline constexpr std::size_t kAncestorCountMax = 4;
 using Ancestors = std::array<Origin, kAncestorCountMax>;
 

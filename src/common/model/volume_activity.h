@@ -51,7 +51,7 @@ struct VolumeActivity {
   std::uint64_t transferred_bytes = 0;
   std::uint64_t busy_count = 0;
   std::uint64_t pending_request_count = 0;  // Incomplete at its end.
-  // Each is zero without a request of its operation.
+  // A p99 is zero if the interval had no request of its operation.
   std::uint64_t read_p99_us = 0;
   std::uint64_t write_p99_us = 0;
   StageTimes times;  // The sums over the completed requests.

@@ -15,7 +15,7 @@ namespace {
 // The size of one heap of a thread's arena in glibc, which unmaps no heap with this much padding.
 constexpr int kArenaHeapBytes = 64 << 20;
 constexpr int kRegionBytes = 12 << 20;
-// Above the 64 MiB of data that a shard's credit admits.
+// The regions together exceed the 64 MiB of data that a shard's credit admits.
 constexpr std::size_t kRegionCount = 8;
 
 struct alignas(kBlockBytes) Region {

@@ -138,7 +138,7 @@ bool Reactor::run_tasks() {
 
 bool Reactor::run_pollers(TimePoint now) {
   bool has_worked = false;
-  // By index, because a poller may add another.
+  // The loop uses an index, because a poller may add another poller.
   for (std::size_t index = 0; index < pollers_.size(); ++index) {
     if (index > 0) now = BootClock::now();
     if (pollers_[index] != nullptr) has_worked |= pollers_[index]->poll(now);

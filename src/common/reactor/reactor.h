@@ -19,13 +19,13 @@ namespace keel::reactor {
 struct ReactorOptions {
   // Never blocks while the thread has a CPU to itself. Set it for pinned threads only.
   bool is_spinning = false;
-  // Otherwise the reactor blocks once it has found no work for this long.
+  // A reactor without is_spinning blocks once it has found no work for this long.
   Duration idle_spin = 20us;
 };
 
 struct TcpListener {
   std::unique_ptr<io::Listener> listener;
-  Endpoint endpoint;  // With the port that the kernel chose, if 0 was requested.
+  Endpoint endpoint;  // The port is the kernel's choice if 0 was requested.
 };
 
 // The event loop of one thread. Each iteration delivers socket readiness, runs posted tasks, and
@@ -41,7 +41,7 @@ class Reactor final : public io::Network {
   explicit Reactor(const ReactorOptions& options = {});
   ~Reactor() override;
 
-  // Both may be called from a task or from Poller::poll.
+  // A task or Poller::poll may add and remove pollers.
   void add_poller(io::Poller& poller);
   void remove_poller(io::Poller& poller);
 

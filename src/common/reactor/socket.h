@@ -19,7 +19,7 @@ class StreamSocket final : public io::Socket {
   io::TransferResult send(Bytes source) override;
   bool has_hung_up() const override;
 
-  // Only destruction may follow.
+  // The socket may only be destroyed after this call.
   FileDescriptor release_descriptor();
 
  private:

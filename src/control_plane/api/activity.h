@@ -53,7 +53,8 @@ struct ShardFault {
   std::string node_name;
   std::uint32_t shard_index = 0;
   FaultCause cause = FaultCause::kMedia;
-  // With the first three causes: its part of slow_round_trip_count, and the mean of that part.
+  // The shard's round trips above the budget, and their mean. Both are zero for kExcluded and
+  // kUnreachable.
   std::uint64_t slow_round_trip_count = 0;
   std::uint64_t mean_round_trip_us = 0;
 
@@ -62,7 +63,7 @@ struct ShardFault {
 
 // One interval of about a second.
 struct IntervalSummary {
-  std::uint64_t age_ms = 0;  // Since the controller received it.
+  std::uint64_t age_ms = 0;  // The time since the controller received the interval.
   std::uint64_t iops = 0;
   std::uint64_t bytes_per_second = 0;
   std::uint64_t busy_per_second = 0;
@@ -89,7 +90,7 @@ struct ActivityInfo {
   std::optional<IntervalSummary> current;  // Absent if the volume is idle.
   // The interval with the highest p99. It is forgotten after ten minutes.
   std::optional<IntervalSummary> worst;
-  std::vector<Promise> missed_promises;  // In about the last half minute.
+  std::vector<Promise> missed_promises;  // The list covers about the last 30 s.
 };
 
 enum class ActivityOrder : std::uint8_t {

@@ -11,7 +11,7 @@ namespace keel::api {
 
 enum class NodeState : std::uint8_t {
   kActive,
-  // It receives no new members, and those that it has are replaced.
+  // The node receives no new members, and its members are replaced.
   kDraining,
   // Like kDraining, but it does not count toward the cluster's health. Once it has no members, its
   // heartbeats fail with kConflict until it returns with empty devices.
@@ -39,15 +39,16 @@ struct NodeInfo {
   std::string failure_domain;
   NodeState state = NodeState::kActive;
   bool is_up = false;
-  std::uint64_t instance_id = 0;   // That of the latest heartbeat.
+  std::uint64_t instance_id = 0;   // The instance_id of the latest heartbeat.
   std::uint64_t member_count = 0;  // On its current and former stores. Zero ends a drain.
   std::vector<StoreInfo> stores;
-  // Only in maintenance: the stripes that its stop would stall or leave without two members.
+  // For a node in maintenance, this counts the stripes that its stop would stall or leave without
+  // two members.
   std::optional<std::uint64_t> dependent_stripe_count;
   std::vector<OfflineShard> offline_shards;
 };
 
-// Of resyncs, rebuilds, drains and moves together.
+// The combined progress of resyncs, rebuilds, drains and moves.
 struct RecoveryProgress {
   std::uint64_t remaining_bytes = 0;  // An estimate.
   std::uint64_t bytes_per_second = 0;
@@ -83,7 +84,7 @@ struct ClusterStatus {
   // Every node and controller has sent a heartbeat at this revision or later.
   Revision heartbeat_revision{};
 
-  std::uint64_t node_count = 0;  // Without removed nodes.
+  std::uint64_t node_count = 0;  // The count excludes removed nodes.
   std::uint64_t up_node_count = 0;
   std::uint64_t volume_count = 0;
   std::uint64_t attached_volume_count = 0;
@@ -91,8 +92,9 @@ struct ClusterStatus {
   std::uint64_t unconfirmed_stripe_count = 0;
   std::uint64_t degraded_stripe_count = 0;
   std::uint64_t unavailable_stripe_count = 0;
-  std::uint64_t replacement_count = 0;    // Stripes that have a candidate, other than for a move.
-  std::uint64_t moving_member_count = 0;  // For the rebalancer, or for a volume's increase.
+  std::uint64_t replacement_count = 0;  // Stripes that have a candidate, other than for a move.
+  // These members move for the rebalancer, or for a volume's increase.
+  std::uint64_t moving_member_count = 0;
   // Shards whose reserved demand was above their capacity at their last heartbeat.
   std::uint64_t overloaded_shard_count = 0;
   RecoveryProgress recovery;

@@ -59,7 +59,7 @@ struct OfflineShard {
   std::uint32_t shard_index = 0;
   OfflineCause cause = OfflineCause::kBlank;
   Endpoint endpoint;
-  std::string reason;  // It names the path.
+  std::string reason;  // The text names the shard's path.
 };
 
 struct Heartbeat {
@@ -69,10 +69,12 @@ struct Heartbeat {
   std::uint64_t instance_id = 0;
   // Rises with each heartbeat of an instance, from 1, so that a delayed one changes nothing.
   std::uint64_t heartbeat_number = 0;
-  // In shard order. The members of a store that the node no longer lists are replaced at once.
+  // The stores are in shard order. The members of a store that the node no longer lists are
+  // replaced at once.
   std::vector<StoreHeartbeat> stores;
-  std::vector<OfflineShard> offline_shards;  // Those that `stores` omits, in shard order.
-  std::vector<StoreInventory> inventories;   // Of the stores whose last directive asked for one.
+  std::vector<OfflineShard> offline_shards;  // The shards that `stores` omits, in shard order.
+  // A store has an entry if its last directive had needs_inventory.
+  std::vector<StoreInventory> inventories;
   // A request that omits it has the controller's.
   std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
   // Any subset of the node's replicas. The node's record does not store it.

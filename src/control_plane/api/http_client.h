@@ -73,7 +73,7 @@ class HttpClient {
   std::mutex mutex_;
   bool is_cancelled_ = false;
   std::size_t server_index_ = 0;
-  bool has_answered_ = false;  // That server has, since it was chosen.
+  bool has_answered_ = false;  // The current server has answered since it was chosen.
   std::vector<std::unique_ptr<http::ClientConnection>> idle_connections_;  // All to server_index_.
   std::set<http::ClientConnection*> active_connections_;
 };

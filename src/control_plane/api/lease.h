@@ -23,8 +23,9 @@ struct AttachRequest {
   std::string holder;       // Shown to operators, such as "agent@host-7". It grants no privilege.
   // Takes the lease from its current holder. A controller's repair is preempted without it.
   bool is_forced = false;
-  // For a holder that restarts: succeeds, with a new epoch and without is_forced, if and only if
-  // the volume's latest attach returned this epoch. Detaches and repairs since then do not count.
+  // A holder that restarts sets this field. The attach succeeds, with a new epoch and without
+  // is_forced, if and only if the volume's latest attach returned this epoch. Detaches and repairs
+  // since then do not count.
   std::optional<LeaseEpoch> expected_lease_epoch;
   // Selects the volume whatever its name is now. The attach fails if that volume is deleted.
   std::optional<VolumeId> expected_volume_id;
@@ -33,7 +34,7 @@ struct AttachRequest {
   std::optional<std::string> request_id;
   // A request that omits it has the controller's.
   std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
-  // For the destination of a live migration: leaves the lease with its holder.
+  // The destination of a live migration sets this flag, which leaves the lease with its holder.
   bool is_standby = false;
   // The process that got expected_lease_epoch has provably exited, so it reads no more.
   bool has_predecessor_exited = false;
@@ -44,7 +45,7 @@ struct HolderReport {
   // The result of get_grants_revision over all grants received under this lease. Zero requests
   // every grant.
   Revision grants_revision{};
-  // Since the previous report that had one. Absent while the volume is idle.
+  // The activity since the previous report that had any. It is absent while the volume is idle.
   std::optional<VolumeActivity> activity;
   // The lease with its current grants, after an update with needs_claim. Its is_takeover says
   // whether the volume is still attaching.
@@ -59,13 +60,14 @@ struct NextLease {
 // The answer to one HolderReport.
 struct LeaseUpdate {
   VolumeId volume_id{};
-  LeaseEpoch lease_epoch{};               // That of the report.
+  LeaseEpoch lease_epoch{};               // The report's lease_epoch.
   bool is_fenced = false;                 // Final: the attachment or repair has ended.
-  std::vector<wire::StripeGrant> grants;  // Those that changed after grants_revision.
+  std::vector<wire::StripeGrant> grants;  // The grants that changed after grants_revision.
   bool needs_claim = false;   // The database was restored, so the holder may know more than it.
   bool is_suspended = false;  // The lease has ended, but not the attachment.
-  std::optional<NextLease> next_lease{};  // Of the attachment. `grants` has all its stripes.
-  bool is_io_recorded = false;            // The database has the report's io_totals.
+  // The attachment's next lease. `grants` then has all its stripes.
+  std::optional<NextLease> next_lease{};
+  bool is_io_recorded = false;  // The database has the report's io_totals.
 };
 
 // Changes whenever a lease of one holder needs a report, or would get another answer to one.
@@ -75,8 +77,9 @@ struct LeaseDigest {
 
 // The answer to a long poll.
 struct LeaseEvents {
-  Revision revision{};               // The after_revision of the next poll.
-  std::vector<VolumeId> volume_ids;  // Their grants have a pending snapshot or a handover.
+  Revision revision{};  // The after_revision of the next poll.
+  // The grants of these volumes have a pending snapshot or a handover.
+  std::vector<VolumeId> volume_ids;
 };
 
 // Returns the highest issued_revision in `grants`, or `previous` if that is higher. A stripe's

@@ -21,7 +21,7 @@ struct MeteredVolume {
   std::uint64_t reservation_iops = 0;
   // One copy of the data of the volume and of its snapshots.
   std::uint64_t allocated_bytes = 0;
-  IoTotals io;  // Since its creation.
+  IoTotals io;  // The totals since the volume's creation.
 };
 
 // See VolumePage.

@@ -17,7 +17,7 @@ struct QueryParameter {
 struct Operation {
   const char* method;  // In lower case.
   const char* path;
-  const char* name;  // That of the function in a generated client.
+  const char* name;  // The name of the function in a generated client.
   const char* summary;
   DescribeFunction describe_request;   // Null without a body.
   DescribeFunction describe_response;  // Null for an object without a struct, such as {}.

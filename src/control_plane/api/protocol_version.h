@@ -12,7 +12,7 @@ namespace keel::api {
 // Throws Error with kInvalidArgument, naming `peer`, unless the controller has the same version.
 void check_protocol_version(std::string_view peer, std::uint64_t protocol_version);
 
-// For client::EngineOptions::on_version_mismatch.
+// This function is the handler for client::EngineOptions::on_version_mismatch.
 void log_version_mismatch(const Endpoint& shard, std::uint64_t protocol_version);
 
 }  // namespace keel::api

@@ -9,14 +9,14 @@
 
 namespace keel::api {
 
-// A stripe that has lost at least two members for good.
+// A stripe that has lost at least two members permanently.
 struct LostStripe {
   std::uint32_t stripe_index = 0;
   // The node of the surviving replica. Without one that is up, the stripe cannot be salvaged.
   std::optional<std::string> node_name;
   // The last report of a holder had that replica out of service, so it lacks the writes since.
   bool is_stale = false;
-  std::vector<std::string> doubtful_snapshots;  // Those that a stale replica may lack.
+  std::vector<std::string> doubtful_snapshots;  // The snapshots that a stale replica may lack.
 };
 
 struct SalvageRequest {

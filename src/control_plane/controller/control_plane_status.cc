@@ -27,7 +27,7 @@ std::vector<std::string> list_problems(Database& database, const Context& contex
 
 api::ClusterStatus get_status_with_control_plane(Database& database, const Context& context) {
   api::ClusterStatus status = get_cluster_status(context);
-  // These come first, because they may be the cause of the others.
+  // The control plane's problems come first, because they may cause the other problems.
   const std::vector<std::string> problems = list_problems(database, context);
   status.problems.insert(status.problems.begin(), problems.begin(), problems.end());
   status.is_healthy = status.problems.empty();

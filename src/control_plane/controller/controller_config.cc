@@ -119,7 +119,7 @@ ControllerConfig load_controller_config(const std::filesystem::path& path) {
   config.cluster_secret = wire::derive_cluster_secret(root.get_secret("cluster_secret"));
   config.name = root.get_string("name", "");
   config.etcd_prefix = root.get_string("etcd_prefix", config.etcd_prefix);
-  // Otherwise one cluster's prefix could cover another's, as "/keel" covers "/keel2".
+  // Without the slash, one cluster's prefix could cover another's, as "/keel" covers "/keel2".
   if (!config.etcd_prefix.ends_with('/')) root.reject_value("etcd_prefix", "must end with a slash");
   config.compaction_interval =
       read_interval(root, "compaction_interval", config.compaction_interval);

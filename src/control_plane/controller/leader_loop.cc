@@ -8,7 +8,7 @@
 namespace keel::controller {
 namespace {
 
-constexpr Duration kStepInterval = 100ms;
+constexpr Duration kIdleInterval = 100ms;
 
 void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
   const VolumeRecord& previous = *state.find_volume(volume.volume_id);
@@ -36,21 +36,21 @@ void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
   }
 }
 
-// `run_step` returns whether more work may be ready at once.
-void repeat_step(const std::stop_token& stop, std::string_view task_name, WakeSignal& signal,
-                 const std::function<bool()>& run_step) {
+// `run_iteration` returns whether more work may be ready at once.
+void repeat_task(const std::stop_token& stop, std::string_view task_name, WakeSignal& signal,
+                 const std::function<bool()>& run_iteration) {
   bool is_failing = false;
   while (!stop.stop_requested()) {
     bool has_more_work = false;
     try {
-      has_more_work = run_step();
+      has_more_work = run_iteration();
       if (std::exchange(is_failing, false))
         logging::log_info("a task has resumed", {{"task", task_name}});
     } catch (const Error& error) {
       if (!std::exchange(is_failing, true) && !stop.stop_requested())
         logging::log_warning("a task is suspended", {{"task", task_name}, {"error", error.what()}});
     }
-    if (!has_more_work) signal.wait_for(stop, kStepInterval);
+    if (!has_more_work) signal.wait_for(stop, kIdleInterval);
   }
 }
 
@@ -63,28 +63,29 @@ LeaderLoop::LeaderLoop(Database& database, WakeSignal& repair_signal, std::strin
       compaction_interval_(compaction_interval),
       on_leases_(std::move(on_leases)),
       election_(name_),
-      election_thread_(repeat_step, "the election", std::ref(election_signal_),
-                       [this] { return run_election_step(); }),
-      repair_thread_(repeat_step, "the repair planner", std::ref(repair_signal),
-                     [this] { return run_repair_step(); }) {}
+      election_thread_(repeat_task, "the election", std::ref(election_signal_),
+                       [this] { return update_election(); }),
+      repair_thread_(repeat_task, "the repair planner", std::ref(repair_signal),
+                     [this] { return advance_repairs(); }) {}
 
-bool LeaderLoop::run_election_step() {
-  return database_.execute_step(std::bind_front(&Election::plan_election, &election_));
+bool LeaderLoop::update_election() {
+  return database_.try_commit_plan(std::bind_front(&Election::plan_election, &election_));
 }
 
-bool LeaderLoop::run_repair_step() {
+bool LeaderLoop::advance_repairs() {
   std::vector<wire::Lease> leases;
   Revision revision{};
-  const bool is_applied = database_.execute_step([&](const Context& context) {
+  const bool is_applied = database_.try_commit_plan([&](const Context& context) {
     revision = context.state.get_revision();
-    return plan_repair_step(context, leases);
+    return plan_leader_repairs(context, leases);
   });
   on_leases_(std::move(leases));
   if (planner_) compact_if_due(revision);
   return is_applied;
 }
 
-Transaction LeaderLoop::plan_repair_step(const Context& context, std::vector<wire::Lease>& leases) {
+Transaction LeaderLoop::plan_leader_repairs(const Context& context,
+                                            std::vector<wire::Lease>& leases) {
   const bool is_leader = election_.is_leader(context.state);
   if (is_leader && !planner_) {
     logging::log_info("this controller is the leader", {{"controller", name_}});
@@ -112,7 +113,7 @@ void LeaderLoop::compact_if_due(Revision revision) {
   try {
     if (previous && *previous < revision) database_.compact_history(*previous);
   } catch (const Error& error) {
-    // It also fails if etcd's own compaction, or another cluster's, is further along.
+    // The call also fails if etcd's own compaction, or another cluster's, is further along.
     logging::log_debug("the compaction failed", {{"revision", *previous}, {"error", error.what()}});
   }
 }

@@ -23,22 +23,23 @@ class LeaderLoop {
 
  private:
   // Both return whether more work may be ready at once.
-  bool run_election_step();
-  bool run_repair_step();
-  Transaction plan_repair_step(const Context& context, std::vector<wire::Lease>& leases);
+  bool update_election();
+  bool advance_repairs();
+  Transaction plan_leader_repairs(const Context& context, std::vector<wire::Lease>& leases);
   void compact_if_due(Revision revision);
 
   Database& database_;
-  WakeSignal election_signal_;  // Never notified.
+  WakeSignal election_signal_;  // No thread notifies this signal.
   const std::string name_;
   const Duration compaction_interval_;
   const LeaseCallback on_leases_;
 
   Election election_;
   std::optional<RepairPlanner> planner_;         // One for each term as the leader.
-  std::optional<Revision> compaction_revision_;  // To be compacted at compaction_time_.
+  std::optional<Revision> compaction_revision_;  // The revision to compact at compaction_time_.
   TimePoint compaction_time_;
-  // Separate, because a repair's commit may wait for longer than Election::kLeaderTimeout.
+  // The election has its own thread, because a repair's commit may wait for longer than
+  // Election::kLeaderTimeout.
   std::jthread election_thread_;
   std::jthread repair_thread_;
 };

@@ -13,7 +13,7 @@
 namespace keel::http {
 
 // One request and its response. Any one thread at a time may use it, also after its connection or
-// its server has gone. No call blocks.
+// its server is destroyed. No call blocks.
 class Exchange {
  public:
   virtual ~Exchange() = default;
@@ -38,7 +38,8 @@ struct ServerOptions {
   std::size_t new_connection_count_max = 4096;
   std::size_t established_connection_count_max = 4096;
 
-  // For each of: the time to the first request, a head, a body, and a response.
+  // This timeout applies separately to the wait for the first request, a head, a body and a
+  // response.
   Duration transfer_timeout = 10s;
   Duration idle_timeout = 30s;     // Between a response and the first byte of the next request.
   Duration handler_timeout = 30s;  // For the handler's next call of the Exchange.
@@ -52,7 +53,7 @@ struct ServerOptions {
   std::function<std::shared_ptr<const security::TlsContext>()> get_tls_context;
 
   std::string thread_name = "keel-http";
-  std::vector<unsigned> cpus;  // Of the I/O thread. If empty, it inherits those of the caller.
+  std::vector<unsigned> cpus;  // The CPUs of the I/O thread. If empty, it inherits the caller's.
 };
 
 // Throws Error if a file is unreadable, or the key does not match the certificate.
@@ -63,7 +64,8 @@ security::TlsContext load_tls_context(const std::filesystem::path& certificate_f
 // destruction. A HEAD request reaches the handler as a GET request.
 class Server {
  public:
-  // It runs on the I/O thread once a request's head has arrived, and must neither block nor throw.
+  // A handler runs on the I/O thread once a request's head has arrived, and must neither block nor
+  // throw.
   using Handler = std::function<void(const std::shared_ptr<Exchange>&)>;
 
   // `listener` is a listening TCP or Unix socket.

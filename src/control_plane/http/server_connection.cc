@@ -19,7 +19,8 @@ namespace {
 namespace beast = boost::beast;
 using ParseError = beast::http::error;
 
-// Of a refused body. A client that sends more loses its connection before it reads the reason.
+// The server discards this much of a refused body. A client that sends more loses its connection
+// before it reads the reason.
 constexpr std::size_t kDiscardedBytesMax = std::size_t{64} << 20;
 
 // A socket with or without TLS. As one type, it instantiates each of Beast's operations once.

@@ -179,7 +179,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   ActivityHistory activity_history_;
   Revision grants_revision_{};
   SnapshotId snapshot_id_{};                    // The last one that a report had on every stripe.
-  std::optional<wire::Suspension> suspension_;  // Of the last report.
+  std::optional<wire::Suspension> suspension_;  // The suspension in the last report.
   std::function<void()> on_change_;
   DetachCallback on_detached_;
   bool is_change_posted_ = false;

@@ -47,7 +47,7 @@ class LeaseManager {
 std::vector<Snapshot> list_base_snapshots(const wire::Lease& lease);
 
 struct ActivityHistory {
-  VolumeActivity total;  // Of all intervals since the attach.
+  VolumeActivity total;  // The sum of all intervals since the attach.
   VolumeActivity latest;
 };
 

@@ -130,7 +130,8 @@ LeaseReporter::Digests LeaseReporter::fetch_digests() {
 }
 
 void LeaseReporter::send_reports(bool is_periodic) {
-  bool needs_digests = false;  // They only tell whether the reports that are not due must be sent.
+  // Digests only tell whether the reports that are not due must be sent.
+  bool needs_digests = false;
   if (is_periodic) {
     const TimePoint repeat_time = BootClock::now() - kIoTotalsRepeatInterval;
     for (auto& [listener, entry] : entries_) {
@@ -187,7 +188,7 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
       entry.recorded_io_totals = reports[index].report.io_totals.value_or(entry.recorded_io_totals);
     entry.report.activity.reset();
     entry.report.claim.reset();
-    entry.report.report.stripes.clear();  // They are recorded, so repetitions omit them.
+    entry.report.report.stripes.clear();  // Repetitions omit the stripes, which are recorded.
     // The holder takes a next lease only from the first of several answers.
     if (!update.next_lease) {
       entry.report.grants_revision =

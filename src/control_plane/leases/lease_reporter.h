@@ -74,11 +74,11 @@ class LeaseReporter {
   Digests fetch_digests();
   void send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners);
 
-  // Used by the thread alone.
+  // Only thread_ uses these members.
   api::ControlClient& control_client_;
   absl::flat_hash_map<std::shared_ptr<LeaseListener>, Entry> entries_;
   Digests reported_digests_;  // All leases of the holder have been reported since it had this one.
-  std::uint64_t failure_count_ = 0;  // Of consecutive calls.
+  std::uint64_t failure_count_ = 0;  // The number of consecutive failed calls.
 
   std::mutex mutex_;
   std::condition_variable condition_;

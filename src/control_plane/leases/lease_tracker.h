@@ -13,7 +13,7 @@ class LeaseTracker {
  public:
   explicit LeaseTracker(wire::Lease lease) : lease_(std::move(lease)) {}
 
-  // With the latest epoch, and the latest grant of each stripe.
+  // Returns the lease with the latest epoch, and the latest grant of each stripe.
   const wire::Lease& get_lease() const { return lease_; }
 
   api::HolderReport build_report(const client::AttachedVolume& volume) {

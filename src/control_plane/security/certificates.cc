@@ -45,7 +45,7 @@ Certificate create_certificate(const std::string& common_name, EVP_PKEY* key, in
   check_success(X509_set_version(fields, X509_VERSION_3) &&
                 X509_set_serialNumber(fields, serial_number.get()) &&
                 X509_set_pubkey(fields, key) &&
-                // It is valid since yesterday, for machines whose clocks are behind.
+                // The validity starts one day early, for machines whose clocks are behind.
                 X509_time_adj_ex(X509_getm_notBefore(fields), -1, 0, nullptr) &&
                 X509_time_adj_ex(X509_getm_notAfter(fields), validity_days, 0, nullptr) &&
                 X509_NAME_add_entry_by_NID(

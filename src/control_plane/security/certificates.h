@@ -8,7 +8,7 @@ namespace keel::security {
 inline constexpr int kAuthorityValidityDays = 20 * 365;
 inline constexpr int kCertificateValidityDays = 365;
 
-// Both are in the PEM format.
+// A certificate and its key, in the PEM format.
 struct KeyPair {
   std::string certificate;
   std::string private_key;

@@ -15,11 +15,11 @@ namespace {
 using api::ActivityInfo;
 using api::IntervalSummary;
 
-// In the order of kStageFields.
+// The names are in the order of kStageFields.
 constexpr std::array kStageNames{"Own cap",     "Client queue", "Network",
                                  "Shard queue", "Media",        "Failover"};
 
-// In the order of api::Bottleneck.
+// The explanations are in the order of api::Bottleneck.
 constexpr std::array kExplanations{
     "The volume offers more than its IOPS cap. `keel volume update --limit-iops` raises it.",
     "The volume offers more than its bandwidth cap. `keel volume update --limit-bandwidth` raises "
@@ -34,7 +34,7 @@ constexpr std::array kExplanations{
     "Requests waited for a stripe to move to other nodes. See `keel cluster status`.",
     "No request completes: a stripe is unavailable or has no space. See `keel volume show`."};
 
-// In the order of api::FaultCause.
+// The descriptions are in the order of api::FaultCause.
 constexpr std::array kFaultDescriptions{
     "the network to it, or its core, is slow", "requests wait in its queue", "its disk is slow",
     "the volume has failed over from it", "it is down, or has lost its data"};

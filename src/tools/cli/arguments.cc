@@ -13,12 +13,12 @@ CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string
 }
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
-                      std::function<void(Format)> run) {
+                      std::function<void(Format)> handle_command) {
   CLI::App& command = *parent.add_subcommand(name, description);
   const CLI::Option* json_flag =
       command.add_flag("--json")->description("Print the result as JSON");
-  command.callback([json_flag, run = std::move(run)] {
-    run(json_flag->as<bool>() ? Format::kJson : Format::kText);
+  command.callback([json_flag, handle_command = std::move(handle_command)] {
+    handle_command(json_flag->as<bool>() ? Format::kJson : Format::kText);
   });
   return command;
 }

@@ -19,7 +19,7 @@ enum class Format { kText, kJson };
 
 // Adds a command with the flag --json.
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
-                      std::function<void(Format)> run);
+                      std::function<void(Format)> handle_command);
 
 // Adds an option whose value is parse(text). An Error from `parse` becomes a usage error. `value`
 // must outlive `command`.

@@ -16,16 +16,18 @@ using controller::ControllerConfig;
 
 CLI::App& add_file_command(
     CLI::App& group, const std::string& name, const std::string& description,
-    std::function<BackupSummary(const ControllerConfig&, const std::filesystem::path&)> run) {
+    std::function<BackupSummary(const ControllerConfig&, const std::filesystem::path&)>
+        handle_command) {
   struct Arguments {
     std::string config_file;
     std::string backup_file;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command =
-      add_command(group, name, description, [arguments, run = std::move(run)](Format format) {
-        const BackupSummary summary =
-            run(controller::load_controller_config(arguments->config_file), arguments->backup_file);
+  CLI::App& command = add_command(
+      group, name, description,
+      [arguments, handle_command = std::move(handle_command)](Format format) {
+        const BackupSummary summary = handle_command(
+            controller::load_controller_config(arguments->config_file), arguments->backup_file);
         if (format == Format::kJson) {
           return print_json({{"revision", summary.revision},
                              {"record_count", summary.record_count},

@@ -43,11 +43,11 @@ void print_status(const dev::Cluster& cluster, Format format) {
 
 // Adds a command with the option --directory.
 CLI::App& add_dev_command(CLI::App& group, const std::string& name, const std::string& description,
-                          std::function<void(const std::string&, Format)> run) {
+                          std::function<void(const std::string&, Format)> handle_command) {
   const auto directory = std::make_shared<std::string>();
-  CLI::App& command =
-      add_command(group, name, description,
-                  [directory, run = std::move(run)](Format format) { run(*directory, format); });
+  CLI::App& command = add_command(group, name, description,
+                                  [directory, handle_command = std::move(handle_command)](
+                                      Format format) { handle_command(*directory, format); });
   command.add_option("--directory", *directory, "Holds the configuration, logs and data")
       ->type_name("DIR")
       ->required()

@@ -10,7 +10,7 @@ namespace {
 
 std::string describe_loss(const api::LostStripe& stripe) {
   if (!stripe.node_name) return "everything: no replica is up, so the stripe stays unavailable";
-  if (!stripe.is_stale) return "only writes after a failover that no controller heard of";
+  if (!stripe.is_stale) return "only writes after a failover that no controller has recorded";
   std::string text = "all writes since this replica last went out of service";
   if (!stripe.doubtful_snapshots.empty()) {
     text += fmt::format(", and the snapshots {}", fmt::join(stripe.doubtful_snapshots, ", "));
@@ -50,7 +50,7 @@ void salvage_volume(const std::string& name, bool accepts_data_loss, Format form
   if (!accepts_data_loss) {
     throw Error(StatusCode::kConflict,
                 "nothing was changed; with --accept-data-loss, these replicas become the stripes' "
-                "contents for good, and the volume's holder is fenced");
+                "contents permanently, and the volume's holder is fenced");
   }
   client.salvage_volume(volume_id);
   if (format != Format::kJson)

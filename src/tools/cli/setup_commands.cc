@@ -87,7 +87,7 @@ void add_setup_commands(CLI::App& cluster) {
 
 void add_controller_remove_command(CLI::App& controller) {
   const auto name = std::make_shared<std::string>();
-  add_command(controller, "remove", "Forget a controller that is gone for good",
+  add_command(controller, "remove", "Forget a controller that will not return",
               [name](Format format) {
                 connect_to_controllers().remove_controller(*name);
                 if (format == Format::kJson) print_json({{"removed", *name}});

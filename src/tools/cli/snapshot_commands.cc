@@ -40,7 +40,8 @@ std::vector<SnapshotInfo> list_all_snapshots(api::ControlClient& client) {
     try {
       std::ranges::move(client.list_snapshots(volume.name), std::back_inserter(snapshots));
     } catch (const Error& error) {
-      if (error.get_code() != StatusCode::kNotFound) throw;  // Otherwise it was just deleted.
+      // kNotFound means that the volume was just deleted.
+      if (error.get_code() != StatusCode::kNotFound) throw;
     }
   }
   return snapshots;
@@ -64,14 +65,15 @@ void print_snapshots(const std::optional<std::string>& volume_name, Format forma
 // Adds a command whose arguments are VOLUME SNAPSHOT, or VOLUME@SNAPSHOT.
 CLI::App& add_snapshot_command(CLI::App& group, const std::string& command_name,
                                const std::string& description,
-                               std::function<void(const SnapshotName&, Format)> run) {
+                               std::function<void(const SnapshotName&, Format)> handle_command) {
   const auto words = std::make_shared<std::pair<std::string, std::optional<std::string>>>();
-  CLI::App& command =
-      add_command(group, command_name, description, [words, run = std::move(run)](Format format) {
+  CLI::App& command = add_command(
+      group, command_name, description,
+      [words, handle_command = std::move(handle_command)](Format format) {
         const SnapshotName name = words->second ? SnapshotName{words->first, *words->second}
                                                 : api::parse_snapshot_name(words->first);
         api::validate_snapshot_name(name);
-        run(name, format);
+        handle_command(name, format);
       });
   command.add_option("VOLUME", words->first, "The volume's name, or VOLUME@SNAPSHOT")->required();
   command.add_option("SNAPSHOT", words->second, "The snapshot's name");

@@ -107,13 +107,14 @@ void list_volumes(bool has_all_tenants, Format format) {
 // Adds a command whose first argument is a volume's name.
 CLI::App& add_volume_command(CLI::App& group, const std::string& command_name,
                              const std::string& description,
-                             std::function<void(const std::string&, Format)> run) {
+                             std::function<void(const std::string&, Format)> handle_command) {
   const auto name = std::make_shared<std::string>();
   CLI::App& command =
-      add_command(group, command_name, description, [name, run = std::move(run)](Format format) {
-        api::validate_name("the volume name", *name);
-        run(*name, format);
-      });
+      add_command(group, command_name, description,
+                  [name, handle_command = std::move(handle_command)](Format format) {
+                    api::validate_name("the volume name", *name);
+                    handle_command(*name, format);
+                  });
   command.add_option("NAME", *name, "The volume's name")->required();
   return command;
 }

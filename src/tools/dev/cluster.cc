@@ -172,7 +172,7 @@ void Cluster::start_process(std::string_view name) const {
 void Cluster::add_node(const std::vector<unsigned>& polling_cpus) const {
   const auto lock = lock_directory(directory_);
   Settings settings = load_layout(directory_).settings;
-  const PortReservation ports{settings.cores_per_node + 1};  // And one for metrics.
+  const PortReservation ports{settings.cores_per_node + 1};  // The additional port is for metrics.
   dev::add_node({ports.get_base_port(), polling_cpus}, settings);
   const Layout layout{directory_, settings};
   const Service node = layout.list_services(Role::kNode).back();

@@ -21,7 +21,7 @@ struct ProcessStatus {
   ProcessState state = ProcessState::kStopped;
   std::optional<int> pid;
   std::vector<unsigned> cpus;          // The CPUs that the process may run on.
-  std::vector<unsigned> polling_cpus;  // Those of them that it busy-polls.
+  std::vector<unsigned> polling_cpus;  // The subset of `cpus` that the process busy-polls.
   std::vector<std::uint16_t> ports;
   std::optional<std::uint16_t> metrics_port;
   std::filesystem::path log_file;

@@ -133,7 +133,7 @@ std::string format_service_config(const Layout& layout, const Service& service) 
   return format_agent_config(layout, service);
 }
 
-// It holds the token itself, so that a copy of the file works from anywhere.
+// The file contains the token itself, so that a copy of the file works from anywhere.
 std::string format_client_config(const Layout& layout) {
   const std::filesystem::path credentials = layout.get_credentials_directory();
   std::filesystem::path ca_file = credentials / setup::kAuthorityFileName;

@@ -151,7 +151,7 @@ class Launcher {
   }
 
  private:
-  // Otherwise the readiness checks would talk to the other program.
+  // If another program had a port, the readiness checks would connect to that program.
   static void check_ports_are_free(const Service& service) {
     for (const std::uint16_t port : service.ports) {
       if (is_port_free(port)) continue;

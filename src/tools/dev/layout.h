@@ -15,7 +15,7 @@ inline constexpr std::string_view kClientConfigFileName = "client.toml";
 inline constexpr std::string_view kCalibrationFileName = "disk.calibration";
 inline constexpr std::string_view kCredentialsDirectoryName = "credentials";
 
-// In the order of starting.
+// The roles are in the order in which they start.
 enum class Role { kEtcd, kController, kNode, kAgent };
 
 // One process of a cluster, whether or not it runs.

@@ -12,10 +12,10 @@ namespace keel::dev {
 
 inline constexpr unsigned kNodeCountMin = 3;
 inline constexpr unsigned kNodeCountMax = 1000;
-inline constexpr unsigned kCoreCountMax = 256;  // Of one node, and of the agent.
+inline constexpr unsigned kCoreCountMax = 256;  // This limit applies to each node and to the agent.
 inline constexpr unsigned kShardCountMax = 4096;
 inline constexpr unsigned kControllerCountMax = 7;
-inline constexpr unsigned kCapacityIopsMax = 10'000'000;  // Of one shard.
+inline constexpr unsigned kCapacityIopsMax = 10'000'000;  // This limit applies to each shard.
 inline constexpr Duration kRepairDelayMin = 2s;           // Two heartbeat intervals.
 
 // The options of `keel dev up`. An absent one keeps the value that the cluster has.
@@ -42,26 +42,27 @@ struct AddedNode {
 
 // What a cluster remembers between commands.
 struct Settings {
-  // These never change.
+  // These settings never change.
   std::string cluster_id;  // Random. It names the cluster's directories in /dev/shm and /tmp.
   std::uint16_t base_port = 0;
   unsigned node_count = 4;  // One more than a stripe needs, so that repair has a target.
   unsigned cores_per_node = 1;
-  unsigned controller_count = 1;  // And as many etcd members.
+  unsigned controller_count = 1;  // The cluster has as many etcd members.
   std::string media = "file";     // Or "ram".
   std::string qos_algorithm = "keel";
 
-  // These may change while every process is stopped.
+  // These settings may change while every process is stopped.
   std::string device_profile = "none";  // Or "nvme" or "flash".
   std::vector<unsigned> cpus;
-  bool has_explicit_cpus = false;  // Otherwise `cpus` are those of the latest `keel dev up`.
-  unsigned agent_core_count = 0;   // Zero follows the CPUs.
-  std::string polling = "auto";    // Or "block".
+  // If this is false, `cpus` are those of the latest `keel dev up`.
+  bool has_explicit_cpus = false;
+  unsigned agent_core_count = 0;  // Zero follows the CPUs.
+  std::string polling = "auto";   // Or "block".
   Duration repair_delay = 10min;
   // See NodeConfig::capacity_iops_min. The default admits a performance volume on any disk.
   unsigned capacity_iops_min = 5000;
 
-  std::vector<AddedNode> added_nodes;  // Their numbers start at node_count.
+  std::vector<AddedNode> added_nodes;  // The numbers of these nodes start at node_count.
 };
 
 enum class ClusterState { kNew, kStopped, kRunning };

@@ -42,8 +42,8 @@ toml::table convert_to_toml(const json& object) {
 toml::table read_config_file(const std::filesystem::path& path) try {
   const std::string text = config::read_text_file(path);
   if (is_json(path)) return convert_to_toml(json::parse(text));
-  config::Table::parse_text(text,
-                            path);  // It applies the limits, and names the position of an error.
+  // This call applies the limits, and names the position of an error.
+  config::Table::parse_text(text, path);
   return toml::parse(text);
 } catch (const json::exception& error) {
   throw Error(StatusCode::kInvalidArgument,

@@ -12,7 +12,8 @@ namespace keel::controller {
 struct Backup {
   Revision revision{};
   std::uint64_t time_us = 0;  // Since the Unix epoch.
-  // As in etcd, without the prefix of their keys. In an increment, an empty value is a deletion.
+  // The records are encoded as in etcd, and their keys lack etcd_prefix. In an increment, an empty
+  // value is a deletion.
   std::map<std::string, std::string> records;
 
   void apply_increment(const Backup& increment);

@@ -33,7 +33,7 @@ void ControllerTable::check_newest_key(const Context& context) const {
     throw Error(StatusCode::kBusy,
                 fmt::format("the last cluster key of controller \"{}\" is {}, not {}; install the "
                             "same cluster.keys on every controller and start it, or run `keel "
-                            "controller remove` if it is gone for good",
+                            "controller remove` if it will not return",
                             name, entry.heartbeat.newest_key_id, key_id));
   }
 }

@@ -9,12 +9,13 @@
 
 namespace keel::controller {
 
-// Each controller rewrites the key with its name. These keys are no records: no plan is conditional
-// on them, and no backup has them.
+// Each controller rewrites the key with its name. These keys are not records: no plan is
+// conditional on them, and no backup has them.
 inline constexpr std::string_view kControllerKeyPrefix = "controllers/";
 
 struct ControllerHeartbeat {
-  std::string newest_key_id;  // That of the last key in its cluster_keys_file.
+  // The identifier of the last key in the controller's cluster_keys_file.
+  std::string newest_key_id;
   std::vector<std::string> problems;
 
   bool operator==(const ControllerHeartbeat&) const = default;

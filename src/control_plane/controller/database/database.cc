@@ -12,7 +12,8 @@
 namespace keel::controller {
 namespace {
 
-// Below the attempt_timeout of ControlClient, so that it receives the reason for a failure.
+// This timeout is below ControlClient's attempt_timeout, so that the client receives the reason for
+// a failure.
 constexpr Duration kRequestTimeout = 2500ms;
 // A request waits for the running batch, and then for its own.
 constexpr Duration kCacheTimeout = kRequestTimeout / 2;
@@ -24,7 +25,7 @@ constexpr Duration kReadLagMax = 1s;
 // After this long, the controller that has claimed admission is taken to have failed.
 constexpr Duration kAdmissionClaimTimeout = 300ms;
 constexpr Duration kReconnectDelay = 50ms;
-// Below etcd's limits of 128 operations and 1.5 MiB.
+// A batch stays below etcd's limits of 128 operations and 1.5 MiB.
 constexpr std::size_t kBatchWriteCountMax = 100;
 constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
 
@@ -160,7 +161,7 @@ void Database::read_cached_state(const std::function<void(const ClusterState&)>&
   read(state_);
 }
 
-bool Database::execute_step(const Planner& plan) {
+bool Database::try_commit_plan(const Planner& plan) {
   Transaction transaction;
   execute_request({}, [&](const Context& context) { transaction = plan(context); });
   return !transaction.empty() && commit_transaction(transaction);

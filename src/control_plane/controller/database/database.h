@@ -60,7 +60,7 @@ class Database {
   void read_cached_state(const std::function<void(const ClusterState&)>& read);
 
   // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
-  bool execute_step(const Planner& plan);
+  bool try_commit_plan(const Planner& plan);
 
   // An absent `value` removes the controller.
   void write_heartbeat(const std::string& controller_name, std::optional<std::string> value);
@@ -108,7 +108,8 @@ class Database {
   // the watch. See journal/controller-overload.md.
   Batcher<std::monostate, void> head_reads_;
   Batcher<std::vector<EtcdWrite>, bool> commits_;
-  // Separate, because a node counts as down if its heartbeats wait behind the reports of a failure.
+  // Heartbeats have their own batcher, because a node counts as down if its heartbeats wait behind
+  // the reports of a failure.
   Batcher<std::vector<EtcdWrite>, bool> node_commits_;
 
   const TimePoint start_time_ = BootClock::now();

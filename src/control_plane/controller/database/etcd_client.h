@@ -26,7 +26,7 @@ api::HttpClientOptions make_etcd_http_options(const std::vector<std::string>& ur
 struct EtcdEntry {
   std::string key;
   std::optional<std::string> value;  // Absent for a deletion.
-  Revision revision{};               // Of the key's last change.
+  Revision revision{};               // The revision of the key's last change.
   std::uint64_t version = 0;         // The number of writes since the key was created.
 };
 
@@ -39,7 +39,7 @@ struct EtcdRange {
 struct EtcdWrite {
   std::string key;
   std::optional<std::string> value;  // Absent to delete the key.
-  // Zero if the key must not exist, and absent for an unconditional write.
+  // The revision is zero if the key must not exist, and absent for an unconditional write.
   std::optional<Revision> expected_revision;
 };
 

@@ -267,7 +267,7 @@ std::string Api::record_heartbeat(const ApiRequest& request) {
       &Database::execute_write);
 }
 
-// It does not use the database, so it is fast, and works while etcd is down.
+// The audit does not use the database, so it is fast, and works while etcd is down.
 std::string Api::audit_usage(const ApiRequest& request) {
   const auto report = decode_json<qos::UsageReport>(request.body);
   const std::lock_guard lock(auditor_mutex_);

@@ -12,8 +12,8 @@
 
 namespace keel::controller {
 
-// Wakes those who wait for the next step of a snapshot, as soon as this controller's cache has the
-// previous one. They also poll, so a missed event costs only time. Thread-safe.
+// Wakes the requests that wait for a snapshot's next state, as soon as this controller's cache has
+// the previous one. They also poll, so a missed event costs only time. Thread-safe.
 class SnapshotEvents {
  public:
   // A holder's name stands for has_urgent_grants of one of its volumes, and a VolumeId for a
@@ -24,7 +24,7 @@ class SnapshotEvents {
   // It must not block.
   void add_listener(Topic topic, std::function<void()> listener);
 
-  // It is notified when the leader has a lease to take or release for a snapshot.
+  // The signal is notified when the leader has a lease to take or release for a snapshot.
   WakeSignal& get_leader_signal() { return leader_signal_; }
 
   // Call it after the cache has applied `writes`.

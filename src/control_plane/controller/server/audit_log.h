@@ -36,7 +36,8 @@ class AuditLog {
   // An empty `path` selects the daemon's own log. Throws Error if it cannot open the file.
   explicit AuditLog(const std::filesystem::path& path);
 
-  // Of the events without a token, which anybody can cause, it writes one a second.
+  // Writes at most one event without a token each second, because any unauthenticated client can
+  // cause those.
   void record_event(const AuditEvent& event, TimePoint now);
 
  private:

@@ -11,7 +11,7 @@
 namespace keel::controller {
 
 // Maps bearer tokens to their roles. Thread-safe. The tokens_file has an entry for each token that
-// must work before anybody can call the API:
+// must work before the first call of the API:
 //
 //   [[token]]
 //   name = "node@10.0.1.7"

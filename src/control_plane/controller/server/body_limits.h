@@ -8,7 +8,7 @@
 
 namespace keel::controller {
 
-// For the routes without a cost, which carry the reports of nodes and holders.
+// This limit applies to the routes without a cost, which carry the reports of nodes and holders.
 inline constexpr std::size_t kReportBodyBytesMax = std::size_t{32} << 20;
 inline constexpr std::size_t kBodyBytesMax = std::size_t{1} << 20;
 

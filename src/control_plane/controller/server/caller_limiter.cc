@@ -16,7 +16,8 @@ std::optional<Duration> CallerLimiter::start_request(const std::string& caller, 
                                                      TimePoint now) {
   const std::lock_guard lock(mutex_);
   Caller& entry = callers_[caller];
-  // Without `cost`, so that a caller's cheap requests cannot starve its costly ones.
+  // The comparison leaves out `cost`, so that a caller's cheap requests cannot starve its costly
+  // ones.
   if (entry.cost == 0 || entry.cost < kTotalCost / (callers_.size() + 1)) {
     entry.cost += cost;
     return std::nullopt;

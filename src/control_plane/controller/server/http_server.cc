@@ -131,7 +131,8 @@ class HttpServer::Dispatcher {
     return server_options;
   }
 
-  // Anybody can cause a look-up in etcd, so those must not occupy the threads of valid tokens.
+  // Any unauthenticated client can cause a lookup in etcd, so those lookups must not occupy the
+  // threads of valid tokens.
   void authenticate_call(const CallPointer& call, TokenSource source) {
     http::WorkerPool& workers =
         source == TokenSource::kCache ? cached_token_workers_ : unknown_token_workers_;

@@ -18,7 +18,8 @@ struct HttpServerOptions {
   // Returns nothing if `source` has no such token. It may block, and throw Error.
   std::function<std::optional<api::TokenInfo>(std::string_view token, TokenSource source)>
       find_token;
-  // They are read again when they change. Empty for plaintext, which needs a loopback endpoint.
+  // The server reloads these files when they change. They are empty for plaintext, which needs a
+  // loopback endpoint.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
   std::filesystem::path audit_log;

@@ -31,7 +31,8 @@ struct Route {
   std::string path;
   // Returns the JSON body of the response, or throws Error. Many threads call it at once.
   std::function<std::string(const ApiRequest&)> handle_request;
-  // Its share of CallerLimiter::kTotalCost. A route with a cost of zero is never refused as busy.
+  // A request's share of CallerLimiter::kTotalCost. A route with a cost of zero is never refused as
+  // busy.
   unsigned cost = 1;
   std::vector<api::Role> roles{api::Role::kAdmin};  // A token needs one of them.
 

@@ -51,7 +51,7 @@ Transaction plan_tenant_deletion(const Context& context, const std::string& name
   if (name == api::kDefaultTenant)
     throw Error(StatusCode::kInvalidArgument, "the default tenant cannot be deleted");
   const std::uint64_t volume_count = state.get_tenant_usage(name).volume_count;
-  // Its tokens would give access to a later tenant of the same name.
+  // The tenant's tokens would give access to a later tenant of the same name.
   const auto token_count = absl::c_count_if(state.get_tokens(), [&](const auto& entry) {
     return !entry.second.is_revoked && entry.second.info.tenant == name;
   });

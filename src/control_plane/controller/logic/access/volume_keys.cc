@@ -7,7 +7,8 @@ namespace keel::controller {
 // A key that was added to the file stays unused until a rotation, when every controller has it.
 security::ClusterKeyId get_current_key_id(const Context& context) {
   if (const auto& record = context.state.get_cluster_key()) return record->current_id;
-  // Before the first rotation one key wraps all, also if some controller has the wrong file.
+  // Before the first rotation, one cluster key wraps all volume keys, even if some controller has
+  // the wrong file.
   const ClusterState::VolumeMap& volumes = context.state.get_volumes();
   return volumes.empty() ? context.cluster_keys->get_oldest_id()
                          : volumes.begin()->second->volume_key.cluster_key_id;

@@ -17,7 +17,7 @@ class PromiseMonitor {
   std::vector<api::Promise> list_missed_promises() const;
 
  private:
-  double stalled_seconds_ = 0;  // Since the last interval with a completion.
+  double stalled_seconds_ = 0;  // The time since the last interval with a completion.
   // Sums that decay exponentially, as of update_time_.
   double over_cap_seconds_ = 0;
   double under_reservation_seconds_ = 0;

@@ -22,8 +22,8 @@ struct Demand {
   std::uint64_t base_iops = 0;     // The volume's reservation divided by its stripe count.
   std::uint64_t shifted_iops = 0;  // The rest of the reservation, which skew may bring here.
   std::uint64_t bytes = 0;         // Data, or a witness's quota, with metadata and reserves.
-  // Those of the stripe's other replicas. When one fails, a replica takes all the stripe's reads. A
-  // witness takes its writes, and may then need failover_bytes more.
+  // The failure domains of the stripe's other replicas. When one fails, a replica takes all the
+  // stripe's reads. A witness takes its writes, and may then need failover_bytes more.
   DomainList replica_domains;
   std::uint64_t failover_bytes = 0;
 };

@@ -66,7 +66,7 @@ struct Placer::Search {
 
   Demand demand;
   DomainList excluded_domains;
-  // Of the volume's other members of the same role.
+  // The stores of the volume's other members with the same role.
   MemberList<const StoreEntry*> member_stores;
   MemberList<DomainId> member_domains;
 
@@ -333,7 +333,8 @@ Placer::Target* Placer::find_target(const Search& search,
     if (target == nullptr) break;
     if (search.excludes(*target->store)) continue;
     const auto rank = search.get_rank(*target, context_.policy);
-    // Admission costs several cache misses, so a store that loses anyway is spared the check.
+    // Admission costs several cache misses, so the check is skipped for a store that cannot be the
+    // best.
     if ((best == nullptr || rank <= best_rank) && !is_eligible(*target)) continue;
     ++compared_count;
     if (best == nullptr || rank < best_rank) tie_count = 0;

@@ -100,7 +100,8 @@ class Placer {
   // Returns whether this transaction raises a booking of the store above its capacity.
   bool exceeds_iops(const Target& target) const;
   bool exceeds_bytes(const Target& target) const;
-  // Whether the limits on concurrent rebuilds allow the member in `slot` to be copied to `target`.
+  // Returns whether the limits on concurrent rebuilds allow the member in `slot` to be copied to
+  // `target`.
   bool can_send_copy(const StripeRecord& stripe, std::uint32_t slot);
   bool can_receive_copy(const Target& target, std::uint32_t slot) const;
   StoreId count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target);

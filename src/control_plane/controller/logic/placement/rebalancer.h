@@ -21,7 +21,8 @@ class Rebalancer {
   using Stores = std::span<const StoreEntry* const>;
 
   struct StoreHistory {
-    // Each rises while its condition holds, up to rebalance_delay, and falls while it does not.
+    // Each duration rises while its condition holds, up to rebalance_delay, and falls while it does
+    // not.
     Duration overloaded_time{};
     Duration overbooked_time{};
     Duration underused_time{};
@@ -34,7 +35,7 @@ class Rebalancer {
                      Duration elapsed);
   bool is_settled(const Context& context, const StoreEntry& store) const;
 
-  // Moves the busiest members to stores whose measured demand leaves room for them.
+  // Moves the busiest members to stores whose measured demand leaves capacity for them.
   void relieve_overloads(const Context& context, Stores stores, MoveBatch& batch);
   // Moves quiet members off stores that are booked above their capacity.
   void relieve_overbookings(const Context& context, Stores stores, MoveBatch& batch);

@@ -62,7 +62,8 @@ void check_maintenance(const Context& context, const NodeEntry& node) {
 }
 
 std::uint64_t count_dependent_stripes(const Context& context, const NodeEntry& node) {
-  // A holder that has not changed a clean pair by then is gone, or fails over when the node stops.
+  // A holder that has not changed a clean pair by then has failed, or fails over when the node
+  // stops.
   const bool awaits_holders =
       context.get_observed_time(node.state_time) < context.policy.holder_timeout;
   std::uint64_t stripe_count = 0;

@@ -162,7 +162,7 @@ NodeState check_known_node(const Context& context, const NodeEntry& node,
     return find_reported_store(context.state, store.store_id) != nullptr;
   });
   if (is_emptied) return NodeState::kActive;
-  // While it has members, it may hold the last copy of something.
+  // A removed node that still has members may hold the last copy of a block.
   if (member_count == 0) refuse_node(record.name, "is removed; empty its devices to add it again");
   return NodeState::kRemoved;
 }
@@ -343,7 +343,7 @@ bool is_redundant(const ClusterState& state, const StoreEntry& former) {
 // there is none, the store may belong to another cluster.
 bool may_format_quarantined(const ClusterState& state, const Heartbeat& heartbeat) {
   if (!has_offline_shard(state, heartbeat, OfflineCause::kQuarantined)) return false;
-  // After a restore, it may hold any member that was not found.
+  // After a restore, the quarantined store may hold any member that was not found.
   const StoreEntry* missing = state.find_store(kMissingStoreId);
   if (state.is_restoring() || (missing != nullptr && !is_redundant(state, *missing))) return false;
   const auto& former_stores = state.get_node(heartbeat.node_name).record.former_stores;

@@ -13,7 +13,7 @@ namespace {
 // A volume that was just detached is often attached again, and a repair would delay its first
 // write. This also paces the attempts on a volume whose repair fails.
 constexpr Duration kDetachedDelay = 1s;
-// An idle repair lease is kept for longer than the read lease, so that its release spares the next
+// An idle repair lease is kept for longer than the read lease, so that its release saves the next
 // holder that wait, and so that it can serve the volume's next replacement.
 constexpr Duration kIdleLeaseTimeout = 3s;
 // A stopped lease that its engine has not released by then is ended without a report.
@@ -38,7 +38,8 @@ bool is_heard_by_shards(const Context& context, const VolumeRecord& volume, Dura
   });
 }
 
-// Returns the changed volume if the source of a live migration has waited for `elapsed` in vain.
+// Returns the changed volume if the source of a live migration has waited for `elapsed` without an
+// answer.
 std::optional<VolumeRecord> plan_return_to_source(const Context& context,
                                                   const VolumeRecord& volume, Duration elapsed) {
   const LeaseRecord& lease = volume.lease;
@@ -86,7 +87,7 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
       deletion = plan_snapshot_deletion(context.with_tenant(volume.tenant), volume_id,
                                         progress.snapshot_id);
     } else if (changed && volume.is_reader && is_own_lease(changed->lease)) {
-      deletion = state.make_deletion(volume);  // It has nothing to repair without its holder.
+      deletion = state.make_deletion(volume);  // A reader has nothing to repair without its holder.
     } else if (changed && plan.transaction.size() < kTransactionVolumeCountMax) {
       plan.transaction.push_back(state.make_write(std::move(*changed)));
     }

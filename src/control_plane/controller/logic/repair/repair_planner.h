@@ -19,7 +19,7 @@ struct RepairPlan {
 
 // The leader's state machine: it orders replacements and moves, and takes the lease of volumes that
 // have repair work or a pending snapshot, and no holder for it. Every change is conditional, so a
-// deposed leader that keeps planning wastes work but is not unsafe.
+// former leader that keeps planning wastes work but is not unsafe.
 class RepairPlanner {
  public:
   // `holder` must be unique to this object, because a lease epoch can be used only once.

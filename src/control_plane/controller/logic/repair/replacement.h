@@ -10,7 +10,9 @@ enum class Urgency : std::uint8_t {
   kNone,
   kMove,   // The member has a destination.
   kDrain,  // The member is intact.
-  kLoss,   // Its store is gone, its node is removed or long silent, or a holder reported it lost.
+  // The member's store is missing, its node is removed or has timed out, or a holder reported it
+  // lost.
+  kLoss,
 };
 
 Urgency get_urgency(const Context& context, const StoreEntry& store);

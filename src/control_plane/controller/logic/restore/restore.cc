@@ -49,7 +49,7 @@ Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
 
 Record prepare_restored_record(Record record, Revision backup_revision) {
   if (auto* volume = std::get_if<VolumeRecord>(&record)) {
-    if (volume->is_reader) return std::monostate{};  // It has no data of its own.
+    if (volume->is_reader) return std::monostate{};  // A reader has no data of its own.
     prepare_volume(*volume, backup_revision);
   }
   if (auto* node = std::get_if<NodeRecord>(&record)) prepare_node(*node);
@@ -101,7 +101,7 @@ Transaction plan_restore_confirmation(const Context& context) {
   throw Error(
       StatusCode::kConflict,
       fmt::format("{} nodes have not reported their members, such as \"{}\"; start each, or "
-                  "run `keel node remove` if it is gone for good",
+                  "run `keel node remove` if it will not return",
                   names.size(), names.front()));
 }
 

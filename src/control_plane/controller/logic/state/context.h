@@ -75,8 +75,8 @@ struct Context {
   bool is_reachable(const Member& member) const { return is_up(state.get_store(member.store_id)); }
   bool is_live(const Member& member) const { return is_reachable(member) && !member.is_lost; }
 
-  // After holder_timeout, a holder that has not confirmed is taken to be gone. Its last report is
-  // then the best information there is.
+  // After holder_timeout, a holder that has not confirmed is assumed to have failed. Its last
+  // report then stands as the volume's state.
   bool awaits_confirmation(const VolumeRecord& volume, const StoreEntry& store) const {
     return is_unconfirmed(volume, store) &&
            get_observed_time(store.start_time) < policy.holder_timeout;

@@ -28,7 +28,7 @@ using FamilyStores = absl::btree_map<StoreId, std::uint32_t>;
 // Where the members of each family are.
 class FamilyIndex {
  public:
-  // Only clones take memory.
+  // The index has entries only for clones.
   void index_stripe(const VolumeRecord& volume, std::size_t stripe_index, bool is_added);
   // `first_ancestor` is null if it has been deleted. The result is empty if no clone exists.
   FamilyStores list_stores(const FamilyKey& key, const VolumeRecord* first_ancestor) const;

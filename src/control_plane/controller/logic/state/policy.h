@@ -21,12 +21,12 @@ inline std::vector<api::Tier> get_default_tiers() {
 struct Policy {
   std::vector<api::Tier> tiers = get_default_tiers();
   std::string default_tier = "standard";
-  // Otherwise a tenant only chooses among the tiers.
+  // Without this permission, a tenant can only choose among the tiers.
   bool tenants_override_rates = false;
 
   // Admission books up to this multiple of a store's bytes. Infinity disables the check.
   double space_overcommit = 1;
-  api::RecoverySettings recovery;  // Until the first update through the API.
+  api::RecoverySettings recovery;  // These settings apply until the first update through the API.
 
   // A node is down after this long without a heartbeat,
   Duration node_timeout = 5s;

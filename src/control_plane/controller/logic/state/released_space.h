@@ -11,7 +11,7 @@ namespace keel::controller {
 // The bytes that recent deletions have unbooked on one store, which may not have freed them yet.
 class ReleasedSpace {
  public:
-  // A node hears of a deletion with its next heartbeat, and starts a checkpoint a second later.
+  // A node learns of a deletion with its next heartbeat, and starts a checkpoint a second later.
   static constexpr Duration kReclaimTime = 3s;
 
   void record_release(std::uint64_t bytes, TimePoint now) {

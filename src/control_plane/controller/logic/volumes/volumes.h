@@ -8,7 +8,7 @@
 
 namespace keel::controller {
 
-// Above kTransactionVolumeCountMax, because the record of a new volume is below 8 KiB.
+// This limit exceeds kTransactionVolumeCountMax, because the record of a new volume is below 8 KiB.
 inline constexpr std::size_t kBatchCreationCountMax = 120;
 
 inline constexpr std::size_t kVolumeCountMax = 250'000;
