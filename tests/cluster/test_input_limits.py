@@ -6,6 +6,7 @@ import re
 import resource
 import select
 import socket
+import time
 import tomllib
 import urllib.request
 from pathlib import Path
@@ -13,7 +14,8 @@ from pathlib import Path
 import pytest
 
 from api_client import ApiClient
-from harness import KIB, MIB, TIMEOUT_SECONDS, run_keel
+from checked_disk import create_filled_volume
+from harness import KEEL_BINARY, KIB, MIB, TIMEOUT_SECONDS, run_keel, wait_until
 
 
 @pytest.fixture
@@ -44,6 +46,9 @@ def test_metrics_port_does_not_buffer_a_long_line(cluster):
         with contextlib.suppress(ConnectionError):
             connection.sendall(b"GET /" + b"a" * (64 * MIB))
         assert b"limit of 32768 bytes" in connection.recv(KIB)
+    with connect_tcp(agent["metrics_address"]) as connection, pytest.raises(ConnectionError):
+        for _ in range(256):
+            connection.sendall(b"a" * MIB)
     assert get_peak_bytes(agent) - peak_bytes < 32 * MIB
 
 
@@ -61,6 +66,8 @@ def test_idle_connections_do_not_block_the_agent(cluster, exit_stack):
         connection.connect(tomllib.loads(cluster.config_path.read_text())["agent_socket"])
     assert cluster.get_failover_count() == 0
     assert is_open(connections[0])
+    cluster.create_volume("data", "1MiB")
+    assert cluster.attach_volume("data")
 
 
 def test_incomplete_requests_do_not_block_a_controller(cluster, exit_stack):
@@ -97,7 +104,30 @@ def test_controller_refuses_a_body_of_too_many_json_values(cluster):
                            {"Authorization": f"Bearer {client.token}"})
         response = connection.getresponse()
         assert response.status == 400 and reason in response.read()
+    connection.request("POST", "/v1/leases/report", b"[" + b"{}," * 10_000_000 + b"0]",
+                       {"Authorization": f"Bearer {client.token}"})
+    assert connection.getresponse().status == 400
     assert get_peak_bytes(controller) - peak_bytes < 256 * MIB
+
+
+def test_node_logs_its_descriptor_limit_once_and_recovers(cluster):
+    if b"__ubsan" in KEEL_BINARY.read_bytes():
+        pytest.skip("UndefinedBehaviorSanitizer opens a pipe to check an object's type")
+    disk = create_filled_volume(cluster, "1MiB")
+    node, = [node for node in cluster.query_json("node", "list") if node["name"] == "node-0"]
+    process_id = cluster.get_processes()["node-0"]["pid"]
+    log_path = cluster.directory / "node-0/log"
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+    start_time = time.monotonic()
+    with connect_tcp(node["stores"][0]["heartbeat"]["endpoint"]):
+        wait_until(lambda: "Too many open files" in log_path.read_text(), "the node logs its limit")
+        time.sleep(1)  # The node retries 50 times a second.
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+    line_count = log_path.read_text().count("cannot accept")
+    assert 1 <= line_count <= 1 + (time.monotonic() - start_time) / 60
+    cluster.wait_until_healthy()
+    disk.verify_volume()
 
 
 def test_check_refuses_a_long_dotted_key(tmp_path):
