@@ -1,4 +1,5 @@
-# An example for one cluster. `keel cluster init` writes keel-targets.json.
+# Prometheus's configuration for one cluster.
+# `keel cluster init` writes this file, and the two that it names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -13,7 +13,7 @@ import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
 from deployment import SETTINGS
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, read_url, run_keel, wait_until
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, read_url, run_command, run_keel, wait_until
 
 
 def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack):
@@ -95,6 +95,37 @@ def test_invalid_address_list_is_rejected(tmp_path, text, message):
     assert not (tmp_path / "output").exists()
 
 
+@pytest.fixture
+def initialize_directory(tmp_path):
+    """A function that runs `cluster init` on a list whose lines end in carriage returns."""
+    (tmp_path / "machines").write_bytes(
+        b"# A comment\rcontrol 192.0.2.1\rstorage 192.0.2.2\rstorage 192.0.2.3\rstorage 192.0.2.4")
+    return lambda: run_keel("cluster", "init", "machines", ".", cwd=tmp_path).stdout
+
+
+def test_prometheus_accepts_the_written_files_and_their_edits_stay(tmp_path, initialize_directory):
+    assert "Kept" not in initialize_directory() + initialize_directory()
+    result = run_command("promtool", "check", "config", tmp_path / "prometheus.yml")
+    assert "rules found" in result.stdout and "WARNING" not in result.stdout + result.stderr
+    rules_path = tmp_path / "alerts.yml"
+    shipped_path = Path(__file__).parents[2] / "monitoring/alerts.yml"
+    assert rules_path.read_text() == shipped_path.read_text()
+    assert len(json.loads((tmp_path / "keel-targets.json").read_text())[0]["targets"]) == 4
+
+    rules_path.write_text("groups: []\n")
+    assert "Kept ./alerts.yml" in initialize_directory()
+    assert rules_path.read_text() == "groups: []\n"
+
+
+@pytest.mark.parametrize("file_name", ["tokens.toml", "cluster.keys"])
+def test_check_of_a_controller_reads_its_credentials(tmp_path, initialize_directory, file_name):
+    initialize_directory()
+    (tmp_path / "192.0.2.1" / file_name).write_text("[[token]]\n" if "toml" in file_name else "")
+    result = run_keel("controller", "run", "--check", "--config",
+                      tmp_path / "192.0.2.1/controller.toml", expected_exit_code=1)
+    assert file_name in result.stderr
+
+
 def test_host_name_is_in_the_urls_and_the_certificate(tmp_path):
     (tmp_path / "machines").write_text(
         "control LocalHost\nstorage localhost\nstorage 127.0.0.2\nstorage 127.0.0.3")
@@ -148,6 +179,9 @@ def test_edits_are_kept_when_a_machine_is_added(deployment, has_applied_settings
     ("machine.absent.node.capacity_iops = 1", "expected a machine of the address list"),
     ("machine.'{}'.nodes.capacity_iops = 1", "expected one of the tables"),
     ("machine.'{}' = 1", "table"),
+    ("node.scrub_intervall = '1h'", "node.toml would be invalid, so nothing was written: scrub"),
+    ("controller.default_tier = 'Premium'", "expected one of standard, performance, premium"),
+    ("controller.rebuilds_per_store = '4'", "rebuilds_per_store: expected an integer"),
     ("machine = 1", "table"),
     ("node.shard = {{}}", "shard"),
 ])

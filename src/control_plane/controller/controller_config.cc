@@ -55,8 +55,11 @@ void read_tiers(const config::Table& root, Policy& policy) {
       {{"keel", kKeel}, {"dmclock", kDmclock}, {"mclock", kMclock}, {"fifo", kFifo}}, kKeel);
   for (api::Tier& tier : policy.tiers) tier.qos.algorithm = algorithm;
   policy.default_tier = root.get_string("default_tier", policy.default_tier);
-  if (find_tier(policy.default_tier) == policy.tiers.end())
-    root.reject_value("default_tier", "no tier has this name");
+  try {
+    get_tier(policy, policy.default_tier);
+  } catch (const Error& error) {
+    root.reject_value("default_tier", error.what());
+  }
 }
 
 Policy read_policy(const config::Table& root) {

@@ -7,6 +7,7 @@
 
 #include "common/logging/log.h"
 #include "control_plane/controller/controller_daemon.h"
+#include "control_plane/controller/server/authenticator.h"
 #include "front_ends/agent/agent_daemon.h"
 #include "node/deferred_teardown.h"
 #include "node/node_daemon.h"
@@ -33,6 +34,11 @@ void wait_for_stop_signal(const sigset_t& signals) {
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
+void check_credential_files(const controller::ControllerConfig& config) {
+  controller::load_tokens(config.tokens_file);
+  security::ClusterKeys::load_file(config.cluster_keys_file);
+}
+
 template <typename Daemon, typename Config>
 void add_run_command(CLI::App& group, Config (*load_config)(const std::filesystem::path&)) {
   struct Arguments {
@@ -56,6 +62,9 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
         arguments->log_format == "json" ? logging::Format::kJson : logging::Format::kText,
         arguments->log_level);
     const Config config = load_config(arguments->config_file);
+    if constexpr (std::is_same_v<Daemon, controller::ControllerDaemon>) {
+      if (arguments->is_check_only) check_credential_files(config);
+    }
     if (arguments->is_check_only) return;
     const sigset_t signals = block_stop_signals();
     logging::log_info("starting", {{"role", role}, {"version", KEEL_VERSION}, {"pid", getpid()}});

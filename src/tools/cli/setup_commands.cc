@@ -7,6 +7,7 @@
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/setup/cluster_files.h"
+#include "tools/setup/prometheus_files.h"
 
 namespace keel::cli {
 namespace {
@@ -21,7 +22,8 @@ void initialize_cluster(const setup::ClusterFilesOptions& options, Format format
                        {"is_new_cluster", result.is_new_cluster},
                        {"has_unlimited_host_tokens", result.has_unlimited_host_tokens},
                        {"changed_keys", result.changed_keys},
-                       {"edited_keys", result.edited_keys}});
+                       {"edited_keys", result.edited_keys},
+                       {"kept_files", result.kept_files}});
   }
   if (result.is_new_cluster)
     fmt::print(
@@ -34,12 +36,18 @@ void initialize_cluster(const setup::ClusterFilesOptions& options, Format format
     fmt::print("Changed {} in {}.\n", fmt::join(keys, ", "), path);
   for (const auto& [path, keys] : result.edited_keys)
     fmt::print("Kept the edit of {} in {}.\n", fmt::join(keys, ", "), path);
+  for (const std::filesystem::path& path : result.kept_files)
+    fmt::print("Kept {}, which differs from this release's. Delete it to get that.\n",
+               path.string());
   fmt::print(
       "Wrote the files of {} machines. Install those in {} in /etc/keel on that machine.\n"
       "Administer the cluster with KEEL_CONFIG={}.\n"
+      "For alerts, give Prometheus {}, with alerts.yml and keel-targets.json.\n"
       "Keep {} secret, and back it up: without its cluster.keys no volume can be read.\n",
       result.machine_directories.size(), (options.output_directory / "ADDRESS").string(),
-      client_config.string(), options.output_directory.string());
+      client_config.string(),
+      (options.output_directory / setup::kPrometheusConfigFileName).string(),
+      options.output_directory.string());
 }
 
 void rotate_cluster_key(Format format) {

@@ -1,6 +1,7 @@
 #include "tools/setup/address_list.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -94,10 +95,12 @@ std::string format_endpoint(const std::string& host, std::uint16_t port) {
 AddressList load_address_list(const std::filesystem::path& path) {
   AddressList list;
   unsigned line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(config::read_text_file(path), '\n')) {
+  const std::string text =
+      absl::StrReplaceAll(config::read_text_file(path), {{"\r\n", "\n"}, {"\r", "\n"}});
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     ++line_number;
     const std::vector<std::string> words =
-        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t"), absl::SkipEmpty());
     try {
       if (!words.empty()) add_machine(words, list);
     } catch (const Error& error) {

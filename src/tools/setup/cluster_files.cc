@@ -1,13 +1,12 @@
 #include "tools/setup/cluster_files.h"
 
-#include <nlohmann/json.hpp>
-
-#include "common/base/endpoint.h"
 #include "common/config/files.h"
+#include "tools/setup/config_check.h"
 #include "tools/setup/config_format.h"
 #include "tools/setup/config_generator.h"
 #include "tools/setup/config_merge.h"
 #include "tools/setup/credentials.h"
+#include "tools/setup/prometheus_files.h"
 
 namespace keel::setup {
 namespace {
@@ -15,15 +14,17 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kAppliedSettingsFileName[] = "applied-settings.toml";
-constexpr char kMetricsTargetsFileName[] = "keel-targets.json";
 
 // Returns the machine's directory, which then has a copy of each of `file_names`.
 fs::path prepare_directory(const fs::path& output_directory, const Machine& machine,
                            std::initializer_list<const char*> file_names) {
   fs::path directory = output_directory / machine.name;
   create_private_directory(directory);
-  for (const char* name : file_names)
-    config::write_private_file(directory / name, config::read_text_file(output_directory / name));
+  for (const char* name : file_names) {
+    const std::string text = config::read_text_file(output_directory / name);
+    if (!fs::exists(directory / name) || config::read_text_file(directory / name) != text)
+      config::write_private_file(directory / name, text);
+  }
   return directory;
 }
 
@@ -78,17 +79,6 @@ std::vector<fs::path> merge_existing_files(const fs::path& root, const ConfigFil
   return paths;
 }
 
-// Returns a file for Prometheus's file_sd_configs.
-std::string format_metrics_targets(const ConfigFiles& files) {
-  nlohmann::json targets = nlohmann::json::array();
-  for (const auto& [path, table] : files) {
-    // The address in metrics_listen may be a wildcard.
-    if (const auto endpoint = table["metrics_listen"].value<std::string>())
-      targets.push_back(format_endpoint(path.parent_path(), parse_endpoint(*endpoint).port));
-  }
-  return nlohmann::json::array({{{"targets", targets}}}).dump(2) + '\n';
-}
-
 }  // namespace
 
 ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
@@ -108,11 +98,11 @@ ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
   ConfigFiles files = generate_config_files(machines, settings);
   const std::vector<fs::path> paths =
       merge_existing_files(root, generate_config_files(machines, previous_settings), files, result);
-  const std::string metrics_targets = format_metrics_targets(files);
+  check_config_files(files);
 
   write_credentials(options, machines, result);
   for (const fs::path& path : paths) write_config_file(root / path, files.at(path));
-  config::write_private_file(root / kMetricsTargetsFileName, metrics_targets);
+  result.kept_files = write_prometheus_files(root, files);
   write_config_file(applied_path, settings.get_table());
   for (const auto& [path, table] : files)
     if (path.has_parent_path()) result.machine_directories.insert(root / path.parent_path());

@@ -26,6 +26,7 @@ struct ClusterFilesResult {
   // By the path of a file that existed: the keys that have changed, and the edits that were kept.
   std::map<std::string, std::vector<std::string>> changed_keys;
   std::map<std::string, std::vector<std::string>> edited_keys;
+  std::vector<std::filesystem::path> kept_files;  // Prometheus's files that differ from Keel's.
 };
 
 // Writes the configuration and the credentials of each machine to output_directory/NAME. A later

@@ -19,7 +19,7 @@ toml::table& get_or_create_table(toml::table& parent, std::string_view key) {
 
 // `source` is the same table as `sections`, with the positions for errors.
 void add_sections(const config::Table& source, const toml::table& sections, toml::table& settings) {
-  // Daemons check their own keys. These are the ones that the generated keys depend on.
+  // The generated keys depend on these two. check_config_files validates the others.
   source.get_table("node").get_tables("shard");
   source.get_table("agent").get_string("socket_directory", "");
   for (const auto& [name, keys] : sections) {

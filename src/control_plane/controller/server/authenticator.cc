@@ -27,6 +27,8 @@ api::TokenInfo read_token(const config::Table& table) {
   return token;
 }
 
+}  // namespace
+
 ConfiguredTokens load_tokens(const std::filesystem::path& path) {
   const config::Table root = config::Table::load_file(path);
   ConfiguredTokens tokens;
@@ -38,8 +40,6 @@ ConfiguredTokens load_tokens(const std::filesystem::path& path) {
   root.reject_unknown_keys();
   return tokens;
 }
-
-}  // namespace
 
 Authenticator::Authenticator(Database& database, const std::filesystem::path& tokens_file)
     : database_(database), tokens_({tokens_file}, std::bind_front(load_tokens, tokens_file)) {}

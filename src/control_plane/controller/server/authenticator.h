@@ -10,6 +10,9 @@
 
 namespace keel::controller {
 
+// Reads a tokens_file. Throws Error, naming the line, if it is invalid.
+ConfiguredTokens load_tokens(const std::filesystem::path& path);
+
 // Maps bearer tokens to their roles. Thread-safe. The tokens_file has an entry for each token that
 // must work before the first call of the API:
 //
