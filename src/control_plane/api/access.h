@@ -25,11 +25,12 @@ std::string format_roles(const std::vector<Role>& roles, std::string_view separa
 
 // What controllers know about a token. They never store the token itself.
 struct TokenInfo {
-  std::string name;  // For operators. It need not be unique.
+  std::string name;  // A label for operators, which need not be unique.
   security::Sha256 sha256{};
   std::vector<Role> roles;
-  std::optional<std::string> tenant;     // With kTenant, which excludes other roles.
-  std::optional<std::string> node_name;  // With kNode: the only node that it may speak for.
+  // Only a kTenant token, which has no other role, has a tenant.
+  std::optional<std::string> tenant;
+  std::optional<std::string> node_name;  // A kNode token is valid only for this node.
   std::optional<std::string> host_name;  // With kHost alone: the host whose volumes it reaches.
 
   bool has_role(Role role) const { return std::ranges::count(roles, role) > 0; }
@@ -78,8 +79,9 @@ struct TenantInfo {
 };
 
 struct KeyRotation {
-  std::string cluster_key_id;                // Of the key that wraps the keys of new volumes.
-  std::uint64_t remaining_volume_count = 0;  // Their keys are still wrapped by another.
+  std::string cluster_key_id;  // This cluster key wraps the keys of new volumes.
+  // Another cluster key still wraps the keys of these volumes.
+  std::uint64_t remaining_volume_count = 0;
 };
 
 }  // namespace keel::api

@@ -21,7 +21,7 @@ inline constexpr std::uint32_t kPageVolumeCountMax = 1000;
 // Throws Error with kInvalidArgument, naming `parameter`, unless `name` is a valid name.
 void validate_name(std::string_view parameter, std::string_view name);
 
-// For messages: returns the name in quotes, followed by the tenant unless that is the default one.
+// Returns the name for a message: in quotes, followed by the tenant unless that is the default one.
 std::string format_volume_name(std::string_view tenant, std::string_view name);
 
 // Returns 16 hexadecimal digits.
@@ -99,7 +99,7 @@ struct Allocation {
   bool operator==(const Allocation&) const = default;
 };
 
-// From the best to the worst. A volume has the health of its worst stripe.
+// The values are ordered from the best to the worst. A volume has the health of its worst stripe.
 enum class Health : std::uint8_t {
   kClean,
   // A member's node has just restarted, and the holder has not reported since.
@@ -123,7 +123,7 @@ struct MemberInfo {
   StoreId store_id{};
   std::string node_name;
   std::uint32_t shard_index = 0;
-  bool is_live = false;  // Its store is up and has not lost it.
+  bool is_live = false;  // The member's store is up and has not lost it.
 };
 
 struct StripeInfo {
@@ -146,7 +146,8 @@ struct VolumeInfo {
   bool is_held_for_repair = false;    // A controller has the lease, and any attach preempts it.
   LeaseEpoch lease_epoch{};
   RateOverrides overrides;
-  // An increase that is admitted, and takes effect once members have moved to stores with room.
+  // An increase that is admitted, and takes effect once members have moved to stores with free
+  // capacity.
   std::optional<Allocation> pending_allocation;
   // There is a pending_allocation, or the holder has not confirmed the latest update.
   bool is_update_pending = false;

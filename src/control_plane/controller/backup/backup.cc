@@ -101,7 +101,7 @@ std::map<std::string, Record> prepare_records(const ControllerConfig& config, co
 BackupSummary write_backup(const ControllerConfig& config, const std::filesystem::path& path) {
   RecordStore store(config);
   const Backup backup = store.read_records();
-  // A periodic backup must not replace the last good one after the database was lost.
+  // A periodic backup must not replace the last valid one after the database was lost.
   if (!backup.has_complete_cluster()) {
     throw Error(StatusCode::kNotFound,
                 fmt::format("etcd has no complete cluster below {}; finish any restore, and check "

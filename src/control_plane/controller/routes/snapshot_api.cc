@@ -106,8 +106,8 @@ std::string SnapshotApi::roll_back_volume(const ApiRequest& request) {
       });
 }
 
-// The response is written at once, and without news it stays in the connection's buffer until there
-// is some. The holder then asks again. A waiting holder therefore occupies no thread.
+// The response is written at once, and without an event it stays in the connection's buffer until
+// there is one. The holder then asks again. A waiting holder therefore occupies no thread.
 std::string SnapshotApi::watch_leases(const ApiRequest& request) {
   const std::string holder = get_parameter(request, "holder");
   api::validate_name("holder", holder);

@@ -89,7 +89,8 @@ void count_nodes(const Context& context, ClusterStatus& status) {
         std::min(status.heartbeat_revision,
                  context.state.get_key_revision(std::string{kNodeKeyPrefix} + name));
     add_full_stores(node.record, status);
-    // Without this, a drain would look healthy before and between its batches of replacements.
+    // Without this check, a drain would look healthy before and between its batches of
+    // replacements.
     if (node.record.state == NodeState::kDraining && context.state.count_members(node.record) > 0)
       add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
     if (node.record.state == NodeState::kMaintenance)

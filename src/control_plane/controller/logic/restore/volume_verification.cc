@@ -157,7 +157,8 @@ void assign_members(const Context& context, const Orphans& chosen, StripeRecord&
   }
 }
 
-// A claimed member is gone if its store is, or if the answer to a swap was lost with the database.
+// A claimed member is missing if its store is, or if the answer to a swap was lost with the
+// database.
 void drop_missing_members(const Orphans& found, StripeRecord& stripe) {
   for (Member& member : stripe.members)
     if (std::ranges::count(found, member.member_id, get_member_id) == 0)
@@ -214,7 +215,8 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     stripe_members.push_back(is_claimed ? list_claimed_members(found, stripe)
                                         : choose_members(state, found));
   }
-  // Otherwise a snapshot may only seem incomplete. Nodes keep those above last_snapshot_id.
+  // Until all members have reported, a complete snapshot may seem incomplete. Nodes keep those
+  // above last_snapshot_id.
   if (std::ranges::all_of(stripe_members,
                           [](const Orphans& members) { return members.size() >= 2; })) {
     if (Transaction writes = plan_snapshot_correction(state, restored, stripe_members);

@@ -24,22 +24,23 @@ struct StoreEntry {
   std::string node_name;
   std::string failure_domain;
   DomainId domain_id{};
-  // It is also kDraining for a draining store of an active node.
+  // node_state is also kDraining for a draining store of an active node.
   api::NodeState node_state = api::NodeState::kActive;
   std::uint32_t shard_index = 0;
-  bool is_current = false;  // Its node lists it.
+  bool is_current = false;  // The node's latest heartbeat lists the store.
 
   // The node's start_revision, and the local times at which it and the last heartbeat were applied.
   Revision start_revision{};
   TimePoint start_time;
   std::optional<TimePoint> heartbeat_time;
 
-  absl::btree_map<MemberId, MemberRecord> members;  // Without known_revision.
+  absl::btree_map<MemberId, MemberRecord> members;  // These records lack known_revision.
   MemberLog member_log;
   std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
   ReleasedSpace released_space;
-  std::uint32_t arriving_member_count = 0;  // It is their destination, and has no candidate yet.
+  // These members have the store as their destination, and no candidate yet.
+  std::uint32_t arriving_member_count = 0;
   // Replicas that are being copied to and from the store.
   std::uint32_t incoming_rebuild_count = 0;
   std::uint32_t outgoing_rebuild_count = 0;
@@ -67,7 +68,8 @@ struct NodeEntry {
   NodeRecord record;
   TimePoint start_time;
   std::optional<TimePoint> heartbeat_time;  // Absent if none was applied since the snapshot.
-  std::optional<TimePoint> state_time;      // Of the last change of record.state, likewise.
+  // The time of the last change of record.state, if one was applied.
+  std::optional<TimePoint> state_time;
 };
 
 // Readers count only in stripe_count, and predecessors also in snapshot_count.
@@ -83,7 +85,7 @@ struct VolumeTotals {
 // With can_commit and apply_writes, a test can use one as the database, and copies as stale caches.
 class ClusterState {
  public:
-  // By qualify_name.
+  // The keys are results of qualify_name.
   using VolumeMap = std::map<std::string, std::shared_ptr<const VolumeRecord>, std::less<>>;
   using SnapshotMap = std::map<SnapshotId, SnapshotRecord>;
 

@@ -49,15 +49,16 @@ struct StripeRecord {
   Revision grant_revision = kCommitRevision;  // The last change of the lease or the membership.
   bool is_clean = true;
   bool is_available = true;
-  std::uint32_t excluded_slot = wire::kWitnessSlot;  // From the last report with is_available.
+  // The last report with is_available set this slot.
+  std::uint32_t excluded_slot = wire::kWitnessSlot;
   std::uint64_t snapshot_block_count = 0;  // The sum of its snapshots' booked_block_count.
-  Sequence origin_sequence{};              // Of a clone: see Origin.
-  // Both replicas have the snapshots up to it, unless they are lost. A candidate has them too by
-  // the time it is swapped in.
+  Sequence origin_sequence{};              // Only a clone has one. See Origin.
+  // Both replicas have all snapshots up to this one, unless they are lost. A candidate has them too
+  // by the time it is swapped in.
   SnapshotId replicated_snapshot_id{};
-  std::vector<wire::MemberProgress> member_progress;  // From the last holder that reported it.
-  std::optional<Ancestors> ancestors;                 // Of the clone of a clone.
-  std::uint64_t allocated_bytes = 0;                  // From the replica in get_metered_slot().
+  std::vector<wire::MemberProgress> member_progress;  // The progress that a holder last reported.
+  std::optional<Ancestors> ancestors;                 // Only the clone of a clone has ancestors.
+  std::uint64_t allocated_bytes = 0;  // The size of the replica in get_metered_slot().
 
   bool has_destination() const {
     return std::ranges::any_of(members,
@@ -93,7 +94,7 @@ enum class HolderKind : std::uint8_t { kNone, kClient, kRepair };
 struct StandbyRecord {
   std::string holder;
   LeaseEpoch attach_epoch{};
-  bool is_source = false;  // It takes the lease back from a destination that is silent.
+  bool is_source = false;  // A source takes the lease back from a destination that stops reporting.
   LeaseEpoch last_lease_epoch{};
   bool has_requests = false;
 };
@@ -102,12 +103,13 @@ struct LeaseRecord {
   LeaseEpoch epoch{};
   HolderKind holder_kind = HolderKind::kNone;
   std::string holder;
-  // While held: the holder's wait is not known to have ended. Otherwise: the next lease must wait.
+  // For a held lease, the holder's takeover wait is not known to have ended. For a released lease,
+  // the next holder must wait.
   bool is_takeover = false;
   // The name of the active attachment, and the request_id of recent attaches, the latest last.
   LeaseEpoch attach_epoch{};
   std::vector<std::string> attach_request_ids;
-  std::optional<std::uint64_t> report_number;  // Of the last report that was applied.
+  std::optional<std::uint64_t> report_number;  // The number of the last report that was applied.
   // When the stripes' state was last known to be the holder's current view.
   Revision confirmed_revision = kCommitRevision;
   // An unchanged report writes nothing, and may go to any controller. The leader sets this flag to
@@ -120,8 +122,8 @@ struct LeaseRecord {
   SnapshotId claimed_snapshot_id{};
   bool has_attachment_ended = false;
   std::optional<StandbyRecord> standby{};
-  // Of the last client lease that ended. Its attachment outlives that lease unless it has ended
-  // too.
+  // The holder of the last client lease that ended. Its attachment outlives that lease unless it
+  // has ended too.
   std::string former_holder{};
 
   bool is_handover_requested() const { return standby && standby->has_requests; }
@@ -139,7 +141,7 @@ inline std::string qualify_name(std::string_view tenant, std::string_view name) 
   return std::string{tenant}.append("\t").append(name);
 }
 
-// What a volume's lease and members rest on. See restore.h.
+// The source of a volume's recorded lease and members. See restore.h.
 enum class Provenance : std::uint8_t { kVerified, kBackup, kClaim };
 
 // The snapshot from which a clone started. It and its volume may have been deleted.
@@ -175,12 +177,13 @@ struct VolumeRecord {
   std::string tenant = api::kDefaultTenant;
   VolumeId volume_id{};
   std::uint64_t size_bytes = 0;
-  api::Tier tier;     // As it was configured when the volume was given it.
+  api::Tier tier;     // The tier's settings at the time when the volume got the tier.
   qos::Settings qos;  // The tier's, with `overrides`.
   security::WrappedKey volume_key;
   std::string create_request_id;
   api::RateOverrides overrides;
-  std::vector<std::string> update_request_ids;  // Of recent updates, the latest last.
+  // The request_id of recent updates, the latest last.
+  std::vector<std::string> update_request_ids;
   // What the holder gets, instead of size_bytes and qos.reservation_iops, until the members that do
   // not fit their stores have reached their destinations.
   std::optional<api::Allocation> interim_allocation;
@@ -190,8 +193,8 @@ struct VolumeRecord {
   std::optional<OriginRecord> origin;
   bool is_reader = false;  // See clones.h.
   SnapshotId last_snapshot_id{};
-  std::vector<SnapshotId> snapshot_ids;  // Of its SnapshotRecords, ascending.
-  bool is_snapshot_pending = false;      // That of last_snapshot_id.
+  std::vector<SnapshotId> snapshot_ids;  // The identifiers of its SnapshotRecords, ascending.
+  bool is_snapshot_pending = false;      // This flag refers to last_snapshot_id.
   IoAccount io;
   std::optional<LineageRecord> lineage;
   std::vector<std::string> host_names;  // See assignments.h.
@@ -265,12 +268,13 @@ struct StoreRecord {
   // The last change of what grants say about the store: its endpoint, its corrupt members and its
   // maintenance. For a former store, the heartbeat that first omitted it.
   Revision grant_revision = kCommitRevision;
-  bool is_inventoried = false;  // It has reported its members since the last restore.
+  bool is_inventoried = false;  // The store has reported its members since the last restore.
   std::uint32_t shard_index = 0;
   // The generations from this one on were issued to the node's current process, and to no other.
   std::uint64_t first_generation = 0;
-  // It was a former store, and has not yet reported first_generation. The heartbeat that listed it
-  // again may be a delayed one from before its disk was emptied, so it gets no new members.
+  // The store was a former store, and has not yet reported first_generation. The heartbeat that
+  // listed it again may be a delayed one from before its disk was emptied, so it gets no new
+  // members.
   bool is_returning = false;
   bool is_draining = false;
 
@@ -321,17 +325,18 @@ struct DeletedIoRecord {
 
 struct TenantRecord {
   api::Quota quota;
-  std::vector<std::string> request_ids;  // Of recent changes, the latest last.
+  std::vector<std::string> request_ids;  // The request_id of recent changes, the latest last.
 };
 
-// It outlives a revocation, to override the tokens_file and a creation that was delayed.
+// A token's record outlives its revocation, to override the tokens_file and a creation that was
+// delayed.
 struct TokenRecord {
   api::TokenInfo info;
   bool is_revoked = false;
 };
 
 struct ClusterKeyRecord {
-  security::ClusterKeyId current_id{};  // It wraps the keys of new volumes.
+  security::ClusterKeyId current_id{};  // This cluster key wraps the keys of new volumes.
 };
 
 struct RestoreRecord {
@@ -379,7 +384,8 @@ inline std::string get_record_key(const TokenRecord& token) {
 
 struct Write {
   std::string key;
-  Revision expected_revision{};  // Of the key's last write. Zero if the key must not exist.
+  // The revision of the key's last write, or zero if the key must not exist.
+  Revision expected_revision{};
   Record record;
 };
 

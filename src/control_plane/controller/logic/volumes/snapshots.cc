@@ -161,7 +161,7 @@ void complete_snapshot(const ClusterState& state, const wire::LeaseReport& repor
     stripe.sequence = summary.sequence;
     stripe.booked_block_count = stripe.allocated_block_count =
         std::min(stripe.allocated_block_count, summary.allocated_block_count);
-    // The member may have compared with a snapshot whose deletion it has not heard of yet.
+    // The member may have compared with a snapshot whose deletion it has not received yet.
     if (summary.previous_snapshot_id == previous_id)
       stripe.booked_block_count = std::min(stripe.booked_block_count, summary.added_block_count);
     volume.stripes[index].snapshot_block_count += stripe.booked_block_count;
