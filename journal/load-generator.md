@@ -30,7 +30,7 @@ with the recurrence). So the table gains much less at depth than on cached block
 rest to cache misses, since 256 buffers fill the 1 MiB L2 cache. These runs had at most one page
 fault in a second.
 
-The ledger keeps 32 bytes a block and no history. NBD does not order concurrent writes, so there an
+The verifier keeps 32 bytes a block and no history. NBD does not order concurrent writes, so there an
 acknowledgement only rules out the versions from before the block last had no write in flight. That
 is exact without concurrent writes, and never accuses a correct server.
 

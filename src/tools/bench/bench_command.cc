@@ -26,7 +26,7 @@ struct Arguments {
   std::vector<std::filesystem::path> merged_paths;
   bool is_json = false;
   bool lists_volumes = false;
-  RunOptions run{.random_seed = std::random_device{}()};
+  RunOptions options{.random_seed = std::random_device{}()};
 };
 
 // Lets the run delete its volumes after SIGINT or SIGTERM. Repeating the signal ends the process.
@@ -57,13 +57,13 @@ Part get_part(const Arguments& arguments, const Scenario& scenario) {
 
 Interface get_interface(const Arguments& arguments) {
   if (arguments.interface_name.empty())
-    return arguments.run.uris.empty() ? Interface::kNative : Interface::kNbd;
+    return arguments.options.uris.empty() ? Interface::kNative : Interface::kNbd;
   return static_cast<Interface>(std::ranges::find(kInterfaceNames, arguments.interface_name) -
                                 kInterfaceNames.begin());
 }
 
 RunOptions get_run_options(const Arguments& arguments, const Scenario& scenario) {
-  RunOptions options = arguments.run;
+  RunOptions options = arguments.options;
   options.interface = get_interface(arguments);
   const bool is_native = options.interface == Interface::kNative;
   if (!arguments.cpu_list.empty()) options.cpus = config::parse_cpu_list(arguments.cpu_list);
@@ -139,7 +139,7 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
 
 void add_bench_command(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  RunOptions& run = arguments->run;
+  RunOptions& options = arguments->options;
   CLI::App& command =
       *app.add_subcommand("bench", "Run a load scenario on new volumes and check every read");
   command.add_option("SCENARIO", arguments->scenario_path, "The scenario's TOML file")->required();
@@ -148,28 +148,28 @@ void add_bench_command(CLI::App& app) {
                   "The API to send requests to; by default native, or nbd with --uri")
       ->check(
           CLI::IsMember(std::vector<std::string>(kInterfaceNames.begin(), kInterfaceNames.end())));
-  command.add_option("--directory", run.cluster_directory,
+  command.add_option("--directory", options.cluster_directory,
                      "Use this development cluster instead of KEEL_CONFIG; faults need it");
   command
-      .add_option("--partition-command", run.partition_command,
+      .add_option("--partition-command", options.partition_command,
                   "The program that performs the faults isolate and reconnect")
       ->check(CLI::ExistingFile);
   command.add_option("--cpus", arguments->cpu_list,
                      "CPUs for the workers, which are pinned and spin if there is one for each");
-  command.add_flag("--mix", run.mixes_groups, "Spread every group over all workers");
-  command.add_option("--aggressor-agent", run.aggressor_agent_socket,
+  command.add_flag("--mix", options.mixes_groups, "Spread every group over all workers");
+  command.add_option("--aggressor-agent", options.aggressor_agent_socket,
                      "Attach aggressors through the agent with this control socket");
   command
-      .add_option("--uri", run.uris,
+      .add_option("--uri", options.uris,
                   "OVERWRITE this export instead of creating a volume; once for each volume")
       ->allow_extra_args(false);
   command
-      .add_option("--clients", run.worker_client_count,
+      .add_option("--clients", options.worker_client_count,
                   "Deal each worker's volumes to this many clients, as on separate hosts")
       ->excludes("--uri");
-  command.add_option("--volume-set", run.volume_set,
+  command.add_option("--volume-set", options.volume_set,
                      "Keep the volumes under this name, and use those that an earlier run kept");
-  command.add_option("--seed", run.random_seed, "The random seed; a new one by default");
+  command.add_option("--seed", options.random_seed, "The random seed; a new one by default");
   command.add_flag("--volumes", arguments->lists_volumes, "Print a row for each volume");
   command.add_flag("--json", arguments->is_json, "Print JSON instead of tables");
   command.add_option("--output", arguments->output_path, "Also write the JSON report to this file");

@@ -45,7 +45,7 @@ class NbdTransport::Connection {
  public:
   Connection(reactor::Epoll& epoll, const VolumePlan& volume)
       : sends_flushes_(volume.group->sends_flushes) {
-    // BlockLedger detects a buffer that a read did not fill, so libnbd need not clear it.
+    // BlockVerifier detects a buffer that a read did not fill, so libnbd need not clear it.
     if (!handle_ || nbd_set_pread_initialize(handle_.get(), false) < 0 ||
         nbd_add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION) < 0 ||
         nbd_connect_uri(handle_.get(), volume.uri.c_str()) < 0) {

@@ -50,7 +50,7 @@ class Runner {
         report_{.worker_cpus = assign_cpus(options.cpus, scenario.get_worker_count())},
         backend_(scenario, options) {}
 
-  Report run();
+  Report execute_scenario();
 
  private:
   void create_volumes();
@@ -70,7 +70,7 @@ class Runner {
   std::vector<VolumeResult> collect_results();
   void wait_for_workers();
   void check_interruption() const;
-  void print_progress(std::string_view step) const;
+  void print_progress(std::string_view message) const;
 
   const Scenario& scenario_;
   const RunOptions& options_;
@@ -87,7 +87,7 @@ class Runner {
   std::optional<WorkerPool> workers_;
 };
 
-Report Runner::run() {
+Report Runner::execute_scenario() {
   if (options_.part) part_writer_.emplace(options_.part_path, scenario_, *options_.part);
   report_.interface_name = kInterfaceNames.at(static_cast<std::size_t>(options_.interface));
   report_.random_seed = options_.random_seed;
@@ -138,8 +138,8 @@ void Runner::start_workers() {
   report_.worker_count = scenario_.get_worker_count();
   const bool is_spinning = !report_.worker_cpus.empty();
   const auto write_order = options_.interface == Interface::kNative
-                               ? BlockLedger::WriteOrder::kSubmission
-                               : BlockLedger::WriteOrder::kUnspecified;
+                               ? BlockVerifier::WriteOrder::kSubmission
+                               : BlockVerifier::WriteOrder::kUnspecified;
   workers_.emplace(volumes_, WorkerPool::Options{.worker_count = report_.worker_count,
                                                  .cpus = report_.worker_cpus,
                                                  .mixes_groups = options_.mixes_groups,
@@ -340,15 +340,15 @@ void Runner::check_interruption() const {
   if (is_interrupted_) throw Error(StatusCode::kUnavailable, "the benchmark was interrupted");
 }
 
-void Runner::print_progress(std::string_view step) const {
-  fmt::print(stderr, "[{:5.1f} s] {}\n", get_seconds(BootClock::now() - start_time_), step);
+void Runner::print_progress(std::string_view message) const {
+  fmt::print(stderr, "[{:5.1f} s] {}\n", get_seconds(BootClock::now() - start_time_), message);
 }
 
 }  // namespace
 
 Report run_scenario(const Scenario& scenario, const RunOptions& options,
                     const std::atomic<bool>& is_interrupted) {
-  return Runner{scenario, options, is_interrupted}.run();
+  return Runner{scenario, options, is_interrupted}.execute_scenario();
 }
 
 }  // namespace keel::bench

@@ -35,9 +35,9 @@ void Worker::reset_generator(std::uint64_t random_seed) {
   generator_ = std::make_unique<Generator>(random_seed);
 }
 
-const VolumeLoad& Worker::add_load(const Workload& workload, BlockLedger& ledger,
+const VolumeLoad& Worker::add_load(const Workload& workload, BlockVerifier& verifier,
                                    std::size_t volume_index) {
-  return generator_->add_load(workload, ledger, *transport_, volume_index);
+  return generator_->add_load(workload, verifier, *transport_, volume_index);
 }
 
 std::future<void> Worker::run_loads(const Schedule& schedule) {

@@ -35,7 +35,7 @@ class Worker {
 
   // Replaces the previous phase's generator.
   void reset_generator(std::uint64_t random_seed);
-  const VolumeLoad& add_load(const Workload& workload, BlockLedger& ledger,
+  const VolumeLoad& add_load(const Workload& workload, BlockVerifier& verifier,
                              std::size_t volume_index);
   // The future is ready when every request of the added loads has completed.
   std::future<void> run_loads(const Schedule& schedule);

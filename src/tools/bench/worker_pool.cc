@@ -17,11 +17,12 @@ WorkerPool::WorkerPool(std::span<const VolumePlan> volumes, const Options& optio
                                          ? assignments_.size() % options.worker_count
                                          : choices[dealt_counts[volume.group]++ % choices.size()];
     const std::uint32_t block_bytes = volume.group->get_block_bytes();
-    assignments_.push_back({.volume = &volume,
-                            .worker_index = worker_index,
-                            .volume_index = worker_volumes_[worker_index].size(),
-                            .ledger = {tag_random(), volume.group->working_set_bytes / block_bytes,
-                                       options.write_order, block_bytes}});
+    assignments_.push_back(
+        {.volume = &volume,
+         .worker_index = worker_index,
+         .volume_index = worker_volumes_[worker_index].size(),
+         .verifier = {tag_random(), volume.group->working_set_bytes / block_bytes,
+                      options.write_order, block_bytes}});
     worker_volumes_[worker_index].push_back(&volume);
   }
   for (std::size_t index = 0; index < options.worker_count; ++index) {
@@ -68,7 +69,7 @@ void WorkerPool::prepare_loads(const WorkloadFactory& create_workload, RandomEng
                  .first->second;
       }
       assignment.timeline = workload->timeline;
-      assignment.load = &workers_[assignment.worker_index]->add_load(*workload, assignment.ledger,
+      assignment.load = &workers_[assignment.worker_index]->add_load(*workload, assignment.verifier,
                                                                      assignment.volume_index);
     }
   }

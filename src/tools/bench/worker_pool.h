@@ -14,14 +14,14 @@
 
 namespace keel::bench {
 
-// Distributes volumes over workers, and keeps each volume's BlockLedger from phase to phase.
+// Distributes volumes over workers, and keeps each volume's BlockVerifier from phase to phase.
 class WorkerPool {
  public:
   struct Options {
     unsigned worker_count = 1;
     std::vector<unsigned> cpus;  // One for each worker, or none.
     bool mixes_groups = false;   // Ignores Group::worker_indexes.
-    BlockLedger::WriteOrder write_order = BlockLedger::WriteOrder::kUnspecified;
+    BlockVerifier::WriteOrder write_order = BlockVerifier::WriteOrder::kUnspecified;
   };
   // Called on each worker's thread with that worker's volumes.
   using TransportFactory =
@@ -50,7 +50,7 @@ class WorkerPool {
     const VolumePlan* volume = nullptr;
     std::size_t worker_index = 0;
     std::size_t volume_index = 0;  // In the worker's transport.
-    BlockLedger ledger;
+    BlockVerifier verifier;
     const VolumeLoad* load = nullptr;
     const LatencyTimeline* timeline = nullptr;
   };

@@ -64,7 +64,7 @@ class GeneratorTest : public testing::Test {
  protected:
   GeneratorTest() {
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
-      ledgers.emplace_back(index + 1, kBlockCount, BlockLedger::WriteOrder::kSubmission);
+      verifiers.emplace_back(index + 1, kBlockCount, BlockVerifier::WriteOrder::kSubmission);
       add_load(create_sweep_workload(group, Operation::kWrite), index);
     }
     run_loads(1s);
@@ -72,7 +72,7 @@ class GeneratorTest : public testing::Test {
   }
 
   const Measurement& add_load(const Workload& workload, std::size_t volume_index = 0) {
-    return generator->add_load(workload, ledgers[volume_index], transport, volume_index)
+    return generator->add_load(workload, verifiers[volume_index], transport, volume_index)
         .get_measurement();
   }
 
@@ -104,7 +104,7 @@ class GeneratorTest : public testing::Test {
   const ZipfDistribution offsets{kBlockCount, 0.99, random};
   FakeTransport transport;
   std::atomic<TimePoint> fault_time{kNever};
-  std::deque<BlockLedger> ledgers;
+  std::deque<BlockVerifier> verifiers;
   std::optional<Generator> generator{1};
 };
 
@@ -269,8 +269,8 @@ TEST_F(GeneratorTest, SweepOfSparseSectorsReadsOnlyWrittenChunksAndFindsLostSect
   constexpr std::uint32_t kSectorBytes = 512;
   const Group sectors{.working_set_bytes = group.working_set_bytes, .request_bytes = kSectorBytes};
   std::ranges::fill(transport.volumes[0], std::byte{});
-  ledgers[0] = {7, sectors.working_set_bytes / kSectorBytes, BlockLedger::WriteOrder::kSubmission,
-                kSectorBytes};
+  verifiers[0] = {7, sectors.working_set_bytes / kSectorBytes,
+                  BlockVerifier::WriteOrder::kSubmission, kSectorBytes};
   add_load({.request_count_max = 3});
   run_loads(1s);
 

@@ -4,9 +4,9 @@
 
 namespace keel::bench {
 
-const VolumeLoad& Generator::add_load(const Workload& workload, BlockLedger& ledger,
+const VolumeLoad& Generator::add_load(const Workload& workload, BlockVerifier& verifier,
                                       Transport& transport, std::size_t volume_index) {
-  return loads_.emplace_back(*this, workload, ledger, transport, volume_index);
+  return loads_.emplace_back(*this, workload, verifier, transport, volume_index);
 }
 
 void Generator::start(const Schedule& schedule) {

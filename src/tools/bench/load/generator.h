@@ -20,8 +20,8 @@ class Generator {
   explicit Generator(std::uint64_t random_seed) : random_(random_seed) {}
 
   // The result lives as long as the generator.
-  const VolumeLoad& add_load(const Workload& workload, BlockLedger& ledger, Transport& transport,
-                             std::size_t volume_index);
+  const VolumeLoad& add_load(const Workload& workload, BlockVerifier& verifier,
+                             Transport& transport, std::size_t volume_index);
   void start(const Schedule& schedule);
 
   // Call it after each Transport::poll: `now` becomes the completion time of what that completed.
@@ -34,9 +34,9 @@ class Generator {
 
  private:
   struct ScheduledLoad final : VolumeLoad {
-    ScheduledLoad(Generator& generator, const Workload& workload, BlockLedger& ledger,
+    ScheduledLoad(Generator& generator, const Workload& workload, BlockVerifier& verifier,
                   Transport& transport, std::size_t volume_index)
-        : VolumeLoad(workload, ledger, transport, volume_index),
+        : VolumeLoad(workload, verifier, transport, volume_index),
           timer([this, &generator] { generator.run_slice(*this); }) {}
 
     Timer timer;

@@ -19,14 +19,14 @@ std::string_view to_string(Operation operation) {
 
 }  // namespace
 
-VolumeLoad::VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport& transport,
+VolumeLoad::VolumeLoad(const Workload& workload, BlockVerifier& verifier, Transport& transport,
                        std::size_t volume_index)
     : workload_(workload),
-      ledger_(ledger),
+      verifier_(verifier),
       transport_(transport),
       volume_index_(volume_index),
       slots_(workload.depth),
-      is_block_changed_(ledger.get_block_count()) {
+      is_block_changed_(verifier.get_block_count()) {
   const std::size_t block_count =
       std::size_t{workload.request_block_count} * workload.size_mix.get_maximum();
   const std::size_t stride = divide_rounding_up(block_count * block_bytes_, kBlockBytes);
@@ -164,8 +164,8 @@ VolumeLoad::Slot& VolumeLoad::take_pending_slot(TimePoint now) {
 void VolumeLoad::accept_arrival(TimePoint now) {
   Slot& slot = take_pending_slot(now);
   while (workload_.skips_unwritten && arrival_count_ + 1 < workload_.request_count_max &&
-         !ledger_.has_written(arrival_count_ * workload_.request_block_count,
-                              workload_.request_block_count)) {
+         !verifier_.has_written(arrival_count_ * workload_.request_block_count,
+                                workload_.request_block_count)) {
     ++arrival_count_;
   }
   const std::uint64_t offset =
@@ -173,7 +173,7 @@ void VolumeLoad::accept_arrival(TimePoint now) {
           ? arrival_count_
           : std::uint64_t{workload_.offsets->draw_index(*random_)} + workload_.offset_rotation;
   slot.block_count = workload_.request_block_count * workload_.size_mix.draw_multiple(*random_);
-  const std::uint64_t offset_count = ledger_.get_block_count() / slot.block_count;
+  const std::uint64_t offset_count = verifier_.get_block_count() / slot.block_count;
   const bool is_read = std::bernoulli_distribution{workload_.read_share}(*random_);
   slot.operation =
       workload_.metadata_operation.value_or(is_read ? Operation::kRead : Operation::kWrite);
@@ -184,7 +184,7 @@ void VolumeLoad::accept_arrival(TimePoint now) {
       hot_spot.share > 0 && std::bernoulli_distribution{hot_spot.share}(*random_)) {
     slot.offset_bytes = hot_spot.redirect_offset(slot.offset_bytes, now - schedule_.start);
   }
-  slot.write_version = is_read ? 0 : ledger_.create_version();
+  slot.write_version = is_read ? 0 : verifier_.create_version();
   slot.intended_time = is_open_loop() ? next_arrival_ : now;
   slot.processed_block_count = 0;
 
@@ -201,9 +201,9 @@ std::uint32_t VolumeLoad::prepare_blocks(Slot& slot, std::uint32_t block_count_m
   for (std::uint32_t index = begin; index < end; ++index) {
     const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     if (slot.operation == Operation::kRead) {
-      slot.oldest_versions[index] = ledger_.start_read(block_index, get_block(slot, index));
+      slot.oldest_versions[index] = verifier_.start_read(block_index, get_block(slot, index));
     } else {
-      ledger_.start_write(block_index, slot.write_version, get_block(slot, index));
+      verifier_.start_write(block_index, slot.write_version, get_block(slot, index));
     }
   }
   slot.processed_block_count = end;
@@ -250,7 +250,7 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
   }
 
   if (slot.operation == Operation::kTrim && !workload_.metadata_operation) {
-    ledger_.acknowledge_trim();
+    verifier_.acknowledge_trim();
     is_draining_ = false;
     action_time_ = now + workload_.action_interval;
     return release_slot(slot, now);
@@ -272,7 +272,7 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
   }
   for (std::uint32_t index = 0; index < slot.block_count; ++index) {
     const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
-    ledger_.acknowledge_write(block_index, slot.write_version);
+    verifier_.acknowledge_write(block_index, slot.write_version);
     measurement_.changed_block_count += !is_block_changed_[block_index];
     is_block_changed_[block_index] = true;
   }
@@ -304,7 +304,7 @@ std::uint32_t VolumeLoad::check_blocks(Slot& slot, std::uint32_t block_count_max
   for (std::uint32_t index = begin; index < end; ++index) {
     const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
     const auto defect =
-        ledger_.check_read(block_index, slot.oldest_versions[index], get_block(slot, index));
+        verifier_.check_read(block_index, slot.oldest_versions[index], get_block(slot, index));
     if (defect) record_error(slot, fmt::format("block_index={}: {}", block_index, *defect));
   }
   measurement_.checked_block_count += end - begin;

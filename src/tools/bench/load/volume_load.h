@@ -10,7 +10,7 @@
 
 #include "common/base/geometry.h"
 #include "common/base/intrusive_list.h"
-#include "tools/bench/load/block_ledger.h"
+#include "tools/bench/load/block_verifier.h"
 #include "tools/bench/load/histogram.h"
 #include "tools/bench/load/hot_spot.h"
 #include "tools/bench/load/latency_timeline.h"
@@ -39,7 +39,7 @@ struct Workload {
   std::uint32_t request_block_count = 1;
   SizeMix size_mix;
   double read_share = 0;
-  // A trim or block status in place of every read and write. The ledger does not see it.
+  // A trim or block status in place of every read and write. The verifier does not see it.
   std::optional<Operation> metadata_operation;
   // Draws offsets in units of the request size. Null selects sequential offsets.
   const ZipfDistribution* offsets = nullptr;
@@ -108,7 +108,7 @@ class VolumeLoad : public ListNode<> {
   // The most submissions of one call. One that is refused has no block to fill.
   static constexpr std::uint32_t kSliceSubmissionCount = 256;
 
-  VolumeLoad(const Workload& workload, BlockLedger& ledger, Transport& transport,
+  VolumeLoad(const Workload& workload, BlockVerifier& verifier, Transport& transport,
              std::size_t volume_index);
 
   // Whenever a request completes, the load moves itself to `completed_loads`.
@@ -140,8 +140,8 @@ class VolumeLoad : public ListNode<> {
     Status status;
     std::uint32_t processed_block_count = 0;  // Progress of preparing, then of checking.
     std::uint32_t block_count = 0;            // Of its data.
-    BlockLedger::Version write_version = 0;
-    std::vector<BlockLedger::Version> oldest_versions;  // For each block of a read.
+    BlockVerifier::Version write_version = 0;
+    std::vector<BlockVerifier::Version> oldest_versions;  // For each block of a read.
   };
 
   struct alignas(kBlockBytes) Block {
@@ -166,8 +166,8 @@ class VolumeLoad : public ListNode<> {
   void record_error(const Slot& slot, std::string_view description);
 
   Workload workload_;
-  BlockLedger& ledger_;
-  const std::uint32_t block_bytes_ = ledger_.get_block_bytes();
+  BlockVerifier& verifier_;
+  const std::uint32_t block_bytes_ = verifier_.get_block_bytes();
   Transport& transport_;
   std::size_t volume_index_;
   Schedule schedule_;

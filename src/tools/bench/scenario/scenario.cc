@@ -36,7 +36,7 @@ constexpr double kLoadShareMin = 0.01;
 constexpr double kLoadShareMax = 100;
 constexpr double kReservationShareMax = 1000;
 constexpr Duration kPhaseDurationMax = 168h;
-// BlockLedger takes 32 bytes for each block, or 8 GiB for this many.
+// BlockVerifier takes 32 bytes for each block, or 8 GiB for this many.
 constexpr std::uint64_t kGroupBlockCountMax = std::uint64_t{1} << 28;
 constexpr std::uint64_t kGroupBufferBytesMax = std::uint64_t{16} << 30;
 

@@ -16,7 +16,7 @@ namespace keel::bench {
 // A read may return a version unless the write of another version both follows it and was
 // acknowledged before the read started. A block reads as zeros before its first write, and
 // after a trim.
-class BlockLedger {
+class BlockVerifier {
  public:
   using Version = std::uint64_t;
 
@@ -27,8 +27,8 @@ class BlockLedger {
 
   // `volume_tag` must differ between volumes and between runs. `block_bytes` is the unit of
   // requests: kBlockBytes, or a multiple of 512 below it.
-  BlockLedger(std::uint64_t volume_tag, std::uint64_t block_count, WriteOrder write_order,
-              std::uint32_t block_bytes = kBlockBytes);
+  BlockVerifier(std::uint64_t volume_tag, std::uint64_t block_count, WriteOrder write_order,
+                std::uint32_t block_bytes = kBlockBytes);
 
   std::uint64_t get_block_count() const { return blocks_.size(); }
   std::uint32_t get_block_bytes() const { return block_bytes_; }

@@ -1,4 +1,4 @@
-#include "tools/bench/load/block_ledger.h"
+#include "tools/bench/load/block_verifier.h"
 
 #include <fmt/core.h>
 
@@ -70,19 +70,19 @@ bool is_pattern_intact(const Block& block, std::size_t word_count) {
 
 }  // namespace
 
-BlockLedger::BlockLedger(std::uint64_t volume_tag, std::uint64_t block_count,
-                         WriteOrder write_order, std::uint32_t block_bytes)
+BlockVerifier::BlockVerifier(std::uint64_t volume_tag, std::uint64_t block_count,
+                             WriteOrder write_order, std::uint32_t block_bytes)
     : volume_tag_(volume_tag),
       write_order_(write_order),
       block_bytes_(block_bytes),
       blocks_(block_count) {}
 
-bool BlockLedger::has_written(std::uint64_t first_block, std::uint32_t block_count) const {
+bool BlockVerifier::has_written(std::uint64_t first_block, std::uint32_t block_count) const {
   return std::ranges::any_of(std::span{blocks_}.subspan(first_block, block_count),
                              [](const BlockState& state) { return state.newest_version > 0; });
 }
 
-void BlockLedger::start_write(std::uint64_t block_index, Version version, MutableBytes block) {
+void BlockVerifier::start_write(std::uint64_t block_index, Version version, MutableBytes block) {
   auto& contents = *reinterpret_cast<Block*>(block.data());
   contents.volume_tag = volume_tag_;
   contents.block_index = block_index;
@@ -94,7 +94,7 @@ void BlockLedger::start_write(std::uint64_t block_index, Version version, Mutabl
   if (state.pending_write_count++ == 0) state.first_concurrent_version = version;
 }
 
-void BlockLedger::acknowledge_write(std::uint64_t block_index, Version version) {
+void BlockVerifier::acknowledge_write(std::uint64_t block_index, Version version) {
   BlockState& state = blocks_[block_index];
   const bool is_ordered = write_order_ == WriteOrder::kSubmission;
   state.oldest_version =
@@ -102,7 +102,8 @@ void BlockLedger::acknowledge_write(std::uint64_t block_index, Version version) 
   --state.pending_write_count;
 }
 
-BlockLedger::Version BlockLedger::start_read(std::uint64_t block_index, MutableBytes block) const {
+BlockVerifier::Version BlockVerifier::start_read(std::uint64_t block_index,
+                                                 MutableBytes block) const {
   // Buffers are reused, so a read that transfers nothing or only a prefix could otherwise pass.
   auto& contents = *reinterpret_cast<Block*>(block.data());
   contents.volume_tag = ~volume_tag_;
@@ -110,8 +111,8 @@ BlockLedger::Version BlockLedger::start_read(std::uint64_t block_index, MutableB
   return std::max(blocks_[block_index].oldest_version, trim_version_);
 }
 
-std::optional<std::string> BlockLedger::check_read(std::uint64_t block_index,
-                                                   Version oldest_version, Bytes block) const {
+std::optional<std::string> BlockVerifier::check_read(std::uint64_t block_index,
+                                                     Version oldest_version, Bytes block) const {
   const auto& contents = *reinterpret_cast<const Block*>(block.data());
   if (contents.volume_tag == ~volume_tag_) return "the read did not fill its buffer";
   if (contents.volume_tag == 0 &&
