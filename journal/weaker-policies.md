@@ -31,6 +31,6 @@ not tell the product's algorithm from them, and each change had to keep all four
 | Emulate them by editing policies and counters before the scheduler | FIFO and dmClock's limits cannot be expressed so |
 | **`qos/comparison/`: a textbook scheduler, and a subclass that passes all flows to it** | Chosen. The subclass is final, so a call costs one predictable branch and no indirection |
 
-The textbook scheduler no longer inherits what the branches had left on: turns among reserved flows, the store's write
-delays, the charges for map pages, and the backlog that steers reads. The cap gates and the arrival curve still ask for the
+The textbook scheduler no longer inherits what the branches had left on: turns among reserved flows,
+the charges for map pages, and the backlog that steers reads. The cap gates and the arrival curve still ask for the
 algorithm, once each.

@@ -70,6 +70,7 @@ class Flow {
     return (conforming_requests_.empty() ? bulk_requests_ : conforming_requests_).front();
   }
   const FlowPolicy& get_policy() const { return policy_; }
+  TimePoint get_pause_end() const { return pause_end_; }
   std::optional<Usage> take_usage() { return meter_.take_usage(); }
 
  private:

@@ -27,6 +27,7 @@ void TextbookScheduler::set_policy(FlowState& state, const FlowPolicy& policy) {
 void TextbookScheduler::enqueue(const Flow& flow, ScheduledRequest& request, TimePoint now) {
   if (algorithm_ == Algorithm::kFifo) return fifo_requests_.push_back(request);
   FlowState& state = states_[&flow];
+  state.flow = &flow;
   if (state.policy != flow.get_policy()) set_policy(state, flow.get_policy());
   if (algorithm_ == Algorithm::kDmclock) charge_remote_service(state, request, now);
   const bool was_empty = state.requests.empty();
@@ -116,7 +117,8 @@ void TextbookScheduler::schedule_flow(FlowState& state, TimePoint now) {
   if (state.reservation_tag.has_rate())
     reservation_heap_.set_tag(state,
                               to_tag(std::max(state.reservation_tag.get_time(), limit_time)));
-  if (limit_time > now) return limited_heap_.set_tag(state, to_tag(limit_time));
+  const TimePoint weight_time = std::max(limit_time, state.flow->get_pause_end());
+  if (weight_time > now) return limited_heap_.set_tag(state, to_tag(weight_time));
   charge_weight(state, {}, request.cost);
   weight_heap_.set_tag(state, state.weight_tag);
 }

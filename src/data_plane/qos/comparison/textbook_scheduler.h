@@ -24,6 +24,7 @@ class TextbookScheduler {
  private:
   struct FlowState {
     IntrusiveList<ScheduledRequest, Flow> requests;
+    const Flow* flow = nullptr;  // Valid while there are requests.
     FlowPolicy policy;
     RateTag reservation_tag;
     RateTag request_limit_tag;
