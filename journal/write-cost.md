@@ -22,10 +22,10 @@ Above 1, which only disks with a shared sync reach, the bound grows. With `nvme`
   and the imports by 7, so regulating the total is faster.
 - **Pacing closes the weight phase, and does not pause flows.** The tags then divide the learned rate by weight.
 - **The baseline** is the p99 while optional requests take under 1/64 of the device. If it exceeds the budget, the
-  limit is 1.4 times its highest value of the last minutes. A probe of 400 ms in every 20 s refreshes it, but only
+  limit is 1.4 times its highest value of the last minutes. A probe of 600 ms in every 30 s refreshes it, but only
   where it is used. Probes start at multiples of the clock, because shards may share a disk.
 - **A probe holds the lowest load and does not stop.** The first version stopped, which would stall a volume without
-  a reservation, and the last sync of a view change, for 400 ms.
+  a reservation, and the last sync of a view change, for that long.
 
 ## What failed on the way
 
@@ -45,18 +45,23 @@ the shard that paces hardest, which then got 7% of its reads, had nothing to lea
 **A shared disk** defeated the first regulator as it had the first attempt: the p99 alone moved between 3 and 34 ms
 within seconds, and the total fell from 110 to 256 MiB/s to 29 to 74. Three changes answer that: one stall counts once,
 the highest baseline is remembered, and samples at the lowest load count as baseline. With simulated stalls of 2 to 30 ms,
-imports keep 66% to 97% of their unpaced rate over 25 s. The loss is one dip of up to 10 s, when the stalls first get
+imports keep 89 to 113 MB/s over 35 s, of about 118 without pacing. The loss is one dip of up to 10 s, when the stalls first get
 longer. Treating every load below 1/2 as baseline on such a disk did not help.
 
 Counting a stall once slowed the reaction to a new import: the first second's p99 rose from 1.0 to 1.25 ms. Larger steps
 for late requests that follow each other closely restore it. They do little for the second in which the sustained rate
 halves (2.0 ms), because the device's collection follows the last 100 ms.
 
+**A baseline that ratchets.** Where the victims alone have a p99 of 2.4 ms on `flash`, the first probe raised it from 3.3
+to 4.9 ms for good. It took samples 100 ms after the import slowed, while the device still collected garbage. It now
+waits 300 ms, and the p99 stays at 3.4 ms. A new peak also used to reset the load to 1, which cost a second at 9.6 ms.
+
 ## Admission
 
 The reported capacity follows the factor with a time constant of 5 s, but only while pacing holds writes back or the
 writes exceed the estimate. A light import says nothing about the limit. It is forgotten in hours, so that one bad
-minute does not refuse volumes for ever. A disk that misses the budget without optional requests keeps its capacity.
+minute does not refuse volumes for ever. A disk that misses the budget with hardly any writes gets its
+capacity back: simulated stalls had halved it before the baseline showed them.
 
 **Not solved.** A shard learns only from optional writes beside conforming requests. Until then it sells the calibrated
 rate, at which `flash` misses 1 ms. An import that is striped over several shards teaches only those that pace it.

@@ -15,8 +15,9 @@ constexpr Duration kPriorityLifetime = 1s;
 
 // Optional requests that take less than this fraction of the device's time do not affect its p99.
 constexpr int kNegligibleShareDivisor = 64;
-// More of them can affect it for this long afterwards, while a write buffer drains.
-constexpr Duration kSettlingTime = 100ms;
+// More of them can affect it for this long afterwards, while a write buffer drains and
+// garbage collection subsides.
+constexpr Duration kSettlingTime = 300ms;
 
 // Optional writes keep this fraction of the calibrated rate, whatever the other writes take.
 constexpr int kWriteShareMinDivisor = 128;
@@ -28,13 +29,15 @@ constexpr double kQueueScaleMin = 0.25;
 
 constexpr Duration kInterval = 1s;
 // A probe holds the lowest load, to measure the baseline.
-constexpr Duration kProbeDuration = 400ms;
-constexpr Duration kProbePeriod = 20s;
+constexpr Duration kProbeDuration = 600ms;
+constexpr Duration kProbePeriod = 30s;
 
 // The sustained load follows the load within some intervals, and is forgotten within hours.
 constexpr double kSustainedLoadStep = 0.2;
 constexpr double kSustainedLoadDecayStep = kInterval / 4.0h;
 constexpr double kSustainedLoadMin = 1.0 / 8;
+// A device that is late with less than this load of writes is not late because of writes.
+constexpr double kLightWriteLoad = 1.0 / 16;
 
 }  // namespace
 
@@ -128,7 +131,8 @@ Duration CostEstimator::get_media_write_cost(std::uint32_t block_count) const {
 // All writes use up the learned rate, and only the optional ones wait for it.
 Duration CostEstimator::charge_write(std::uint32_t block_count, bool is_optional) {
   const Duration media_cost = get_media_write_cost(block_count);
-  interval_write_cost_ += media_cost;
+  interval_totals_.write_cost += media_cost;
+  if (!is_optional) interval_totals_.required_write_cost += media_cost;
   if (load_ >= 1) return {};
 
   const auto learned_cost = std::chrono::ceil<Duration>(media_cost / load_);
@@ -137,7 +141,7 @@ Duration CostEstimator::charge_write(std::uint32_t block_count, bool is_optional
   if (is_optional && write_tag_ > now_) {
     const Duration delay = std::min(write_tag_ - now_, kWriteShareMinDivisor * media_cost);
     release_time_ = std::max(release_time_, now_ + delay);
-    interval_paced_time_ += delay;
+    interval_totals_.paced_time += delay;
   }
   return learned_cost;
 }
@@ -145,13 +149,16 @@ Duration CostEstimator::charge_write(std::uint32_t block_count, bool is_optional
 // The load says something about the capacity only if it held writes back, or if they exceeded the
 // present estimate.
 void CostEstimator::update_sustained_load() {
-  const bool was_paced = std::exchange(interval_paced_time_, {}) > kInterval / 4;
-  const bool was_exceeded = std::exchange(interval_write_cost_, {}) > sustained_load_ * kInterval;
-  if ((was_paced || was_exceeded) && has_samples() && can_meet_target()) {
-    sustained_load_ +=
-        kSustainedLoadStep * (std::clamp(load_, kSustainedLoadMin, 1.0) - sustained_load_);
-  } else {
-    sustained_load_ += kSustainedLoadDecayStep * (1 - sustained_load_);
+  const auto [write_cost, required_write_cost, paced_time] = std::exchange(interval_totals_, {});
+  const auto approach_load = [this](double load, double step) {
+    sustained_load_ += step * (load - sustained_load_);
+  };
+  approach_load(1, kSustainedLoadDecayStep);
+  if (!has_samples() || probe_start_) return;
+  if (!can_meet_target()) {
+    if (required_write_cost < kLightWriteLoad * kInterval) approach_load(1, kSustainedLoadStep);
+  } else if (paced_time > kInterval / 4 || write_cost > sustained_load_ * kInterval) {
+    approach_load(std::clamp(load_, kSustainedLoadMin, 1.0), kSustainedLoadStep);
   }
 }
 

@@ -39,6 +39,13 @@ class CostEstimator {
   std::optional<std::uint64_t> get_sustained_iops() const;
 
  private:
+  // The costs are those of the model.
+  struct IntervalTotals {
+    Duration write_cost{};
+    Duration required_write_cost{};
+    Duration paced_time{};
+  };
+
   void start_interval();
   void update_load();
   void update_sustained_load();
@@ -65,8 +72,7 @@ class CostEstimator {
   std::optional<TimePoint> probe_start_;
 
   TimePoint interval_end_;
-  Duration interval_write_cost_{};  // In the model.
-  Duration interval_paced_time_{};
+  IntervalTotals interval_totals_;
   double sustained_load_ = 1;
 };
 

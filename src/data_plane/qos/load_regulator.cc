@@ -43,9 +43,10 @@ void LoadRegulator::update_baseline(Duration latency, Duration target) {
   if (baseline_ == Latency{}) baseline_ = latency;
   baseline_ *= 1 + kBaselineStep * ((latency > baseline_ ? 1 : 0) - kBaselineLateFraction);
   if (baseline_ <= peak_baseline_) return;
+  const double growth = baseline_ / std::max<Latency>(peak_baseline_, 1ns);
   peak_baseline_ = baseline_;
   // The device is late without optional requests too, so they may have been slowed for nothing.
-  if (!can_meet_target(target)) load_ = std::max(load_, 1.0);
+  if (!can_meet_target(target) && load_ < 1) load_ = std::min(load_ * growth * growth, 1.0);
 }
 
 void LoadRegulator::record_loaded_sample(Duration latency, Duration target, TimePoint now) {

@@ -73,9 +73,9 @@ TEST_F(CostEstimatorTest, CapacityOutlastsTheImportAndPacingEndsWithTheSamples) 
   run_for(20s);
   is_importing_ = false;
   run_for(10s);
-  is_importing_ = true;
   is_reading_ = false;
   run_for(2s);
+  is_importing_ = true;
   EXPECT_NEAR(run_for(1s), 1, 0.01);
   EXPECT_LT(estimator_->get_sustained_iops().value_or(100'000), 35'000);
 }
@@ -83,7 +83,7 @@ TEST_F(CostEstimatorTest, CapacityOutlastsTheImportAndPacingEndsWithTheSamples) 
 TEST_F(CostEstimatorTest, DeviceWithinTheBudgetKeepsItsModel) {
   set_sustainable_load(0.3);
   priority_ = get_tier_priority(5ms);
-  EXPECT_NEAR(run_for(25s), 1, 0.001);
+  EXPECT_NEAR(run_for(35s), 1, 0.001);
   EXPECT_EQ(estimator_->get_queue_scale(), 1);
   EXPECT_EQ(estimator_->get_sustained_iops(), std::nullopt);
 }
@@ -95,10 +95,12 @@ TEST_F(CostEstimatorTest, BudgetThatNoQueueCouldMeetDoesNotSlowTheImport) {
 }
 
 TEST_F(CostEstimatorTest, DeviceThatIsLateWithoutTheImportDoesNotSlowItUntilThatEnds) {
+  set_sustainable_load(0.3);
+  run_for(10s);
   get_latency_ = [] { return 2ms; };
-  run_for(2s);
+  run_for(5s);
   EXPECT_GT(run_for(40s), 0.95);
-  EXPECT_GT(estimator_->get_sustained_iops().value_or(100'000), 80'000);
+  EXPECT_GT(estimator_->get_sustained_iops().value_or(100'000), 99'000);
 
   set_sustainable_load(0.3);
   run_for(5min);
@@ -126,7 +128,7 @@ TEST_F(CostEstimatorTest, QueueOfADiskGrowsUntilTheLatencyLeavesItsBaseline) {
   };
   run_for(5s);
   EXPECT_LT(estimator_->get_queue_scale(), 1.1) << "there is no baseline before the first probe";
-  run_for(25s);
+  run_for(35s);
   EXPECT_NEAR(estimator_->get_queue_scale(), 4, 1);
 }
 
