@@ -72,12 +72,12 @@ wire::PullRequest BlockRepair::make_pull_request(const MemberLink& target,
 bool BlockRepair::has_corrupt_member() const {
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const MemberLink& link = group_.get_link(slot);
-    if (link.has_corrupt_blocks && !is_gone(link)) return true;
+    if (link.has_corrupt_blocks && !is_permanently_unavailable(link)) return true;
   }
   return false;
 }
 
-bool BlockRepair::is_gone(const MemberLink& link) const {
+bool BlockRepair::is_permanently_unavailable(const MemberLink& link) const {
   return link.is_lost || link.channel.get_health() == Health::kRefused ||
          (link.slot == group_.get_grant().capability.replaced_slot &&
           replaced_silence_start_ <= group_.get_time() - kReplacedMemberTimeout);
@@ -90,14 +90,16 @@ void BlockRepair::start_attempt() {
   // The witness comes first, because it shows which copies of a stale replica are current.
   const MemberLink& source =
       group_.get_link(wire::kWitnessSlot - attempt_index_ % wire::kMemberCount);
-  if (&source == &target || !target.has_corrupt_blocks || is_gone(target) || is_gone(source)) {
+  if (&source == &target || !target.has_corrupt_blocks || is_permanently_unavailable(target) ||
+      is_permanently_unavailable(source)) {
     ++attempt_index_;
   } else if (!target.is_available() || !source.is_available()) {
     end_attempt(false);
   } else {
     pending_request_id_ = ++last_request_id_;
-    group_.send(target, {.type = wire::MessageType::kRepair, .request_id = pending_request_id_},
-                {get_object_bytes(make_pull_request(target, source.slot))});
+    group_.send_request(target,
+                        {.type = wire::MessageType::kRepair, .request_id = pending_request_id_},
+                        {get_object_bytes(make_pull_request(target, source.slot))});
   }
 }
 

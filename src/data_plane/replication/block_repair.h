@@ -10,8 +10,8 @@ namespace keel::replication {
 // each source for each such member.
 class BlockRepair {
  public:
-  // Identifies the moment at which a corrupt block was found.
-  enum class Ticket : std::uint64_t {};
+  // The number of the latest round dates the discovery of a corrupt block.
+  enum class RoundNumber : std::uint64_t {};
 
   explicit BlockRepair(StripeGroup& group) : group_(group) {}
 
@@ -23,10 +23,10 @@ class BlockRepair {
   void abandon_attempt();
 
   bool is_running() const { return is_running_; }
-  Ticket get_ticket() const { return Ticket{started_round_count_}; }
-  // Whether a round has started since `ticket` and has asked every member that still exists. A
+  RoundNumber get_round_number() const { return RoundNumber{started_round_count_}; }
+  // Whether a round has started after `round` and has asked every member that still exists. A
   // block that is still corrupt then is lost.
-  bool is_exhausted(Ticket ticket) const { return last_exhaustive_round_ > to_integer(ticket); }
+  bool is_exhausted(RoundNumber round) const { return last_exhaustive_round_ > to_integer(round); }
 
   // Returns the body of a kSync or kRepair with which `target` pulls from `source_slot`.
   wire::PullRequest make_pull_request(const MemberLink& target, std::uint32_t source_slot) const;
@@ -35,7 +35,7 @@ class BlockRepair {
   static constexpr std::uint32_t kAttemptCount = wire::kMemberCount * wire::kMemberCount;
 
   bool has_corrupt_member() const;
-  bool is_gone(const MemberLink& link) const;
+  bool is_permanently_unavailable(const MemberLink& link) const;
   MemberLink& get_target() const { return group_.get_link(attempt_index_ / wire::kMemberCount); }
   void start_attempt();
   void end_attempt(bool has_asked_source);
@@ -43,13 +43,14 @@ class BlockRepair {
   StripeGroup& group_;
   bool is_running_ = false;
   bool is_exhaustive_ = false;
-  std::uint32_t attempt_index_ = 0;  // Each target has kMemberCount consecutive ones.
+  std::uint32_t attempt_index_ = 0;  // Each target has kMemberCount consecutive attempts.
   std::uint64_t pending_request_id_ = 0;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t started_round_count_ = 0;
   std::uint64_t last_exhaustive_round_ = 0;
   TimePoint next_round_time_;
-  TimePoint replaced_silence_start_ = kNever;  // Of the member that the candidate replaces.
+  // The member that the candidate replaces has been silent since this time.
+  TimePoint replaced_silence_start_ = kNever;
   Backoff round_backoff_{20ms, 2s};
 };
 

@@ -8,11 +8,11 @@
 
 namespace keel::replication {
 
-// A short use of the witness in place of a stalled replica. The holder keeps the writes that the
-// replica misses, so it returns without a sync. See journal/late-replicas.md.
+// A bypass briefly replaces a stalled replica with the witness. The holder keeps the writes that
+// the replica misses, so it returns without a sync. See journal/late-replicas.md.
 class Bypass {
  public:
-  // Every settled write above the group's delta_base, in sequence order.
+  // The holder keeps every settled write above the group's delta_base, in sequence order.
   using MissedWrites = std::vector<Write>;
 
   static constexpr Duration kDurationMax = 1s;
@@ -48,7 +48,7 @@ class Bypass {
   std::uint32_t missed_block_count_ = 0;         // A write without data counts as one.
   std::uint32_t slot_ = 0;
   TimePoint start_time_;
-  TimePoint return_time_;  // kNever until the replica has answered.
+  TimePoint return_time_;  // It is kNever while the replica is stalled.
   std::uint64_t start_count_ = 0;
 };
 

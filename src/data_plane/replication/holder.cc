@@ -110,7 +110,7 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
     if (group_.get_pair().is_joint) set_state(State::kViewBroken);
     repair_.abandon_attempt();
     bypass_.stop();
-    if (!view_change_) recovery_.restart();
+    if (!view_change_) recovery_.abandon_sync();
     // The controller replaces any member of a read-only stripe, also one of the pair.
     for (std::uint32_t slot = 0; grant.capability.is_read_only != 0 && slot < wire::kMemberCount;
          ++slot) {
@@ -202,7 +202,7 @@ void Holder::step() {
   if (is_serving() && group_.get_pair().is_clean() &&
       witness.committed_view_id != group_.get_view_id()) {
     witness.clean_view_id = group_.get_view_id();
-    group_.renew(witness, wire::kFlagCommit | wire::kFlagCleanView);
+    group_.send_renewal(witness, wire::kFlagCommit | wire::kFlagCleanView);
   }
   const bool is_witness_full = !group_.get_pair().is_clean() && witness.is_full;
   if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
@@ -223,7 +223,7 @@ void Holder::inspect_members() {
     activity_time_ = group_.get_time();
     inspection_time_ = activity_time_ + kInspectionInterval;
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-      group_.renew(group_.get_link(slot));
+      group_.send_renewal(group_.get_link(slot));
     }
   }
   group_.schedule_step(inspection_time_);
@@ -234,7 +234,7 @@ void Holder::step_takeover() {
   if (!writes) return;
   takeover_.reset();
   set_state(State::kViewBroken);
-  writes_.adopt(std::move(*writes));
+  writes_.adopt_writes(std::move(*writes));
   observer_.on_stripe_change();
 }
 
@@ -318,7 +318,7 @@ void Holder::record_failover() {
 
 void Holder::propose_view(Pair pair) {
   set_state(State::kChangingView);
-  recovery_.restart();
+  recovery_.abandon_sync();
   reads_.retry_in_flight();
   view_change_.emplace(group_, writes_, recovery_, bypass_, pair, priority_);
 }
@@ -336,7 +336,7 @@ void Holder::enter_accepted_view() {
   }
   if (group_.get_pair().is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
   bypass_.handle_accepted_view();
-  writes_.acknowledge(MemberId{}, qos::Phase::kWeight, {});
+  writes_.acknowledge_writes(MemberId{}, qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
 }
 
@@ -367,7 +367,7 @@ bool Holder::flush_members() {
     MemberLink& link = group_.get_link(slot);
     if (link.committed_through >= group_.get_settled_through()) continue;
     is_flushed = false;
-    group_.renew(link, wire::kFlagCommit);
+    group_.send_renewal(link, wire::kFlagCommit);
   }
   const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
   return is_flushed && (!group_.get_pair().is_clean() ||
@@ -417,7 +417,7 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
       return;  // A forwarded write only shortens the next sync, so its failure does not matter.
     default:
       if (header.view_id != group_.get_view_id() || handle_view_reply(link, frame)) return;
-      group_.penalize(link);
+      group_.penalize_link(link);
       if (group_.get_pair().contains(link.slot)) break_view();
   }
 }
@@ -429,7 +429,7 @@ TimePoint Holder::get_send_time(const wire::FrameHeader& header) const {
 void Holder::handle_renewal(MemberLink& link, const wire::FrameHeader& header) {
   link.is_renewing = false;
   if (header.result == wire::Result::kStaleView) return;
-  if (header.result != wire::Result::kOk) return group_.penalize(link);
+  if (header.result != wire::Result::kOk) return group_.penalize_link(link);
   reads_.extend_lease(link, get_send_time(header));
   if ((header.flags & wire::kFlagCommit) != 0) {
     link.committed_view_id = header.view_id;
@@ -462,7 +462,7 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
   }
   reads_.extend_lease(link, get_send_time(header));
   writes_.record_stored(link.slot, status->last_sequence);
-  writes_.acknowledge(link.member_id, header.phase, header.shard_times);
+  writes_.acknowledge_writes(link.member_id, header.phase, header.shard_times);
   return true;
 }
 

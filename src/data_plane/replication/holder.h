@@ -13,11 +13,11 @@ namespace keel::replication {
 
 class Holder;
 
-// What the holders of one core share.
+// The holders of one core share this context.
 struct HolderContext {
   transport::ConnectionPool& connection_pool;
   BufferPool& buffer_pool;
-  // Holders that may have something to send. The core calls Holder::run on each, and unlinks it.
+  // These holders may have requests to send. The core calls Holder::run on each, and unlinks it.
   IntrusiveList<Holder, Holder> runnable;
   HedgeBudget hedge_budget{};
 };

@@ -30,8 +30,8 @@ class Member {
   wire::Result append(ViewId view_id, Sequence previous_sequence, Write write);
   wire::Result stage(ViewId view_id, Write write);
   wire::Result accept(const wire::FrameHeader& header, std::uint64_t staged_write_count);
-  // For a witness, once both replicas have accepted `view_id`. Every later takeover then hears from
-  // a replica with a higher accepted view, so it never adopts this tail.
+  // A witness calls this once both replicas have accepted `view_id`. Every later takeover then
+  // hears from a replica with a higher accepted view, so it never adopts this tail.
   void leave_pair(ViewId view_id);
 
   // Whether the blocks hold every write that the holder had settled when it sent `header`.
@@ -40,7 +40,7 @@ class Member {
   wire::Result check_pull(Sequence after_sequence) const;
 
  private:
-  // The writes that were staged for the promised view.
+  // Counts the writes that were staged for the promised view.
   struct Staging {
     std::uint32_t write_count = 0;
     std::uint32_t block_count = 0;

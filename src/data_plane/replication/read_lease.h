@@ -23,7 +23,7 @@ class ReadLease {
   explicit ReadLease(Duration duration) : duration_(duration) {}
 
   Duration get_duration() const { return duration_; }
-  // How long a new holder waits between its last promise and its first write.
+  // Returns how long a new holder waits between its last promise and its first write.
   Duration get_takeover_delay() const { return duration_ + duration_ / kClockDriftDivisor; }
 
   TimePoint get_start_time() const { return start_time_; }

@@ -5,6 +5,8 @@
 namespace keel::replication {
 namespace {
 
+constexpr Duration kHedgeRetryInterval = 250us;
+
 wire::ListRequest make_list_request(const StripeOperation& operation) {
   const Extent& range = operation.write.extent;
   return {.after_sequence = range.sequence,
@@ -47,8 +49,8 @@ bool has_slower_media(const MemberLink& link, const MemberLink& other) {
   return link.channel.get_media_time() > 3 * other.channel.get_media_time() + 200us;
 }
 
-bool is_better_for(const StripeOperation& operation, const MemberLink& link,
-                   const MemberLink& other) {
+bool is_better_replica(const StripeOperation& operation, const MemberLink& link,
+                       const MemberLink& other) {
   if (link.get_health() != other.get_health()) return link.get_health() < other.get_health();
   if (operation.is_conforming()) {
     if (has_slower_media(link, other)) return false;
@@ -82,7 +84,14 @@ bool ReadPath::start_next() {
 // A hedge keeps the send_time of its read, which extends the lease by less than it could.
 void ReadPath::hedge_late_reads() {
   const bool is_first_late = is_late(group_.get_link(0));
-  if (is_first_late == is_late(group_.get_link(1))) return;
+  if (is_first_late == is_late(group_.get_link(1))) {
+    // No event follows the end of kLate.
+    if (std::min(group_.get_link(0).get_health(), group_.get_link(1).get_health()) ==
+            Health::kLate &&
+        !is_idle())
+      group_.schedule_step(group_.get_time() + kHedgeRetryInterval);
+    return;
+  }
   MemberLink& replica = group_.get_link(is_first_late ? 1 : 0);
   for (std::uint32_t request_id = 0; request_id < in_flight_.size(); ++request_id) {
     const auto& [operation, unanswered_slots] = in_flight_[request_id];
@@ -110,13 +119,13 @@ void ReadPath::send_read(MemberLink& replica, std::uint32_t request_id) {
                            .lease_end_ns = get_lease_end_ns(replica).value_or(0)};
   if (operation.kind == StripeOperation::Kind::kList) {
     header.type = wire::MessageType::kList;
-    group_.send(replica, header, {get_object_bytes(make_list_request(operation))});
+    group_.send_request(replica, header, {get_object_bytes(make_list_request(operation))});
   } else {
     const Extent& range = operation.write.extent;
     header.type = wire::MessageType::kRead;
     header.credit = operation.kind == StripeOperation::Kind::kRead ? range.block_count : 0;
-    group_.send(replica, header,
-                {get_object_bytes(wire::ReadRequest{range.first_block, header.credit})});
+    group_.send_request(replica, header,
+                        {get_object_bytes(wire::ReadRequest{range.first_block, header.credit})});
   }
 }
 
@@ -134,7 +143,7 @@ void ReadPath::renew_ended_lease() {
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
     MemberLink& link = group_.get_link(slot);
     if (link.renewal_time <= outdated_time)
-      group_.renew(link, /*flags=*/0, queued_.front().priority);
+      group_.send_renewal(link, /*flags=*/0, queued_.front().priority);
   }
 }
 
@@ -144,7 +153,7 @@ void ReadPath::renew_lease_early(const MemberLink& read_replica) {
     if (slot == read_replica.slot) continue;
     MemberLink& link = group_.get_link(slot);
     const bool is_prompt = !link.is_renewing && !is_late(link);
-    group_.renew(is_prompt ? link : group_.get_link(group_.get_pair().excluded_slot));
+    group_.send_renewal(is_prompt ? link : group_.get_link(group_.get_pair().excluded_slot));
   }
 }
 
@@ -173,7 +182,8 @@ MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
   MemberLink* best = nullptr;
   for (const std::uint32_t slot : {preferred_slot_, preferred_slot_ ^ 1}) {
     MemberLink& link = group_.get_link(slot);
-    if (can_serve(link, operation) && (best == nullptr || is_better_for(operation, link, *best)))
+    if (can_serve(link, operation) &&
+        (best == nullptr || is_better_replica(operation, link, *best)))
       best = &link;
   }
   return best;
@@ -207,7 +217,7 @@ bool ReadPath::handle_first_reply(StripeOperation& operation, MemberLink& link,
     // Only a failure that has outlasted a round of repair is final.
     const wire::CorruptionId id{wire::read_body<BlockInfo>(frame).value_or(BlockInfo{}).checksum};
     if (std::exchange(operation.corruption_ids_[link.slot], id) != id)
-      operation.repair_ticket_.reset();
+      operation.repair_round_.reset();
     handle_corruption(operation, link);
   } else {
     extend_lease(link, operation.send_time);
@@ -233,11 +243,12 @@ void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& l
     return queued_.push_front(operation);
   }
   operation.corrupt_slot_mask_ = 0;
-  const BlockRepair::Ticket ticket = operation.repair_ticket_.value_or(repair_.get_ticket());
-  if (repair_.is_exhausted(ticket)) {
+  const BlockRepair::RoundNumber round =
+      operation.repair_round_.value_or(repair_.get_round_number());
+  if (repair_.is_exhausted(round)) {
     return complete_read(operation, StatusCode::kCorrupt, qos::Phase::kWeight);
   }
-  operation.repair_ticket_ = ticket;
+  operation.repair_round_ = round;
   awaiting_repair_.push_back(operation);
 }
 
@@ -256,7 +267,7 @@ void ReadPath::retry_corrupt() { queued_.splice(queued_.begin(), awaiting_repair
 void ReadPath::clear() {
   retry_in_flight();
   retry_corrupt();
-  while (!queued_.empty()) take_front(queued_).repair_ticket_.reset();
+  while (!queued_.empty()) take_front(queued_).repair_round_.reset();
 }
 
 }  // namespace keel::replication

@@ -51,7 +51,7 @@ class ReadPath {
 
  private:
   struct SentRead {
-    StripeOperation* operation = nullptr;  // Null from the first reply on.
+    StripeOperation* operation = nullptr;  // The first reply sets it to null.
     std::bitset<2> unanswered_slots;
   };
 
@@ -73,7 +73,7 @@ class ReadPath {
   HedgeBudget& budget_;
   OperationList queued_;
   OperationList awaiting_repair_;
-  std::vector<SentRead> in_flight_;  // By request_id, which is unique within a view.
+  std::vector<SentRead> in_flight_;  // The index is the request_id within the view.
   std::vector<std::uint32_t> free_ids_;
   std::uint32_t preferred_slot_ = 0;
   std::uint32_t barrier_count_ = 0;

@@ -19,7 +19,7 @@ constexpr std::uint64_t kShortSyncBlockCount = 64;
 constexpr std::uint32_t kSyncCountMax = 16;
 
 // A member that is catching up paces the writes, so it may be slow only if the pair is no better.
-bool can_catch_up(const StripeGroup& group, const MemberLink& link) {
+bool can_sync(const StripeGroup& group, const MemberLink& link) {
   return link.is_available() &&
          (!link.channel.is_slow() || group.count_defects(group.get_pair()).recently_slow_count > 0);
 }
@@ -27,13 +27,13 @@ bool can_catch_up(const StripeGroup& group, const MemberLink& link) {
 }  // namespace
 
 std::optional<Pair> Recovery::step() {
-  if (target_ != nullptr && !can_catch_up(group_, *target_)) restart();
+  if (target_ != nullptr && !can_sync(group_, *target_)) abandon_sync();
   if (group_.is_swap_requested()) return rejoin_during_swap();
 
   const wire::Capability& capability = group_.get_grant().capability;
   const Pair pair = group_.get_pair();
   const std::optional<std::uint32_t> avoided_slot = group_.get_grant().avoided_slot;
-  if (capability.has_candidate() && can_catch_up(group_, group_.get_link(wire::kCandidateSlot))) {
+  if (capability.has_candidate() && can_sync(group_, group_.get_link(wire::kCandidateSlot))) {
     if (capability.replaced_slot == wire::kWitnessSlot) {
       if (pair.is_clean()) group_.request_swap();
     } else if ((pair.is_clean() && !avoided_slot) ||
@@ -41,25 +41,25 @@ std::optional<Pair> Recovery::step() {
       return replace_replica(capability.replaced_slot);
     }
   }
-  if (pair.is_clean()) return avoided_slot ? leave_out_member(*avoided_slot) : std::nullopt;
+  if (pair.is_clean()) return avoided_slot ? exclude_member(*avoided_slot) : std::nullopt;
   // Writes wait for a full witness, which only a rejoin empties.
   if (pair.excluded_slot == avoided_slot && !group_.get_link(wire::kWitnessSlot).is_full) {
-    if (target_ != nullptr) restart();
+    if (target_ != nullptr) abandon_sync();
     return std::nullopt;
   }
-  return rejoin(group_.get_link(pair.excluded_slot));
+  return rejoin_replica(group_.get_link(pair.excluded_slot));
 }
 
 // A replica that is being replaced stays out, but one that has failed since the request returns.
 std::optional<Pair> Recovery::rejoin_during_swap() {
   const Pair pair = group_.get_pair();
   if (pair.is_clean() || !pair.is_joint) return std::nullopt;
-  return rejoin(group_.get_link(pair.excluded_slot));
+  return rejoin_replica(group_.get_link(pair.excluded_slot));
 }
 
-std::optional<Pair> Recovery::leave_out_member(std::uint32_t slot) const {
+std::optional<Pair> Recovery::exclude_member(std::uint32_t slot) const {
   const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
-  if (slot == wire::kWitnessSlot || !can_catch_up(group_, witness) || witness.is_full)
+  if (slot == wire::kWitnessSlot || !can_sync(group_, witness) || witness.is_full)
     return std::nullopt;
   return group_.make_pair(slot);
 }
@@ -71,7 +71,7 @@ std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
     if (group_.get_link(wire::kWitnessSlot).is_available()) {
       return group_.make_pair(replaced_slot);
     }
-  } else if (synced_through_ >= fill_through_) {
+  } else if (synced_through_ >= swap_sequence_min_) {
     group_.request_swap();
   } else {
     start_next_sync(source_slot);
@@ -79,9 +79,9 @@ std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
   return std::nullopt;
 }
 
-std::optional<Pair> Recovery::rejoin(MemberLink& replica) {
+std::optional<Pair> Recovery::rejoin_replica(MemberLink& replica) {
   const std::uint32_t source_slot = 1 - replica.slot;
-  if (!can_catch_up(group_, replica) || !continue_sync(replica, source_slot)) {
+  if (!can_sync(group_, replica) || !continue_sync(replica, source_slot)) {
     return std::nullopt;
   }
   const bool is_short = last_sync_.listed_extent_count <= kShortSyncExtentCount &&
@@ -93,7 +93,7 @@ std::optional<Pair> Recovery::rejoin(MemberLink& replica) {
 
 bool Recovery::continue_sync(MemberLink& target, std::uint32_t source_slot) {
   if (target_ == &target) return !is_syncing_;
-  if (target_ != nullptr) restart();
+  if (target_ != nullptr) abandon_sync();
   const TimePoint now = group_.get_time();
   if (start_time_ == TimePoint{})
     start_time_ = now + draw_duration(group_.get_random(), kStartJitter);
@@ -116,13 +116,13 @@ void Recovery::start_next_sync(std::uint32_t source_slot) {
 void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags) {
   source_slot_ = source_slot;
   wire::PullRequest request = repair_.make_pull_request(target, source_slot);
-  if (repair_.is_exhausted(corrupt_ticket_)) {
+  if (repair_.is_exhausted(corruption_round_)) {
     request.lost_block = corrupt_block_;
     request.lost_corruption_id = corruption_id_;
   }
-  group_.send(target,
-              {.type = wire::MessageType::kSync, .flags = flags, .request_id = ++sync_request_id_},
-              {get_object_bytes(request)});
+  group_.send_request(
+      target, {.type = wire::MessageType::kSync, .flags = flags, .request_id = ++sync_request_id_},
+      {get_object_bytes(request)});
 }
 
 bool Recovery::handle_sync_reply(const wire::Frame& frame) {
@@ -132,17 +132,17 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
     group_.get_link(source_slot_).has_corrupt_blocks = true;
     corrupt_block_ = reply.corrupt_block;
     if (std::exchange(corruption_id_, reply.corruption_id) != reply.corruption_id) {
-      corrupt_ticket_ = repair_.get_ticket();
+      corruption_round_ = repair_.get_round_number();
     }
   } else if (frame.header.result == wire::Result::kOk) {
     corrupt_block_ = wire::kNoBlock;
   } else if (frame.header.result == wire::Result::kSourceFailed) {
     // Only an unanswered request reveals a silent source, and a clone may wait for this stripe.
-    group_.renew(group_.get_link(source_slot_));
+    group_.send_renewal(group_.get_link(source_slot_));
   }
   is_syncing_ = false;
   if (frame.header.result != wire::Result::kOk) {
-    restart();
+    abandon_sync();
   } else if (target_ != nullptr) {
     ++sync_count_;
     last_sync_ = reply;
@@ -151,7 +151,7 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
   return true;
 }
 
-void Recovery::restart() {
+void Recovery::abandon_sync() {
   target_ = nullptr;
   is_syncing_ = false;
   sync_count_ = 0;
@@ -166,7 +166,7 @@ void Recovery::handle_failover() {
 }
 
 void Recovery::handle_reset(const MemberLink& link) {
-  if (&link == target_) restart();
+  if (&link == target_) abandon_sync();
 }
 
 }  // namespace keel::replication

@@ -17,8 +17,8 @@ class Recovery {
   // Call it only in an accepted view. Returns a pair to propose, if any.
   std::optional<Pair> step();
   // Abandons the sync in progress, after a change of the view or the membership.
-  void restart();
-  void handle_accepted_view() { fill_through_ = group_.get_settled_through(); }
+  void abandon_sync();
+  void handle_accepted_view() { swap_sequence_min_ = group_.get_settled_through(); }
   void handle_failover();
   void handle_reset(const MemberLink& link);
 
@@ -27,15 +27,15 @@ class Recovery {
   // Returns whether `frame` answers the latest send_sync.
   bool handle_sync_reply(const wire::Frame& frame);
 
-  // The member that should receive each write once it is settled, or null.
+  // Returns the member that receives each write once it is settled, or null.
   MemberLink* get_forward_target() const { return target_; }
 
  private:
   std::optional<Pair> rejoin_during_swap();
   // Returns the pair without `slot`, if the witness can take its writes.
-  std::optional<Pair> leave_out_member(std::uint32_t slot) const;
+  std::optional<Pair> exclude_member(std::uint32_t slot) const;
   std::optional<Pair> replace_replica(std::uint32_t replaced_slot);
-  std::optional<Pair> rejoin(MemberLink& replica);
+  std::optional<Pair> rejoin_replica(MemberLink& replica);
   // Keeps a sync of `target` running. Returns false until it has completed one.
   bool continue_sync(MemberLink& target, std::uint32_t source_slot);
   void start_next_sync(std::uint32_t source_slot);
@@ -47,18 +47,18 @@ class Recovery {
   bool is_syncing_ = false;
   std::uint64_t sync_request_id_ = 0;
   std::uint32_t source_slot_ = 0;
-  // Of the target's completed syncs.
+  // These three fields describe the target's completed syncs.
   std::uint32_t sync_count_ = 0;
   wire::PullReply last_sync_;
   Sequence synced_through_{};
 
-  // What a candidate must have before the swap: everything that this view's pair did not store.
-  Sequence fill_through_{};
+  // Before the swap, a candidate must have synced every write that this view's pair did not store.
+  Sequence swap_sequence_min_{};
 
-  // The block at which a sync last failed.
+  // These three fields describe the block at which a sync last failed.
   std::uint64_t corrupt_block_ = wire::kNoBlock;
   wire::CorruptionId corruption_id_{};
-  BlockRepair::Ticket corrupt_ticket_{};
+  BlockRepair::RoundNumber corruption_round_{};
 
   TimePoint start_time_;
   TimePoint stable_time_;  // A failover before this time counts as flapping.

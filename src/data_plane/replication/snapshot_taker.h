@@ -16,7 +16,7 @@ class SnapshotTaker {
       : submit_(std::move(submit)), on_change_(std::move(on_change)) {}
 
   void start_snapshot(SnapshotId snapshot_id);
-  // Of the last snapshot that is complete.
+  // Returns the summary of the last complete snapshot.
   const SnapshotSummary& get_summary() const { return summary_; }
 
  private:
@@ -32,7 +32,7 @@ class SnapshotTaker {
 
   std::function<void(StripeOperation&)> submit_;
   std::function<void()> on_change_;
-  std::list<Attempt> attempts_;  // Several if a pending snapshot was deleted.
+  std::list<Attempt> attempts_;  // There are several if a pending snapshot was deleted.
   SnapshotSummary summary_;
 };
 

@@ -142,7 +142,7 @@ PairDefects StripeGroup::count_defects(Pair option) const {
   return defects;
 }
 
-void StripeGroup::penalize(MemberLink& link) {
+void StripeGroup::penalize_link(MemberLink& link) {
   link.retry_time = get_time() + kErrorPenalty + draw_duration(get_random(), kErrorPenalty);
   schedule_step(get_time());
 }
@@ -155,8 +155,8 @@ wire::FrameHeader StripeGroup::complete_header(wire::FrameHeader header) const {
   return header;
 }
 
-void StripeGroup::send(MemberLink& link, wire::FrameHeader header,
-                       std::initializer_list<Bytes> body, Bytes data) {
+void StripeGroup::send_request(MemberLink& link, wire::FrameHeader header,
+                               std::initializer_list<Bytes> body, Bytes data) {
   link.channel.send(complete_header(header), body, data);
 }
 
@@ -165,18 +165,19 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const W
   const wire::WriteRequest request{write.extent, previous_sequence};
   const std::uint32_t block_count = write.extent.get_data_block_count();
   header.credit = block_count;
-  send(link, header,
-       {get_object_bytes(request), std::as_bytes(std::span{write.checksums.data(), block_count})},
-       write.data.get_bytes());
+  send_request(
+      link, header,
+      {get_object_bytes(request), std::as_bytes(std::span{write.checksums.data(), block_count})},
+      write.data.get_bytes());
 }
 
-void StripeGroup::renew(MemberLink& link, std::uint8_t flags, qos::Priority priority) {
+void StripeGroup::send_renewal(MemberLink& link, std::uint8_t flags, qos::Priority priority) {
   if (link.is_renewing || !link.is_usable()) return;
   link.is_renewing = true;
-  send(link, {.type = wire::MessageType::kRenew,
-              .flags = flags,
-              .request_id = wire::to_nanoseconds(get_time()),
-              .priority = priority});
+  send_request(link, {.type = wire::MessageType::kRenew,
+                      .flags = flags,
+                      .request_id = wire::to_nanoseconds(get_time()),
+                      .priority = priority});
 }
 
 }  // namespace keel::replication

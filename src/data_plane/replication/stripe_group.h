@@ -100,17 +100,17 @@ class StripeGroup {
   PairDefects count_defects(Pair option) const;
 
   // Makes `link` unusable for a while, after a reply that a working member does not give.
-  void penalize(MemberLink& link);
+  void penalize_link(MemberLink& link);
 
   // These functions fill in the view_id, settled_through, delta_base and counters of `header`.
   wire::FrameHeader complete_header(wire::FrameHeader header) const;
-  void send(MemberLink& link, wire::FrameHeader header, std::initializer_list<Bytes> body = {},
-            Bytes data = {});
+  void send_request(MemberLink& link, wire::FrameHeader header,
+                    std::initializer_list<Bytes> body = {}, Bytes data = {});
   void send_write(MemberLink& link, wire::FrameHeader header, const Write& write,
                   Sequence previous_sequence = {});
   // Does nothing if the link is not usable or is already renewing.
-  void renew(MemberLink& link, std::uint8_t flags = 0,
-             qos::Priority priority = qos::Priority::kBulk);
+  void send_renewal(MemberLink& link, std::uint8_t flags = 0,
+                    qos::Priority priority = qos::Priority::kBulk);
 
  private:
   transport::ConnectionPool& pool_;

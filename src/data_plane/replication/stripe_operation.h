@@ -55,8 +55,8 @@ class StripeOperation : public ListNode<StripeOperation> {
   friend class ReadPath;
 
   std::uint8_t corrupt_slot_mask_ = 0;
-  std::array<wire::CorruptionId, 2> corruption_ids_{};  // The last one from each replica.
-  std::optional<BlockRepair::Ticket> repair_ticket_;
+  std::array<wire::CorruptionId, 2> corruption_ids_{};  // Each replica reported this last.
+  std::optional<BlockRepair::RoundNumber> repair_round_;
 };
 
 using OperationList = IntrusiveList<StripeOperation, StripeOperation>;

@@ -44,7 +44,7 @@ void Takeover::request_promises() {
     MemberProgress& member = members_[slot];
     if (member.promise || member.is_waiting || !link.is_usable()) continue;
     member.is_waiting = true;
-    group_.send(link, {.type = wire::MessageType::kPromise});
+    group_.send_request(link, {.type = wire::MessageType::kPromise});
   }
 }
 
@@ -115,9 +115,9 @@ bool Takeover::read_tail(History& history) {
       is_unreadable = true;
     } else if (link.is_usable() && link.get_health() < Health::kSilent) {
       if (std::exchange(member.is_waiting, true)) return false;
-      group_.send(link, {.type = wire::MessageType::kReadTail,
-                         .credit = static_cast<std::uint8_t>(extent.block_count),
-                         .request_id = to_integer(extent.sequence)});
+      group_.send_request(link, {.type = wire::MessageType::kReadTail,
+                                 .credit = static_cast<std::uint8_t>(extent.block_count),
+                                 .request_id = to_integer(extent.sequence)});
       return false;
     }
   }
@@ -141,7 +141,7 @@ void Takeover::handle_reply(MemberLink& link, const wire::Frame& frame) {
     return;
   }
   auto promise = wire::parse_promise(frame);
-  if (frame.header.result != wire::Result::kOk || !promise) return group_.penalize(link);
+  if (frame.header.result != wire::Result::kOk || !promise) return group_.penalize_link(link);
   // The history is chosen from one set of promises, so a late one is requested again if needed.
   if (history_) return;
   member.promise = {.settled_through = frame.header.settled_through,
@@ -161,7 +161,7 @@ void Takeover::handle_tail_write(MemberLink& link, const wire::Frame& frame, His
   } else if (frame.header.result != wire::Result::kOk ||
              frame.header.data_block_count != extent.block_count ||
              !wire::parse_blocks(frame, extent.block_count, blocks)) {
-    group_.penalize(link);
+    group_.penalize_link(link);
   } else {
     Write& write = history.writes.emplace_back();
     write.extent = extent;

@@ -32,15 +32,15 @@ class Takeover {
     bool has_in_tail(Sequence sequence) const;
   };
   struct MemberProgress {
-    bool is_waiting = false;  // For the reply to kPromise or kReadTail.
+    bool is_waiting = false;  // The member owes a reply to kPromise or kReadTail.
     std::optional<Promise> promise;
-    Sequence unreadable_sequence{};  // The last write that this member failed to return.
+    Sequence unreadable_sequence{};  // The member last failed to return this write.
   };
   struct History {
     Sequence settled_through{};
     Sequence delta_base{};
     std::vector<Extent> tail;
-    std::vector<Write> writes;  // The prefix of `tail` that has been read.
+    std::vector<Write> writes;  // The holder has read this prefix of `tail`.
   };
 
   void request_promises();

@@ -42,7 +42,7 @@ class ViewChange {
 
   struct MemberProgress {
     Step step = Step::kStaging;
-    std::shared_ptr<const Bypass::MissedWrites> missed_writes;  // Null unless it is bypassed.
+    std::shared_ptr<const Bypass::MissedWrites> missed_writes;  // Only a replay has them.
     OperationList::const_iterator next_write;
     std::uint64_t staged_write_count = 0;
 

@@ -19,7 +19,7 @@ WritePath::WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass)
       bypass_(bypass),
       last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {}
 
-void WritePath::adopt(std::vector<Write> writes) {
+void WritePath::adopt_writes(std::vector<Write> writes) {
   const wire::StripeGrant& grant = group_.get_grant();
   snapshots_through_ = grant.last_snapshot_id == SnapshotId{} ? grant.capability.origin.sequence
                                                               : group_.get_settled_through();
@@ -55,7 +55,7 @@ bool WritePath::start_next() {
   for (const std::uint32_t slot : slots) {
     MemberLink& link = group_.get_link(slot);
     if (!link.is_full) continue;
-    if (!link.has_space_for(extent)) return handle_full(link);
+    if (!link.has_space_for(extent)) return handle_full_member(link);
     // A full member has no room for a window of trims.
     if (extent.kind == ExtentKind::kTrim && !unsettled_.empty()) return false;
   }
@@ -94,10 +94,10 @@ bool WritePath::has_window(const Extent& extent) const {
 
 // Space is checked before a write has a sequence, because withdrawing it takes a view change.
 // Members keep room for the writes that are already in flight.
-bool WritePath::handle_full(MemberLink& link) {
+bool WritePath::handle_full_member(MemberLink& link) {
   const TimePoint expiry_time = link.reply_time + kFullReportLifetime;
   if (group_.get_time() >= expiry_time) {
-    group_.renew(link);
+    group_.send_renewal(link);
     return false;
   }
   // A full witness empties when the stale replica rejoins, so the write waits, unless that replica
@@ -105,7 +105,7 @@ bool WritePath::handle_full(MemberLink& link) {
   const bool is_witness = group_.get_role_slot(link) == wire::kWitnessSlot;
   MemberLink& excluded = group_.get_link(group_.get_pair().excluded_slot);
   if (is_witness && excluded.is_full && excluded.is_available()) {
-    return handle_full(excluded);
+    return handle_full_member(excluded);
   }
   if (is_witness || link.is_reclaiming() ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
@@ -153,8 +153,8 @@ void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
   stored_through_[slot] = std::max(stored_through_[slot], last_sequence);
 }
 
-void WritePath::acknowledge(MemberId reply_member_id, qos::Phase phase,
-                            const wire::ShardTimes& shard_times) {
+void WritePath::acknowledge_writes(MemberId reply_member_id, qos::Phase phase,
+                                   const wire::ShardTimes& shard_times) {
   const auto slots = group_.get_pair().get_slots();
   Sequence stored_by_all = stored_through_[slots.front()];
   for (const std::uint32_t slot : slots)
@@ -181,7 +181,8 @@ void WritePath::acknowledge(MemberId reply_member_id, qos::Phase phase,
   last_trim_time_ = group_.get_time();
   // A trim frees nothing until the members know that it is settled.
   if (!unsettled_.empty()) return;
-  for (const std::uint32_t slot : slots) group_.renew(group_.get_link(slot), wire::kFlagCommit);
+  for (const std::uint32_t slot : slots)
+    group_.send_renewal(group_.get_link(slot), wire::kFlagCommit);
 }
 
 void WritePath::clear() {

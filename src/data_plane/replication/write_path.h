@@ -18,7 +18,7 @@ class WritePath {
   WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass);
 
   // Starts with the unsettled writes of earlier holders.
-  void adopt(std::vector<Write> writes);
+  void adopt_writes(std::vector<Write> writes);
   void set_first_write_time(TimePoint time) { first_write_time_ = time; }
 
   void enqueue(StripeOperation& operation) { queued_.push_back(operation); }
@@ -40,7 +40,8 @@ class WritePath {
   void record_refusal() { has_refusal_ = true; }
   void record_stored(std::uint32_t slot, Sequence last_sequence);
   // Settles the writes that both members have stored. Requires an accepted view.
-  void acknowledge(MemberId reply_member_id, qos::Phase phase, const wire::ShardTimes& shard_times);
+  void acknowledge_writes(MemberId reply_member_id, qos::Phase phase,
+                          const wire::ShardTimes& shard_times);
 
   void clear();
 
@@ -51,7 +52,7 @@ class WritePath {
 
   bool has_window(const Extent& extent) const;
   // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
-  bool handle_full(MemberLink& link);
+  bool handle_full_member(MemberLink& link);
   // Moves the first queued trim or marker that has space ahead of the waiting writes, unless it
   // overlaps one.
   bool promote_trim();

@@ -21,11 +21,11 @@ constexpr int kLateScoreMax = 30;
 
 }  // namespace
 
-MediaMonitor::MediaMonitor(Duration slow_threshold, Duration usual_latency)
+MediaMonitor::MediaMonitor(Duration slow_threshold, Duration calibrated_latency)
     : slow_threshold_(slow_threshold),
-      late_threshold_(std::max(kLateFactor * usual_latency, kLateThresholdMin)) {}
+      late_threshold_(std::max(kLateFactor * calibrated_latency, kLateThresholdMin)) {}
 
-std::uint8_t MediaMonitor::check(TimePoint oldest_request_time, TimePoint now) {
+std::uint8_t MediaMonitor::update_flags(TimePoint oldest_request_time, TimePoint now) {
   // After a pause of the shard, a request is old although the device has had no chance to run it.
   if (oldest_request_time >= now - slow_threshold_) {
     confirmation_time_ = kNever;
@@ -38,7 +38,7 @@ std::uint8_t MediaMonitor::check(TimePoint oldest_request_time, TimePoint now) {
   }
   if (now >= next_sample_time_) sample_request(oldest_request_time, now);
   if (now < hung_end_) return wire::kFlagHungMedia;
-  return now < slow_end_ || is_mostly_late_ ? wire::kFlagSlowMedia : 0;
+  return now < slow_end_ || has_high_latency_ ? wire::kFlagSlowMedia : 0;
 }
 
 TimePoint MediaMonitor::get_next_deadline() const {
@@ -55,7 +55,7 @@ void MediaMonitor::sample_request(TimePoint oldest_request_time, TimePoint now) 
   if (sampled_request_time_ == kNever) {
     // A request that is already outstanding is more likely a late one, because those last longer.
     // That bias finds a slow device sooner, but it would keep a busy one slow for ever.
-    if (!is_mostly_late_ || oldest_request_time >= next_sample_time_)
+    if (!has_high_latency_ || oldest_request_time >= next_sample_time_)
       sampled_request_time_ = oldest_request_time;
     return;
   }
@@ -64,7 +64,7 @@ void MediaMonitor::sample_request(TimePoint oldest_request_time, TimePoint now) 
   sampled_request_time_ = kNever;
   next_sample_time_ = now + kSampleInterval;
   late_score_ = std::clamp(late_score_ + (is_outstanding ? 1 : -1), 0, kLateScoreMax);
-  is_mostly_late_ = is_mostly_late_ ? late_score_ > 0 : late_score_ == kLateScoreMax;
+  has_high_latency_ = has_high_latency_ ? late_score_ > 0 : late_score_ == kLateScoreMax;
 }
 
 }  // namespace keel::shard

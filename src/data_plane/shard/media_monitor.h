@@ -10,11 +10,11 @@ namespace keel::shard {
 class MediaMonitor {
  public:
   // The device is slow if one request takes `slow_threshold`, or if most take far longer than
-  // `usual_latency`.
-  MediaMonitor(Duration slow_threshold, Duration usual_latency);
+  // `calibrated_latency`.
+  MediaMonitor(Duration slow_threshold, Duration calibrated_latency);
 
   // Returns wire::kFlagHungMedia, wire::kFlagSlowMedia or zero.
-  std::uint8_t check(TimePoint oldest_request_time, TimePoint now);
+  std::uint8_t update_flags(TimePoint oldest_request_time, TimePoint now);
   TimePoint get_next_deadline() const;
 
  private:
@@ -30,8 +30,8 @@ class MediaMonitor {
 
   TimePoint sampled_request_time_ = kNever;
   TimePoint next_sample_time_;
-  int late_score_ = 0;  // Late samples less timely ones.
-  bool is_mostly_late_ = false;
+  int late_score_ = 0;  // A late sample adds one, and a timely sample subtracts one.
+  bool has_high_latency_ = false;
 };
 
 }  // namespace keel::shard

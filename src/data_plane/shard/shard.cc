@@ -131,7 +131,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
   }
 
   void check_media(TimePoint now) {
-    context_.media_flags = media_monitor_.check(context_.store.get_oldest_request_time(), now);
+    context_.media_flags =
+        media_monitor_.update_flags(context_.store.get_oldest_request_time(), now);
     if (context_.media_flags != 0)
       context_.timers.schedule(probe_timer_, now + kSlowMediaProbeInterval);
   }

@@ -18,7 +18,7 @@ enum class Health : std::uint8_t {
   kRefused,      // Only of a channel: the shard lacks the member or rejects the capability.
 };
 
-// What the connections of one core have learned about the network.
+// The connections of one core share these estimates of the network.
 struct NetworkEstimate {
   explicit NetworkEstimate(Duration failure_timeout_min)
       : failure_timeout(failure_timeout_min, 3s) {}
@@ -104,9 +104,9 @@ class HealthEstimator {
   TimePoint deadline_ = kNever;
   bool expects_prompt_reply_ = false;
   bool is_check_repeated_ = false;
-  // These are zero until the first ping of a silence.
-  Duration silence_{};           // At the last check.
-  Duration deadline_silence_{};  // At deadline_.
+  // These fields are valid from the first ping of a silence on.
+  Duration silence_{};           // The last check measured this silence.
+  Duration deadline_silence_{};  // The silence will be this long at deadline_.
   Duration first_ping_silence_{};
   Duration next_ping_silence_{};
   Duration first_echo_silence_{};
@@ -117,7 +117,7 @@ class HealthEstimator {
   Duration reply_timeout_ = kReplyTimeoutMin;
   Duration round_trip_{};
   Duration round_trip_min_{};
-  TimePoint round_trip_expiry_ = kNever;  // kNever until the first sample.
+  TimePoint round_trip_expiry_ = kNever;  // It is kNever until the first sample.
 
   TimePoint stall_history_end_;  // Each stall moves it later by a fixed time.
   TimePoint receive_time_;

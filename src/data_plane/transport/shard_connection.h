@@ -80,12 +80,12 @@ class ShardConnection final : public Connection {
   bool is_slow_ = false;
   CongestionDetector congestion_detector_;
   unsigned unanswered_ping_count_ = 0;
-  TimePoint ping_time_;  // Of the last ping.
+  TimePoint ping_time_;  // The last ping was sent at this time.
   bool has_ping_stalled_ = false;
   Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};
   bool has_unanswered_datagram_ = false;
-  unsigned datagram_timeout_count_ = 0;  // Since the last datagram arrived.
+  unsigned datagram_timeout_count_ = 0;  // Each received datagram resets it.
   Timer connect_timer_;
   Timer check_timer_;
   Timer probe_timer_;

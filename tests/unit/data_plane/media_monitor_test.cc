@@ -12,24 +12,24 @@ TEST(MediaMonitorTest, BusyDeviceRecoversAlthoughItsFewLateRequestsTakeMostOfThe
   TimePoint now{1h};
   const auto run_request = [&](Duration latency) {
     for (const TimePoint start_time = now; now < start_time + latency; now += 100us)
-      monitor.check(start_time, now);
+      monitor.update_flags(start_time, now);
   };
   for (int count = 0; count < 100; ++count) run_request(9ms);
-  ASSERT_EQ(monitor.check(kNever, now), wire::kFlagSlowMedia);
+  ASSERT_EQ(monitor.update_flags(kNever, now), wire::kFlagSlowMedia);
 
-  for (int count = 0; count < 10'000 && monitor.check(now, now) != 0; ++count)
+  for (int count = 0; count < 10'000 && monitor.update_flags(now, now) != 0; ++count)
     run_request(count % 10 == 0 ? 30ms : 200us);
-  EXPECT_EQ(monitor.check(kNever, now), 0);
+  EXPECT_EQ(monitor.update_flags(kNever, now), 0);
 }
 
 TEST(MediaMonitorTest, RequestCountsAsSlowOnlyIfItOutlastsAPauseOfTheShard) {
   MediaMonitor monitor{50ms, 100us};
   const TimePoint start_time{1h};
-  EXPECT_EQ(monitor.check(start_time, start_time + 300ms), 0);
-  EXPECT_EQ(monitor.check(kNever, start_time + 301ms), 0);
+  EXPECT_EQ(monitor.update_flags(start_time, start_time + 300ms), 0);
+  EXPECT_EQ(monitor.update_flags(kNever, start_time + 301ms), 0);
 
-  EXPECT_EQ(monitor.check(start_time + 1s, start_time + 1300ms), 0);
-  EXPECT_EQ(monitor.check(start_time + 1s, start_time + 1302ms), wire::kFlagSlowMedia);
+  EXPECT_EQ(monitor.update_flags(start_time + 1s, start_time + 1300ms), 0);
+  EXPECT_EQ(monitor.update_flags(start_time + 1s, start_time + 1302ms), wire::kFlagSlowMedia);
 }
 
 }  // namespace
