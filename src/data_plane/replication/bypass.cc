@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kMissedBlockCountMax = kTailWriteCountMax / 2;
 // Leaves room for a credit window of bulk writes that are already in flight.
 constexpr std::uint32_t kMissedBulkBlockCountMax = 64;
+// A view change sends the unsettled writes again, so a return lets all but these few settle first.
+constexpr int kRestagedWriteCountMax = 4;
 
 bool is_stalled(const MemberLink& link) {
   return link.get_health() == Health::kStalled || link.get_health() == Health::kSilent;
@@ -48,29 +50,34 @@ void Bypass::record_settled_write(const Write& write) {
   missed_writes_->push_back(
       {write.extent, buffer_pool_.copy(write.data.get_bytes()), write.checksums});
   missed_block_count_ += std::max(write.extent.get_data_block_count(), 1U);
-  if (missed_block_count_ >= kMissedBulkBlockCountMax) group_.schedule_step(group_.get_time());
+  if (missed_block_count_ >= kMissedBulkBlockCountMax || is_return_due())
+    group_.schedule_step(group_.get_time());
 }
 
-bool Bypass::admits_bulk_writes() const {
-  return missed_block_count_ < kMissedBulkBlockCountMax ||
+bool Bypass::admits_write(bool is_conforming) const {
+  if (is_return_due()) return false;
+  return is_conforming || missed_block_count_ < kMissedBulkBlockCountMax ||
          group_.get_link(slot_).get_health() == Health::kSilent;
 }
 
 // The replays of all stripes are spread over as long as the stall has lasted. They then reach the
 // replica at about the rate at which it missed the writes.
-std::optional<Pair> Bypass::choose_return_pair() {
+std::optional<Pair> Bypass::choose_return_pair(int unsettled_write_count) {
   const TimePoint now = group_.get_time();
   const TimePoint end_time = start_time_ + kDurationMax;
   if (is_stalled(group_.get_link(slot_))) {
     return_time_ = kNever;
-  } else if (missed_block_count_ >= kMissedBulkBlockCountMax) {
+  } else if (missed_block_count_ >= kMissedBulkBlockCountMax || now >= end_time) {
     return_time_ = now;
   } else if (return_time_ == kNever) {
     return_time_ =
         now + draw_duration(group_.get_random(), std::min(now - start_time_, (end_time - now) / 2));
   }
-  if (now >= return_time_) return group_.make_pair(wire::kWitnessSlot);
-  group_.schedule_step(std::min(return_time_, end_time));
+  if (!is_return_due()) {
+    group_.schedule_step(std::min(return_time_, end_time));
+  } else if (unsettled_write_count <= kRestagedWriteCountMax) {
+    return group_.make_pair(wire::kWitnessSlot);
+  }
   return std::nullopt;
 }
 
@@ -80,12 +87,14 @@ bool Bypass::has_failed(bool tolerates_silence) const {
   const bool is_tolerated =
       replica.is_healthy() || (tolerates_silence && replica.get_health() == Health::kSilent);
   return !replica.is_usable() || !is_tolerated || replica.channel.is_slow() ||
-         group_.get_time() >= start_time_ + kDurationMax ||
+         (is_stalled(replica) && group_.get_time() >= start_time_ + kDurationMax) ||
          missed_block_count_ > kMissedBlockCountMax;
 }
 
 void Bypass::handle_accepted_view() {
-  if (group_.get_pair().contains(slot_)) stop();
+  if (!is_active() || !group_.get_pair().contains(slot_)) return;
+  budget_.record_messages(static_cast<int>(missed_writes_->size()));
+  stop();
 }
 
 void Bypass::stop() {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "data_plane/replication/hedge_budget.h"
 #include "data_plane/replication/stripe_group.h"
 
 namespace keel::replication {
@@ -17,7 +18,8 @@ class Bypass {
 
   static constexpr Duration kDurationMax = 1s;
 
-  Bypass(StripeGroup& group, BufferPool& buffer_pool) : group_(group), buffer_pool_(buffer_pool) {}
+  Bypass(StripeGroup& group, BufferPool& buffer_pool, HedgeBudget& budget)
+      : group_(group), buffer_pool_(buffer_pool), budget_(budget) {}
 
   bool is_active() const { return missed_writes_ != nullptr; }
   // Returns null unless the member in `slot` is bypassed.
@@ -32,18 +34,21 @@ class Bypass {
   // Requires an accepted clean view. The caller then proposes the pair without `slot`.
   void start(std::uint32_t slot);
   void record_settled_write(const Write& write);
-  // Bulk writes wait for a stalled replica before they can cause a sync.
-  bool admits_bulk_writes() const;
+  // Writes wait for a return that is due, and bulk writes also before they can cause a sync.
+  bool admits_write(bool is_conforming) const;
   // Requires is_active(). Returns the clean pair once the replica is to return.
-  std::optional<Pair> choose_return_pair();
+  std::optional<Pair> choose_return_pair(int unsettled_write_count);
   // Whether the bypass must become a failover.
   bool has_failed(bool tolerates_silence) const;
   void handle_accepted_view();
   void stop();
 
  private:
+  bool is_return_due() const { return is_active() && group_.get_time() >= return_time_; }
+
   StripeGroup& group_;
   BufferPool& buffer_pool_;
+  HedgeBudget& budget_;
   std::shared_ptr<MissedWrites> missed_writes_;  // A view change may use them beyond stop().
   std::uint32_t missed_block_count_ = 0;         // A write without data counts as one.
   std::uint32_t slot_ = 0;

@@ -19,6 +19,10 @@ class HedgeBudget {
   void remove_stripe() { balance_ = std::min(balance_, balance_max_ -= kStripeBalance); }
   void record_conforming_request() { balance_ = std::min(balance_ + 1, balance_max_); }
 
+  // Records extra messages that could not be refused.
+  void record_messages(int message_count) {
+    balance_ = std::max(balance_ - message_count * kRequestsPerMessage, 0);
+  }
   // Returns whether `message_count` extra messages may be sent.
   [[nodiscard]] bool take_messages(int message_count) {
     if (balance_ < message_count * kRequestsPerMessage) return false;

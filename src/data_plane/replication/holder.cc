@@ -20,7 +20,8 @@ constexpr Duration kInspectionInterval = 1s;
 constexpr Duration kRejoinTimeoutMin = 30ms;
 constexpr Duration kRejoinTimeoutMax = 4s;
 
-// A bypass sends two messages for each of its view changes, and a renewal to the witness.
+// A bypass sends two messages for each of its view changes, and a renewal to the witness. It also
+// stages each unsettled write at both members.
 constexpr int kBypassMessageCount = 5;
 constexpr Duration kBypassRetryInterval = 500us;
 
@@ -46,7 +47,7 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       group_(context.connection_pool, *this, timer_, counters, grant),
       repair_(group_),
       recovery_(group_, repair_),
-      bypass_(group_, context.buffer_pool),
+      bypass_(group_, context.buffer_pool, context.hedge_budget),
       reads_(group_, repair_, read_lease, context.hedge_budget),
       writes_(group_, recovery_, bypass_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
@@ -189,8 +190,9 @@ void Holder::step() {
   if (is_serving() && idle_failover_time_ == kNever) {
     reads_.hedge_late_reads();
     // After an idle period, a view is still accepted while its channels open again.
-    const std::optional<Pair> pair =
-        bypass_.is_active() ? bypass_.choose_return_pair() : recovery_.step();
+    const std::optional<Pair> pair = bypass_.is_active()
+                                         ? bypass_.choose_return_pair(writes_.get_unsettled_count())
+                                         : recovery_.step();
     if (pair && group_.is_usable(*pair)) propose_view(*pair);
   }
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
@@ -257,9 +259,9 @@ void Holder::check_view() {
     if (postpone_idle_failover(idle_failover_time)) return;
     if (has_served_) record_failover();
     propose_view(*best);
-  } else if (view_change_ && best_defects.unhealthy_count == 0 &&
-             best_defects.stale_count < defects.stale_count) {
-    const TimePoint deadline = view_change_->get_start_time() + rejoin_timeout_;
+  } else if (view_change_ && view_change_->get_sync_time() != kNever &&
+             best_defects.unhealthy_count == 0 && best_defects.stale_count < defects.stale_count) {
+    const TimePoint deadline = view_change_->get_sync_time() + rejoin_timeout_;
     if (group_.get_time() < deadline) return group_.schedule_step(deadline);
     rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
     propose_view(*best);
@@ -299,7 +301,8 @@ void Holder::bypass_replica(std::uint32_t slot) {
     if (priority == qos::Priority::kBulk) return;
     if (group_.get_link(1 - slot).get_health() != Health::kGood ||
         group_.get_link(wire::kWitnessSlot).get_health() != Health::kGood ||
-        !context_.hedge_budget.take_messages(kBypassMessageCount)) {
+        !context_.hedge_budget.take_messages(kBypassMessageCount +
+                                             2 * writes_.get_unsettled_count())) {
       return group_.schedule_step(group_.get_time() + kBypassRetryInterval);
     }
     priority_ = priority;

@@ -85,6 +85,7 @@ bool ViewChange::start_next_sync() {
   if (members_[source_slot].step == Step::kSyncing) return false;
   if (std::ranges::count(members_, Step::kSyncing, &MemberProgress::step) > 0) return true;
   behind->step = Step::kSyncing;
+  sync_time_ = std::min(sync_time_, group_.get_time());
   recovery_.send_sync(link, source_slot, wire::kFlagUrgent);
   return true;
 }

@@ -27,6 +27,8 @@ class ViewChange {
 
   bool is_accepted() const;
   TimePoint get_start_time() const { return start_time_; }
+  // Returns when the first sync started, or kNever.
+  TimePoint get_sync_time() const { return sync_time_; }
   // Returns the highest delta_base of a member that has accepted.
   Sequence get_delta_base() const { return delta_base_; }
 
@@ -62,6 +64,7 @@ class ViewChange {
   Recovery& recovery_;
   const TimePoint start_time_;
   const qos::Priority priority_;
+  TimePoint sync_time_ = kNever;
   Sequence delta_base_{};
   std::array<MemberProgress, wire::kSlotCount> members_;
 };

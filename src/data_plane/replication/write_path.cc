@@ -50,7 +50,7 @@ bool WritePath::start_next() {
     return false;
   }
   if (!has_window(extent)) return false;
-  if (!operation.is_conforming() && !bypass_.admits_bulk_writes()) return false;
+  if (!bypass_.admits_write(operation.is_conforming())) return false;
   const auto slots = group_.get_pair().get_slots();
   for (const std::uint32_t slot : slots) {
     MemberLink& link = group_.get_link(slot);

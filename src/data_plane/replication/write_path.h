@@ -27,6 +27,7 @@ class WritePath {
   bool has_sequences_left() const;
   // Returns the priority of the newest incomplete write, or kBulk if there is none.
   qos::Priority get_waiting_priority() const;
+  int get_unsettled_count() const { return static_cast<int>(unsettled_write_count_); }
   const OperationList& get_unsettled() const { return unsettled_; }
 
   // Sends or fails the first queued write if it can, and returns whether it did. Requires an

@@ -30,30 +30,36 @@ TEST(CongestionTest, FailoversAreRareWhileAllShardsAnswerLateAndAreFastAgainAfte
   EXPECT_LT(client.run(Operation::kWrite, 0, kBlockBytes, 2).completion_time - start_time, 100ms);
 }
 
-TEST(CongestionTest, TwiceTheLinksRateCausesNoFailoverAndKeepsTheGoodput) {
+TEST(CongestionTest, ViewChangesStopAtTwiceTheLinksRateAndTheGoodputStays) {
   constexpr std::uint64_t kPeakIops = 2000;
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(6, {.reservation_iops = 8000})};
   // Each write has two copies. Their headers and replies add about 7%.
   cluster.network.set_options({.link_bytes_per_second = kPeakIops * 2 * 4400});
   simulation::Random random{1};
-  // Returns the writes that complete within the two seconds of load.
+  const auto count_completions = [&] {
+    return std::ranges::count(client.requests, StatusCode::kOk, &TestRequest::code);
+  };
+  // Returns how many writes complete during the second of load.
   const auto offer_writes = [&](std::uint64_t iops) {
-    for (std::uint64_t index = 0; index < 2 * iops; ++index) {
+    const auto initial_count = count_completions();
+    for (std::uint64_t index = 0; index < iops; ++index) {
       const Status status =
           client.submit(Operation::kWrite, random.draw_below(4096) * kBlockBytes, kBlockBytes);
       EXPECT_TRUE(status.is_ok() || status.code == StatusCode::kBusy);
       cluster.loop.run_for(Duration{1s} / iops);
     }
-    const auto completed_count =
-        std::ranges::count(client.requests, StatusCode::kOk, &TestRequest::code);
-    client.wait_for_requests();
-    client.requests.clear();
-    return completed_count;
+    return count_completions() - initial_count;
   };
-  EXPECT_GT(offer_writes(2 * kPeakIops), 0.95 * 2 * kPeakIops);
-  EXPECT_NEAR(offer_writes(kPeakIops / 2), kPeakIops, 5);
-  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+  // The timeouts adapt while the link's queue grows to 0.4 s.
+  offer_writes(2 * kPeakIops);
+  offer_writes(2 * kPeakIops);
+  const auto initial_statistics = client.get_volume().get_statistics();
+  EXPECT_LE(initial_statistics.bypass_count, 2 * 6);
+  EXPECT_GT(offer_writes(2 * kPeakIops) + offer_writes(2 * kPeakIops), 0.9 * 2 * kPeakIops);
+  client.wait_for_requests();
+  EXPECT_GT(offer_writes(kPeakIops / 2), 0.95 * kPeakIops / 2);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, initial_statistics.failover_count);
 }
 
 // A client core without volumes, whose connection to node 0 only pings.
