@@ -72,3 +72,15 @@ There is one token, so a caller is a header or an address. The limit is on cost 
 rate, because the right rate depends on the machine. Refused requests are told to return 5 ms apart:
 with one fixed delay, 256 threads would spend the controller's time on refusals. The version without
 the limit was not measured.
+
+## Commands with 10 and with 10,000 volumes
+
+`bench/control-plane --case commands` found no command about a single volume, host or node that slows down with the number of volumes: each takes 40 to 95 ms, of
+which about 40 ms start the process and connect. The worst gap was `volume list --all-tenants`, which made one request for each tenant.
+
+| With 10,000 volumes of 501 tenants, three alternating runs | Time |
+|---|---|
+| One request for each tenant | 1,781 to 1,820 ms |
+| Pages of 1,000 across tenants, with `all_tenants=true` (chosen) | 351 to 389 ms |
+
+Most of the rest is the client's JSON parser, and grows with the output.

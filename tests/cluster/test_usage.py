@@ -28,28 +28,36 @@ def get_record_version(cluster):
     return json.loads(cluster.run_etcdctl("get", key, "--write-out=json"))["kvs"][0]["version"]
 
 
-def test_usage_survives_restarts_and_is_not_written_at_rest(start_cluster):
+def write_and_kill(cluster, disk, process_name):
+    """Restarts the process once the controller has the report of one write, usually unwritten."""
+    def get_write_count():
+        return cluster.query_json("usage", "volumes")[0]["io"]["write_count"]
+
+    write_count = get_write_count()
+    disk.write_range(0, 4 * MIB)
+    wait_until(lambda: cluster.query_json("top")["iops"] > 0 or get_write_count() > write_count,
+               "the controller has the report")
+    cluster.run_dev("kill", process_name)
+    cluster.run_dev("start", process_name)
+
+
+def test_restart_of_the_controller_loses_no_io(start_cluster):
     cluster = start_cluster(media="ram")
-    disk = create_filled_volume(cluster, "8MiB", stripes=2)
-    disk.read_range(0, 12 * KIB)
-    wait_for_usage(cluster, allocated_bytes=8 * MIB, io=make_io(1, 8, 12 * KIB, 8 * MIB))
+    cluster.create_volume("data", "8MiB")
+    write_and_kill(cluster, CheckedDisk(cluster.attach_volume("data")), "controller-0")
+    wait_for_usage(cluster, io=make_io(0, 1, 0, 4 * MIB))
 
-    # The controller dies with totals that it has received, and has not written yet.
-    disk.write_range(0, MIB)
-    wait_until(lambda: cluster.query_json("top")["volumes"], "the controller has the report")
-    cluster.run_dev("kill", "controller-0")
-    cluster.run_dev("start", "controller-0")
-    wait_for_usage(cluster, io=make_io(1, 9, 12 * KIB, 9 * MIB))
 
-    # So does the agent.
-    disk.write_range(0, MIB)
-    wait_until(lambda: cluster.query_json("top")["volumes"], "the controller has the report")
-    cluster.run_dev("kill", "agent")
-    cluster.run_dev("start", "agent")
+def test_usage_continues_after_a_restart_of_the_agent_and_is_not_written_at_rest(start_cluster):
+    cluster = start_cluster(media="ram")
+    cluster.create_volume("data", "8MiB", stripes=2)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    write_and_kill(cluster, disk, "agent")
     disk.connect(cluster.attach_volume("data"))
     disk.wait_for_request(disk.handle.aio_trim(2 * MIB, 0))
     disk.write_range(4 * MIB, MIB)
-    wait_for_usage(cluster, allocated_bytes=6 * MIB, io=make_io(1, 11, 12 * KIB, 11 * MIB))
+    disk.read_range(0, 12 * KIB)
+    wait_for_usage(cluster, allocated_bytes=3 * MIB, io=make_io(1, 2, 12 * KIB, 5 * MIB))
 
     def is_record_constant():
         version = get_record_version(cluster)
