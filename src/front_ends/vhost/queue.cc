@@ -59,8 +59,8 @@ std::unique_ptr<reactor::Watch> QueuePoller::watch_edges(int descriptor,
 }
 
 void QueuePoller::start_polling(Queue& queue) {
-  queue.poll_deadline_ = kNever;  // The next poll knows the time.
-  polled_queues_.push_back(queue);
+  queue.empty_time_ = kNever;  // The next poll knows the time.
+  polled_queues_.push_front(queue);
 }
 
 bool QueuePoller::poll(TimePoint now) {
@@ -68,14 +68,17 @@ bool QueuePoller::poll(TimePoint now) {
   while (!unpublished_queues_.empty()) unpublished_queues_.front().publish_completions();
 
   const bool may_block = reactor_.may_block();
+  std::size_t empty_queue_count = 0;
   for (auto next = polled_queues_.begin(); next != polled_queues_.end();) {
     Queue& queue = *next++;
-    queue.poll_deadline_ = std::min(queue.poll_deadline_, now + kPollTime);
+    queue.empty_time_ = std::min(queue.empty_time_, now);
     if (queue.ring->has_request()) {
       queue.ListNode<>::unlink();
       queue.on_ready_(queue);
       has_worked = true;
-    } else if (may_block || queue.poll_deadline_ <= now) {
+    } else if (may_block ||
+               now - queue.empty_time_ >=
+                   (++empty_queue_count <= kLongPollQueueCountMax ? kPollTime : kShortPollTime)) {
       queue.ListNode<>::unlink();
       queue.ring->set_kicks_enabled(true);
       if (queue.ring->has_request()) queue.wake();

@@ -59,7 +59,7 @@ class Queue : public ListNode<>, public ListNode<PublicationTag>, private io::So
   reactor::FileDescriptor call_event_;
   reactor::FileDescriptor kick_event_;
   std::unique_ptr<reactor::Watch> kick_watch_;
-  TimePoint poll_deadline_;
+  TimePoint empty_time_;  // Since then, it has been polled.
 };
 
 // Polls the queues of one core that were recently busy, for as long as the reactor spins, and
@@ -68,6 +68,9 @@ class QueuePoller final : public io::Poller {
  public:
   // A queue that is empty for this long waits for a kick, so that idle guests cost nothing.
   static constexpr Duration kPollTime = 100ms;
+  // Each polled queue lengthens every iteration. Beyond this many, only the busiest are polled.
+  static constexpr std::size_t kLongPollQueueCountMax = 16;
+  static constexpr Duration kShortPollTime = 200us;
 
   explicit QueuePoller(reactor::Reactor& reactor) : reactor_(reactor) {}
 
@@ -83,7 +86,7 @@ class QueuePoller final : public io::Poller {
   friend class Queue;
 
   reactor::Reactor& reactor_;
-  IntrusiveList<Queue> polled_queues_;
+  IntrusiveList<Queue> polled_queues_;  // The most recently busy one first.
   IntrusiveList<Queue, PublicationTag> unpublished_queues_;
 };
 

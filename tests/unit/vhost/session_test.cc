@@ -85,6 +85,26 @@ TEST_F(SessionTest, SuccessorOfDeadFrontEndWaitsForItsRequestsAndDropsItsBacklog
   EXPECT_EQ(volume.submission_count, 1);
 }
 
+TEST_F(SessionTest, OnlyAFewOfManyIdleQueuesStayPolled) {
+  constexpr std::size_t kQueueCount = 3 * QueuePoller::kLongPollQueueCountMax;
+  guest = std::make_unique<FrontEnd>(kQueueCount, kQueueSize);
+  connect(*guest);
+  for (std::size_t index = 0; index < kQueueCount; ++index) submit(Operation::kRead, 0, 512, index);
+  // A reactor that has work polls its queues.
+  while (volume.submission_count < kQueueCount || scheduler.get_next_deadline() == kImmediately) {
+    reactor.post([] {});
+    reactor.run_once(0s);
+  }
+  for (const int count : {1, 2}) poller.poll(BootClock::now() + count * 1ms);
+  const auto is_polled = [this](const DriverQueue& queue) {
+    return get_pointer<vring_used>(queue.get_addresses(0).used_user_addr)->flags != 0;
+  };
+  EXPECT_LE(std::ranges::count_if(guest->get_queues(), is_polled),
+            QueuePoller::kLongPollQueueCountMax);
+  for (std::size_t index = 0; index < kQueueCount; ++index)
+    EXPECT_EQ(wait_for(submit(Operation::kRead, 0, 512, index)), StatusCode::kOk);
+}
+
 TEST_F(SessionTest, SecondFrontEndIsRefused) {
   FrontEnd second(1, kQueueSize);
   EXPECT_ERROR(connect(second), kUnavailable, "ended");
