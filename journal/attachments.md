@@ -79,3 +79,10 @@ standby. The checker allowed this only for the source that the scenario had inte
 exactly the attachments that a committed transaction put in standby, so no longer for a source that kept its
 lease. Resuming instead would be unsafe: the members' highest promise names the destination, and cannot
 distinguish a handover from a forced attach.
+
+## What a handover waits for
+
+A handover is 4.5 commits of etcd on average, and 3 to 6 ms of takeover on the shards. With pinned cores on free CPUs, 100 handovers took
+22 ms at the median and 30 ms at most. Without pinning, at a load average of 58 on 32 CPUs, 200 took 45 ms and at most 77 ms; the
+slowest coincided with an `fdatasync` of 18 ms on etcd's disk. The runs above 100 ms were made while compilers shared the controller's
+CPUs and that disk.

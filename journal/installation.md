@@ -64,3 +64,17 @@ separately.
   `debian/` has two maintainer scripts.
 - On an overloaded host, the guest's nodes needed more than systemd's 90 s to start, and were killed and
   restarted without end. A node with many large stores could meet the same limit, so its unit has none.
+
+## A shorter guest test
+
+`test_guest.py` took 988 s on a loaded machine. In the guest, an idle etcd used most of a CPU, largely in the kernel: without a
+trusted TSC each reading of the clock is an access to an emulated device. And QEMU 7.2 finds translated code by its virtual address, so
+with random addresses each process translates its libraries again.
+
+| One run each, at a load average above 100 on 32 CPUs | Boot | Installation and start |
+|---|---|---|
+| Before | 39 s | 82 s |
+| `tsc=reliable`, `norandmaps`, `quiet`, no self-tests of ciphers, and 4 CPUs instead of 2 | 20 s | 35 s |
+
+These were not timed separately. CI also runs the stage beside the other tests instead of after them, and its package has a faster
+compression. Building the two images from the mirror takes 2 to 3 minutes under that load.
