@@ -9,7 +9,7 @@ namespace keel::qos {
 
 // The urgency of work; less is more urgent. A request that conforms to its volume's ArrivalCurve
 // has its tier's p99 budget in microseconds. All other work is bulk. It is part of the wire format.
-enum class Priority : std::uint16_t { kHighest = 0, kBulk = UINT16_MAX };
+enum class Priority : std::uint16_t { kHighest = 0, kLowestTier = UINT16_MAX - 1, kBulk };
 
 constexpr Priority get_tier_priority(Duration p99_budget) {
   return static_cast<Priority>(std::min<Duration::rep>(p99_budget / 1us, UINT16_MAX - 1));

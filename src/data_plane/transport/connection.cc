@@ -31,7 +31,7 @@ bool is_batchable(MessageType type) {
 bool may_use_datagram(MessageType type) {
   using enum MessageType;
   return type == kRead || type == kAppend || type == kStage || type == kAccept || type == kRenew ||
-         type == kRetransmit || type == kPing;
+         type == kPing;
 }
 
 }  // namespace
@@ -65,7 +65,8 @@ void Connection::disconnect() {
   send_job_.unlink();
   unread_input_time_ = kNever;
   partial_frame_.clear();
-  received_frame_count_ = missing_frame_index_ = 0;
+  received_frame_count_ = 0;
+  reorder_buffer_ = {};
   output_ = {};
   batch_ = {};
   is_socket_full_ = may_send_datagrams_ = false;
@@ -111,6 +112,7 @@ Duration Connection::receive_stream() {
     Bytes input{receive_buffer_, partial_bytes + result.byte_count};
     result.is_closed |= !handle_frames(input);
     partial_frame_.assign(input.begin(), input.end());
+    result.is_closed = result.is_closed || !handle_early_datagrams();
   }
   if (result.byte_count < byte_count_max) unread_input_time_ = kNever;
   if (result.is_closed) disconnect();
@@ -118,19 +120,35 @@ Duration Connection::receive_stream() {
 }
 
 void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) {
-  if (header.is_probe != 0) {
+  if (header.kind == wire::DatagramKind::kProbe) {
     may_send_datagrams_ = !is_shard();
-    is_shard() ? send_probe() : on_probe_echo();
-  } else if (header.frame_index > received_frame_count_) {
-    send({.type = MessageType::kRetransmit}, {}, {}, input_priority_.get());
-    // The previous request for this frame may be lost too, and the peer then takes no datagram.
-    batch_.needs_stream |=
-        std::exchange(missing_frame_index_, received_frame_count_) == received_frame_count_;
-  } else if (header.frame_index == received_frame_count_ && is_receiving_) {
-    may_send_datagrams_ |= is_shard();
-    on_receive(/*is_datagram=*/true);
-    if (!handle_frames(payload) || !payload.empty()) disconnect();
+    return is_shard() ? send_probe() : on_probe_echo();
   }
+  if (!is_receiving_) return;
+  reorder_buffer_.record_header(header);
+  if (header.kind == wire::DatagramKind::kRepeatRequest) {
+    const OutputQueue::Datagram datagram = output_.get_repeated_datagram(header.frame_index);
+    if (!datagram.frames.empty()) route_->send(datagram.header, datagram.frames);
+  } else if (header.frame_index == received_frame_count_) {
+    on_receive(/*is_datagram=*/true);
+    if (!handle_datagram_frames(payload)) return disconnect();
+  } else if (reorder_buffer_.add_datagram(header.frame_index, payload, received_frame_count_)) {
+    on_receive(/*is_datagram=*/true);
+  }
+  if (!handle_early_datagrams()) disconnect();
+}
+
+bool Connection::handle_early_datagrams() {
+  while (const auto frames = reorder_buffer_.take_datagram(received_frame_count_))
+    if (!handle_datagram_frames(*frames)) return false;
+  if (reorder_buffer_.take_gap(received_frame_count_, scheduler_.get_time()))
+    route_->send(output_.make_header(wire::DatagramKind::kRepeatRequest, received_frame_count_));
+  return true;
+}
+
+bool Connection::handle_datagram_frames(Bytes frames) {
+  may_send_datagrams_ |= is_shard();
+  return handle_frames(frames) && frames.empty();
 }
 
 bool Connection::handle_frames(Bytes& input) {
@@ -158,19 +176,12 @@ bool Connection::handle_frame(const wire::Frame& frame) {
   if (frame.header.type != MessageType::kHello) {
     const auto distance =
         static_cast<std::int32_t>(frame.header.frame_index - received_frame_count_);
-    if (distance < 0) return true;  // The stream repeats a datagram that has arrived.
+    if (distance < 0) return true;  // A repeat of a frame that has arrived.
     if (distance > 0 || !output_.record_acknowledgment(frame.header.received_frame_count))
       return false;
   }
   ++received_frame_count_;
-  const bool is_ping = frame.header.type == MessageType::kPing;
-  const bool is_retransmit = frame.header.type == MessageType::kRetransmit;
-  if ((is_retransmit || (is_ping && is_shard())) && output_.has_unacknowledged_datagrams()) {
-    batch_.due_bytes = output_.peek_stream().size();
-    batch_.priority = input_priority_.get();
-    schedule_output();
-  }
-  return is_retransmit || on_frame(frame);
+  return on_frame(frame);
 }
 
 // ---- Output ----
@@ -212,8 +223,8 @@ void Connection::schedule_output() {
 
 Duration Connection::send_output() {
   if (!may_send_datagrams_ || batch_.needs_stream || !output_.fits_datagram()) return send_stream();
-  const auto [frame_index, frames] = output_.take_datagram();
-  route_->send_frames(frame_index, frames);
+  const auto [header, frames] = output_.take_datagram();
+  route_->send(header, frames);
   batch_ = {};
   on_datagram_sent();
   return get_send_cost(frames.size());

@@ -8,6 +8,7 @@
 #include "data_plane/qos/core_scheduler.h"
 #include "data_plane/transport/datagram_port.h"
 #include "data_plane/transport/output_queue.h"
+#include "data_plane/transport/reorder_buffer.h"
 
 namespace keel::transport {
 
@@ -85,6 +86,9 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
 
   bool is_shard() const { return route_ && route_->get_port().is_shard(); }
   Duration receive_stream();
+  // Handles the buffered datagrams that are now in order. Returns false if one is invalid.
+  bool handle_early_datagrams();
+  bool handle_datagram_frames(Bytes frames);
   // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
   bool handle_frames(Bytes& input);
   bool handle_frame(const wire::Frame& frame);
@@ -104,6 +108,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   std::optional<DatagramPort::Route> route_;
 
   std::uint64_t received_frame_count_ = 0;
+  ReorderBuffer reorder_buffer_;
   qos::RecentPriority input_priority_{10ms};
 
   OutputQueue output_;
@@ -114,7 +119,6 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   qos::Job receive_job_{[this] { return receive_stream(); }};
   TimePoint unread_input_time_ = kNever;  // From when the socket is readable until it is empty.
   std::vector<std::byte> partial_frame_;
-  std::uint64_t missing_frame_index_ = 0;  // Of the last frame whose loss has been reported.
   TimePoint next_probe_time_;
 };
 

@@ -6,6 +6,7 @@ namespace keel::transport {
 namespace {
 
 constexpr std::array<std::byte, kBlockBytes + 256> kProbePadding{};
+constexpr Duration kReceiveInterval = 3 * qos::CoreScheduler::kStepCost;
 
 }  // namespace
 
@@ -17,15 +18,14 @@ DatagramPort::Route::Route(DatagramPort& port, Receiver& receiver, const wire::C
 
 DatagramPort::Route::~Route() { port_.routes_.erase(challenge_); }
 
-void DatagramPort::Route::send_frames(std::uint64_t frame_index, Bytes frames) const {
-  const wire::DatagramHeader header{challenge_, frame_index, port_.sender_};
-  port_.socket_->send(peer_, get_object_bytes(header), frames);
+void DatagramPort::Route::send(wire::DatagramHeader header, Bytes payload) const {
+  header.challenge = challenge_;
+  header.sender = port_.sender_;
+  if (port_.socket_) port_.socket_->send(peer_, get_object_bytes(header), payload);
 }
 
 void DatagramPort::Route::send_probe() const {
-  const wire::DatagramHeader header{
-      .challenge = challenge_, .sender = port_.sender_, .is_probe = 1};
-  if (port_.socket_) port_.socket_->send(peer_, get_object_bytes(header), kProbePadding);
+  send({.kind = wire::DatagramKind::kProbe}, kProbePadding);
 }
 
 DatagramPort::DatagramPort(qos::CoreScheduler& scheduler,
@@ -34,11 +34,19 @@ DatagramPort::DatagramPort(qos::CoreScheduler& scheduler,
   if (socket_) socket_->set_observer(*this);
 }
 
-// A datagram's priority is known only once it has been read.
-void DatagramPort::on_readable() { scheduler_.schedule(receive_job_, qos::Priority::kHighest); }
+// A datagram's priority is known only once it has been read. But on a busy core one is always
+// waiting, so the requests of the last batch first get some time to finish.
+void DatagramPort::on_readable() {
+  if (scheduler_.get_time() >= receive_time_ + kReceiveInterval) {
+    scheduler_.schedule(receive_job_, qos::Priority::kHighest);
+  } else {
+    scheduler_.schedule(receive_job_, qos::Priority::kLowestTier, kReceiveInterval);
+  }
+}
 
 Duration DatagramPort::receive_datagrams() {
   scheduler_.end_poll();
+  receive_time_ = scheduler_.get_time();
   const std::span datagrams = socket_->receive(
       {storage_.get(), kBatchSize * wire::kDatagramBytesMax}, wire::kDatagramBytesMax);
   was_batch_full_ = datagrams.size() == kBatchSize;
@@ -58,8 +66,9 @@ void DatagramPort::deliver_datagram(const io::ReceivedDatagram& datagram) {
   Route& route = *entry->second;
   // A replayed datagram must not redirect the replies. A probe's source gets only the echo, because
   // the next datagram with frames sets the peer again.
-  if (is_shard() && (header.frame_index > route.frame_index_ || header.is_probe != 0)) {
-    route.frame_index_ = std::max(route.frame_index_, header.frame_index);
+  if (is_shard() && (header.sent_frame_count > route.peer_frame_count_ ||
+                     header.kind == wire::DatagramKind::kProbe)) {
+    route.peer_frame_count_ = std::max(route.peer_frame_count_, header.sent_frame_count);
     route.peer_ = datagram.source;
   }
   route.receiver_.on_datagram(header, datagram.bytes.subspan(sizeof(header)));

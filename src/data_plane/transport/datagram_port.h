@@ -33,7 +33,8 @@ class DatagramPort final : private io::SocketObserver {
     ~Route();
 
     const DatagramPort& get_port() const { return port_; }
-    void send_frames(std::uint64_t frame_index, Bytes frames) const;
+    // Fills in the challenge and the sender.
+    void send(wire::DatagramHeader header, Bytes payload = {}) const;
     // A probe is as large as a write, so it also fails on a path that drops IP fragments.
     void send_probe() const;
 
@@ -44,7 +45,7 @@ class DatagramPort final : private io::SocketObserver {
     Receiver& receiver_;
     const wire::Challenge challenge_;
     Endpoint peer_;
-    std::uint64_t frame_index_ = 0;  // The highest received.
+    std::uint64_t peer_frame_count_ = 0;  // The highest DatagramHeader::sent_frame_count.
   };
 
   // `sender` is this core's role. Without a `socket`, every datagram is lost.
@@ -67,6 +68,7 @@ class DatagramPort final : private io::SocketObserver {
   const std::unique_ptr<io::DatagramSocket> socket_;
   const wire::Sender sender_;
   qos::Job receive_job_{[this] { return receive_datagrams(); }};
+  TimePoint receive_time_;
   bool was_batch_full_ = false;
   absl::flat_hash_map<wire::Challenge, Route*> routes_;
   const std::unique_ptr<std::byte[]> storage_ =

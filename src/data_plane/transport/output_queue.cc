@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "common/base/checksum.h"
-#include "data_plane/wire/datagram.h"
 
 namespace keel::transport {
 
@@ -37,23 +36,31 @@ bool OutputQueue::record_acknowledgment(std::uint32_t frame_count) {
   const std::uint32_t increase =
       frame_count - static_cast<std::uint32_t>(acknowledged_frame_count_);
   if (increase > sent_frame_count_ - acknowledged_frame_count_) return false;
-  std::uint64_t index = std::max(acknowledged_frame_count_, stream_frame_count_);
+  const std::size_t byte_count = count_datagram_bytes(acknowledged_frame_count_ + increase);
   acknowledged_frame_count_ += increase;
-  // Usually everything is acknowledged, and the frames, which have left the cache, need no look.
-  std::size_t byte_count = acknowledged_frame_count_ == sent_frame_count_ ? datagram_bytes_ : 0;
-  for (wire::FrameHeader header; index < acknowledged_frame_count_ && byte_count < datagram_bytes_;
-       ++index) {
-    std::memcpy(&header, &bytes_[begin_ + byte_count], sizeof(header));
-    byte_count += sizeof(header) + header.get_body_bytes() + header.get_data_bytes();
-  }
   datagram_bytes_ -= byte_count;
   if (byte_count > 0) discard_bytes(byte_count);
   return true;
 }
 
+std::size_t OutputQueue::get_frame_bytes(std::size_t offset_bytes) const {
+  wire::FrameHeader header;
+  std::memcpy(&header, &bytes_[begin_ + offset_bytes], sizeof(header));
+  return sizeof(header) + header.get_body_bytes() + header.get_data_bytes();
+}
+
+std::size_t OutputQueue::count_datagram_bytes(std::uint64_t frame_index) const {
+  // Usually everything is acknowledged, and the frames, which have left the cache, need no look.
+  if (frame_index >= sent_frame_count_) return datagram_bytes_;
+  std::size_t byte_count = 0;
+  for (std::uint64_t index = get_first_datagram_index(); index < frame_index; ++index)
+    byte_count += get_frame_bytes(byte_count);
+  return byte_count;
+}
+
 bool OutputQueue::fits_datagram() const {
-  return stream_bytes_ == 0 && acknowledged_frame_count_ >= stream_frame_count_ &&
-         frame_count_ - acknowledged_frame_count_ <= kWindowFrameCount &&
+  return stream_bytes_ == 0 &&
+         frame_count_ - acknowledged_frame_count_ <= wire::kDatagramWindowFrameCount &&
          bytes_.size() - begin_ <= kWindowBytes &&
          sizeof(wire::DatagramHeader) + get_unsent_bytes() <= wire::kDatagramBytesMax;
 }
@@ -61,7 +68,29 @@ bool OutputQueue::fits_datagram() const {
 OutputQueue::Datagram OutputQueue::take_datagram() {
   const Bytes frames = Bytes{bytes_}.last(get_unsent_bytes());
   datagram_bytes_ += frames.size();
-  return {std::exchange(sent_frame_count_, frame_count_), frames};
+  const std::uint64_t frame_index = std::exchange(sent_frame_count_, frame_count_);
+  return {make_header(wire::DatagramKind::kFrames, frame_index), frames};
+}
+
+OutputQueue::Datagram OutputQueue::get_repeated_datagram(std::uint64_t frame_index) const {
+  if (frame_index < get_first_datagram_index()) return {};
+  const std::size_t offset_bytes = count_datagram_bytes(frame_index);
+  std::size_t byte_count = 0;
+  while (offset_bytes + byte_count < datagram_bytes_) {
+    const std::size_t next_count = byte_count + get_frame_bytes(offset_bytes + byte_count);
+    if (sizeof(wire::DatagramHeader) + next_count > wire::kDatagramBytesMax) break;
+    byte_count = next_count;
+  }
+  return {make_header(wire::DatagramKind::kFrames, frame_index),
+          Bytes{bytes_}.subspan(begin_ + offset_bytes, byte_count)};
+}
+
+wire::DatagramHeader OutputQueue::make_header(wire::DatagramKind kind,
+                                              std::uint64_t frame_index) const {
+  return {.kind = kind,
+          .frame_index = frame_index,
+          .sent_frame_count = sent_frame_count_,
+          .stream_frame_count = stream_frame_count_};
 }
 
 Bytes OutputQueue::peek_stream() {

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <initializer_list>
 #include <vector>
 
-#include "data_plane/wire/frame.h"
+#include "data_plane/wire/datagram.h"
 
 namespace keel::transport {
 
@@ -12,9 +13,8 @@ using Segments = std::span<const Bytes>;
 
 // The frames that a connection has yet to send, and those that it may have to send again.
 //
-// Frames are numbered, and the receiver takes them in order from the stream or from datagrams. Two
-// rules spare it any reordering: a datagram is sent only when everything that went into the stream
-// is acknowledged, and the stream resumes with the first frame that is not acknowledged.
+// Frames are numbered, and the receiver takes them in order from the stream and from datagrams. The
+// stream resumes with the first datagram that is not acknowledged, so it never waits for one.
 class OutputQueue {
  public:
   // Copies the frame, and fills in its sizes, numbers and checksum.
@@ -28,12 +28,16 @@ class OutputQueue {
   bool has_unacknowledged_datagrams() const { return datagram_bytes_ > 0; }
 
   struct Datagram {
-    std::uint64_t frame_index = 0;
+    wire::DatagramHeader header;
     Bytes frames;  // Valid until the next change of the queue.
   };
   bool fits_datagram() const;
   // Requires fits_datagram(). Returns all unsent frames.
   Datagram take_datagram();
+  // Returns as many sent frames from `frame_index` on as fit, or none unless that one went in a
+  // datagram and is unacknowledged.
+  Datagram get_repeated_datagram(std::uint64_t frame_index) const;
+  wire::DatagramHeader make_header(wire::DatagramKind kind, std::uint64_t frame_index) const;
 
   // Commits all frames to the stream, and returns those of their bytes that it has not taken.
   Bytes peek_stream();
@@ -42,9 +46,15 @@ class OutputQueue {
  private:
   // The unacknowledged datagrams of a connection stay below TCP's initial window at an MTU of
   // 9,000, so they need no congestion control. More traffic than this also fills TCP's packets.
-  static constexpr std::size_t kWindowFrameCount = 16;
   static constexpr std::size_t kWindowBytes = 48 << 10;
 
+  std::uint64_t get_first_datagram_index() const {
+    return std::max(acknowledged_frame_count_, stream_frame_count_);
+  }
+  // `offset_bytes` counts from begin_.
+  std::size_t get_frame_bytes(std::size_t offset_bytes) const;
+  // Returns the bytes of the unacknowledged datagrams' frames before `frame_index`.
+  std::size_t count_datagram_bytes(std::uint64_t frame_index) const;
   void discard_bytes(std::size_t byte_count);
 
   // From begin_ on: either stream_bytes_ or datagram_bytes_, and then the frames of neither.

@@ -13,7 +13,7 @@
 #include "data_plane/qos/service.h"
 
 // A frame is a FrameHeader, a body (see messages.h) and whole data
-// blocks. Every request except kClose and kRetransmit has exactly one reply, of the same type,
+// blocks. Every request except kClose has exactly one reply, of the same type,
 // unless its channel or connection closes first.
 
 namespace keel::wire {
@@ -41,9 +41,6 @@ enum class MessageType : std::uint8_t {
   // From the target of kSync or kRepair to the source.
   kPullList,
   kPullBlocks,
-
-  // From either side: send the unacknowledged datagrams again, in the stream.
-  kRetransmit = 64,
 };
 
 enum class Result : std::uint8_t {

@@ -23,15 +23,32 @@ class OutputQueueTest : public testing::Test {
   OutputQueue queue_;
 };
 
-TEST_F(OutputQueueTest, NoDatagramOvertakesTheStream) {
+TEST_F(OutputQueueTest, DatagramThatOvertakesTheStreamSaysWhereTheStreamEnds) {
   add_frames(2);
   queue_.consume_stream(queue_.peek_stream().size());
   add_frames(1);
-  ASSERT_TRUE(queue_.record_acknowledgment(1));
-  EXPECT_FALSE(queue_.fits_datagram());
-  ASSERT_TRUE(queue_.record_acknowledgment(2));
   ASSERT_TRUE(queue_.fits_datagram());
-  EXPECT_EQ(queue_.take_datagram().frame_index, 2);
+  const wire::DatagramHeader header = queue_.take_datagram().header;
+  EXPECT_EQ(header.frame_index, 2);
+  EXPECT_EQ(header.stream_frame_count, 2);
+  EXPECT_EQ(header.sent_frame_count, 3);
+}
+
+TEST_F(OutputQueueTest, RepeatHasTheSentFramesThatFitFromTheRequestedOne) {
+  for (int index = 0; index < 5; ++index) {
+    add_frames(1, /*block_count=*/1);
+    queue_.take_datagram();
+  }
+  add_frames(1);
+  ASSERT_TRUE(queue_.record_acknowledgment(1));
+  const Bytes frames = queue_.get_repeated_datagram(2).frames;
+  EXPECT_EQ(frames.size(), 2 * (kHeaderBytes + kBlockBytes));
+  wire::FrameHeader header;
+  ASSERT_TRUE(wire::BodyReader{frames}.read(header));
+  EXPECT_EQ(header.frame_index, 2);
+  EXPECT_EQ(queue_.get_repeated_datagram(4).frames.size(), kHeaderBytes + kBlockBytes);
+  for (const std::uint64_t frame_index : {std::uint64_t{0}, std::uint64_t{5}, UINT64_MAX})
+    EXPECT_TRUE(queue_.get_repeated_datagram(frame_index).frames.empty()) << frame_index;
 }
 
 TEST_F(OutputQueueTest, StreamResumesAtTheFirstUnacknowledgedFrameAfterALongBurst) {
