@@ -16,10 +16,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The calibration has warm caches and several requests in each packet. With many clients or on a
-// busy machine, a core that it rates far higher serves about this many. See
-// journal/capacity-calibration.md.
-constexpr std::uint64_t kCoreIopsMax = 200'000;
+// The calibration has warm caches and several requests in each packet. Admission keeps a third of a
+// shard's capacity for failures, so this bound leaves about 100,000 requests a second, which a core
+// serves even if each arrives alone. See journal/capacity-calibration.md.
+constexpr std::uint64_t kCoreIopsMax = 160'000;
 
 // Returns the same value for the files of one file system, and for the partitions of one disk.
 std::optional<std::string> identify_disk(const fs::path& path) {

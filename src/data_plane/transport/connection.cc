@@ -125,7 +125,7 @@ void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) 
     return is_shard() ? send_probe() : on_probe_echo();
   }
   if (!is_receiving_) return;
-  reorder_buffer_.record_header(header);
+  reorder_buffer_.record_header(header, received_frame_count_, scheduler_.get_time());
   if (header.kind == wire::DatagramKind::kRepeatRequest) {
     const OutputQueue::Datagram datagram = output_.get_repeated_datagram(header.frame_index);
     if (!datagram.frames.empty()) route_->send(datagram.header, datagram.frames);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "common/base/time.h"
@@ -14,7 +15,11 @@ namespace keel::transport {
 // tells a loss from such overtaking. `next_index` is the number of the frame that is due next.
 class ReorderBuffer {
  public:
-  void record_header(const wire::DatagramHeader& header) {
+  void record_header(const wire::DatagramHeader& header, std::uint64_t next_index, TimePoint now) {
+    // Both the original and its repeat have arrived, so the network reorders.
+    if (header.kind == wire::DatagramKind::kFrames && header.frame_index == gap_index_ &&
+        gap_index_ < next_index)
+      reordering_end_ = now + kReorderingLifetime;
     sent_frame_count_ = std::max(sent_frame_count_, header.sent_frame_count);
     stream_frame_count_ = std::max(stream_frame_count_, header.stream_frame_count);
   }
@@ -33,20 +38,23 @@ class ReorderBuffer {
   // If the request is lost too, the client's pings cause further calls.
   bool take_gap(std::uint64_t next_index, TimePoint now) {
     if (next_index < stream_frame_count_ || next_index >= sent_frame_count_) return false;
-    if (next_index == requested_index_ && now < request_time_ + kRequestInterval) return false;
-    requested_index_ = next_index;
-    request_time_ = now;
+    if (std::exchange(gap_index_, next_index) != next_index)
+      request_time_ = now < reordering_end_ ? now + kRequestInterval : now;
+    if (now < request_time_) return false;
+    request_time_ = now + kRequestInterval;
     return true;
   }
 
  private:
   // The datagrams that were already on their way cause no further request.
   static constexpr Duration kRequestInterval = 250us;
+  static constexpr Duration kReorderingLifetime = 10s;
 
   std::uint64_t sent_frame_count_ = 0;
   std::uint64_t stream_frame_count_ = 0;
-  std::uint64_t requested_index_ = UINT64_MAX;
-  TimePoint request_time_;
+  std::uint64_t gap_index_ = UINT64_MAX;
+  TimePoint request_time_;  // The earliest for the frame gap_index_.
+  TimePoint reordering_end_;
   std::map<std::uint64_t, std::vector<std::byte>> datagrams_;  // By their first frame.
 };
 
