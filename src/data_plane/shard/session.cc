@@ -28,7 +28,10 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   header.shard_time_ns = wire::to_nanoseconds(context.timers.get_time());
   header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
-  header.shard_times.backlog_block_count = context.dispatcher.get_backlog_block_count();
+  header.shard_times.backlog_block_count =
+      std::min<std::uint64_t>(context.dispatcher.get_backlog_block_count(), UINT16_MAX);
+  header.shard_times.silence_allowance_ms =
+      context.get_ping_budget(*connection).get_allowance(context.timers.get_time()) / 1ms;
   header.flags = (header.flags & wire::kFlagCommit) | context.media_flags;
   if (has_member()) {
     if (context.members.is_full(*member)) {

@@ -11,6 +11,8 @@ namespace keel::shard {
 namespace {
 
 constexpr Duration kAcceptCost = 10us;
+// Clients ping a shard after this long a pause between two polls.
+constexpr Duration kStallTimeMin = 500us;
 
 constexpr qos::FlowPolicy kHandshakePolicy{
     .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
@@ -41,6 +43,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
   bool poll(TimePoint now) override {
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
     context_.dispatcher.get_cost_estimator().advance_time(now);
+    if (const Duration pause = now - context_.core.get_time(); pause > kStallTimeMin)
+      for (PingBudget& budget : context_.ping_budgets) budget.record_stall(pause, now);
     bool has_worked = context_.core.run_timers(now);
     has_worked |= context_.store.poll_requests(now);
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();

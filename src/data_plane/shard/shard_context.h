@@ -3,6 +3,7 @@
 #include "data_plane/shard/dispatcher.h"
 #include "data_plane/shard/family_sync.h"
 #include "data_plane/shard/member_table.h"
+#include "data_plane/shard/ping_budget.h"
 #include "data_plane/shard/pull_admission.h"
 #include "data_plane/shard/pull_pacer.h"
 #include "data_plane/shard/shard.h"
@@ -73,6 +74,11 @@ struct ShardContext {
     dispatcher.enqueue(flow, task);
   }
 
+  // The pings of bulk clients must not delay the failure detection of the others.
+  PingBudget& get_ping_budget(const transport::Connection& connection) {
+    return ping_budgets[connection.get_input_priority() == qos::Priority::kBulk];
+  }
+
   const ShardOptions options;
   store::Store& store;
   BufferPool& buffer_pool;
@@ -87,6 +93,7 @@ struct ShardContext {
   PullPacer pull_pacer{timers};
   IntrusiveList<FamilySync, FamilySync> family_syncs;  // In the order of their arrival.
   qos::Flow handshake_flow;
+  std::array<PingBudget, 2> ping_budgets;
   std::uint8_t media_flags = 0;  // From the MediaMonitor.
   ShardStatistics statistics;
 };

@@ -40,6 +40,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
             Segments data = {}, qos::Priority priority = qos::Priority::kBulk);
   // Input is read with the priority of the connection's most urgent recent request.
   void record_request_priority(qos::Priority priority);
+  qos::Priority get_input_priority() const { return input_priority_.get(); }
   std::uint64_t get_received_frame_count() const { return received_frame_count_; }
 
  protected:

@@ -43,15 +43,17 @@ HealthEstimator::HealthEstimator(NetworkEstimate& network) : network_(network) {
 }
 
 Duration HealthEstimator::get_ping_delay() const {
-  return std::max(network_.failure_timeout.get_duration() / 8, kPingDelayMin);
+  return std::max(network_.failure_timeout.get_duration() / 8, kPingDelayMin) + silence_allowance_;
 }
 
 Duration HealthEstimator::get_first_ping_delay() const {
-  return std::min(expects_prompt_reply_ ? reply_timeout_ : Duration::max(), get_ping_delay());
+  return std::min(expects_prompt_reply_ ? reply_timeout_ + silence_allowance_ : Duration::max(),
+                  get_ping_delay());
 }
 
 bool HealthEstimator::stalls_frequently(TimePoint now) const {
-  return stall_history_end_ > now + 2 * kStallInterval && !network_.stall_timeout.is_raised();
+  return stall_history_end_ > now + 2 * kStallInterval && !network_.stall_timeout.is_raised() &&
+         silence_allowance_ == Duration{};
 }
 
 void HealthEstimator::expect_reply(TimePoint now) {
@@ -106,12 +108,12 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   const Duration interval_min =
       expects_prompt_reply_ ? network_.stall_timeout.get_duration() / 4 : get_ping_delay();
   if (needs_ping)
-    next_ping_silence_ = silence_ + std::max({ping_time, interval_min, 2 * round_trip_});
+    next_ping_silence_ = silence_ + std::max({ping_time, interval_min, get_ping_allowance()});
   deadline_silence_ = next_ping_silence_;
   const Duration stall_silence =
-      first_ping_silence_ + network_.stall_timeout.get_duration() + 2 * round_trip_;
+      first_ping_silence_ + network_.stall_timeout.get_duration() + get_ping_allowance();
   const Duration failure_silence =
-      std::max(get_ping_delay() + network_.failure_timeout.get_duration() + 2 * round_trip_,
+      std::max(get_ping_delay() + network_.failure_timeout.get_duration() + get_ping_allowance(),
                std::min(kEchoSilenceFactor * last_echo_silence_, kStreamSilenceMax));
   for (const auto& [health, threshold] :
        {std::pair{Health::kStalled, stall_silence},
@@ -124,7 +126,7 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   deadline_silence_ = std::min(deadline_silence_, silence_ + get_ping_delay());
   deadline_ = now + (deadline_silence_ - silence_);
   if (!needs_ping) return Ping::kNone;
-  if (ping_time >= kDatagramPingTimeMax) return Ping::kStreamAndProbe;
+  if (ping_time >= kDatagramPingTimeMax + 2 * silence_allowance_) return Ping::kStreamAndProbe;
   return expects_prompt_reply_ ? Ping::kDatagram : Ping::kStream;
 }
 
@@ -156,7 +158,7 @@ void HealthEstimator::record_echo() {
 }
 
 void HealthEstimator::record_ended_silence(Duration silence, TimePoint now) {
-  const Duration ping_time = silence - first_ping_silence_ - 2 * round_trip_;
+  const Duration ping_time = silence - first_ping_silence_ - get_ping_allowance();
   network_.failure_timeout.record_silence(silence, failure_round_, network_.connection_count, now);
   network_.stall_timeout.record_silence(ping_time / 2, stall_round_, network_.connection_count,
                                         now);

@@ -78,6 +78,8 @@ class HealthEstimator {
   void record_echo();
   // `flags` are those of a reply's header.
   void record_reply(std::uint8_t flags, bool is_ping);
+  // See wire::ShardTimes::silence_allowance_ms.
+  void set_silence_allowance(Duration allowance) { silence_allowance_ = allowance; }
   // The shard has answered all pings, the last one after `sample`. If it answers no request, the
   // pause before the next ping doubles up to `pause_max`.
   void record_round_trip(Duration sample, Duration pause_max, TimePoint now);
@@ -90,6 +92,7 @@ class HealthEstimator {
 
   Duration get_ping_delay() const;
   Duration get_first_ping_delay() const;
+  Duration get_ping_allowance() const { return 2 * round_trip_ + silence_allowance_; }
   bool may_throttle() const { return throttle_score_ > kThrottleScoreMax / 4; }
   bool stalls_frequently(TimePoint now) const;
   void record_ended_silence(Duration silence, TimePoint now);
@@ -115,6 +118,7 @@ class HealthEstimator {
 
   // About one prompt reply in a hundred exceeds this, on any network and at any load.
   Duration reply_timeout_ = kReplyTimeoutMin;
+  Duration silence_allowance_{};
   Duration round_trip_{};
   Duration round_trip_min_{};
   TimePoint round_trip_expiry_ = kNever;  // It is kNever until the first sample.

@@ -121,6 +121,7 @@ void ShardConnection::on_receive(bool is_datagram) {
 bool ShardConnection::on_frame(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (!is_established_) return handle_hello(frame);
+  estimator_.set_silence_allowance(header.shard_times.silence_allowance_ms * 1ms);
   estimator_.record_reply(header.flags, header.type == wire::MessageType::kPing);
   notify_channels();
   if (header.type == wire::MessageType::kPing) return handle_ping_reply(frame);

@@ -90,7 +90,9 @@ struct ShardTimes {
   std::uint32_t queue_us;  // Until the dispatch. kPing: a bound on its wait in the socket.
   std::uint32_t media_us;  // From then on: the device queue, the media and the group commit.
   // The cause of queue_us: the blocks of all volumes that compete in the scheduler at the reply.
-  std::uint32_t backlog_block_count;
+  std::uint16_t backlog_block_count;
+  // The shard is so busy that the client must extend its timeouts for silences by this much.
+  std::uint16_t silence_allowance_ms;
 };
 
 inline std::uint32_t to_microseconds(Duration duration) {
