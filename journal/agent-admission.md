@@ -46,3 +46,19 @@ rejected options were not built. With 200 exports that each kept eight 1 MiB wri
 resident memory fell from 1,774 to 579 MiB (one run each).
 
 One coupling remains. If exports that make no progress hold all the shared memory, a neighbor's request above 1 MiB waits for them.
+
+## Many volumes whose requests arrive alone
+
+With the main job's 300 volumes on one core, vhost-user fell seconds behind at 47,000 IOPS, which admission would have accepted.
+Every iteration read all 300 rings, and a request takes several iterations. Now only the 16 most recently busy queues are polled
+for 100 ms, and the others for 200 µs. Open loop with 300 volumes, one run each:
+
+| p50 and p99, µs | Writes | 70% reads |
+|---|---|---|
+| All rings polled, 40,000 IOPS | 553, 2,638 | 545, 1,171 |
+| Now | 358, 1,253 | 175, 791 |
+| Now, 55,000 IOPS | 285, 709 | 313, 676 |
+
+`bench/vhost --case booked` also books a core (67,285 IOPS) with 128 open-loop volumes that offer 1.1 times their reservations.
+They completed all of it in every second through both protocols, with a p99 of 0.6 to 2.9 ms. `--case memory` has 500 exports with eight
+1 MiB writes each: the agent kept 1,112 MiB through NBD, and 129 MiB through vhost-user.

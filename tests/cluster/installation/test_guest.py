@@ -181,6 +181,7 @@ def test_vhost_connection_survives_a_crash_and_a_restart_of_the_agent(guest):
     """`keel bench` fails if its connection ends, and cannot finish while the nodes are stopped."""
     guest.run_script(f"""
         {ADMIN_KEEL} volume create guest --size 1MiB --reservation-iops 0
+        {ADMIN_KEEL} volume assign guest 127.0.0.1
         socket=$(keel volume attach guest --vhost)
         systemctl kill --signal=STOP 'keel-node*'
         echo 'group = [{{ name = "a", role = "aggressor", working_set = "64KiB", depth = 4 }}]
