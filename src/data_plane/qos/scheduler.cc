@@ -35,6 +35,7 @@ constexpr std::uint32_t kShiftedRunLengthMax = 32;
 constexpr Duration kBaseDelayMax = 20ms;
 // A tag of conforming_heap_ has the priority above a counter of this many bits.
 constexpr unsigned kTurnBitCount = 46;
+constexpr std::uint64_t kTurnMask = (std::uint64_t{1} << kTurnBitCount) - 1;
 
 // A view change repeats a stripe's writes in flight. At a low reservation that alone would take
 // most of a second, so this much of it is not charged to the reservation.
@@ -49,6 +50,11 @@ constexpr Duration kTurnTimeRange = 1us;
 // of its Poisson bursts would be spread over several rounds of all of them.
 constexpr Duration kCreditPerWeight = 640us;
 constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
+
+// A turn is one request while few flows wait. With hundreds, each waits for milliseconds anyway,
+// and the requests of a longer turn share a packet. See journal/lone-requests.md.
+constexpr std::size_t kFlowsPerTurnBlock = 16;
+constexpr std::size_t kTurnBlockCountMax = 8;
 
 Duration get_shifted_debt_max(const RateTag& tag, const ScheduledRequest& request) {
   return std::clamp(tag.get_duration(kShiftedDebtRequestCount * request.block_count),
@@ -143,16 +149,24 @@ Duration Scheduler::scale_pause(const Flow& flow, Duration duration, TimePoint n
   return std::max(duration, std::min(scaled, kScaledPauseMax));
 }
 
+Flow& Scheduler::select_flow(const auto& heap, std::uint64_t tag_max) const {
+  const std::size_t block_count_max =
+      std::min(heap.get_size() / kFlowsPerTurnBlock, kTurnBlockCountMax);
+  if (turn_flow_ == nullptr || turn_block_count_ >= block_count_max) return heap.get_first();
+  const std::optional tag = heap.find_tag(*turn_flow_);
+  return tag && !is_before(tag_max, *tag) ? *turn_flow_ : heap.get_first();
+}
+
 ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
   if (get_first_time(base_heap_) <= now) {
-    return dispatch_first_request(base_heap_.get_first(), Phase::kBase, now);
+    return dispatch_first_request(select_flow(base_heap_, to_tag(now)), Phase::kBase, now);
   }
   if (last_phase == Phase::kBase) return nullptr;
   if (get_first_time(shifted_heap_) <= now) {
-    return dispatch_first_request(shifted_heap_.get_first(), Phase::kShifted, now);
+    return dispatch_first_request(select_flow(shifted_heap_, to_tag(now)), Phase::kShifted, now);
   }
   if (get_first_time(surplus_heap_) <= now) {
-    Flow& flow = surplus_heap_.get_first();
+    Flow& flow = select_flow(surplus_heap_, to_tag(now));
     const Phase phase = flow.restriction_.is_demoted ? Phase::kShifted : Phase::kBase;
     return dispatch_first_request(flow, phase, now);
   }
@@ -170,7 +184,9 @@ ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
   if (is_before(virtual_time_, weight_heap_.get_first_tag())) {
     virtual_time_ = weight_heap_.get_first_tag();
   }
-  return dispatch_first_request(weight_heap_.get_first(), Phase::kWeight, now);
+  // A longer turn uses the same credit as a flow that was idle.
+  const std::uint64_t tag_max = virtual_time_ + get_weight_credit(weight_heap_.get_first());
+  return dispatch_first_request(select_flow(weight_heap_, tag_max), Phase::kWeight, now);
 }
 
 Priority Scheduler::get_first_priority(TimePoint now) const {
@@ -183,7 +199,8 @@ Priority Scheduler::get_first_priority(TimePoint now) const {
 // The request is charged to the most urgent phase in which its flow is due.
 ScheduledRequest* Scheduler::dispatch_conforming(TimePoint now) {
   if (get_first_priority(now) == Priority::kBulk) return nullptr;
-  Flow& flow = conforming_heap_.get_first();
+  const std::uint64_t tier_end = conforming_heap_.get_first_tag() | kTurnMask;
+  Flow& flow = select_flow(conforming_heap_, tier_end);
   const auto is_due = [now](const RateTag& tag) { return tag.has_rate() && tag.get_time() <= now; };
   const Phase shared_phase = is_due(flow.shifted_tag_) ? Phase::kShifted : Phase::kWeight;
   return dispatch_first_request(flow, is_due(flow.base_tag_) ? Phase::kBase : shared_phase, now);
@@ -266,6 +283,8 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
   add_weight_debt(flow, request.cost, request.cost);
 
+  turn_block_count_ =
+      (std::exchange(turn_flow_, &flow) == &flow ? turn_block_count_ : 0) + block_count;
   turn_time_ = std::clamp(turn_time_ + 1ns, now - kTurnTimeRange, now);
   schedule_flow(flow, turn_time_, now);
   check_base_shares(now);
@@ -292,6 +311,7 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
   set_competing(flow, false);
   conforming_heap_.remove(flow);
   if (flow.is_empty()) {
+    if (turn_flow_ == &flow) turn_flow_ = nullptr;
     base_heap_.remove(flow);
     shifted_heap_.remove(flow);
     surplus_heap_.remove(flow);
@@ -320,7 +340,7 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
   const bool is_demoted = flow.restriction_.is_demoted;
   if (!flow.conforming_requests_.empty() && limit_time <= now && !is_demoted) {
     const std::uint64_t priority = to_integer(flow.get_first_request().priority);
-    const std::uint64_t turn = conforming_turn_count_++ % (std::uint64_t{1} << kTurnBitCount);
+    const std::uint64_t turn = conforming_turn_count_++ & kTurnMask;
     conforming_heap_.set_tag(flow, priority << kTurnBitCount | turn);
   }
   schedule_reserved(base_heap_, &flow.base_tag_,

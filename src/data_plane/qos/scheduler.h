@@ -157,6 +157,8 @@ class Scheduler {
   void set_competing(Flow& flow, bool is_competing);
   static std::uint64_t get_weight_credit(const Flow& flow);
   void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
+  // Returns the first flow of `heap`, unless turn_flow_ keeps its turn with a tag up to `tag_max`.
+  Flow& select_flow(const auto& heap, std::uint64_t tag_max) const;
   ScheduledRequest* dispatch_by_weight(TimePoint now);
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
   static TimePoint get_limit_time(Flow& flow);
@@ -181,6 +183,8 @@ class Scheduler {
   std::uint64_t backlog_block_count_ = 0;
   TimePoint turn_time_;                   // Of the last dispatch.
   std::uint32_t shifted_run_length_ = 0;  // Since the last turn of Phase::kWeight.
+  Flow* turn_flow_ = nullptr;             // Of the last dispatch, while it has requests.
+  std::uint32_t turn_block_count_ = 0;
   std::uint64_t conforming_turn_count_ = 0;
   TimePoint base_served_time_;             // When no flow was last due in Phase::kBase.
   std::uint64_t paused_weight_scale_ = 0;  // Of the heaviest flow that scale_pause has seen,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "common/base/time.h"
@@ -27,8 +28,15 @@ template <typename Element, HeapPosition Element::*kPosition>
 class TagHeap {
  public:
   bool is_empty() const { return entries_.empty(); }
+  std::size_t get_size() const { return entries_.size(); }
   Element& get_first() const { return *entries_.front().element; }
   std::uint64_t get_first_tag() const { return entries_.front().tag; }
+
+  // Returns nothing if `element` is absent.
+  std::optional<std::uint64_t> find_tag(const Element& element) const {
+    const std::uint32_t index = (element.*kPosition).index;
+    return index == HeapPosition::kAbsent ? std::nullopt : std::optional{entries_[index].tag};
+  }
 
   // Inserts `element`, or moves it if it is present.
   void set_tag(Element& element, std::uint64_t tag) {

@@ -68,6 +68,24 @@ class SchedulerTest : public testing::Test {
   TimePoint now_;
 };
 
+TEST_F(SchedulerTest, HundredsOfFlowsTakeLongerTurnsAndKeepEqualShares) {
+  for (int index = 0; index < 200; ++index) {
+    Flow& flow = add_flow({});
+    for (int count = 0; count < 16; ++count) enqueue_request(flow);
+  }
+  int turn_count = 0;
+  const Flow* previous_flow = nullptr;
+  for (int index = 0; index < 800; ++index) {
+    const Flow* const flow = dispatch_request()->flow;
+    turn_count += std::exchange(previous_flow, flow) != flow;
+  }
+  EXPECT_EQ(turn_count, 100);
+
+  const auto block_counts = serve_backlog(1s);
+  ASSERT_EQ(block_counts.size(), 200);
+  for (const auto& [flow, block_count] : block_counts) EXPECT_NEAR(block_count, 1000, 20);
+}
+
 TEST_F(SchedulerTest, AddedCostCountsAgainstTheWeight) {
   Flow& charged = add_backlogged_flow({});
   const Flow& other = add_backlogged_flow({});
