@@ -20,7 +20,7 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
     : context_(context),
       observer_(observer),
       holder_name_(lease.holder),
-      timer_([this] { step(); }),
+      timer_([this] { advance_state(); }),
       read_lease_(context.read_lease_duration),
       accounting_(context.timers, observer, lease.volume_id),
       pipeline_(context, lease, options, holders_, accounting_),
@@ -156,7 +156,7 @@ void LeasedVolume::set_exclusive_time(TimePoint time) {
   for (Holder& holder : holders_) holder.set_first_write_time(time);
 }
 
-void LeasedVolume::step() {
+void LeasedVolume::advance_state() {
   if (is_stopped()) return;
   check_fencing();
   if (is_fenced_) {

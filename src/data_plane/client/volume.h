@@ -37,7 +37,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void apply_settings(const wire::StripeGrant& grant);
   void start_snapshot(const wire::StripeGrant& grant);
   void set_exclusive_time(TimePoint time);
-  void step();
+  void advance_state();
   void check_fencing();
   void step_lease();
   void continue_detach();

@@ -43,7 +43,7 @@ class BackgroundOperation final : private Task {
     BackgroundOperation& owner;
   };
 
-  void run() override {
+  void start_work() override {
     if (member_->is_deleted()) return finish();
     if constexpr (kIsRead) {
       if (!tail_sequence_) return member_->get_store().read(operation_);

@@ -22,7 +22,7 @@ class ClientConnection final : public transport::Connection {
  private:
   // A kOpen that waits in the handshake class, so that a reconnect storm has a budget.
   struct Handshake final : Task {
-    void run() override { connection->run_next_handshake(); }
+    void start_work() override { connection->run_next_handshake(); }
 
     ClientConnection* connection = nullptr;
     SessionPointer session;

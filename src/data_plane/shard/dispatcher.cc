@@ -27,7 +27,7 @@ void Dispatcher::start_task(qos::ScheduledRequest& request) {
       task.block_count <= qos::ArrivalCurve::kSmallBlockCountMax)
     task.sample_start_time_ = cost_estimator_.start_sample();
   if (task.is_optional()) cost_estimator_.record_optional_request(task.cost);
-  task.run();
+  task.start_work();
 }
 
 void Dispatcher::release(Task& task) {

@@ -17,7 +17,7 @@ class Task : public qos::ScheduledRequest {
   virtual ~Task() = default;
 
   // From here until Dispatcher::release, the task's cost counts as outstanding in the device.
-  virtual void run() = 0;
+  virtual void start_work() = 0;
 
   // Whether neither a reservation nor a budget required its dispatch.
   bool is_optional() const {

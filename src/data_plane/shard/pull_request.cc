@@ -16,7 +16,7 @@ constexpr Duration kOpenTimeout = 2s;
 
 PullRequest::PullRequest(Session& session, const wire::FrameHeader& header)
     : Request(session, header),
-      timer_([this] { step(); }),
+      timer_([this] { advance_state(); }),
       channel_(session.context.peer_pool, *this) {
   for (Transfer& transfer : transfers_) transfer.request = this;
 }
@@ -54,7 +54,7 @@ void PullRequest::open_channel() {
   request_step();
 }
 
-void PullRequest::step() {
+void PullRequest::advance_state() {
   if (const Result result = check_member(); result != Result::kOk) set_result(result);
   if (session_->connection == nullptr || has_source_failed()) set_result(Result::kSourceFailed);
   if (result_ || channel_.is_open()) get_context().pull_admission.release(*this);
@@ -194,7 +194,7 @@ Write PullRequest::make_write(std::uint64_t first_block,
   return write;
 }
 
-void PullRequest::Transfer::run() {
+void PullRequest::Transfer::start_work() {
   for (Write& write : writes) {
     if (request->get_member().is_deleted()) break;
     request->get_context().statistics.synced_bytes += write.data.get_bytes().size();

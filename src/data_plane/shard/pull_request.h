@@ -53,7 +53,7 @@ class PullRequest : public Request,
     enum class State : std::uint8_t { kFree, kRequested, kStoring };
 
     void send_request() override;
-    void run() override;
+    void start_work() override;
     void on_commit() override;
 
     PullRequest* request = nullptr;
@@ -68,7 +68,7 @@ class PullRequest : public Request,
   void on_reset() override { set_result(wire::Result::kSourceFailed); }
   void on_health_change() override { request_step(); }
 
-  void step();
+  void advance_state();
   transport::ChannelTarget make_source_target() const;
   bool has_source_failed();
   void handle_blocks(Transfer& transfer, const wire::Frame& frame);

@@ -88,7 +88,7 @@ void Request::record_phase() {
   }
 }
 
-void Request::run() {
+void Request::start_work() {
   dispatch_time_ = get_context().timers.get_time();
   record_phase();
   leave_queue();

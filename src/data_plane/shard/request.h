@@ -42,7 +42,7 @@ class Request : public Task, public QueuedRequest {
   wire::FrameHeader header_;
 
  private:
-  void run() final;
+  void start_work() final;
   void record_phase();
   void leave_queue();
   wire::ShardTimes get_shard_times() const;
