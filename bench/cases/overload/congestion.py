@@ -110,8 +110,8 @@ def run_twice_peak(arguments: argparse.Namespace, case: str, read_share: float) 
     """The links' queues give every packet milliseconds of jitter, and there is no fault."""
     peak_iops = PACKET_RATE / (2 * (2 - read_share))  # Each lone message has a reply.
     make_phase = functools.partial(fleet_scenario.make_load_phase, read_share=read_share)
-    phases = [make_phase("70%", 0.7 * peak_iops, 15, warm_up="8s"),
-              make_phase("100%", peak_iops, 5), make_phase("200%", 2 * peak_iops, 10),
+    phases = [make_phase("below-peak", 0.7 * peak_iops, 15, warm_up="8s"),
+              make_phase("peak", peak_iops, 5), make_phase("twice-peak", 2 * peak_iops, 10),
               make_phase("afterwards", 0.7 * peak_iops, 5, warm_up="5s")]
     if not (result := run_fleet(arguments, {"group": make_groups(), "phase": phases})):
         return [], {}
@@ -120,11 +120,11 @@ def run_twice_peak(arguments: argparse.Namespace, case: str, read_share: float) 
     listing_counts = [sample["sync_listing_count"] for sample in samples
                       if 5 < sample["seconds"] < 20]
     return [*(figure for phase in report["phases"] for figure in judge_phase(case, phase)),
-            Figure(case, "70%: sync listings", listing_counts[-1] - listing_counts[0], maximum=0),
+            Figure(case, "below-peak: sync listings", listing_counts[-1] - listing_counts[0], maximum=0),
             Figure(case, "highest share of degraded stripes",
                    max(sample["degraded_stripe_count"] / max(sample["stripe_count"], 1)
                        for sample in samples), maximum=0.01),
-            Figure(case, "IOPS at 200% / at 100%", overload["iops"] / peak["iops"], minimum=0.95),
+            Figure(case, "IOPS at twice-peak / at peak", overload["iops"] / peak["iops"], minimum=0.95),
             Figure(case, "p99 afterwards / before",
                    afterwards["latency"]["p99_us"] / before["latency"]["p99_us"])], report
 

@@ -9,8 +9,8 @@ namespace {
 
 // I/O waits for the replay, and the missed and the unsettled writes must fit in one tail.
 constexpr std::uint32_t kMissedBlockCountMax = kTailWriteCountMax / 2;
-// Leaves room for a credit window of bulk writes that are already in flight.
-constexpr std::uint32_t kMissedBulkBlockCountMax = 64;
+// This leaves room for a credit window of writes that are already in flight.
+constexpr std::uint32_t kShortReplayBlockCountMax = 64;
 // A view change sends the unsettled writes again, so a return lets all but these few settle first.
 constexpr int kRestagedWriteCountMax = 4;
 
@@ -50,32 +50,32 @@ void Bypass::record_settled_write(const Write& write) {
   missed_writes_->push_back(
       {write.extent, buffer_pool_.copy(write.data.get_bytes()), write.checksums});
   missed_block_count_ += std::max(write.extent.get_data_block_count(), 1U);
-  if (missed_block_count_ >= kMissedBulkBlockCountMax || is_return_due())
+  if (missed_block_count_ >= kShortReplayBlockCountMax || is_return_due())
     group_.schedule_step(group_.get_time());
 }
 
 bool Bypass::admits_write(bool is_conforming) const {
-  if (is_return_due()) return false;
-  return is_conforming || missed_block_count_ < kMissedBulkBlockCountMax ||
-         group_.get_link(slot_).get_health() == Health::kSilent;
+  return !is_return_due() && (missed_block_count_ < kShortReplayBlockCountMax ||
+                              (is_conforming && !group_.is_network_overloaded()));
 }
 
 // The replays of all stripes are spread over as long as the stall has lasted. They then reach the
 // replica at about the rate at which it missed the writes.
 std::optional<Pair> Bypass::choose_return_pair(int unsettled_write_count) {
   const TimePoint now = group_.get_time();
-  const TimePoint end_time = start_time_ + kDurationMax;
+  const TimePoint end_time = start_time_ + kReportDelay;
   if (is_stalled(group_.get_link(slot_))) {
     return_time_ = kNever;
-  } else if (missed_block_count_ >= kMissedBulkBlockCountMax || now >= end_time) {
+  } else if (missed_block_count_ >= kShortReplayBlockCountMax || now >= end_time) {
     return_time_ = now;
   } else if (return_time_ == kNever) {
     return_time_ =
         now + draw_duration(group_.get_random(), std::min(now - start_time_, (end_time - now) / 2));
   }
   if (!is_return_due()) {
-    group_.schedule_step(std::min(return_time_, end_time));
+    group_.schedule_step(return_time_);
   } else if (unsettled_write_count <= kRestagedWriteCountMax) {
+    budget_.record_messages(static_cast<int>(missed_writes_->size()));
     return group_.make_pair(wire::kWitnessSlot);
   }
   return std::nullopt;
@@ -84,17 +84,20 @@ std::optional<Pair> Bypass::choose_return_pair(int unsettled_write_count) {
 bool Bypass::has_failed(bool tolerates_silence) const {
   if (!is_active()) return false;
   const MemberLink& replica = group_.get_link(slot_);
-  const bool is_tolerated =
-      replica.is_healthy() || (tolerates_silence && replica.get_health() == Health::kSilent);
+  // After a long silence, all busy stripes would wait for their replays at once. A sync instead
+  // runs beside the I/O, but it would add to an overload.
+  const bool may_replay =
+      missed_block_count_ < kShortReplayBlockCountMax || group_.is_network_overloaded();
+  const bool is_tolerated = replica.get_health() == Health::kSilent
+                                ? tolerates_silence && may_replay
+                                : replica.is_healthy();
   return !replica.is_usable() || !is_tolerated || replica.channel.is_slow() ||
-         (is_stalled(replica) && group_.get_time() >= start_time_ + kDurationMax) ||
          missed_block_count_ > kMissedBlockCountMax;
 }
 
 void Bypass::handle_accepted_view() {
-  if (!is_active() || !group_.get_pair().contains(slot_)) return;
-  budget_.record_messages(static_cast<int>(missed_writes_->size()));
-  stop();
+  return_time_ = kNever;
+  if (group_.get_pair().contains(slot_)) stop();
 }
 
 void Bypass::stop() {

@@ -16,7 +16,8 @@ class Bypass {
   // The holder keeps every settled write above the group's delta_base, in sequence order.
   using MissedWrites = std::vector<Write>;
 
-  static constexpr Duration kDurationMax = 1s;
+  // No controller hears of a bypass that ends within this time.
+  static constexpr Duration kReportDelay = 1s;
 
   Bypass(StripeGroup& group, BufferPool& buffer_pool, HedgeBudget& budget)
       : group_(group), buffer_pool_(buffer_pool), budget_(budget) {}
@@ -34,7 +35,8 @@ class Bypass {
   // Requires an accepted clean view. The caller then proposes the pair without `slot`.
   void start(std::uint32_t slot);
   void record_settled_write(const Write& write);
-  // Writes wait for a return that is due, and bulk writes also before they can cause a sync.
+  // Writes wait for a return that is due, and before they can cause a sync if they are bulk or the
+  // network is overloaded.
   bool admits_write(bool is_conforming) const;
   // Requires is_active(). Returns the clean pair once the replica is to return.
   std::optional<Pair> choose_return_pair(int unsettled_write_count);

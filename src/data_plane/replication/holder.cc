@@ -288,16 +288,13 @@ bool Holder::prefers_bypass() const {
 }
 
 void Holder::bypass_replica(std::uint32_t slot) {
-  const Pair pair = group_.make_pair(slot);
-  if (view_change_) {
-    // The replica may stall again while it returns.
-    if (bypass_.find_missed_writes(slot)) propose_view(pair);
-    return;
-  }
+  // The replica may stall again while it returns. Reads then wait for it too.
+  if (view_change_ && !bypass_.find_missed_writes(slot)) return;
   if (group_.get_link(slot).get_health() == Health::kSilent) {
-    if (writes_.is_idle() && !reads_.is_waiting_for(slot)) return;
+    if (writes_.is_idle() && !reads_.is_waiting_for(slot) && !view_change_) return;
   } else {
-    const qos::Priority priority = writes_.get_waiting_priority();
+    const qos::Priority priority =
+        view_change_ && reads_.has_queued() ? priority_ : writes_.get_waiting_priority();
     if (priority == qos::Priority::kBulk) return;
     if (group_.get_link(1 - slot).get_health() != Health::kGood ||
         group_.get_link(wire::kWitnessSlot).get_health() != Health::kGood ||
@@ -307,10 +304,10 @@ void Holder::bypass_replica(std::uint32_t slot) {
     }
     priority_ = priority;
   }
-  bypass_.start(slot);
+  if (!view_change_) bypass_.start(slot);
   if (report_.is_clean && !report_delay_end_)
-    report_delay_end_ = group_.get_time() + Bypass::kDurationMax;
-  propose_view(pair);
+    report_delay_end_ = group_.get_time() + Bypass::kReportDelay;
+  propose_view(group_.make_pair(slot));
 }
 
 void Holder::record_failover() {

@@ -178,6 +178,15 @@ TEST_F(LateReplicaTest, SilenceOfSeveralPingTimeoutsCausesNoSyncAndLeavesIdleStr
   expect_last_write_on_first_replica();
 }
 
+TEST_F(LateReplicaTest, LongReplayAfterASilenceIsASyncThatNoRequestWaitsFor) {
+  set_paused(0, true);
+  EXPECT_LT(run_requests(Operation::kWrite, 200), 4ms);
+  EXPECT_EQ(get_statistics().failover_count, 1);
+  set_paused(0, false);
+  EXPECT_LT(run_requests(Operation::kWrite, 1000), 2ms);
+  expect_last_write_on_first_replica();
+}
+
 TEST_F(LateReplicaTest, WritesWaitLessThan1MsForAReplicaThatStallsEvery100Ms) {
   for (int round = 0; round < 30; ++round) {
     set_paused(0, true);
