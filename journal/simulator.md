@@ -91,3 +91,7 @@ One of 300,000 seeds at 7a0796f failed a read as corrupt although a good copy ex
 taken over without the witness, whose `delta_base` was higher than both replicas'. It then failed over
 to that witness, which did not store the adopted write, as both replicas had it. But the stale one had it
 only in its tail, where a repair does not look. The holder now learns `delta_base` from each accepted view.
+
+Seed 1,108,500 at b1208dc stayed degraded on a small store. A stale replica's tail filled the reserve, so its sync
+was refused, and only the end of that sync discards the tail. A sync may now use as much of the reserve as the tail
+holds. Discarding the tail first was rejected: the member would then look rolled back, and a repair may need its blocks.

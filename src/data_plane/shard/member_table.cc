@@ -206,7 +206,7 @@ void MemberTable::count_witness_blocks(HostedMember& member) {
   witness_block_count_ += excess - std::exchange(member.excess_block_count, excess);
 }
 
-bool MemberTable::is_full(HostedMember& member) {
+bool MemberTable::is_full(HostedMember& member, std::uint64_t freed_block_count) {
   count_witness_blocks(member);
   if (member.excess_block_count > 0 && witness_block_count_ > witness_block_count_max_) return true;
   const store::StoreUsage usage = store_.get_usage();
@@ -216,7 +216,7 @@ bool MemberTable::is_full(HostedMember& member) {
       member.get_store().get_allocated_block_count() > kSmallWitnessBlockCount) {
     reserved_block_count += usage.capacity_block_count / kHeadroomDivisor / 2;
   }
-  return usage.free_block_count < reserved_block_count;
+  return usage.free_block_count + freed_block_count < reserved_block_count;
 }
 
 std::vector<qos::LeaseUsage> MemberTable::take_usage() {

@@ -43,8 +43,8 @@ class MemberTable {
   void return_credit(HostedMember& member, std::uint32_t credit);
   std::uint32_t get_credit_window() const;
 
-  // Whether the member's holder must sequence no more data.
-  bool is_full(HostedMember& member);
+  // Whether the member's holder must sequence no more data. `freed_block_count` counts as free.
+  bool is_full(HostedMember& member, std::uint64_t freed_block_count = 0);
   std::optional<TimePoint> find_holder_request_time(VolumeId volume_id) const;
 
   // See Shard::set_witness_space.

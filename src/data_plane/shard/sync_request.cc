@@ -182,8 +182,11 @@ bool SyncRequest::store_write(Write write) {
   get_member().syncing_bytes += write.data.get_bytes().size();
   const bool may_use_reserve =
       (header_.flags & wire::kFlagUrgent) != 0 || write.extent.kind == ExtentKind::kTrim;
-  return (may_use_reserve || !get_context().members.is_full(get_member())) &&
-         get_member().get_store().merge(std::move(write));
+  store::MemberStore& member = get_member().get_store();
+  // A stale tail may itself occupy the reserve, and only the end of the sync frees it.
+  return (may_use_reserve ||
+          !get_context().members.is_full(get_member(), member.get_tail_block_count())) &&
+         member.merge(std::move(write));
 }
 
 }  // namespace keel::shard

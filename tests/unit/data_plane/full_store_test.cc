@@ -154,6 +154,32 @@ TEST(FullStoreTest, AWriteFailsIfTheWitnessAndTheStaleReplicaAreBothFull) {
   client.wait_until_clean();
 }
 
+// Only the end of the sync frees the tail, although its writes have been trimmed since.
+TEST(FullStoreTest, AReplicaThatIsFullOnlyBecauseOfItsStaleTailRejoins) {
+  TestCluster cluster;
+  install_small_disk(cluster, 1);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  const std::uint64_t offset = fill_store(client) - 3 * kChunkBytes;
+  client.run(Operation::kTrim, offset, 3 * kChunkBytes);
+  ASSERT_EQ(client.run(Operation::kWrite, offset, kBlockBytes, 2).code, StatusCode::kOk);
+  cluster.loop.run_for(10s);
+
+  cluster.network.block_link(simulation::HostId{1}, kClientHost);
+  ASSERT_TRUE(client.submit(Operation::kWrite, offset, 8 * kChunkBytes, 2).is_ok());
+  cluster.loop.run_for(5ms);
+  ASSERT_EQ(cluster.get_node(1).store->list_members().at(0)->get_tail_size(), 8);
+  cluster.kill_node(1);
+  client.run(Operation::kTrim, offset, 8 * kChunkBytes);
+  client.run(Operation::kWrite, offset, kBlockBytes, 3);
+  cluster.loop.run_for(2s);
+  ASSERT_FALSE(client.get_volume().get_report().stripes[0].is_clean);
+  cluster.network.unblock_link(simulation::HostId{1}, kClientHost);
+  cluster.start_node(1);
+  client.wait_until_clean();
+  cluster.kill_node(0);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, offset, kBlockBytes).bytes, 3));
+}
+
 TEST(FullStoreTest, AReplicaWithSlowMediaRejoinsOnceTheWitnessIsFull) {
   TestCluster cluster;
   install_small_disk(cluster, wire::kWitnessSlot);
