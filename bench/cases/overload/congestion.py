@@ -120,11 +120,13 @@ def run_twice_peak(arguments: argparse.Namespace, case: str, read_share: float) 
     listing_counts = [sample["sync_listing_count"] for sample in samples
                       if 5 < sample["seconds"] < 20]
     return [*(figure for phase in report["phases"] for figure in judge_phase(case, phase)),
-            Figure(case, "below-peak: sync listings", listing_counts[-1] - listing_counts[0], maximum=0),
+            Figure(case, "below-peak: sync listings", listing_counts[-1] - listing_counts[0],
+                   maximum=0),
             Figure(case, "highest share of degraded stripes",
                    max(sample["degraded_stripe_count"] / max(sample["stripe_count"], 1)
                        for sample in samples), maximum=0.01),
-            Figure(case, "IOPS at twice-peak / at peak", overload["iops"] / peak["iops"], minimum=0.95),
+            Figure(case, "IOPS at twice-peak / at peak", overload["iops"] / peak["iops"],
+                   minimum=0.95),
             Figure(case, "p99 afterwards / before",
                    afterwards["latency"]["p99_us"] / before["latency"]["p99_us"])], report
 
