@@ -59,6 +59,10 @@ where a fully booked cluster does get its load. It is not done, and `capacity_io
 Admission now books at most 200,000 IOPS of a core, whatever the calibration says;
 [reservable-iops.md](reservable-iops.md) has the attempt to scale it instead.
 
+That bound is now 160,000, so four cores sell 199,000 IOPS instead of 250,000. At 200,000 they sold more lone requests
+than they could serve. Calibrating the lone cost would not have found this: on one core with warm caches it is 6 µs, and
+between cores 10 to 14 µs.
+
 A disk is booked at 3/4 of its calibrated writes, because small group commits add log blocks. At the full
 rate, four fully booked nodes on one disk sold 0.71 of their peak at 30% reads, and one of two runs had a
 lowest second of 0.53.

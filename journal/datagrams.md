@@ -4,8 +4,10 @@
 acknowledgment, a socket to poll and a system call for each.
 
 **Design.** A connection has one sequence of numbered frames, and each frame may take either transport. The receiver
-takes only the next number. So write order, duplicates and replay need no rule in the replication protocol, and
-repeating frames over TCP needs no congestion control of its own. See [the protocol](../docs/design/wire-protocol.md#datagrams).
+handles them in that order. So write order, duplicates and replay need no rule in the replication protocol.
+
+The first version had no reorder buffer. A datagram was sent only when the whole stream was acknowledged, and lost ones
+were repeated over TCP. [That trapped connections in TCP](#the-way-back-from-tcp). The next section measures that version.
 
 ## Measured
 
@@ -30,8 +32,39 @@ including the control plane's.
 A wrong frame size in the ring of unacknowledged frames corrupted memory on a real cluster. The simulator had not
 found it.
 
+## The way back from TCP
+
+Any stall of 10 ms overflows a shard's UDP socket or the clients' windows, which moves all connections to TCP. A shard
+then needs about 10 ms to visit 300 sockets. In that time each connection gets further frames, so it always has an
+unacknowledged one in the stream, and never returns. One trace at 90,000 requests a second had 24,000 TCP reads and
+13,000 pings a second, for as long as the load lasted.
+
+Datagrams now overtake the stream, and wait in a reorder buffer of at most 16. Their header says where the stream ends,
+so the receiver can tell a loss, and asks for one datagram's worth of frames. Three shards at 171,000 IOPS and 30% reads,
+on a busy machine:
+
+| | Completed | p50; p99 of writes |
+|---|---|---|
+| Before | 143,000; 171,000 with 119,000 in the phase before | 16 ms; 1 s in the first run |
+| With the reorder buffer, seven runs | 171,000 in each | 0.6 to 3.1 ms; 2.7 to 37 ms |
+
+A network with 1 ms of jitter then caused needless repeats, because pings overtook requests. Once an original and its
+repeat have both arrived, a gap must therefore persist for 250 µs.
+
+## io_uring and sendmmsg
+
+[A bare server](experiments/datagram_server.cc) answered 300 peers on four 8-vCPU guests, three times each. The table has
+each guest's median, in thousands of replies a second.
+
+| Server | Guest 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| epoll, `recvmmsg`, and a `sendmsg` for each reply (chosen) | 121 | 147 | 148 | 113 |
+| The same with `sendmmsg` | 133 | 143 | 151 | 126 |
+| io_uring, with multishot receives and deferred task work | 127 | 149 | 146 | 126 |
+
+The gain is at most 12% of a bare core with batches of 16, and the kernel has 60% of a shard's time. A shard sends two or
+three replies between two polls of its device, so it would gain a few percent at best.
+
 ## What remains
 
-- 1% loss still causes a few failovers. The target is none.
 - Reordering and duplicates have no latency figures on a real network.
-- io_uring has not been measured again at this fan-in.

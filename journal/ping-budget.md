@@ -1,0 +1,35 @@
+# A budget for pings
+
+**Problem.** With 300 clients that each kept eight requests waiting, three shards completed 6,000 to 64,000 IOPS. A
+trace of one shard showed 40,000 to 140,000 pings and up to 12,000 accepts a second, and a few hundred bulk requests.
+`bench/fan-in --case steps` collapsed in the same way between 142,000 and 190,000 IOPS, with p99s of 10 ms to 5 s.
+
+A client cannot tell a queue from a stall. Once a shard's socket holds a few milliseconds of input, its pings are late
+too, so every client concludes that this shard stalls often. Each then pings sooner, and moves its stripes. Pings go
+ahead of requests, so the shard ends up doing nothing else.
+
+| Option | Result |
+|---|---|
+| A longer timeout for each of the shard's connections | Used before, at 60 µs each. A write then waits 20 ms for a silent shard with 300 clients, also when the cluster is idle |
+| Each client learns its own timeout | Exists, and is what fails here: the evidence of an overload is the same as that of frequent stalls, which it must not learn to tolerate |
+| Pings queue behind requests | Not built. A long queue would cause failovers |
+| The shard counts pings, and its replies extend the clients' timeouts (chosen) | Below |
+
+Only the shard knows both the total rate of pings and whether it has been running. Above 4,000 a second it doubles the
+allowance, which halves every 250 ms. Pings that follow a pause of its own are free, so a node that stops regularly is
+still avoided. A shard that dies leaves its last allowance behind, and that is zero unless it was overloaded.
+
+Connections with conforming requests have a budget apart from the others, so that bulk clients do not delay their hedges.
+
+## Measured
+
+Three shards and four client cores on 8-vCPU guests, 300 clients at depth 8, two runs each:
+
+| | kIOPS at 70% reads | At 30% | Failovers in 6 s | Pings a second at one shard |
+|---|---|---|---|---|
+| Before | 10 to 51 | 6 to 29 | 691 and 1,204 | 70,000 to 140,000 |
+| With the budget | 108 to 160 | 116 to 140 | 0 | Mostly under 4,000 |
+
+## What remains
+
+A shard that is both overloaded and then silent is avoided up to three allowances later, at most 0.4 s.
