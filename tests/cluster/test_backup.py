@@ -124,6 +124,34 @@ def test_restore_after_an_outage_that_also_destroyed_a_node(operator):
     cluster.wait_until_healthy()
 
 
+def test_volume_grows_after_a_lost_disk_and_a_claim_that_names_an_unknown_store(operator):
+    cluster = operator.cluster
+    operator.create_disk("data")
+    operator.run_controller("backup")
+    cluster.run_dev("add-node")
+    cluster.wipe_node("node-0")
+    cluster.run_keel("node", "drain", "node-1", "--wait=170")
+    cluster.wait_until_healthy()
+    stripes = cluster.query_json("volume", "show", "data")["stripes"]
+    assert "node-4" in [member["node_name"] for stripe in stripes for member in stripe["members"]]
+
+    # The backup lacks the failure domain of node-4, which reports only after the holder's claim.
+    cluster.run_dev("kill", "node-4")
+    operator.restore_database()
+    operator.wait_for_restore_status(unreported_node_count=0, claimed_volume_count=1)
+    cluster.run_dev("start", "node-4")
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_keel("cluster", "finish-restore")
+    cluster.wait_until_healthy()
+
+    cluster.run_keel("volume", "resize", "data", "--size=16MiB", "--wait=170")
+    operator.disks["data"].verify_volume()
+    cluster.detach_volume("data")
+    cluster.run_keel("volume", "delete", "data")
+    assert {(store["replica_count"], store["booked_bytes"])
+            for node in cluster.query_json("node", "list") for store in node["stores"]} == {(0, 0)}
+
+
 def test_snapshots_and_clones_are_those_that_the_nodes_have(operator):
     cluster = operator.cluster
     operator.create_disk("data")

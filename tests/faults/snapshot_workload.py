@@ -1,4 +1,4 @@
-"""Takes, clones, writes, grows, rolls back, reads and deletes snapshots of a recorded volume."""
+"""Takes, clones, writes, grows, rolls back, renames, reads and deletes snapshots of a recorded volume."""
 
 import collections
 import contextlib
@@ -78,7 +78,7 @@ class SnapshotWorkload:
         else:
             operation = self.generator.choice(
                 [self.check_copy, self.write_clone, self.write_clone, self.grow_clone,
-                 self.snapshot_clone, self.roll_back_clone, self.detach_copy])
+                 self.snapshot_clone, self.roll_back_clone, self.rename_clone, self.detach_copy])
         log_event("       ", operation.__name__, (copy or self.volume).name)
         operation(copy or self.volume)
         self.operation_counts[operation.__name__] += 1
@@ -141,6 +141,15 @@ class SnapshotWorkload:
         clone.expected_data = snapshot.expected_data.ljust(len(clone.expected_data), b"\0")
         for kept_snapshot in self.list_snapshots(clone):
             kept_snapshot.precedes_rollback = True
+
+    def rename_clone(self, clone):
+        copies = [clone, *self.list_snapshots(clone)]
+        for copy in copies:
+            self.detach_copy(copy)
+        name, new_name = clone.name, f"{self.volume.name}-clone-{next(self.numbers)}"
+        self.cluster.repeat_keel("volume", "rename", name, new_name, final_error="does not exist")
+        for copy in copies:
+            copy.name = new_name + copy.name.removeprefix(name)
 
     def detach_copy(self, copy):
         self.cluster.repeat_keel(copy.kind, "detach", copy.name, host=copy.host,
