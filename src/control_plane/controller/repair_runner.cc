@@ -29,12 +29,15 @@ RepairRunner::~RepairRunner() {
 }
 
 void RepairRunner::set_leases(std::vector<wire::Lease> leases) {
-  reactor_.post([this, leases = std::move(leases)] { reconcile_leases(leases); });
+  reactor_.post([this, leases = std::move(leases)]() mutable {
+    leases_ = std::move(leases);
+    reconcile_leases();
+  });
 }
 
-void RepairRunner::reconcile_leases(const std::vector<wire::Lease>& leases) {
+void RepairRunner::reconcile_leases() {
   std::set<LeaseKey> keys;
-  for (const wire::Lease& lease : leases) {
+  for (const wire::Lease& lease : leases_) {
     const LeaseKey key{lease.volume_id, lease.lease_epoch};
     keys.insert(key);
     // An engine holds a volume once, so a new epoch waits until the previous one has detached.
@@ -47,6 +50,8 @@ void RepairRunner::reconcile_leases(const std::vector<wire::Lease>& leases) {
     if (keys.contains(key) || std::exchange(repair.is_detaching, true)) continue;
     // The planner ends a lease whose release fails.
     repair.volume->start_detach(kDetachTimeout, [this, key = key](const std::optional<Error>&) {
+      // The volume's next lease may be waiting, for example with a snapshot to take.
+      reactor_.post([this] { reconcile_leases(); });
       repairs_.erase(LeaseKey{key});
     });
   }

@@ -30,12 +30,13 @@ class RepairRunner {
     bool is_detaching = false;
   };
 
-  void reconcile_leases(const std::vector<wire::Lease>& leases);
+  void reconcile_leases();
 
   api::ControlClient control_client_;
   reactor::Reactor reactor_;
   leases::LeaseManager lease_manager_{control_client_};
   std::unique_ptr<client::Engine> engine_;
+  std::vector<wire::Lease> leases_;
   std::map<LeaseKey, Repair> repairs_;
   std::jthread thread_;
 };
