@@ -391,7 +391,8 @@ const std::set<VolumeId>& ClusterState::get_clone_ids(VolumeId volume_id) const 
 }
 
 const VolumeRecord& ClusterState::get_current_volume(const VolumeRecord& volume) const {
-  const VolumeRecord& owner = volume.is_reader ? *find_volume(volume.origin->volume_id) : volume;
+  const VolumeRecord& owner =
+      volume.is_reader ? *volumes_by_id_.at(volume.origin->volume_id) : volume;
   if (!owner.is_predecessor()) return owner;
   const VolumeRecord* successor = find_volume(get_or_empty(successor_ids_, owner.get_lineage_id()));
   return successor != nullptr ? *successor : owner;
