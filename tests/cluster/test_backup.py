@@ -127,6 +127,7 @@ def test_restore_after_an_outage_that_also_destroyed_a_node(operator):
 def test_volume_grows_after_a_lost_disk_and_a_claim_that_names_an_unknown_store(operator):
     cluster = operator.cluster
     operator.create_disk("data")
+    cluster.run_keel("volume", "resize", "data", "--size=8GiB")
     operator.run_controller("backup")
     cluster.run_dev("add-node")
     cluster.wipe_node("node-0")
@@ -140,11 +141,12 @@ def test_volume_grows_after_a_lost_disk_and_a_claim_that_names_an_unknown_store(
     operator.restore_database()
     operator.wait_for_restore_status(unreported_node_count=0, claimed_volume_count=1)
     cluster.run_dev("start", "node-4")
+    wait_until(lambda: len(cluster.query_json("node", "list")) == 5, "node-4 has reported")
     operator.wait_for_restore_status(unreported_node_count=0)
     cluster.run_keel("cluster", "finish-restore")
     cluster.wait_until_healthy()
 
-    cluster.run_keel("volume", "resize", "data", "--size=16MiB", "--wait=170")
+    cluster.run_keel("volume", "resize", "data", "--size=16GiB", "--wait=170")
     operator.disks["data"].verify_volume()
     cluster.detach_volume("data")
     cluster.run_keel("volume", "delete", "data")

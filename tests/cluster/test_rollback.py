@@ -189,3 +189,10 @@ def test_restore_of_an_earlier_backup_keeps_the_rollbacks(start_cluster, tmp_pat
     disk = open_disk(cluster, "data", contents["data"])
     disk.fill_volume()
     disk.verify_volume()
+
+    # A rebuild shares the snapshot's blocks only if the grants name its sequences.
+    def list_origins(name):
+        request = {"volume_name": name, "holder": "test", "is_forced": True}
+        _, lease = ApiClient(cluster).call_api("post", "/v1/leases/attach", request)
+        return [grant["capability"]["origin"] for grant in lease["stripes"]]
+    assert list_origins("data") == list_origins("data@restored-3")
