@@ -1,4 +1,4 @@
-"""Takes, clones, writes, grows, rolls back, renames, reads and deletes snapshots of a recorded volume."""
+"""Takes, reads and deletes snapshots of a recorded volume, and changes their clones."""
 
 import collections
 import contextlib
