@@ -38,6 +38,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [Holding recovery between its reservation and its limit](recovery-budget.md)
 - [A node restarts under 2,000 clients](reconnect-storm.md)
 - [Failure detection in an overloaded fleet](congestion.md)
+- [A budget for pings](ping-budget.md)
 
 ## Network and polling
 
