@@ -51,4 +51,5 @@ What failed:
 - The first version was half as fast as no network core. With a `const` source, `std::ranges::copy` of GCC 12 copies byte by byte.
 - Non-temporal stores into the chunks, to avoid taking their cache lines back: 258 against 264 kIOPS, and 1.85 against 1.78 GB/s.
 
-The option is off by default, because three CPUs give 1.2 to 1.8 times the rate of one.
+A later run of `bench/vhost` had 366, 251 and 1.49 without network cores, and 349, 269 and 2.07 with two; its best round had 420 and 370 kIOPS.
+So the bandwidth target is met, and 400,000 writes are not. The option is off by default, because three CPUs give 1.0 to 1.8 times the rate of one.

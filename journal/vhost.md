@@ -54,3 +54,17 @@ it also returned torn blocks for reads that overlapped writes.
 
 With 4 KiB writes at depth 256, the agent's core spends 36% in the kernel, 28% in AES, and 3% following descriptors. The rate
 is that of a native client on one core. So 400,000 writes a second on one volume need [several cores](network-cores.md).
+
+## The main job through the agent, on 12 CPUs
+
+The main job pins 16 CPUs. These runs had 12, on a machine whose others were busy, so the aggressors had fewer cores and the failure phases
+were left out. The victims always had two agent cores.
+
+Through NBD, the worst p99 beside aggressors was 408 µs in one run, and 60 ms in another under `perf`. The first was 750 µs in
+a phase *without* aggressors, so they are not the cause. Nor are stalls of the machine: gaps above 0.5 ms between a polling CPU's samples
+add up to at most 0.4% of any 4 s. The victims' agent cores are nearly full. With 23,500 IOPS each, the polling loop's own functions, which
+have about 90% of the samples of an idle core, had 29 to 43%, and a saturated core also runs the loop several times for each request. No
+function of the rest is above 5%: a lone write is six socket calls. So a small slowdown of the CPU builds a queue. The victims' reservations
+add up to 190,000 IOPS, for which admission would require six cores through NBD. The benchmark's agents do not apply it.
+
+Through vhost-user with two agents, the p99 was 268 and 251 µs at 70% reads, and 330 and 553 µs at 30%, against at most 220 µs alone.

@@ -50,10 +50,10 @@ struct AgentConfig {
   // are not pinned and that block when idle.
   std::vector<unsigned> cpus;
   std::size_t core_count = 1;
-  // Further CPUs, which `cpus` share equally as their NetworkCores. They raise the peak of a single
-  // volume by half or more. It is off by default, because the same CPU gains more as a core of its
-  // own when many volumes are busy. Set it on a host where one volume needs more than one core
-  // gives. See journal/network-cores.md.
+  // Further CPUs, which `cpus` share equally as their NetworkCores. They raise a single volume's
+  // bandwidth of writes by about half. It is off by default, because the same CPU gains more as a
+  // core of its own when many volumes are busy. Set it on a host where one volume needs more than
+  // one core gives. See journal/network-cores.md.
   std::vector<unsigned> network_cpus;
   // The reservations that admission books on one core. By default it is measured.
   std::optional<std::uint64_t> core_capacity_iops;
