@@ -30,6 +30,12 @@ and 25 ms of any command pass before its first request: `keel --version` loads 6
 after its controller was killed, a holder was still in its backoff, and a snapshot took 348 ms. 100
 concurrent requests for 100 volumes all completed in 0.6 s, although each rewrites the admission record.
 
+With 256 snapshots of a detached volume in a row, the slowest took 122 to 136 ms beside a median of 58. Nothing on that path
+grows with the count. A new repair lease that arrived during the release of the previous one waited for the leader's next
+step of 100 ms, and now starts when the release ends. That was found by reading the code. In traces of 2,000 further snapshots on an overloaded
+guest, 3 took over 100 ms, at most 108, and the one examined had its time spread over three commits of etcd. One untraced run
+after the change had two of 167 ms, whose cause is unknown.
+
 ## Decisions
 
 | Question | Choice | Rejected |

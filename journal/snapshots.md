@@ -77,6 +77,11 @@ Deleted layers use the garbage list of trims and deleted volumes, with its slice
 The p99 is 0.96 to 1.24 times the idle one for a snapshot, and 0.64 to 1.38 times for a volume. The idle
 p99 itself varies more than that, so these runs neither show nor exclude an effect of 20%.
 
+The benchmark was also unfair: only its deletion phases ran `keel cluster status` four times a second. One run gave 250 µs
+idle, 431 for the snapshot and 544 for the volume. Idle phases now poll too, each of three rounds has its own idle phase, and the victim
+also writes. The median ratios of reads and writes were then 1.17 and 1.19 for the snapshot, and 1.12 and 1.11 for the volume. The
+other CPUs of that guest were overloaded, and the idle p99 of a round reached 722 µs.
+
 ## Bugs
 
 | Bug | Found by |
