@@ -74,9 +74,4 @@ other shards, and stalls reached 66 to 108 ms. A shard that resumes owes each cl
 bypass now grows by 60 µs for each of its connections. Hedged reads do not wait for that. The price is that writes wait
 about 18 ms longer for a silent shard with 300 clients.
 
-## What remains
-
-- A node that stops for 5 ms in every 100 ms still delays the writes of the first 2.5 ms of each stall,
-  which is more than a p99 of 1 ms allows.
-- A device that is 10 times slower keeps its writes unless they exceed [2 ms](slow-members.md).
-- A request that waits for long, such as a sync, causes false alarms on its connection and raises the timeout.
+That allowance has since been [replaced](shard-health.md), together with the detectors.
