@@ -65,3 +65,43 @@ capacity back: simulated stalls had halved it before the baseline showed them.
 
 **Not solved.** A shard learns only from optional writes beside conforming requests. Until then it sells the calibrated
 rate, at which `flash` misses 1 ms. An import that is striped over several shards teaches only those that pace it.
+
+## With real processes
+
+`bench/media`, on a 32-vCPU EPYC guest whose other CPUs were compiling. On `flash`, in two runs, the first with an earlier regulator:
+
+| | Worst p99, µs | Imports, MiB/s | Best fixed cap |
+|---|---|---|---|
+| Beside imports | 848, 897 | 133, 142 | 160 |
+| 7 s in which the sustained rate halves (second run) | 922 | | |
+| Afterwards | 881, 872 | 21, 21 | 26 |
+
+With `nvme` beside 24 volumes at depth 256, three alternating runs gave 607,000 to 763,000 IOPS before and 682,000 to 778,000
+after. The p99 was 0.27 to 0.34 ms before, and 0.26, 0.33 and 16 ms after. Both versions had phases of 6 to 20 ms soon after
+the prefill, probably while the stores grew; pacing cannot delay a conforming request.
+
+**`file` media misses its target** of 1.5 times the p99 alone at 75% of the disk's rate. The builds used the same disk. The
+victims' read p99 *alone* was 0.3 to 43 ms in phases of 4 s, and fio's rate of large writes 305 to 1,034 MiB/s. Each cell has
+the worse ratio of the median p99, and the total ÷ fio's:
+
+| | Depth 256, 70% reads | 30% reads | Imports |
+|---|---|---|---|
+| Calibrated queue | 1.51; 0.78 | 0.62; 1.08 | 1.57; 0.47 |
+| The same, while the disk was quieter | 0.82; 0.63 | 1.61; 0.62 | 1.57; 0.50 |
+| Learned queue | 1.55; 0.66 | 1.02; 0.95 | 1.68; 0.76 |
+| The same, another run | 1.11; 0.92 | 4.04; 0.79 | 6.14; 0.39 |
+
+The noise is larger than the difference. What the bound does is clear from fixed multiples of it, in two runs each:
+
+| Multiple | Depth 256, MiB/s | Imports, MiB/s | Victims' median read beside depth 256, µs (100 alone) |
+|---|---|---|---|
+| 0.5 | 125, 122 | 362, 348 | 161, 171 |
+| 1 | 207, 191 | 513, 424 | 179, 194 |
+| 2 | 309, 324 | 693, 740 | 226, 234 |
+| 4 | 370, 436 | 700, 922 | 342, 317 |
+
+fio alone, in seven alternating rounds, leaves little room: at 80% of the disk's rate of large writes, a light writer's median
+p99 is 1.44 times that alone, and at the full rate 4 times.
+
+**A weakness.** After a noisy phase the baseline is too high until the next probe. The queue then grows to its maximum, limited
+only by the budget, and the p99 exceeds 1.5 times that of the quiet disk. Comparing with the lowest recent baseline is untried.
