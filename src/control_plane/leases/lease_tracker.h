@@ -20,8 +20,9 @@ class LeaseTracker {
     api::HolderReport report{volume.get_report(), api::get_grants_revision(lease_.stripes)};
     if (std::exchange(needs_claim_, false) && volume.get_state() != client::VolumeState::kStandby) {
       report.claim = lease_;
+      // A holder may start to detach before it has taken over.
       report.claim->is_takeover =
-          report.report.suspension || volume.get_state() == client::VolumeState::kAttaching;
+          report.report.suspension || volume.get_state() != client::VolumeState::kAttached;
     }
     return report;
   }

@@ -36,6 +36,28 @@ class AttachmentTest : public ScriptFixture {
   const ContentId x1_ = write(first_, kX);
 };
 
+// Only A and the witness have x=2. H2 knows nothing of the members, so its claim must not keep the
+// rolled-back witness, which would form a quorum with B.
+TEST_F(AttachmentTest, RestoreDoesNotTrustAHolderThatDetachesBeforeItsTakeover) {
+  const DiskImage witness_image = w_.get_image();
+  isolate(b_);
+  const ContentId x2 = write(first_, kX);
+  h1_.crash(CrashKind::kPowerLoss);
+  for (const SimulatedNode* node : {&a_, &w_}) partition(h2_.get_host(), node->get_host());
+  start_attach(h2_).start_detach(30s);
+  w_.crash(CrashKind::kKill);
+  w_.replace_disk(witness_image);
+  w_.forget_served_stores();
+  context_.loop.schedule(5s, [&] { w_.start(); });
+  restore_backup();
+
+  a_.set_paused(true);
+  reconnect(b_);
+  context_.loop.schedule(5s, [&] { a_.set_paused(false); });
+  h2_.crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(read(attach(h3_), kX), x2);
+}
+
 TEST_F(AttachmentTest, RepairLeavesTheLeaseWithAHolderThatTheShardsHear) {
   partition(h1_.get_host(), kControllerHost);
   cluster_.set_node_state(b_, api::NodeState::kDraining);
