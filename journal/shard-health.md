@@ -56,3 +56,13 @@ A simulated link at twice its rate (`congestion_test.cc`) completed 1,234 of 4,0
 Replaying a long silence was a mistake for busy stripes. After a pause of 0.3 s, each replayed about 150 writes at once. The replica stalled under them, and they left
 and returned in a loop in which premium writes waited 350 ms. A stripe that keeps 64 blocks for a silent replica now syncs, unless the network is overloaded, and a second
 bypass costs budget like the first. A limit of four returns was tried instead of the latter, and caused failovers on a link at half its rate.
+
+On 8 separate machines with 150 clients, false failovers began where the network's p99 was 28 to 44 ms, and became rarer under more load, when the failure
+timeout had doubled. It is therefore at least 8 times the stall timeout, which adapts much earlier. That has not been measured on those machines.
+
+## What remains
+
+- The write p99 of performance volumes beside the 5 ms stalls was 668 µs in one run, and 2,089 µs in a later one with the `PingBudget`. An allowance turns off the
+  immediate bypass, which is the probable cause.
+- A kill costs 9 to 20 ms with 300 clients on three cores. Their resets took 7 ms to arrive and be handled, before most view changes had started.
+- Reads wait for a view change, so the return of a node costs some of them 3 to 11 ms.

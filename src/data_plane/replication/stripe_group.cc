@@ -29,7 +29,7 @@ StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer
 RandomEngine& StripeGroup::get_random() const { return pool_.get_random(); }
 
 bool StripeGroup::is_network_overloaded() const {
-  return pool_.get_network_estimate().failure_timeout.is_raised();
+  return pool_.get_network_estimate().is_overloaded();
 }
 
 void StripeGroup::set_grant(const wire::StripeGrant& grant) {

@@ -56,7 +56,6 @@ class StripeGroup {
 
   TimePoint get_time() const { return timers_.get_time(); }
   RandomEngine& get_random() const;
-  // Whether many shards of this core have answered so late that its failure timeout has grown.
   bool is_network_overloaded() const;
   void schedule_step(TimePoint time) { timers_.schedule(timer_, time); }
 

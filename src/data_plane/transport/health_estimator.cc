@@ -43,7 +43,7 @@ HealthEstimator::HealthEstimator(NetworkEstimate& network) : network_(network) {
 }
 
 Duration HealthEstimator::get_ping_delay() const {
-  return std::max(network_.failure_timeout.get_duration() / 8, kPingDelayMin) + silence_allowance_;
+  return std::max(network_.get_failure_timeout() / 8, kPingDelayMin) + silence_allowance_;
 }
 
 Duration HealthEstimator::get_first_ping_delay() const {
@@ -113,7 +113,7 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   const Duration stall_silence =
       first_ping_silence_ + network_.stall_timeout.get_duration() + get_ping_allowance();
   const Duration failure_silence =
-      std::max(get_ping_delay() + network_.failure_timeout.get_duration() + get_ping_allowance(),
+      std::max(get_ping_delay() + network_.get_failure_timeout() + get_ping_allowance(),
                std::min(kEchoSilenceFactor * last_echo_silence_, kStreamSilenceMax));
   for (const auto& [health, threshold] :
        {std::pair{Health::kStalled, stall_silence},

@@ -23,6 +23,17 @@ struct NetworkEstimate {
   explicit NetworkEstimate(Duration failure_timeout_min)
       : failure_timeout(failure_timeout_min, 3s) {}
 
+  // The stall timeout adapts to delays long before they approach the failure timeout, whose own
+  // adaptation would start only after the first false alarms.
+  Duration get_failure_timeout() const {
+    return std::max(failure_timeout.get_duration(),
+                    std::min<Duration>(8 * stall_timeout.get_duration(), 1s));
+  }
+  // Whether many shards answer so late that the failure timeout has grown.
+  bool is_overloaded() const {
+    return failure_timeout.is_raised() || get_failure_timeout() > failure_timeout.get_duration();
+  }
+
   AdaptiveTimeout stall_timeout{2ms, 1s};
   AdaptiveTimeout failure_timeout;
   std::size_t connection_count = 0;

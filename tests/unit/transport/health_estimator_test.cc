@@ -82,6 +82,7 @@ TEST_F(HealthEstimatorTest, StallsOfAllShardsRaiseTheStallTimeoutUntilTheyEnd) {
     for (HealthEstimator& other : others) observe_reply(other, 10ms);
   }
   EXPECT_EQ(observe_reply(estimator, 10ms), Health::kLate);
+  EXPECT_EQ(observe_reply(estimator, 60ms), Health::kStalled);
   now += 5s;
   EXPECT_EQ(observe_reply(estimator, 3ms), Health::kStalled);
 }
