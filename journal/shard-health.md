@@ -66,3 +66,6 @@ timeout had doubled. It is therefore at least 8 times the stall timeout, which a
   immediate bypass, which is the probable cause.
 - A kill costs 9 to 20 ms with 300 clients on three cores. Their resets took 7 ms to arrive and be handled, before most view changes had started.
 - Reads wait for a view change, so the return of a node costs some of them 3 to 11 ms.
+- `bench/overload --case twice-peak` misses its targets. At 70% of the links' nominal rate, one run had 6,519 failovers, a p99 of 52 s and up to 9% of the stripes degraded.
+  The skew probably overloads the busiest links at that rate, and each request behind a long queue added a ping to it. A connection with a round trip of 5 ms or more now
+  waits two round trips before it pings.

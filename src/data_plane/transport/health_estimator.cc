@@ -47,6 +47,8 @@ Duration HealthEstimator::get_ping_delay() const {
 }
 
 Duration HealthEstimator::get_first_ping_delay() const {
+  // Behind a long queue, every request would otherwise add a ping to that queue.
+  if (round_trip_ >= kPingDelayMin) return std::max(2 * round_trip_, get_ping_delay());
   return std::min(expects_prompt_reply_ ? reply_timeout_ + silence_allowance_ : Duration::max(),
                   get_ping_delay());
 }
@@ -57,7 +59,9 @@ bool HealthEstimator::stalls_frequently(TimePoint now) const {
 }
 
 void HealthEstimator::expect_reply(TimePoint now) {
-  if (silence_health_ == Health::kGood) deadline_ = std::min(deadline_, now + get_ping_delay());
+  if (silence_health_ != Health::kGood) return;
+  if (now >= round_trip_expiry_) round_trip_ = round_trip_min_;
+  deadline_ = std::min(deadline_, now + get_first_ping_delay());
 }
 
 void HealthEstimator::expect_prompt_reply(TimePoint now) {
@@ -90,7 +94,6 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   }
   network_.stall_timeout.advance_time(now);
   network_.failure_timeout.advance_time(now);
-  if (now >= round_trip_expiry_) round_trip_ = round_trip_min_;
   if (silence_health_ == Health::kGood) {
     silence_ = get_first_ping_delay();
     first_ping_silence_ = next_ping_silence_ = silence_;
@@ -113,7 +116,8 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   const Duration stall_silence =
       first_ping_silence_ + network_.stall_timeout.get_duration() + get_ping_allowance();
   const Duration failure_silence =
-      std::max(get_ping_delay() + network_.get_failure_timeout() + get_ping_allowance(),
+      std::max(std::max(first_ping_silence_, get_ping_delay()) + network_.get_failure_timeout() +
+                   get_ping_allowance(),
                std::min(kEchoSilenceFactor * last_echo_silence_, kStreamSilenceMax));
   for (const auto& [health, threshold] :
        {std::pair{Health::kStalled, stall_silence},

@@ -87,6 +87,12 @@ TEST_F(HealthEstimatorTest, StallsOfAllShardsRaiseTheStallTimeoutUntilTheyEnd) {
   EXPECT_EQ(observe_reply(estimator, 3ms), Health::kStalled);
 }
 
+TEST_F(HealthEstimatorTest, RequestsBehindAStandingQueueCauseNoPing) {
+  estimator.record_round_trip(100ms, 1s, now);
+  estimator.stop_waiting();
+  EXPECT_EQ(observe_reply(estimator, 150ms), Health::kGood);
+}
+
 TEST_F(HealthEstimatorTest, OccasionalLongSilencesDoNotMakeAnIdleConnectionPing) {
   for (int index = 0; index < 100; ++index, now += 400ms) {
     observe_reply(estimator, 35ms);
