@@ -68,3 +68,6 @@ function of the rest is above 5%: a lone write is six socket calls. So a small s
 add up to 190,000 IOPS, for which admission would require six cores through NBD. The benchmark's agents do not apply it.
 
 Through vhost-user with two agents, the p99 was 268 and 251 µs at 70% reads, and 330 and 553 µs at 30%, against at most 220 µs alone.
+With `--mix` on one agent of four cores it was 432 to 528 µs, 2.0 to 3.0 times that alone, at 134,000 IOPS a storage core. The generator's own
+lateness rose from 9 µs to 72 to 109 µs there, because victims shared its three threads with the aggressors. The rest was not traced. The native API
+with the same workers had 371 µs and 97,000 IOPS a storage core, and vhost-user with two aggressor cores 78,000. Each is one run.
