@@ -88,8 +88,10 @@ the worse ratio of the median p99, and the total ÷ fio's:
 |---|---|---|---|
 | Calibrated queue | 1.51; 0.78 | 0.62; 1.08 | 1.57; 0.47 |
 | The same, while the disk was quieter | 0.82; 0.63 | 1.61; 0.62 | 1.57; 0.50 |
+| The same, while it was noisier | 0.45; 0.73 | 0.47; 0.66 | 0.59; 0.54 |
 | Learned queue | 1.55; 0.66 | 1.02; 0.95 | 1.68; 0.76 |
 | The same, another run | 1.11; 0.92 | 4.04; 0.79 | 6.14; 0.39 |
+| The same, a third run | 1.35; 0.59 | 11.5; 1.79 | 0.39; 0.48 |
 
 The noise is larger than the difference. What the bound does is clear from fixed multiples of it, in two runs each:
 
