@@ -26,14 +26,28 @@ recent requests gave a worse p99.
 - The debt is at most 30 ms, which the 3% margin repays in one second. 200 ms would take several seconds.
 - A request must fit the remaining burst. Otherwise one token admits 1 MiB of urgent work.
 
-## What it costs
+## The throughput that it lost
 
-[The main job](results-request-path.md#the-main-job) alternated with 0.1.0, three runs each. The worst p99 fell from
-259 to 317 µs to 232 to 237 µs. **The aggressors' throughput fell by about 7%,** and by 9 to 20% in earlier series. The
-cause is not traced. Changing the dispatch lead, the receive delay, the send delay or the `busy` limit moved it by less
-than the noise.
+The first version lowered the main job's worst p99 from about 305 to 268 µs, and the aggressors' throughput by 7%, or 17%
+around a failure. On a busy machine no setting moved that by more than the noise, which sent the search the wrong way.
 
-## What remains
+The old loop had refilled the device in every other step. Now the refill was one bulk job among the sockets' jobs, and the
+device's queue of 90 µs emptied while it waited. On a quiet 32-vCPU guest, with a short main job at 30% reads, six
+alternating runs each:
 
-- The weaker algorithms are still branches of `qos::Scheduler`.
-- `bench/isolation` and `bench/overload` have not run on this scheduler.
+| Refill | Queue beyond saturation | kIOPS a core | Worst p99, µs |
+|---|---|---|---|
+| In deadline order | 10 µs | 85 to 109 | 230 to 276 |
+| In deadline order | 25 µs | 100 to 109 | 220 to 272 |
+| **1 ms ahead of its deadline (chosen)** | 10 µs | 116 to 142 | 226 to 281 |
+| 1 ms ahead | 25 µs | 97 to 140 | 243 to 338 |
+
+The lead is finite so that a backlog [does not stay in the sockets](reservable-iops.md#the-queue-stood-in-the-sockets).
+
+## When a shard reads its UDP port
+
+On a saturated shard a datagram is always waiting, so receiving starved the replies, and with them the checkpoint, which
+took 500 ms for 6 ms of work. For 60 µs after a batch, the port now goes behind other conforming work.
+
+Giving each batch 15 µs for each of its datagrams looked more principled, and was worse. In the last phase of
+`fan-in.toml`, the p99 was 4.0, 4.7 and 21 times the budget, against 1.5, 1.6 and 1.8.

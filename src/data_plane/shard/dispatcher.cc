@@ -9,6 +9,9 @@ namespace {
 
 // The CPU time of starting a task. It bounds a step whose tasks never fill the device queue.
 constexpr Duration kTaskCost = 1250ns;
+// The device's queue is so short that it empties while the core serves other bulk jobs. So a refill
+// goes ahead of those that have waited for less than this. See journal/core-scheduler.md.
+constexpr Duration kRefillLead = 1ms;
 
 }  // namespace
 
@@ -93,7 +96,7 @@ bool Dispatcher::start_tasks() {
   for (; cost < qos::CoreScheduler::kStepCost && can_start_conforming_task(); cost += kTaskCost)
     start_task(*scheduler_.dispatch_conforming(core_.get_time()));
   if (!bulk_job_.is_linked() && get_bulk_start_time() <= core_.get_time())
-    core_.schedule(bulk_job_, qos::Priority::kBulk);
+    core_.schedule(bulk_job_, qos::Priority::kBulk, -kRefillLead);
   return cost > Duration{};
 }
 
