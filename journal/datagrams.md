@@ -51,6 +51,10 @@ on a busy machine:
 A network with 1 ms of jitter then caused needless repeats, because pings overtook requests. Once an original and its
 repeat have both arrived, a gap must therefore persist for 250 µs.
 
+At 1% loss, a client's reply timeout then grew to its maximum of 5 ms, because every loss looked like a false alarm. A
+silence that ends with a gap or a request for a repeat no longer raises it. A lost request for a repeat waited for the next ping,
+and is now sent again after 0.5 ms. Several losses in a row can still cause a bypass.
+
 ## io_uring and sendmmsg
 
 [A bare server](experiments/datagram_server.cc) answered 300 peers on four 8-vCPU guests, three times each. The table has

@@ -19,6 +19,7 @@ constexpr std::size_t kReceiveBytesMax = 2 * kStepReceiveBytes;
 // A batch of this many frames is due, which keeps the peer supplied when frames are small.
 constexpr std::uint32_t kBatchFrameCountMax = 30;
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kRepeatTimeout = 500us;
 
 // Other frames are rare, and failure detection and failover wait for them.
 bool is_batchable(MessageType type) {
@@ -107,7 +108,7 @@ Duration Connection::receive_stream() {
   io::TransferResult result = socket_->receive({receive_buffer_ + partial_bytes, byte_count_max});
   if (result.byte_count > 0) {
     if (is_shard()) suspend_datagrams();
-    on_receive(/*is_datagram=*/false);
+    on_receive(Input::kStream);
     std::ranges::copy(partial_frame_, receive_buffer_);
     Bytes input{receive_buffer_, partial_bytes + result.byte_count};
     result.is_closed |= !handle_frames(input);
@@ -128,12 +129,16 @@ void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) 
   reorder_buffer_.record_header(header, received_frame_count_, scheduler_.get_time());
   if (header.kind == wire::DatagramKind::kRepeatRequest) {
     const OutputQueue::Datagram datagram = output_.get_repeated_datagram(header.frame_index);
-    if (!datagram.frames.empty()) route_->send(datagram.header, datagram.frames);
+    if (!datagram.frames.empty()) {
+      route_->send(datagram.header, datagram.frames);
+      on_receive(Input::kAfterLoss);
+    }
   } else if (header.frame_index == received_frame_count_) {
-    on_receive(/*is_datagram=*/true);
+    on_receive(Input::kDatagram);
     if (!handle_datagram_frames(payload)) return disconnect();
   } else if (reorder_buffer_.add_datagram(header.frame_index, payload, received_frame_count_)) {
-    on_receive(/*is_datagram=*/true);
+    const bool has_overtaken_stream = received_frame_count_ < header.stream_frame_count;
+    on_receive(has_overtaken_stream ? Input::kDatagram : Input::kAfterLoss);
   }
   if (!handle_early_datagrams()) disconnect();
 }
@@ -141,9 +146,17 @@ void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) 
 bool Connection::handle_early_datagrams() {
   while (const auto frames = reorder_buffer_.take_datagram(received_frame_count_))
     if (!handle_datagram_frames(*frames)) return false;
+  if (reorder_buffer_.has_gap(received_frame_count_)) {
+    request_repeat();
+    // The request may be lost too. After one more attempt, the client's pings cause further ones.
+    scheduler_.get_timers().schedule(repeat_timer_, scheduler_.get_time() + kRepeatTimeout);
+  }
+  return true;
+}
+
+void Connection::request_repeat() {
   if (reorder_buffer_.take_gap(received_frame_count_, scheduler_.get_time()))
     route_->send(output_.make_header(wire::DatagramKind::kRepeatRequest, received_frame_count_));
-  return true;
 }
 
 bool Connection::handle_datagram_frames(Bytes frames) {

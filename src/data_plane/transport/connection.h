@@ -63,7 +63,9 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   // Whether this core has yet to read input that has arrived, or to send output that is due.
   bool is_waiting_for_core() const;
 
-  virtual void on_receive(bool /*is_datagram*/) {}
+  // kAfterLoss is a datagram that reveals a missing frame in either direction.
+  enum class Input : std::uint8_t { kStream, kDatagram, kAfterLoss };
+  virtual void on_receive(Input /*input*/) {}
   virtual void on_datagram_sent() {}
   virtual void on_probe_echo() {}
   // Returns false if the frame violates the protocol, which disconnects.
@@ -90,6 +92,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   // Handles the buffered datagrams that are now in order. Returns false if one is invalid.
   bool handle_early_datagrams();
   bool handle_datagram_frames(Bytes frames);
+  void request_repeat();
   // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
   bool handle_frames(Bytes& input);
   bool handle_frame(const wire::Frame& frame);
@@ -121,6 +124,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   TimePoint unread_input_time_ = kNever;  // From when the socket is readable until it is empty.
   std::vector<std::byte> partial_frame_;
   TimePoint next_probe_time_;
+  Timer repeat_timer_{[this] { request_repeat(); }};
 };
 
 }  // namespace keel::transport

@@ -134,14 +134,14 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   return expects_prompt_reply_ ? Ping::kDatagram : Ping::kStream;
 }
 
-void HealthEstimator::record_receive(TimePoint now) {
+void HealthEstimator::record_receive(TimePoint now, bool is_after_loss) {
   if (deadline_ == kNever) return;
   Duration silence{};
   if (silence_health_ != Health::kGood) {
     silence = std::clamp(deadline_silence_ - (deadline_ - now), silence_, deadline_silence_);
     if (first_echo_silence_ > Duration{}) silence = first_echo_silence_;
-    record_ended_silence(silence, now);
-    expects_prompt_reply_ = false;
+    record_ended_silence(silence, is_after_loss, now);
+    expects_prompt_reply_ = expects_prompt_reply_ && is_after_loss;  // The repeat is still due.
   } else if (expects_prompt_reply_) {
     const bool is_high = reply_timeout_ > network_.stall_timeout.get_duration() + 2 * round_trip_;
     const Duration interval = std::clamp(now - receive_time_, kDecayIntervalMin,
@@ -161,7 +161,7 @@ void HealthEstimator::record_echo() {
   if (first_echo_silence_ == Duration{}) first_echo_silence_ = silence_;
 }
 
-void HealthEstimator::record_ended_silence(Duration silence, TimePoint now) {
+void HealthEstimator::record_ended_silence(Duration silence, bool is_after_loss, TimePoint now) {
   const Duration ping_time = silence - first_ping_silence_ - get_ping_allowance();
   network_.failure_timeout.record_silence(silence, failure_round_, network_.connection_count, now);
   network_.stall_timeout.record_silence(ping_time / 2, stall_round_, network_.connection_count,
@@ -171,7 +171,8 @@ void HealthEstimator::record_ended_silence(Duration silence, TimePoint now) {
     stall_history_end_ =
         std::min(std::max(stall_history_end_, now) + kStallInterval, now + 4 * kStallInterval);
     reply_timeout_ = std::max(reply_timeout_ / 2, kReplyTimeoutMin);
-  } else if (expects_prompt_reply_ && ping_time < stall_timeout / 4 && !stalls_frequently(now)) {
+  } else if (!is_after_loss && expects_prompt_reply_ && ping_time < stall_timeout / 4 &&
+             !stalls_frequently(now)) {
     // Other silences may be the end of a stall, which the timeout must not learn to tolerate.
     reply_timeout_ = std::min(reply_timeout_ + reply_timeout_ / 2, 2 * get_ping_delay());
   }

@@ -83,7 +83,8 @@ class HealthEstimator {
   // Returns the ping that the caller is to send.
   [[nodiscard]] Ping check_silence(TimePoint now);
 
-  void record_receive(TimePoint now);
+  // A silence that a lost packet explains was no false alarm, so it does not raise the timeout.
+  void record_receive(TimePoint now, bool is_after_loss = false);
   // The shard has echoed a probe. If the silence continues, it is that of a stream that waits for
   // a retransmission, which delays kSilent by up to a second.
   void record_echo();
@@ -106,7 +107,7 @@ class HealthEstimator {
   Duration get_ping_allowance() const { return 2 * round_trip_ + silence_allowance_; }
   bool may_throttle() const { return throttle_score_ > kThrottleScoreMax / 4; }
   bool stalls_frequently(TimePoint now) const;
-  void record_ended_silence(Duration silence, TimePoint now);
+  void record_ended_silence(Duration silence, bool is_after_loss, TimePoint now);
   void update_throttle_score(Duration silence, TimePoint now);
 
   NetworkEstimate& network_;

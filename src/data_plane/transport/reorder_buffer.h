@@ -34,10 +34,13 @@ class ReorderBuffer {
     return std::move(datagrams_.extract(datagrams_.begin()).mapped());
   }
 
-  // Returns whether to request a repeat of the next frame, because its datagram has not arrived.
-  // If the request is lost too, the client's pings cause further calls.
+  // Returns whether the next frame was sent in a datagram that has not arrived.
+  bool has_gap(std::uint64_t next_index) const {
+    return next_index >= stream_frame_count_ && next_index < sent_frame_count_;
+  }
+  // Returns whether to request a repeat of that frame now.
   bool take_gap(std::uint64_t next_index, TimePoint now) {
-    if (next_index < stream_frame_count_ || next_index >= sent_frame_count_) return false;
+    if (!has_gap(next_index)) return false;
     if (std::exchange(gap_index_, next_index) != next_index)
       request_time_ = now < reordering_end_ ? now + kRequestInterval : now;
     if (now < request_time_) return false;

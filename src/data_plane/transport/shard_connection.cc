@@ -110,10 +110,10 @@ void ShardConnection::on_datagram_sent() {
   update_timers();
 }
 
-void ShardConnection::on_receive(bool is_datagram) {
-  if (is_datagram) datagram_timeout_count_ = 0;
+void ShardConnection::on_receive(Input input) {
+  if (input == Input::kDatagram) datagram_timeout_count_ = 0;
   has_ping_stalled_ |= estimator_.get_silence() > Duration{} && health_ >= Health::kStalled;
-  estimator_.record_receive(pool_.get_timers().get_time());
+  estimator_.record_receive(pool_.get_timers().get_time(), input == Input::kAfterLoss);
   update_timers();
   notify_channels();
 }

@@ -45,7 +45,7 @@ class ShardConnection final : public Connection {
   bool has_priority_neighbor(VolumeId volume_id) const;
 
  private:
-  void on_receive(bool is_datagram) override;
+  void on_receive(Input input) override;
   void on_datagram_sent() override;
   void on_probe_echo() override { estimator_.record_echo(); }
   bool on_frame(const wire::Frame& frame) override;

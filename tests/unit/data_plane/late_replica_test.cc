@@ -203,6 +203,16 @@ TEST_F(LateReplicaTest, LossOfOnePercentOfTheDatagramsCausesNoViewChange) {
   EXPECT_EQ(get_statistics().bypass_count + get_statistics().failover_count, 0);
 }
 
+TEST_F(LateReplicaTest, LossesDoNotLengthenTheWaitForTheNextRepeat) {
+  cluster_.network.set_options(
+      {.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.01});
+  run_requests(Operation::kWrite, 5000);
+  int slow_write_count = 0;
+  for (int index = 0; index < 1000; ++index)
+    slow_write_count += run_requests(Operation::kWrite, 1) > 2ms;
+  EXPECT_LT(slow_write_count, 5);
+}
+
 TEST_F(LateReplicaTest, JitterOfMillisecondsCausesFewBypassesAndNoSync) {
   constexpr int kWriteCount = 3000;
   cluster_.network.set_options({.latency = {.outlier_probability = 0.3, .outlier_maximum = 20ms}});
