@@ -7,6 +7,7 @@
 #include "data_plane/replication/member.h"
 #include "data_plane/shard/corrupt_blocks.h"
 #include "data_plane/shard/dispatcher.h"
+#include "data_plane/shard/pull_admission.h"
 #include "data_plane/shard/unwritten_ranges.h"
 
 namespace keel::shard {
@@ -51,11 +52,12 @@ class HostedMember {
   store::CommitIndex promise_commit_index{};
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;
   std::uint32_t queued_bulk_change_count = 0;  // Of those, the bulk ones that change the member.
-  std::uint64_t sync_count = 0;                // A sync ends when a newer one starts.
-  std::uint64_t syncing_bytes = 0;             // Pulled since the last sync that completed.
-  bool is_importing = false;                   // See store::ImportOperation.
-  Ancestors ancestors{};                       // According to the capability that last opened it.
-  bool is_writable = false;                    // Likewise.
+  PullAdmission::Slot waiting_sync;
+  std::uint64_t sync_count = 0;     // A sync ends when a newer one starts.
+  std::uint64_t syncing_bytes = 0;  // Pulled since the last sync that completed.
+  bool is_importing = false;        // See store::ImportOperation.
+  Ancestors ancestors{};            // According to the capability that last opened it.
+  bool is_writable = false;         // Likewise.
   CorruptBlocks corrupt_blocks;
   UnwrittenRanges unwritten_ranges;  // From the last repair, for the next.
   std::uint64_t stripe_block_count = 0;

@@ -15,27 +15,44 @@ class PullAdmission {
   // A source that does not answer delays the other pulls by at most this long.
   static constexpr Duration kOpeningTimeMax = 50ms;
 
-  class Pull : public ListNode<Pull> {
+  class Pull : public ListNode<Pull>, public ListNode<PullAdmission> {
    public:
     virtual ~Pull() = default;
     virtual void open_channel() = 0;
+    // Another pull with the same slot has taken this one's position in the queue.
+    virtual void on_replaced() = 0;
 
    private:
     friend class PullAdmission;
 
+    void leave_queue() {
+      ListNode<Pull>::unlink();
+      ListNode<PullAdmission>::unlink();
+    }
+
     TimePoint opening_end_;
   };
 
+  // Holds at most one waiting pull.
+  using Slot = IntrusiveList<Pull, PullAdmission>;
+
   explicit PullAdmission(TimerQueue& timers) : timers_(timers) {}
 
-  // Calls pull.open_channel from a later timer.
-  void enqueue(Pull& pull) {
-    waiting_.push_back(pull);
+  // Calls pull.open_channel from a later timer. `pull` replaces the waiting pull of `slot`, so that
+  // retries neither lengthen the queue nor restart the wait.
+  void enqueue(Pull& pull, Slot* slot = nullptr) {
+    Pull* const previous = slot == nullptr || slot->empty() ? nullptr : &slot->front();
+    waiting_.insert(previous == nullptr ? waiting_.end() : waiting_.iterator_to(*previous), pull);
+    if (slot != nullptr) slot->push_back(pull);
+    if (previous != nullptr) {
+      previous->leave_queue();
+      previous->on_replaced();
+    }
     schedule_next_pull();
   }
   // Withdraws a waiting pull, or ends the turn of one that is opening. Otherwise does nothing.
   void release(Pull& pull) {
-    pull.unlink();
+    pull.leave_queue();
     schedule_next_pull();
   }
 
@@ -50,7 +67,8 @@ class PullAdmission {
 
   void start_next_pull() {
     if (is_full()) opening_.pop_front();
-    Pull& pull = take_front(waiting_);
+    Pull& pull = waiting_.front();
+    pull.leave_queue();
     pull.opening_end_ = timers_.get_time() + kOpeningTimeMax;
     opening_.push_back(pull);
     pull.open_channel();

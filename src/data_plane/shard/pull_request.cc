@@ -31,7 +31,8 @@ void PullRequest::start(const wire::Frame& frame) {
   if (!admit(wire::BodyReader{frame.body}.read(body_), credit)) return;
   source_ = make_source_target();
   if ((header_.flags & wire::kFlagUrgent) != 0) return open_channel();
-  get_context().pull_admission.enqueue(*this);
+  const bool is_sync = header_.type == MessageType::kSync;
+  get_context().pull_admission.enqueue(*this, is_sync ? &get_member().waiting_sync : nullptr);
 }
 
 // The ticket belongs to the session's present capability, which may change before the admission.

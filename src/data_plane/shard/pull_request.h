@@ -64,6 +64,7 @@ class PullRequest : public Request,
   };
 
   void open_channel() override;
+  void on_replaced() override { set_result(wire::Result::kBusy); }
   void on_reply(const wire::Frame& frame) override;
   void on_reset() override { set_result(wire::Result::kSourceFailed); }
   void on_health_change() override { request_step(); }

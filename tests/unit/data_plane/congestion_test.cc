@@ -163,11 +163,14 @@ class PullAdmissionTest : public testing::Test {
  protected:
   struct TestPull final : shard::PullAdmission::Pull {
     void open_channel() override { is_started = true; }
+    void on_replaced() override { is_replaced = true; }
+    shard::PullAdmission::Slot slot;
     bool is_started = false;
+    bool is_replaced = false;
   };
 
   PullAdmissionTest() {
-    for (TestPull& pull : pulls) admission.enqueue(pull);
+    for (TestPull& pull : pulls) admission.enqueue(pull, &pull.slot);
   }
   std::ptrdiff_t count_started_pulls_at(Duration time) {
     timers.set_time(TimePoint{time});
@@ -188,6 +191,16 @@ TEST_F(PullAdmissionTest, OnlyAnOpenedChannelAdmitsTheNextPull) {
   admission.release(pulls[1]);
   EXPECT_EQ(count_started_pulls_at(3ms), 3);
   EXPECT_FALSE(pulls[2].is_started);
+}
+
+TEST_F(PullAdmissionTest, ARetryTakesThePositionOfItsWaitingPredecessor) {
+  EXPECT_EQ(count_started_pulls_at(1ms), 2);
+  TestPull retry;
+  admission.enqueue(retry, &pulls[2].slot);
+  EXPECT_TRUE(pulls[2].is_replaced);
+  admission.release(pulls[0]);
+  EXPECT_EQ(count_started_pulls_at(2ms), 2);
+  EXPECT_TRUE(retry.is_started);
 }
 
 TEST_F(PullAdmissionTest, SilentSourcesDoNotBlockOtherPulls) {
