@@ -30,19 +30,28 @@ class PingBudget {
   }
 
   // The shard has not run for `duration`, so the pings that have arrived meanwhile were justified.
+  // A shard that sleeps between packets or shares its CPU pauses constantly, which must not exempt
+  // all of its pings.
   void record_stall(Duration duration, TimePoint now) {
-    excuse_end_ = now + std::min(duration, kBurstTime);
+    if (stall_debt_end_ > now + kStallBurstTime) return;
+    const Duration excuse_time = std::min(duration, kBurstTime);
+    excuse_end_ = now + excuse_time;
+    stall_debt_end_ = std::max(stall_debt_end_, now) + kStallDebtFactor * excuse_time;
   }
 
  private:
   // A ping takes about 7 µs, so pings get 3% of the core.
   static constexpr Duration kPingInterval = 250us;
   static constexpr Duration kBurstTime = 25ms;
+  // Stalls exempt pings for at most a tenth of the time.
+  static constexpr int kStallDebtFactor = 10;
+  static constexpr Duration kStallBurstTime = 100ms;
   static constexpr Duration kHalfLife = 250ms;
   static constexpr Duration kAllowanceMax = 128ms;
 
   TimePoint debt_end_;
   TimePoint excuse_end_;
+  TimePoint stall_debt_end_;
   TimePoint doubling_time_;
   Duration allowance_{};  // At doubling_time_.
 };

@@ -35,5 +35,21 @@ TEST_F(PingBudgetTest, PingsThatAStallOfTheShardCausedAreFree) {
   EXPECT_EQ(budget_.get_allowance(now_), 0ms);
 }
 
+TEST_F(PingBudgetTest, PingsAfterRegularStallsStayFree) {
+  for (int index = 0; index < 100; ++index) {
+    budget_.record_stall(5ms, now_ += 95ms);
+    receive_pings(600, 7us);
+    ASSERT_EQ(budget_.get_allowance(now_), 0ms);
+  }
+}
+
+TEST_F(PingBudgetTest, AllowanceGrowsIfTheShardPausesBeforeEachBatchOfPings) {
+  for (int index = 0; index < 200; ++index) {
+    budget_.record_stall(900us, now_ += 900us);
+    receive_pings(10, 10us);
+  }
+  EXPECT_GE(budget_.get_allowance(now_), 8ms);
+}
+
 }  // namespace
 }  // namespace keel::shard
