@@ -39,10 +39,20 @@ alternating runs each:
 |---|---|---|---|
 | In deadline order | 10 µs | 85 to 109 | 230 to 276 |
 | In deadline order | 25 µs | 100 to 109 | 220 to 272 |
-| **1 ms ahead of its deadline (chosen)** | 10 µs | 116 to 142 | 226 to 281 |
+| 1 ms ahead of its deadline | 10 µs | 116 to 142 | 226 to 281 |
 | 1 ms ahead | 25 µs | 97 to 140 | 243 to 338 |
 
-The lead is finite so that a backlog [does not stay in the sockets](reservable-iops.md#the-queue-stood-in-the-sockets).
+That short job had no failure. In the whole one, 1 ms raised the victims' longest stall around a node's restart from
+under 7 ms to 29 to 65 ms. Those figures match the timeouts of a rejoin, so its sync probably waits too long in the
+sockets. A smaller job on three nodes ran three restarts with each lead, on each of twelve noisy 8-vCPU guests:
+
+| Lead | Mean kIOPS | Stalls above 25 ms, of 36 | Longest, ms |
+|---|---|---|---|
+| None | About 290 | 1 | 38 |
+| **200 µs (chosen)** | About 320 | 0 | 21 |
+| 1 ms | About 385 | 7 | 43 |
+
+Giving that sync the priority of the volume which waits for it might allow the longer lead.
 
 ## When a shard reads its UDP port
 

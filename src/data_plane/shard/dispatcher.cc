@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kTaskCost = 1250ns;
 // The device's queue is so short that it empties while the core serves other bulk jobs. So a refill
 // goes ahead of those that have waited for less than this. See journal/core-scheduler.md.
-constexpr Duration kRefillLead = 1ms;
+constexpr Duration kRefillLead = qos::CoreScheduler::kBatchDelay;
 
 }  // namespace
 
