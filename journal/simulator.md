@@ -92,6 +92,10 @@ taken over without the witness, whose `delta_base` was higher than both replicas
 to that witness, which did not store the adopted write, as both replicas had it. But the stale one had it
 only in its tail, where a repair does not look. The holder now learns `delta_base` from each accepted view.
 
+Seed 517,682 at 74be26b left a corrupt block on a node without bit rot. A parent's new replica had stored a block of a
+deleted snapshot as corrupt, which is harmless, and its clone's new replica then shared that copy. A member that has
+pulled a lost block is no longer a source of shared blocks. That mark does not survive a restart, and only the seed tests it.
+
 Seed 1,108,500 at b1208dc stayed degraded on a small store. A stale replica's tail filled the reserve, so its sync
 was refused, and only the end of that sync discards the tail. A sync may now use as much of the reserve as the tail
 holds. Discarding the tail first was rejected: the member would then look rolled back, and a repair may need its blocks.
