@@ -52,6 +52,8 @@ sockets. A smaller job on three nodes ran three restarts with each lead, on each
 | **200 µs (chosen)** | About 320 | 0 | 21 |
 | 1 ms | About 385 | 7 | 43 |
 
+On the quiet guest, 200 µs brought the stalls back to 3.5 to 6.4 ms, but also the throughput: 95,000 to 103,000 IOPS a
+core, and 80,000 to 108,000 beside databases, against 129,000 to 145,000 with 1 ms. So the loss is not made good.
 Giving that sync the priority of the volume which waits for it might allow the longer lead.
 
 ## When a shard reads its UDP port
