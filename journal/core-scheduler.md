@@ -60,6 +60,7 @@ Giving that sync the priority of the volume which waits for it might allow the l
 
 On a saturated shard a datagram is always waiting, so receiving starved the replies, and with them the checkpoint, which
 took 500 ms for 6 ms of work. For 60 µs after a batch, the port now goes behind other conforming work.
+Its own gain was within the noise of two runs each.
 
 Giving each batch 15 µs for each of its datagrams looked more principled, and was worse. In the last phase of
 `fan-in.toml`, the p99 was 4.0, 4.7 and 21 times the budget, against 1.5, 1.6 and 1.8.

@@ -55,6 +55,9 @@ At 1% loss, a client's reply timeout then grew to its maximum of 5 ms, because e
 silence that ends with a gap or a request for a repeat no longer raises it. A lost request for a repeat waited for the next ping,
 and is now sent again after 0.5 ms. Several losses in a row can still cause a bypass.
 
+These rules about losses came from one failing seeded test, and went in together, so their separate gains are unknown.
+The test of an overloaded link failed with two of the intermediate versions, and nothing aimed at it made it pass again.
+
 ## io_uring and sendmmsg
 
 [A bare server](experiments/datagram_server.cc) answered 300 peers on four 8-vCPU guests, three times each. The table has

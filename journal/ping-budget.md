@@ -30,6 +30,14 @@ Three shards and four client cores on 8-vCPU guests, 300 clients at depth 8, two
 | Before | 10 to 51 | 6 to 29 | 691 and 1,204 | 70,000 to 140,000 |
 | With the budget | 108 to 160 | 116 to 140 | 0 | Mostly under 4,000 |
 
+## What failed
+
+Exempting every ping after a pause was wrong. A shard that sleeps between packets pauses constantly, so its budget never
+applied, and [returning nodes did not rejoin](fleet-run.md). Pauses now exempt pings for at most a tenth of the time.
+
 ## What remains
 
 A shard that is both overloaded and then silent is avoided up to three allowances later, at most 0.4 s.
+
+Beside a node that stops for 5 ms in every 100 ms, the performance tier's write p99 rose from 0.67 to 2.1 ms with the
+budget (one run each), probably because an allowance turns off the immediate bypass.
