@@ -4,6 +4,8 @@ import json
 import shutil
 import socket
 import struct
+import time
+import tomllib
 import urllib.parse
 from pathlib import Path
 
@@ -11,7 +13,7 @@ import nbd
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk
-from harness import MIB, TIMEOUT_SECONDS, run_command
+from harness import KEEL_BINARY, MIB, TIMEOUT_SECONDS, run_command
 
 OPTION_EXPORT_NAME, OPTION_ABORT, OPTION_LIST, OPTION_START_TLS, OPTION_GO = 1, 2, 3, 5, 7
 REPLY_ACK, ERROR_INVALID, ERROR_TLS_REQUIRED = 1, (1 << 31) + 3, (1 << 31) + 5
@@ -146,3 +148,17 @@ def test_uri_and_key_survive_an_agent_crash(cluster):
     disk.connect(export.uri)
     disk.verify_volume()
     assert (cluster.attach_volume("data", "--tcp"), export.read_key()) == (export.uri, key)
+
+
+def test_restarted_agent_listens_on_tcp_before_its_control_socket(cluster, start_process):
+    """`keel dev start`, and any script, takes an answer of the control socket for readiness."""
+    export = TcpExport(cluster, "data")
+    control_socket = tomllib.loads(cluster.config_path.read_text())["agent_socket"]
+    cluster.run_dev("kill", "agent")
+    launcher = start_process(KEEL_BINARY, "dev", "start", "agent", "--directory", cluster.directory)
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    with socket.socket(socket.AF_UNIX) as connection:
+        while connection.connect_ex(control_socket) != 0:  # A sleep would hide the order.
+            assert time.monotonic() < deadline
+        socket.create_connection(export.address).close()
+    assert launcher.wait(TIMEOUT_SECONDS) == 0

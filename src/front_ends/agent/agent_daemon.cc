@@ -8,23 +8,31 @@
 #include "front_ends/agent/tls/gateway.h"
 
 namespace keel::agent {
+namespace {
+
+std::optional<tls::Gateway> start_gateway(const AgentConfig& config, AttachmentManager& manager) {
+  if (!config.nbd_listen) return std::nullopt;
+  return std::make_optional<tls::Gateway>(
+      *config.nbd_listen, std::bind_front(&AttachmentManager::find_export_access, &manager));
+}
+
+}  // namespace
 
 struct AgentDaemon::Components {
   explicit Components(const AgentConfig& config)
       : manager(config),
-        control_server(config.control_socket, config.controller_access, config.name, manager),
-        metrics_server(config.metrics_listen, [this](metrics::MetricSet& metrics) {
-          add_agent_metrics(metrics, manager.sample_volumes());
-        }) {
-    if (config.nbd_listen)
-      gateway.emplace(*config.nbd_listen,
-                      std::bind_front(&AttachmentManager::find_export_access, &manager));
-  }
+        gateway(start_gateway(config, manager)),
+        metrics_server(config.metrics_listen,
+                       [this](metrics::MetricSet& metrics) {
+                         add_agent_metrics(metrics, manager.sample_volumes());
+                       }),
+        control_server(config.control_socket, config.controller_access, config.name, manager) {}
 
   AttachmentManager manager;
-  ControlServer control_server;
-  metrics::MetricsServer metrics_server;
   std::optional<tls::Gateway> gateway;
+  metrics::MetricsServer metrics_server;
+  // It starts last, because its answer tells a caller that every address of the agent is served.
+  ControlServer control_server;
 };
 
 AgentDaemon::AgentDaemon(const AgentConfig& config)
