@@ -44,6 +44,8 @@ class MemberLink final : private transport::ChannelObserver {
   // Returns what the member must have for any later holder. The writes above `settled_through` were
   // not acknowledged, so it need not keep them.
   wire::MemberProgress get_progress(Sequence settled_through) const;
+  // The member has confirmed a durable promise to this holder.
+  bool has_promised() const { return confirmed_.promised_view_id != ViewId{}; }
   bool is_reclaiming() const { return (reply_flags & wire::kFlagReclaiming) != 0; }
   bool has_space_for(const Extent& extent) const;
 

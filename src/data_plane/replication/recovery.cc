@@ -35,7 +35,7 @@ std::optional<Pair> Recovery::step() {
   const std::optional<std::uint32_t> avoided_slot = group_.get_grant().avoided_slot;
   if (capability.has_candidate() && can_sync(group_, group_.get_link(wire::kCandidateSlot))) {
     if (capability.replaced_slot == wire::kWitnessSlot) {
-      if (pair.is_clean()) group_.request_swap();
+      if (pair.is_clean()) replace_witness();
     } else if ((pair.is_clean() && !avoided_slot) ||
                pair.excluded_slot == capability.replaced_slot) {
       return replace_replica(capability.replaced_slot);
@@ -62,6 +62,13 @@ std::optional<Pair> Recovery::exclude_member(std::uint32_t slot) const {
   if (slot == wire::kWitnessSlot || !can_sync(group_, witness) || witness.is_full)
     return std::nullopt;
   return group_.make_pair(slot);
+}
+
+// A witness needs no sync. But until its first promise is durable, a crash removes it from its
+// disk, and only the controller's records could create it again.
+void Recovery::replace_witness() {
+  MemberLink& candidate = group_.get_link(wire::kCandidateSlot);
+  candidate.has_promised() ? group_.request_swap() : group_.send_renewal(candidate);
 }
 
 std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {

@@ -34,6 +34,7 @@ class Recovery {
   std::optional<Pair> rejoin_during_swap();
   // Returns the pair without `slot`, if the witness can take its writes.
   std::optional<Pair> exclude_member(std::uint32_t slot) const;
+  void replace_witness();
   std::optional<Pair> replace_replica(std::uint32_t replaced_slot);
   std::optional<Pair> rejoin_replica(MemberLink& replica);
   // Keeps a sync of `target` running. Returns false until it has completed one.

@@ -58,6 +58,25 @@ TEST_F(AttachmentTest, RestoreDoesNotTrustAHolderThatDetachesBeforeItsTakeover) 
   EXPECT_EQ(read(attach(h3_), kX), x2);
 }
 
+// The backup does not name the new witness, and C has no member list that does. So a restore can
+// find that witness only on C's disk.
+TEST_F(AttachmentTest, NewWitnessIsDurableBeforeItsSwap) {
+  w_.crash(CrashKind::kKill);
+  cluster_.set_node_state(w_, api::NodeState::kDraining);
+  wait_for_probe(Probe::kCandidateChosen, c_.get_host());
+  partition(c_.get_host(), kControllerHost);
+  wait_for_probe(Probe::kSwapApplied, c_.get_host());
+  h1_.crash(CrashKind::kPowerLoss);
+  for (SimulatedNode* node : {&a_, &w_, &c_}) {
+    node->crash(CrashKind::kPowerLoss);
+    if (node != &c_) node->wipe_disk();
+    node->start();
+  }
+  heal(c_.get_host(), kControllerHost);
+  restore_backup();
+  EXPECT_EQ(read(attach(h2_), kX), x1_);
+}
+
 TEST_F(AttachmentTest, RepairLeavesTheLeaseWithAHolderThatTheShardsHear) {
   partition(h1_.get_host(), kControllerHost);
   cluster_.set_node_state(b_, api::NodeState::kDraining);
