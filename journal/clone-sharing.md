@@ -36,6 +36,21 @@ sequences to the same blocks, and only 32 bits would tell their data apart.
 Syncs of relatives take turns on the shard. Otherwise the first 16 are all full copies. Turns in the controller
 would cost a repair lease and a swap each, which take seconds.
 
+## Lost blocks
+
+A block that one volume has lost may be intact in a relative's source. In simulator seed 517,682 a clone's new
+replica shared such a block from its parent's. A sync had stored it as zeros with a wrong checksum, which no map shows.
+
+| Option | Result |
+|---|---|
+| A flag in memory that excludes the relative | The first fix. It ended with a restart, missed the ranges of lost map pages, and cost all sharing |
+| The sync pulls what its own listing shows as lost | A lost range has a higher sequence than its blocks, so it would repeat the repair's logic. Not built |
+| Every import reads all map pages | 200 clones of 100 GB would force 5,000 checkpoints. Not built |
+| Store the block as lost, and mark its layer | Chosen. Only the pages of a marked layer are read, and those without a lost entry are still shared |
+
+A fork still shares its snapshot whole, because a reader has no other source. The scrubber then repairs a lost block
+from the clone's other replica, as it does a shared block that is corrupt on the device.
+
 ## Where it goes
 
 Each store that has any replica of a family needs one copy, so a member prefers a store that has its family,

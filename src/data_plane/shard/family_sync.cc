@@ -84,7 +84,8 @@ std::vector<ImportSource> FamilySync::select_sources(Sequence sequence) const {
     const Sequence shared_through =
         std::min(sequence, lineage_.find_shared_sequence(context_.members.get_lineage(*member)));
     if (shared_through <= after_sequence || member->get_allocated_block_count() == 0) continue;
-    if (!context_.members.can_share_blocks(*member)) continue;
+    // A read-only clone may have a snapshot whose writes its parent has since lost in a salvage.
+    if (context_.members.may_be_read_only(*member)) continue;
     const Sequence snapshot_sequence = member->select_snapshot(shared_through).sequence;
     relatives.push_back({{record.member_id, shared_through,
                           std::min(shared_through, member->get_state().settled_through)},

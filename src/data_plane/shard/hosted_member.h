@@ -53,12 +53,11 @@ class HostedMember {
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;
   std::uint32_t queued_bulk_change_count = 0;  // Of those, the bulk ones that change the member.
   PullAdmission::Slot waiting_sync;
-  std::uint64_t sync_count = 0;        // A sync ends when a newer one starts.
-  std::uint64_t syncing_bytes = 0;     // Pulled since the last sync that completed.
-  bool is_importing = false;           // See store::ImportOperation.
-  Ancestors ancestors{};               // According to the capability that last opened it.
-  bool is_writable = false;            // Likewise.
-  bool has_pulled_lost_block = false;  // It stored the block as corrupt.
+  std::uint64_t sync_count = 0;     // A sync ends when a newer one starts.
+  std::uint64_t syncing_bytes = 0;  // Pulled since the last sync that completed.
+  bool is_importing = false;        // See store::ImportOperation.
+  Ancestors ancestors{};            // According to the capability that last opened it.
+  bool is_writable = false;         // Likewise.
   CorruptBlocks corrupt_blocks;
   UnwrittenRanges unwritten_ranges;  // From the last repair, for the next.
   std::uint64_t stripe_block_count = 0;

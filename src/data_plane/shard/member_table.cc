@@ -79,15 +79,11 @@ Lineage MemberTable::get_lineage(const store::MemberStore& member) const {
   return {record, entry == members_.end() ? Ancestors{} : entry->second->ancestors};
 }
 
-bool MemberTable::can_share_blocks(const store::MemberStore& member) const {
+bool MemberTable::may_be_read_only(const store::MemberStore& member) const {
   const MemberRecord& record = member.get_record();
+  if (member.get_state().settled_through > record.origin.sequence) return false;
   const auto entry = members_.find(record.member_id);
-  const HostedMember* const hosted = entry == members_.end() ? nullptr : entry->second.get();
-  // A version that is lost to one volume, as that of a deleted snapshot, may be intact in another.
-  if (hosted != nullptr && hosted->has_pulled_lost_block) return false;
-  // A read-only clone may have a snapshot whose writes its parent has since lost in a salvage.
-  return member.get_state().settled_through > record.origin.sequence ||
-         (hosted != nullptr && hosted->is_writable);
+  return entry == members_.end() || !entry->second->is_writable;
 }
 
 void MemberTable::create_if_new(MemberId member_id, const wire::Capability& capability) {

@@ -32,8 +32,7 @@ class MemberTable {
   std::shared_ptr<HostedMember> open_member(MemberId member_id, const wire::Capability& capability);
   // Until a capability opens the member, its lineage ends at its origin.
   Lineage get_lineage(const store::MemberStore& member) const;
-  // Whether a sync of a relative may share the blocks of `member`, instead of pulling them.
-  bool can_share_blocks(const store::MemberStore& member) const;
+  bool may_be_read_only(const store::MemberStore& member) const;
   // See Shard::reconcile_members.
   void reconcile(const MemberList& list);
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/checksum.h"
-
 namespace keel::shard {
 namespace {
 
@@ -182,10 +180,7 @@ Write PullRequest::make_write(std::uint64_t first_block,
   if (info.state == BlockState::kZero) {
     write.extent.kind = ExtentKind::kTrim;
   } else if (info.state == BlockState::kCorrupt) {
-    get_member().has_pulled_lost_block = true;
-    write.data = get_context().buffer_pool.allocate(1);
-    std::ranges::fill(write.data.get_bytes(), std::byte{});
-    write.checksums[0] = ~compute_checksum(write.data.get_bytes());
+    write.extent.kind = ExtentKind::kLost;
   } else {
     write.data =
         get_context().buffer_pool.copy({blocks.front().data.data(), blocks.size() * kBlockBytes});

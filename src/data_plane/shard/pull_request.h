@@ -26,7 +26,7 @@ class PullRequest : public Request,
   virtual bool has_pending_operation() const = 0;
   // Handles a successful reply to kPullList.
   virtual void handle_list_reply(const wire::Frame& /*frame*/) {}
-  // Returns whether a block that is corrupt at the source is stored as corrupt here.
+  // Returns whether a block that is corrupt at the source is stored as lost here.
   virtual bool handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) = 0;
   [[nodiscard]] virtual bool store_write(Write write) = 0;
 

@@ -181,7 +181,7 @@ bool SyncRequest::handle_corrupt_source(std::uint64_t block, wire::CorruptionId 
 bool SyncRequest::store_write(Write write) {
   get_member().syncing_bytes += write.data.get_bytes().size();
   const bool may_use_reserve =
-      (header_.flags & wire::kFlagUrgent) != 0 || write.extent.kind == ExtentKind::kTrim;
+      (header_.flags & wire::kFlagUrgent) != 0 || write.extent.kind != ExtentKind::kData;
   store::MemberStore& member = get_member().get_store();
   // A stale tail may itself occupy the reserve, and only the end of the sync frees it.
   return (may_use_reserve ||

@@ -160,8 +160,9 @@ Task Checkpointer::write_bucket(std::size_t bucket_index) {
     } else {
       append_bytes(chain_bytes_, image->encoding);
       for (const auto& [layer, snapshot_id, sequence] : image->layers) {
-        const StoredLayer stored{layer->get_root(), sequence, layer->get_merged_block_count(),
-                                 snapshot_id, layer->has_repairs};
+        const StoredLayer stored{
+            layer->get_root(), sequence,           layer->get_merged_block_count(),
+            snapshot_id,       layer->has_repairs, layer->may_have_lost_blocks};
         append_bytes(chain_bytes_, get_object_bytes(stored));
       }
       ++member_index;

@@ -261,7 +261,8 @@ struct StoredLayer {
   Sequence sequence{};
   std::uint64_t added_block_count = 0;
   SnapshotId snapshot_id{};
-  std::uint32_t has_repairs = 0;
+  std::uint16_t has_repairs = 0;
+  std::uint16_t may_have_lost_blocks = 0;
 };
 static_assert(Packed<StoredLayer> && sizeof(StoredLayer) == 56);
 

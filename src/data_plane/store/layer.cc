@@ -33,6 +33,7 @@ Layer::Layer(MemberContext& context, const StoredLayer& stored) : Layer(context)
   snapshot_id = stored.snapshot_id;
   sequence = stored.sequence;
   has_repairs = stored.has_repairs != 0;
+  may_have_lost_blocks = stored.may_have_lost_blocks != 0;
   root_ = stored.root;
   sequence_max_ = root_.entry.sequence;
   merged_block_count_ = stored.added_block_count;
@@ -103,6 +104,7 @@ std::uint64_t Layer::add_write(const StoredWrite& write, bool is_repair) {
 
   if (extent.kind != ExtentKind::kData) {
     const bool is_lost = extent.kind == ExtentKind::kLost;
+    may_have_lost_blocks |= is_lost;
     delta.add_trim(key, extent.get_end_block(),
                    {is_lost ? MapEntry::kLostPointer : BlockPointer{}, extent.sequence});
     changes.note_garbage();
@@ -165,6 +167,7 @@ std::size_t Layer::set_root(const Subtree& root, std::uint64_t added_block_count
   for (Layer* const fork : forks_) {
     if (fork->creation_checkpoint_count_ == context_.checkpoint_count) continue;
     fork->root_ = root;
+    fork->may_have_lost_blocks |= may_have_lost_blocks;
     fork->base_ = nullptr;
   }
   return std::erase_if(forks_, [](const Layer* fork) { return fork->base_ == nullptr; });

@@ -56,6 +56,9 @@ class Layer {
   Sequence sequence = kLiveLayer;
   Sequence previous_sequence{};  // Of the member's next older layer.
   bool has_repairs = false;      // See MemberStore::has_repairs.
+  // No map page tells whether a block below it is lost, so this is never cleared. A fork inherits
+  // it with its base's tree.
+  bool may_have_lost_blocks = false;
 
  private:
   std::uint64_t count_delta_blocks() const;

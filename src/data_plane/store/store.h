@@ -79,7 +79,7 @@ struct ImportSource {
 
 // Like MemberStore::merge for the shared versions that other replicas in the store have, but shares
 // their blocks and map pages instead of copying them. It may omit any version, and does so if the
-// store is full.
+// store is full or the version is lost: the member's own source may still have it.
 //
 // Listings may show the result before it is durable, and no commit covers it. So the caller must
 // not advance the member on the strength of a listing until on_completion, which Store::poll calls.

@@ -63,7 +63,7 @@ Task TreeImporter::import_layer(Layer& layer) {
                                   &LayerList::FrozenLayer::sequence)
              ->layer;
     co_await merger_.merge_layer(source_layer, Sequence{});
-    sources.push_back({&source, source_layer.get_root()});
+    sources.push_back({&source, source_layer.get_root(), source_layer.may_have_lost_blocks});
     level = std::max<unsigned>(level, source_layer.get_root().level);
   }
   while (store_.allocator.is_waiting_for_growth()) co_await store_.runner.wait();
@@ -82,11 +82,10 @@ Task TreeImporter::import_layer(Layer& layer) {
 bool TreeImporter::prune(Subtree& target, Sources& sources) {
   // The target has every version up to this sequence, or a later one of the same block.
   Sequence complete_through = operation_->after_sequence;
-  for (const auto& [bounds, subtree, page] : sources) {
-    if (subtree.level != target.level || subtree.entry.is_lost() ||
-        subtree.entry.sequence > bounds->shared_through) {
-      continue;
-    }
+  for (const auto& [bounds, subtree, may_have_lost_blocks, page] : sources) {
+    if (subtree.level != target.level || subtree.entry.sequence > bounds->shared_through) continue;
+    // Such pages are read, and share_equal_page then shares those without a lost block.
+    if (subtree.entry.has_address() ? may_have_lost_blocks : subtree.entry.is_lost()) continue;
     if (target.entry == MapEntry{}) {
       target = subtree;
       merger_.add_reference(target.entry);
@@ -155,10 +154,10 @@ Task TreeImporter::import_children(InteriorPage& page, unsigned child_level, con
     for (const Source& source : sources) {
       if (source.page.has_page()) {
         const auto& parent = source.page.get<InteriorPage>();
-        child_sources.push_back(
-            {source.bounds, {parent.entries[index], parent.block_counts[index], child_level}});
+        const Subtree child{parent.entries[index], parent.block_counts[index], child_level};
+        child_sources.push_back({source.bounds, child, source.may_have_lost_blocks});
       } else if (index == 0 && source.subtree.level <= child_level) {
-        child_sources.push_back({source.bounds, source.subtree});
+        child_sources.push_back({source.bounds, source.subtree, source.may_have_lost_blocks});
       }
     }
     Subtree child{page.entries[index], page.block_counts[index], child_level};

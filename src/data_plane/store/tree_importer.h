@@ -29,6 +29,7 @@ class TreeImporter {
   struct Source {
     const ImportSource* bounds = nullptr;
     Subtree subtree;
+    bool may_have_lost_blocks = false;
     PageCache::Pin page{};
   };
   // One more, for the target's own page.
@@ -36,7 +37,7 @@ class TreeImporter {
 
   Task import_layer(Layer& layer);
   // Removes the sources that can add nothing to `target`, and shares the whole subtree of one if
-  // `target` is empty. Returns whether any remain.
+  // `target` is empty and that subtree has no lost block. Returns whether any remain.
   bool prune(Subtree& target, Sources& sources);
   Task import_page(Subtree& target, Sources& sources, Key first_key);
   Task import_children(InteriorPage& page, unsigned child_level, const Sources& sources,

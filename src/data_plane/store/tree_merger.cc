@@ -211,7 +211,7 @@ void TreeMerger::discard_corrupt_page(Subtree& subtree) {
   const Address address = subtree.entry.pointer.address;
   if (!store_.share_counts.drop_shared_reference(address)) free_page(address);
   subtree.entry.pointer = MapEntry::kLostPointer;
-  layer_->has_repairs = true;
+  layer_->has_repairs = layer_->may_have_lost_blocks = true;
 }
 
 // If another tree shares the page of `subtree`, leaves it to that tree, gives its copy `page`

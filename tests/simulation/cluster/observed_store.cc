@@ -152,7 +152,7 @@ class ObservedMember final : public store::MemberStore {
         extent == nullptr
             ? ""
             : fmt::format(" {} {} blocks {}+{}", show_id(extent->sequence),
-                          std::array{"data", "trim", "snapshot"}[to_integer(extent->kind)],
+                          std::array{"data", "trim", "snapshot", "lost"}[to_integer(extent->kind)],
                           extent->first_block, extent->block_count);
     const MemberState& state = get_state();
     context_.trace(

@@ -21,6 +21,13 @@ class SnapshotScheduleTest : public ScriptFixture {
     wait_until([&] { return !cluster_.get_record(volume_).is_snapshot_pending; });
   }
 
+  void delete_snapshot() {
+    cluster_.get_control_plane().execute([&](const auto& logic) {
+      return controller::plan_snapshot_deletion(logic, cluster_.get_record(volume_).volume_id,
+                                                SnapshotId{1});
+    });
+  }
+
   TrackedVolume& start_history(TrackedVolume& clone) {
     SnapshotContents contents(volume_.layout.get_register_count());
     std::fill_n(contents.begin(), RegisterLayout::kBlockRegisterCount, x1_);
@@ -174,10 +181,7 @@ TEST_F(SnapshotScheduleTest, DrainCopiesASharedBlockOnceAfterTheSnapshotIsDelete
   wait_for_snapshot();
   LeaseSession& clone = attach_clone();
   const ContentId y1 = write(clone, kY);
-  cluster_.get_control_plane().execute([&](const auto& logic) {
-    return controller::plan_snapshot_deletion(logic, cluster_.get_record(volume_).volume_id,
-                                              SnapshotId{1});
-  });
+  delete_snapshot();
   cluster_.set_node_state(a_, api::NodeState::kDraining);
   wait_until([&] { return a_.find_serving_store()->list_members().empty(); });
   EXPECT_EQ(context_.get_probe_count(Probe::kReplicaMerge), 2)
@@ -188,6 +192,38 @@ TEST_F(SnapshotScheduleTest, DrainCopiesASharedBlockOnceAfterTheSnapshotIsDelete
   EXPECT_EQ(read(clone, kY), y1);
   EXPECT_EQ(read(first_, kX), x1_);
   EXPECT_EQ(read(first_, kY), ContentId::kZeros);
+}
+
+// A has repaired block X only for the clone when B is lost. The parent is rebuilt first.
+TEST_F(SnapshotScheduleTest, RebuiltCloneDoesNotShareABlockThatItsParentHasLost) {
+  request_snapshot();
+  wait_for_snapshot();
+  LeaseSession& clone = attach_clone();
+  wait_until_clean(clone);
+  delete_snapshot();
+  cluster_.run_for(3s);
+  corrupt_data_blocks(a_);
+  for (const SimulatedNode* node : {&b_, &c_}) partition(h3_.get_host(), node->get_host());
+  EXPECT_EQ(read(clone, kX), x1_);
+  write(first_, kY);  // A relative without data would be no source of an import.
+
+  const auto is_rebuilt = [&, lost_id = get_stripe().members[1].store_id](TrackedVolume& volume) {
+    const auto& members = cluster_.get_record(volume).stripes.front().members;
+    return std::ranges::count(members, lost_id, &controller::Member::store_id) == 0;
+  };
+  b_.crash(CrashKind::kKill);
+  b_.wipe_disk();
+  b_.start();
+  wait_until([&] { return is_rebuilt(volume_); });
+  for (SimulatedNode* node : {&b_, &c_}) {
+    node->crash(CrashKind::kKill);
+    node->start();
+    heal(h3_.get_host(), node->get_host());
+  }
+  wait_until([&] { return is_rebuilt(clone.get_volume()); });
+  EXPECT_GT(context_.get_probe_count(Probe::kBlocksImported), 0);
+  a_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(clone, kX), x1_);
 }
 
 // The reader never has two of its first members, so it could not request a swap.

@@ -144,6 +144,33 @@ TEST(StoreImportTest, SharesEveryLeafThatAnySourceHasUnchanged) {
       << "expected only a new root page, and the space for its copy";
 }
 
+// Clones 2 and 3 inherit the lost block with their parent's tree, and only clone 4 repairs it.
+TEST(StoreImportTest, TakesNoLostBlockAndSharesTheOtherLeaves) {
+  constexpr std::uint64_t kLostBlock = 5 * 256 + 1;
+  for (const bool is_repaired : {false, true}) {
+    ImportScenario scenario{1};
+    StoreDriver& driver = scenario.driver;
+    for (std::uint64_t leaf = 0; leaf < 90; ++leaf) scenario.write_block(1, leaf * 256);
+    const Extent data = make_data_extent(++scenario.sequence, kLostBlock);
+    ASSERT_TRUE(
+        driver.get_member(1).merge({.extent = {data.sequence, kLostBlock, 1, ExtentKind::kLost}}));
+    scenario.replace_parent_with_clones();
+    if (is_repaired) {
+      ASSERT_TRUE(driver.get_member(4).repair(driver.make_write(data), kLiveLayer));
+    }
+    const std::uint64_t block_count = scenario.count_used_blocks();
+    ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
+
+    scenario.import_all_blocks(scenario.origin);
+    const BlockInfo info = driver.read_block(driver.get_member(kImporterId), kLostBlock);
+    EXPECT_EQ(info.state, is_repaired ? BlockState::kData : BlockState::kZero);
+    EXPECT_EQ(info.sequence, is_repaired ? data.sequence : Sequence{});
+    EXPECT_EQ(driver.get_member(kImporterId).get_allocated_block_count(), is_repaired ? 91 : 90);
+    EXPECT_EQ(scenario.count_used_blocks(), block_count + (is_repaired ? 0 : 4))
+        << "expected at most a new leaf and a new root, and the space for their copies";
+  }
+}
+
 TEST(StoreImportTest, LargeImportTakesSeveralCheckpoints) {
   constexpr std::uint64_t kLeafCount = 1500;
   ImportScenario scenario{1};
