@@ -128,6 +128,20 @@ void Cluster::set_node_state(const SimulatedNode& node, api::NodeState state) {
       [&](const auto& logic) { return controller::plan_node_state(logic, name, state); });
 }
 
+bool Cluster::set_shard_state(const SimulatedNode& node, api::NodeState state) {
+  const std::string& name = node.get_options().name;
+  try {
+    control_plane_.execute([&](const auto& logic) {
+      return controller::plan_shard_state(logic, name, std::array{0U}, state);
+    });
+  } catch (const Error& refusal) {
+    context_.trace("{}", refusal.what());
+    return false;
+  }
+  context_.trace("{}: shard 0 is {}", name, to_string(state));
+  return true;
+}
+
 void Cluster::set_controller_available(bool is_available) {
   control_plane_.set_available(is_available);
   if (is_available) return;

@@ -50,6 +50,8 @@ class Cluster {
   std::vector<LeaseSession*> list_holders(const TrackedVolume& volume) const;
 
   void set_node_state(const SimulatedNode& node, api::NodeState state);
+  // Drains or activates the node's only shard. Returns false if the controller refuses.
+  bool set_shard_state(const SimulatedNode& node, api::NodeState state);
   // A controller that goes down loses its repair leases.
   void set_controller_available(bool is_available);
 

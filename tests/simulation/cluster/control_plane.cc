@@ -12,6 +12,9 @@ namespace keel::simulation {
 
 namespace {
 
+// From the end of a restore until the administrator repeats the assignments.
+constexpr Duration kAssignmentReviewDelay = 1s;
+
 Probe get_lease_cause(const controller::LeaseRecord& before, const controller::LeaseRecord& after) {
   if (after.holder_kind == controller::HolderKind::kRepair) return Probe::kRepairLease;
   if (after.attach_request_ids != before.attach_request_ids) return Probe::kAttached;
@@ -62,7 +65,8 @@ void ControlPlane::attach(const Caller& caller, const api::AttachRequest& reques
         controller::check_not_restoring(logic.state);
         return controller::plan_attach(logic, request);
       },
-      [name = request.volume_name](const auto& logic) {
+      [this, name = request.volume_name, host = caller.host](const auto& logic) {
+        assignments_.check_access(name, host);
         return controller::build_attach_reply(logic, logic.state.get_volume(name));
       },
       std::move(on_reply));
@@ -75,7 +79,12 @@ void ControlPlane::report(const Caller& caller, const api::HolderReport& report,
       [=](const auto& logic) {
         return controller::plan_reports(logic, {&report, 1});
       },
-      [=](const auto& logic) { return controller::build_lease_update(logic, report); },
+      [this, report, host = caller.host](const auto& logic) {
+        api::LeaseUpdate update = controller::build_lease_update(logic, report);
+        if (!update.grants.empty() || update.next_lease)
+          assignments_.check_access(state_.find_volume(update.volume_id)->name, host);
+        return update;
+      },
       std::move(on_reply));
 }
 
@@ -110,6 +119,7 @@ void ControlPlane::submit_transaction(controller::Transaction transaction,
 void ControlPlane::restore_backup(const Backup& backup) {
   context_.trace("controller: restored");
   context_.record_probe(Probe::kDatabaseRestored, kControllerHost);
+  assignments_.record_restore();
   const Revision base_revision = get_successor(state_.get_revision());
   records_ = {{std::string{controller::kRestoreKey},
                controller::RestoreRecord{base_revision, api::RestorePhase::kCollecting}}};
@@ -142,7 +152,9 @@ void ControlPlane::transmit(HostId source, HostId destination,
 void ControlPlane::serve_call(const std::shared_ptr<const Call>& call) {
   if (!is_available_) return;
   try {
-    const controller::Context logic = get_logic_context();
+    controller::Context logic = get_logic_context();
+    const std::string host_name = get_host_name(call->caller.host);
+    if (call->caller.host != kControllerHost) logic.host_name = host_name;
     if (controller::Transaction transaction = call->plan(logic); !transaction.empty()) {
       return submit_transaction(std::move(transaction), [this, call] { serve_call(call); });
     }
@@ -163,7 +175,10 @@ void ControlPlane::commit(const controller::Transaction& transaction) {
     const auto* before = after == nullptr ? nullptr : state_.find_volume(after->volume_id);
     if (before != nullptr && !state_.is_restoring()) observe_change(*before, *after);
   }
+  const bool was_restoring = state_.is_restoring();
   state_.apply_writes(get_successor(state_.get_revision()), transaction, context_.loop.get_time());
+  if (was_restoring && !state_.is_restoring())
+    context_.loop.schedule(kAssignmentReviewDelay, [this] { assignments_.repeat_assignments(); });
 }
 
 void ControlPlane::observe_change(const controller::VolumeRecord& before,

@@ -8,7 +8,7 @@
 
 #include "control_plane/api/lease.h"
 #include "control_plane/controller/logic/repair/repair_planner.h"
-#include "simulation/cluster/context.h"
+#include "simulation/cluster/host_assignments.h"
 
 namespace keel::simulation {
 
@@ -22,7 +22,8 @@ struct ControlFaults {
 };
 
 // The real controller logic on an in-memory database, behind an unreliable transport. A call may be
-// answered any number of times, so callers repeat it. A refused request is not answered.
+// answered any number of times, so callers repeat it. A refused request is not answered. The token
+// of a compute host is limited to the volumes that are assigned to it.
 class ControlPlane {
  public:
   struct Caller {
@@ -40,6 +41,7 @@ class ControlPlane {
   }
   const controller::ClusterState& get_state() const { return state_; }
   controller::Context get_logic_context() const;
+  HostAssignments& get_assignments() { return assignments_; }
   HostId get_store_host(StoreId store_id) const;
 
   void send_heartbeat(const Caller& caller, const api::Heartbeat& heartbeat,
@@ -107,6 +109,7 @@ class ControlPlane {
   std::map<VolumeId, LeaseEpoch> issued_epochs_;
   std::map<VolumeId, LeaseEpoch> issued_attach_epochs_;
   std::map<VolumeId, std::set<LeaseEpoch>> standby_attach_epochs_;
+  HostAssignments assignments_{context_, *this};
   ControlFaults faults_;
   bool is_available_ = true;
 };

@@ -25,6 +25,11 @@ auto LeaseSession::bind_weakly(Handler handler) {
 
 void LeaseSession::request_lease() { start_attach(/*is_standby=*/false); }
 
+void LeaseSession::request_lease_without_assignment() {
+  is_assigned_before_attach_ = false;
+  request_lease();
+}
+
 void LeaseSession::request_standby(const LeaseSession& source) {
   lease_epoch_ = source.lease_epoch_;
   has_application_ = false;
@@ -35,7 +40,7 @@ void LeaseSession::start_attach(bool is_standby) {
   const std::string request_id = fmt::format("{:x}", context_.random.draw());
   is_attach_recoverable_ = is_database_restored();
   attach_request_ = {.volume_name = volume_.name,
-                     .holder = fmt::format("host{}/{}", to_integer(get_host()), request_id),
+                     .holder = fmt::format("agent@{}/{}", get_host_name(get_host()), request_id),
                      .is_forced = !is_standby,
                      .request_id = request_id,
                      .is_standby = is_standby};
@@ -179,6 +184,8 @@ void LeaseSession::call_controller() {
   if (!attached_) {
     is_finished_ = ++attach_attempt_count_ > kAttachAttemptCountMax;
     if (is_finished_) return;
+    if (is_assigned_before_attach_)
+      control_plane.get_assignments().set_assignment(volume_.name, get_host(), true);
     control_plane.attach(get_caller(), attach_request_,
                          bind_weakly([this](const wire::Lease& lease) { start_holding(lease); }));
   } else if (attached_->get_state() == VolumeState::kFenced) {

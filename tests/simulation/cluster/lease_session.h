@@ -31,6 +31,8 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
 
   // Call exactly one of these. The first takes the lease by force.
   void request_lease();
+  // Like request_lease, but no administrator assigns the volume to the host first.
+  void request_lease_without_assignment();
   void request_standby(const LeaseSession& source);
   void start_holding(const wire::Lease& lease);
 
@@ -83,6 +85,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   api::AttachRequest attach_request_;
   LeaseEpoch lease_epoch_{};
   std::unique_ptr<leases::LeaseTracker> tracker_;
+  bool is_assigned_before_attach_ = true;
   bool has_application_ = true;
   bool is_attach_recoverable_ = false;  // It took over before the restore, or began after it.
   std::uint64_t attach_attempt_count_ = 0;

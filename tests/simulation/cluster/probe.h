@@ -53,6 +53,8 @@ namespace keel::simulation {
   X(kSwapApplied, "swap applied")                                                  \
   X(kMemberMoved, "member moved to its destination")                               \
   X(kMaintenance, "maintenance started")                                           \
+  X(kShardDrained, "drain of a single shard started")                              \
+  X(kHostUnassigned, "volume unassigned from a host")                              \
   X(kDatabaseRestored, "database restored from a backup")                          \
   X(kVolumeGrown, "volume grown")                                                  \
   X(kIncreaseAfterMoves, "increase granted after moves")                           \

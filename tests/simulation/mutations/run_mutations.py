@@ -5,6 +5,7 @@ The bugs are applied one at a time to a copy of the source, so the work tree is 
 """
 
 import argparse
+import contextlib
 import dataclasses
 import os
 import re
@@ -30,6 +31,14 @@ class Mutation:
     schedule: str | None = None
     schedule_program: str = "simulation_test"
     cluster_test: str | None = None
+    # The `file` and `find` of an assertion that would stop the bug before a checker sees it.
+    removed_assertion: dict[str, str] | None = None
+
+    def list_edits(self) -> list["Mutation"]:
+        if not self.removed_assertion:
+            return [self]
+        return [self, Mutation(self.name, self.removed_assertion["file"],
+                               self.removed_assertion["find"], replace="")]
 
     def apply(self, text: str) -> str:
         """Returns the mutated text. Exits unless `find` occurs exactly once in `text`."""
@@ -104,18 +113,18 @@ def find_failure(directory: Path, options: argparse.Namespace) -> str | None:
 
 
 def detect_mutation(mutation: Mutation, directory: Path, options: argparse.Namespace) -> bool:
-    path = directory / mutation.file
-    original_text = path.read_text()
-    path.write_text(mutation.apply(original_text))
-    try:
+    with contextlib.ExitStack() as stack:
+        for edit in mutation.list_edits():
+            path = directory / edit.file
+            original_text = path.read_text()
+            stack.callback(path.write_text, original_text)
+            path.write_text(edit.apply(original_text))
         if mutation.cluster_test:
             failure = run_cluster_test(directory, mutation.cluster_test, options.jobs)
         elif mutation.schedule:
             failure = run_schedule(directory, mutation, options.jobs)
         else:
             failure = find_failure(directory, options)
-    finally:
-        path.write_text(original_text)
     print(f"{mutation.name:30} {failure or 'NOT DETECTED'}", flush=True)
     return failure is not None
 
@@ -130,7 +139,8 @@ def main() -> int:
 
     mutations = load_mutations(options.names)
     for mutation in mutations:
-        mutation.apply((SOURCE_DIRECTORY / mutation.file).read_text())
+        for edit in mutation.list_edits():
+            edit.apply((SOURCE_DIRECTORY / edit.file).read_text())
     with tempfile.TemporaryDirectory(prefix="keel-mutations-") as temporary_directory:
         directory = options.directory or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)

@@ -57,7 +57,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::move_member,        &Self::change_rates,
                               &Self::maintain_node,      &Self::copy_node,
                               &Self::unmount_disk,       &Self::silence_holder,
-                              &Self::migrate_volume,     &Self::stall_node}) {
+                              &Self::migrate_volume,     &Self::stall_node,
+                              &Self::drain_shard,        &Self::unassign_host}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }

@@ -50,6 +50,9 @@ class FaultInjector {
   void crash_client_process(SimulatedClient& client, CrashKind kind);
   void degrade_device(SimulatedNode& node, const DeviceOptions& options);
 
+  // Returns false if no further node may be drained.
+  bool claim_drain();
+
   void crash_node();
   void bounce_node();
   void cut_all_power();
@@ -69,6 +72,7 @@ class FaultInjector {
   void corrupt_disk();
   void fail_device_reads();
   void drain_node();
+  void drain_shard();
   void maintain_node();
   void move_member();
   void change_rates();
@@ -77,6 +81,7 @@ class FaultInjector {
   void pause_client();
   void crash_client();
   void detach_volume();
+  void unassign_host();
   void force_takeover();
   void force_partitioned_takeover();
   void take_over_across_partition(TrackedVolume& volume, HostId old_host);

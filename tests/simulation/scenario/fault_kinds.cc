@@ -165,10 +165,13 @@ void FaultInjector::fail_device_reads() {
   if (disk_faults_.allow_read_errors(node)) degrade_device(node, options);
 }
 
+bool FaultInjector::claim_drain() {
+  return cluster_.get_nodes().size() > wire::kMemberCount + maintenance_count_ &&
+         !std::exchange(is_draining_, true);
+}
+
 void FaultInjector::drain_node() {
-  if (cluster_.get_nodes().size() <= wire::kMemberCount + maintenance_count_ ||
-      std::exchange(is_draining_, true))
-    return;
+  if (!claim_drain()) return;
   SimulatedNode& node = choose_node();
   cluster_.set_node_state(node, api::NodeState::kDraining);
   if (random_.draw_chance(0.3)) return;  // The drain must then finish.
@@ -176,6 +179,19 @@ void FaultInjector::drain_node() {
     is_draining_ = false;
     cluster_.set_node_state(node, api::NodeState::kActive);
   });
+}
+
+// Unlike a node's drain, it belongs to the store: it outlasts a maintenance, and ends with a wipe.
+void FaultInjector::drain_shard() {
+  if (!claim_drain()) return;
+  SimulatedNode& node = choose_node();
+  is_draining_ = cluster_.set_shard_state(node, api::NodeState::kDraining);
+  if (!is_draining_) return;
+  context_.record_probe(Probe::kShardDrained, node.get_host());
+  // The drain must otherwise finish, as it must if the shard is offline at the activation.
+  if (!random_.draw_chance(0.7)) return;
+  schedule_undo(
+      [this, &node] { is_draining_ = !cluster_.set_shard_state(node, api::NodeState::kActive); });
 }
 
 // The operator does not wait until the node is unused.
@@ -263,6 +279,18 @@ void FaultInjector::crash_client() {
 }
 
 void FaultInjector::detach_volume() { detach_current_holder(choose_volume()); }
+
+// The controller refuses this for an attached host. A former holder goes on reporting, and the host
+// may try to take the volume by force.
+void FaultInjector::unassign_host() {
+  TrackedVolume& volume = choose_volume();
+  for (SimulatedClient& client : cluster_.get_clients()) {
+    HostAssignments& assignments = cluster_.get_control_plane().get_assignments();
+    if (assignments.set_assignment(volume.name, client.get_host(), false) &&
+        random_.draw_chance(0.3))
+      client.create_session(volume).request_lease_without_assignment();
+  }
+}
 
 void FaultInjector::force_takeover() {
   std::deque<SimulatedClient>& clients = cluster_.get_clients();

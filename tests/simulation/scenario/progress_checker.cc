@@ -124,7 +124,8 @@ bool ProgressChecker::is_member_settled(const controller::Member& member, bool i
       cluster_.get_control_plane().get_state().get_store(member.store_id);
   store::Store* const store = cluster_.get_store_node(member.store_id).find_serving_store();
   if (store == nullptr || store->get_store_id() != member.store_id ||
-      entry.node_state != api::NodeState::kActive || disk_faults_.is_lost(member.store_id)) {
+      entry.node_state != api::NodeState::kActive || entry.record.is_draining ||
+      disk_faults_.is_lost(member.store_id)) {
     return false;
   }
   const store::MemberStore* const member_store = store->find_member(member.member_id);
