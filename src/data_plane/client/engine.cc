@@ -72,7 +72,7 @@ class PollingEngine final : public Engine {
   bool run_holders() {
     unsigned count = 0;
     for (; count < kHoldersPerPollMax && !context_.holders.runnable.empty(); ++count) {
-      take_front(context_.holders.runnable).run();
+      take_front(context_.holders.runnable).send_requests();
     }
     return count > 0;
   }

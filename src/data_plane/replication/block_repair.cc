@@ -9,7 +9,7 @@ constexpr Duration kReplacedMemberTimeout = 10min;
 
 }  // namespace
 
-bool BlockRepair::step() {
+bool BlockRepair::advance_round() {
   const TimePoint now = group_.get_time();
   const wire::Capability& capability = group_.get_grant().capability;
   const bool is_replaced_silent =

@@ -17,7 +17,7 @@ class BlockRepair {
 
   // Returns whether reads of corrupt blocks are worth repeating: a round has ended, or no member
   // reports such blocks any more.
-  bool step();
+  bool advance_round();
   void handle_reply(const wire::Frame& frame);
   void handle_reset(const MemberLink& link);
   void abandon_attempt();

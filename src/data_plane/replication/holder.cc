@@ -72,9 +72,9 @@ void Holder::submit(StripeOperation& operation) {
   link_once(context_.runnable, *this);
 }
 
-void Holder::run() {
+void Holder::send_requests() {
   if (state_ >= State::kFenced) return;
-  if (std::exchange(needs_step_, false)) step();
+  if (std::exchange(needs_step_, false)) run_step();
   if (state_ != State::kServing && state_ != State::kChangingView) return;
   if (const auto slot = bypass_.find_stalled_replica()) bypass_replica(*slot);
   if (view_change_) return view_change_->send_requests();
@@ -172,7 +172,7 @@ void Holder::request_step() {
   link_once(context_.runnable, *this);
 }
 
-void Holder::step() {
+void Holder::run_step() {
   if (!writes_.has_sequences_left()) return on_fenced(group_.get_view_id());
   if (!group_.is_connected()) {
     if (!std::exchange(needs_connection_, false) && reads_.is_idle() && writes_.is_idle()) {
@@ -182,17 +182,17 @@ void Holder::step() {
     group_.connect();
   }
   inspect_members();
-  if (takeover_) step_takeover();
+  if (takeover_) advance_takeover();
   if (!takeover_) {
     check_view();
-    if (repair_.step()) reads_.retry_corrupt();
+    if (repair_.advance_round()) reads_.retry_corrupt();
   }
   if (is_serving() && idle_failover_time_ == kNever) {
     reads_.hedge_late_reads();
     // After an idle period, a view is still accepted while its channels open again.
     const std::optional<Pair> pair = bypass_.is_active()
                                          ? bypass_.choose_return_pair(writes_.get_unsettled_count())
-                                         : recovery_.step();
+                                         : recovery_.restore_redundancy();
     if (pair && group_.is_usable(*pair)) propose_view(*pair);
   }
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
@@ -231,8 +231,8 @@ void Holder::inspect_members() {
   group_.schedule_step(inspection_time_);
 }
 
-void Holder::step_takeover() {
-  auto writes = takeover_->step();
+void Holder::advance_takeover() {
+  auto writes = takeover_->recover_history();
   if (!writes) return;
   takeover_.reset();
   set_state(State::kViewBroken);

@@ -17,7 +17,8 @@ class Holder;
 struct HolderContext {
   transport::ConnectionPool& connection_pool;
   BufferPool& buffer_pool;
-  // These holders may have requests to send. The core calls Holder::run on each, and unlinks it.
+  // These holders may have requests to send. The core calls Holder::send_requests on each, and
+  // unlinks it.
   IntrusiveList<Holder, Holder> runnable;
   HedgeBudget hedge_budget{};
 };
@@ -50,7 +51,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void submit(StripeOperation& operation);
   // Sends what it can. The core's time must have been read after the application submitted the
   // queued reads, because the read lease is checked against it.
-  void run();
+  void send_requests();
 
   // The snapshot holds every write that has completed, and none that is submitted later.
   void start_snapshot(SnapshotId snapshot_id) { snapshots_.start_snapshot(snapshot_id); }
@@ -106,9 +107,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void break_view();
   void request_step();
   // Does all work other than reads and writes. Their successful replies need no step.
-  void step();
+  void run_step();
   void inspect_members();
-  void step_takeover();
+  void advance_takeover();
   void check_view();
   // Returns whether a failover waits until `time`, which it chooses if that is kNever.
   bool postpone_idle_failover(TimePoint time);

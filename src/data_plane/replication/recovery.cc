@@ -26,7 +26,7 @@ bool can_sync(const StripeGroup& group, const MemberLink& link) {
 
 }  // namespace
 
-std::optional<Pair> Recovery::step() {
+std::optional<Pair> Recovery::restore_redundancy() {
   if (target_ != nullptr && !can_sync(group_, *target_)) abandon_sync();
   if (group_.is_swap_requested()) return rejoin_during_swap();
 

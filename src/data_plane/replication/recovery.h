@@ -15,7 +15,7 @@ class Recovery {
   Recovery(StripeGroup& group, BlockRepair& repair) : group_(group), repair_(repair) {}
 
   // Call it only in an accepted view. Returns a pair to propose, if any.
-  std::optional<Pair> step();
+  std::optional<Pair> restore_redundancy();
   // Abandons the sync in progress, after a change of the view or the membership.
   void abandon_sync();
   void handle_accepted_view() { swap_sequence_min_ = group_.get_settled_through(); }

@@ -15,7 +15,7 @@ bool Takeover::Promise::has_in_tail(Sequence sequence) const {
   return std::ranges::binary_search(tail, sequence, {}, &Extent::sequence);
 }
 
-std::optional<std::vector<Write>> Takeover::step() {
+std::optional<std::vector<Write>> Takeover::recover_history() {
   if (group_.get_time() < retry_time_) {
     group_.schedule_step(retry_time_);
     return std::nullopt;

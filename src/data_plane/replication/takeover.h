@@ -17,7 +17,7 @@ class Takeover {
       : group_(group), buffer_pool_(buffer_pool) {}
 
   // Once the history is recovered, stores it in the group and returns the unsettled writes.
-  std::optional<std::vector<Write>> step();
+  std::optional<std::vector<Write>> recover_history();
 
   void handle_reply(MemberLink& link, const wire::Frame& frame);
   void handle_reset(const MemberLink& link);
