@@ -36,10 +36,9 @@ std::optional<std::uint32_t> Bypass::find_stalled_replica() const {
   return stalled_slot;
 }
 
-void Bypass::start(std::uint32_t slot) {
+void Bypass::start() {
   KEEL_ASSERT(!is_active() && group_.get_delta_base() == group_.get_settled_through());
   missed_writes_ = std::make_shared<MissedWrites>();
-  slot_ = slot;
   start_time_ = group_.get_time();
   return_time_ = kNever;
   ++start_count_;
@@ -55,8 +54,8 @@ void Bypass::record_settled_write(const Write& write) {
 }
 
 bool Bypass::admits_write(bool is_conforming) const {
-  return !is_return_due() && (missed_block_count_ < kShortReplayBlockCountMax ||
-                              (is_conforming && !group_.is_network_overloaded()));
+  return !is_return_due() &&
+         missed_block_count_ < (is_conforming ? kMissedBlockCountMax : kShortReplayBlockCountMax);
 }
 
 // The replays of all stripes are spread over as long as the stall has lasted. They then reach the
@@ -85,19 +84,21 @@ bool Bypass::has_failed(bool tolerates_silence) const {
   if (!is_active()) return false;
   const MemberLink& replica = group_.get_link(slot_);
   // After a long silence, all busy stripes would wait for their replays at once. A sync instead
-  // runs beside the I/O, but it would add to an overload.
-  const bool may_replay =
-      missed_block_count_ < kShortReplayBlockCountMax || group_.is_network_overloaded();
-  const bool is_tolerated = replica.get_health() == Health::kSilent
-                                ? tolerates_silence && may_replay
-                                : replica.is_healthy();
-  return !replica.is_usable() || !is_tolerated || replica.channel.is_slow() ||
-         missed_block_count_ > kMissedBlockCountMax;
+  // runs beside the I/O.
+  const bool is_tolerated =
+      replica.get_health() == Health::kSilent
+          ? tolerates_silence && missed_block_count_ < kShortReplayBlockCountMax
+          : replica.is_healthy();
+  return !replica.is_usable() || !is_tolerated || replica.channel.is_slow();
+}
+
+void Bypass::handle_proposed_view() {
+  if (!group_.get_pair().is_clean()) slot_ = group_.get_pair().excluded_slot;
 }
 
 void Bypass::handle_accepted_view() {
   return_time_ = kNever;
-  if (group_.get_pair().contains(slot_)) stop();
+  if (group_.get_pair().is_clean()) stop();
 }
 
 void Bypass::stop() {

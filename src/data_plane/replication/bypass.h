@@ -10,38 +10,40 @@
 namespace keel::replication {
 
 // A bypass briefly replaces a stalled replica with the witness. The holder keeps the writes that
-// the replica misses, so it returns without a sync. See journal/late-replicas.md.
+// the replica misses, so it returns without a sync. If the other replica stalls meanwhile, the same
+// writes serve for it. See journal/late-replicas.md.
 class Bypass {
  public:
   // The holder keeps every settled write above the group's delta_base, in sequence order.
   using MissedWrites = std::vector<Write>;
 
   // No controller hears of a bypass that ends within this time.
-  static constexpr Duration kReportDelay = 1s;
+  static constexpr Duration kReportDelay = 4s;
 
   Bypass(StripeGroup& group, BufferPool& buffer_pool, HedgeBudget& budget)
       : group_(group), buffer_pool_(buffer_pool), budget_(budget) {}
 
   bool is_active() const { return missed_writes_ != nullptr; }
-  // Returns null unless the member in `slot` is bypassed.
+  // Returns null unless the member in `slot` is a replica that needs a replay.
   std::shared_ptr<const MissedWrites> find_missed_writes(std::uint32_t slot) const {
-    return slot == slot_ ? missed_writes_ : nullptr;
+    return slot < wire::kWitnessSlot && !group_.get_link(slot).is_current ? missed_writes_
+                                                                          : nullptr;
   }
   std::uint64_t get_start_count() const { return start_count_; }
 
   // Returns the slot of a replica that is kStalled or kSilent, if the pair is clean and the other
   // members can take its writes.
   std::optional<std::uint32_t> find_stalled_replica() const;
-  // Requires an accepted clean view. The caller then proposes the pair without `slot`.
-  void start(std::uint32_t slot);
+  // Requires an accepted clean view. The caller then proposes a pair with the witness.
+  void start();
   void record_settled_write(const Write& write);
-  // Writes wait for a return that is due, and before they can cause a sync if they are bulk or the
-  // network is overloaded.
+  // Writes wait for a return that is due, and before they make the replay too long.
   bool admits_write(bool is_conforming) const;
   // Requires is_active(). Returns the clean pair once the replica is to return.
   std::optional<Pair> choose_return_pair(int unsettled_write_count);
   // Whether the bypass must become a failover.
   bool has_failed(bool tolerates_silence) const;
+  void handle_proposed_view();
   void handle_accepted_view();
   void stop();
 
@@ -53,7 +55,7 @@ class Bypass {
   HedgeBudget& budget_;
   std::shared_ptr<MissedWrites> missed_writes_;  // A view change may use them beyond stop().
   std::uint32_t missed_block_count_ = 0;         // A write without data counts as one.
-  std::uint32_t slot_ = 0;
+  std::uint32_t slot_ = 0;                       // Of the replica that a view last left out.
   TimePoint start_time_;
   TimePoint return_time_;  // It is kNever while the replica is stalled.
   std::uint64_t start_count_ = 0;

@@ -77,7 +77,10 @@ void Holder::send_requests() {
   if (std::exchange(needs_step_, false)) run_step();
   if (state_ != State::kServing && state_ != State::kChangingView) return;
   if (const auto slot = bypass_.find_stalled_replica()) bypass_replica(*slot);
-  if (view_change_) return view_change_->send_requests();
+  if (view_change_) {
+    while (may_read() && reads_.start_next()) continue;
+    return view_change_->send_requests();
+  }
   // Reads and writes take turns at the credit that they share.
   for (bool has_started = true; has_started;) {
     has_started = reads_.start_next();
@@ -187,8 +190,8 @@ void Holder::run_step() {
     check_view();
     if (repair_.advance_round()) reads_.retry_corrupt();
   }
+  if (may_read()) reads_.hedge_late_reads();
   if (is_serving() && idle_failover_time_ == kNever) {
-    reads_.hedge_late_reads();
     // After an idle period, a view is still accepted while its channels open again.
     const std::optional<Pair> pair = bypass_.is_active()
                                          ? bypass_.choose_return_pair(writes_.get_unsettled_count())
@@ -257,7 +260,7 @@ void Holder::check_view() {
   const bool is_view_broken = state_ == State::kViewBroken || state_ == State::kViewChangeFailed;
   if (is_view_broken || justifies_failover(defects, best_defects)) {
     if (postpone_idle_failover(idle_failover_time)) return;
-    if (has_served_) record_failover();
+    if (has_served_ && !bypass_.is_active()) record_failover();
     propose_view(*best);
   } else if (view_change_ && view_change_->get_sync_time() != kNever &&
              best_defects.unhealthy_count == 0 && best_defects.stale_count < defects.stale_count) {
@@ -284,17 +287,16 @@ bool Holder::postpone_idle_failover(TimePoint time) {
 bool Holder::prefers_bypass() const {
   const std::optional<std::uint32_t> slot = bypass_.find_stalled_replica();
   return slot && !is_flush_requested_ &&
-         (is_serving() || (state_ == State::kChangingView && bypass_.find_missed_writes(*slot)));
+         (is_serving() || (state_ == State::kChangingView && bypass_.is_active()));
 }
 
 void Holder::bypass_replica(std::uint32_t slot) {
-  // The replica may stall again while it returns. Reads then wait for it too.
-  if (view_change_ && !bypass_.find_missed_writes(slot)) return;
+  // A replica may stall again during the return.
+  if (view_change_ && !bypass_.is_active()) return;
   if (group_.get_link(slot).get_health() == Health::kSilent) {
     if (writes_.is_idle() && !reads_.is_waiting_for(slot) && !view_change_) return;
   } else {
-    const qos::Priority priority =
-        view_change_ && reads_.has_queued() ? priority_ : writes_.get_waiting_priority();
+    const qos::Priority priority = writes_.get_waiting_priority();
     if (priority == qos::Priority::kBulk) return;
     if (group_.get_link(1 - slot).get_health() != Health::kGood ||
         group_.get_link(wire::kWitnessSlot).get_health() != Health::kGood ||
@@ -304,7 +306,7 @@ void Holder::bypass_replica(std::uint32_t slot) {
     }
     priority_ = priority;
   }
-  if (!view_change_) bypass_.start(slot);
+  if (!view_change_) bypass_.start();
   if (report_.is_clean && !report_delay_end_)
     report_delay_end_ = group_.get_time() + Bypass::kReportDelay;
   propose_view(group_.make_pair(slot));
@@ -320,7 +322,9 @@ void Holder::propose_view(Pair pair) {
   set_state(State::kChangingView);
   recovery_.abandon_sync();
   reads_.retry_in_flight();
+  view_start_time_ = group_.get_time();
   view_change_.emplace(group_, writes_, recovery_, bypass_, pair, priority_);
+  bypass_.handle_proposed_view();
 }
 
 void Holder::enter_accepted_view() {
@@ -445,6 +449,9 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
     if (!view_change_) return header.result == wire::Result::kOk;
   }
   if (!group_.get_pair().contains(link.slot)) return false;
+  if (header.type == MessageType::kRead || header.type == MessageType::kList) {
+    return reads_.handle_reply(link, frame);
+  }
   if (header.result == wire::Result::kNoSpace) writes_.record_refusal();
   if (view_change_) {
     if (state_ == State::kViewChangeFailed) return true;
@@ -452,9 +459,6 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
     if (view_change_->is_accepted()) enter_accepted_view();
     if (header.type == MessageType::kAccept) request_step();
     return true;
-  }
-  if (header.type == MessageType::kRead || header.type == MessageType::kList) {
-    return reads_.handle_reply(link, frame);
   }
   const auto status = wire::read_body<wire::MemberStatus>(frame);
   if (header.type != MessageType::kAppend || header.result != wire::Result::kOk || !status) {

@@ -60,7 +60,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   const wire::StripeReport& get_report() const { return report_; }
   bool is_report_delayed() const { return report_delay_end_.has_value(); }
   void add_counters(HolderCounters& sum) const;
-  // Returns when I/O resumed after the last takeover, failover or rejoin.
+  // Returns when reads or writes resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
   // Returns the higher congestion of the paths to the pair. See transport::CongestionDetector.
   double get_congestion() const;
@@ -91,7 +91,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
     kViewBroken,        // A request was lost or refused. Nothing is resent within a view.
     kChangingView,      // view_change_ waits for the members.
     kViewChangeFailed,  // The replies to view_change_ do not count any more.
-    kServing,           // Reads and writes start only in this state.
+    kServing,           // Writes start only in this state.
     kFenced,
     kStopped,
   };
@@ -102,6 +102,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void on_fenced(ViewId promised_view_id) override;
 
   bool is_serving() const { return state_ == State::kServing; }
+  // Adopted writes may have been acknowledged, and only the first accepted view settles them.
+  bool may_read() const { return is_serving() || (state_ == State::kChangingView && has_served_); }
   // Asserts that the holder may go from its present state to `state`.
   void set_state(State state);
   void break_view();
@@ -142,7 +144,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   std::optional<ViewChange> view_change_;
 
   State state_ = State::kTakingOver;
-  // All I/O waits for a view change, so it has the priority of the latest operation.
+  // Writes wait for a view change, so it has the priority of the latest operation.
   qos::Priority priority_ = qos::Priority::kBulk;
   bool needs_step_ = true;
   bool needs_connection_ = true;

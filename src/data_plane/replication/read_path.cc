@@ -171,7 +171,7 @@ void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
 }
 
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
-  return group_.get_pair().contains(replica.slot) &&
+  return group_.get_pair().contains(replica.slot) && replica.is_current &&
          (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 && replica.channel.has_credit() &&
          get_lease_end_ns(replica);
 }

@@ -31,10 +31,10 @@ class ReadPath {
   // Whether only the replica in `slot` can complete one of the reads in flight.
   bool is_waiting_for(std::uint32_t slot) const;
 
-  // Sends the first queued read if it can, and returns whether it did. Requires an accepted view.
+  // Sends the first queued read if it can, and returns whether it did. During a view change, only a
+  // replica that has every settled write gets reads.
   bool start_next();
-  // Also sends the conforming reads that wait for a late replica to the other one. Requires an
-  // accepted view.
+  // Also sends the conforming reads that wait for a late replica to the other one.
   void hedge_late_reads();
   std::uint64_t get_hedge_count() const { return hedge_count_; }
   // Requires a reply in the current view. Returns false if a working member does not give it.

@@ -28,10 +28,6 @@ StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer
 
 RandomEngine& StripeGroup::get_random() const { return pool_.get_random(); }
 
-bool StripeGroup::is_network_overloaded() const {
-  return pool_.get_network_estimate().is_overloaded();
-}
-
 void StripeGroup::set_grant(const wire::StripeGrant& grant) {
   if (grant.membership_version > grant_.membership_version) {
     // The requested swap was conditional on the old version, so its outcome is now definite.

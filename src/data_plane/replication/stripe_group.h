@@ -56,7 +56,6 @@ class StripeGroup {
 
   TimePoint get_time() const { return timers_.get_time(); }
   RandomEngine& get_random() const;
-  bool is_network_overloaded() const;
   void schedule_step(TimePoint time) { timers_.schedule(timer_, time); }
 
   const wire::StripeGrant& get_grant() const { return grant_; }

@@ -50,6 +50,7 @@ bool ClientConnection::on_frame(const wire::Frame& frame) {
   switch (frame.header.type) {
     case MessageType::kPing:
       context_.get_ping_budget(*this).record_ping(context_.timers.get_time());
+      context_.throttle_monitor.record_ping(context_.timers.get_time());
       default_session_->send_reply(
           frame.header, Result::kOk,
           {get_object_bytes(wire::PingReply{context_.statistics.connection_count})}, {},

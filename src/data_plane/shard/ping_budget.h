@@ -3,57 +3,52 @@
 #include <algorithm>
 
 #include "common/base/time.h"
+#include "data_plane/qos/rate_tag.h"
 
 namespace keel::shard {
 
-// Keeps the pings of hundreds of clients from taking a busy shard's core. A client cannot tell a
-// long queue from a stall, and its pings and view changes would lengthen the queue. So while pings
-// exceed their budget, the shard's replies grant a growing allowance for silences. See
-// journal/ping-budget.md.
+// Keeps the pings of hundreds of clients from taking a busy shard's core. Each client needs several
+// round trips to recognize a queue, and until then its pings and view changes lengthen that queue.
+// So while pings exceed their budget, the shard's replies grant a growing allowance for silences.
+// See journal/ping-budget.md.
 class PingBudget {
  public:
-  Duration get_allowance(TimePoint now) const {
-    const auto halving_count = std::min<Duration::rep>((now - doubling_time_) / kHalfLife, 32);
-    return std::chrono::floor<std::chrono::milliseconds>(allowance_ / (1LL << halving_count));
+  PingBudget() { ping_tag_.set_rate(kPingsPerSecond); }
+
+  Duration get_allowance() const { return allowance_; }
+
+  // The shard has not run for `pause`. The pings that have arrived during a stall were justified.
+  void record_poll(Duration pause, TimePoint now) {
+    if (pause > kStallTimeMin) exemption_end_ = now + std::min(pause, kBurstTime);
+    for (; allowance_ > Duration{} && now >= change_time_ + kHalfLife; change_time_ += kHalfLife)
+      allowance_ = std::chrono::floor<std::chrono::milliseconds>(allowance_ / 2);
   }
 
   void record_ping(TimePoint now) {
-    if (now < excuse_end_) return;
-    debt_end_ = std::max(debt_end_, now) + kPingInterval;
-    if (debt_end_ <= now + kBurstTime) return;
-    debt_end_ = now + kBurstTime;
+    if (now < exemption_end_) return;
+    ping_tag_.charge(1, now - kBurstTime);
+    if (ping_tag_.get_time() <= now) return;
+    ping_tag_.cancel_debt_after(now);
     // Clients learn of an allowance only with their next reply.
-    const Duration allowance = get_allowance(now);
-    if (now < doubling_time_ + 2 * allowance) return;
-    allowance_ = std::clamp<Duration>(2 * allowance, 1ms, kAllowanceMax);
-    doubling_time_ = now;
-  }
-
-  // The shard has not run for `duration`, so the pings that have arrived meanwhile were justified.
-  // A shard that sleeps between packets or shares its CPU pauses constantly, which must not exempt
-  // all of its pings.
-  void record_stall(Duration duration, TimePoint now) {
-    if (stall_debt_end_ > now + kStallBurstTime) return;
-    const Duration excuse_time = std::min(duration, kBurstTime);
-    excuse_end_ = now + excuse_time;
-    stall_debt_end_ = std::max(stall_debt_end_, now) + kStallDebtFactor * excuse_time;
+    if (now < doubling_time_ + 2 * allowance_) return;
+    allowance_ = std::clamp<Duration>(2 * allowance_, 1ms, kAllowanceMax);
+    doubling_time_ = change_time_ = now;
   }
 
  private:
   // A ping takes about 7 µs, so pings get 3% of the core.
-  static constexpr Duration kPingInterval = 250us;
+  static constexpr double kPingsPerSecond = 4000;
   static constexpr Duration kBurstTime = 25ms;
-  // Stalls exempt pings for at most a tenth of the time.
-  static constexpr int kStallDebtFactor = 10;
-  static constexpr Duration kStallBurstTime = 100ms;
+  // A shard that sleeps between packets or shares its CPU has shorter pauses constantly.
+  static constexpr Duration kStallTimeMin = 2ms;
   static constexpr Duration kHalfLife = 250ms;
   static constexpr Duration kAllowanceMax = 128ms;
 
-  TimePoint debt_end_;
-  TimePoint excuse_end_;
-  TimePoint stall_debt_end_;
+  qos::RateTag ping_tag_;
+  TimePoint exemption_end_;
   TimePoint doubling_time_;
-  Duration allowance_{};  // At doubling_time_.
+  TimePoint change_time_;
+  Duration allowance_{};
 };
 
 }  // namespace keel::shard

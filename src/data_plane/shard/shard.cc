@@ -11,8 +11,6 @@ namespace keel::shard {
 namespace {
 
 constexpr Duration kAcceptCost = 10us;
-// Clients ping a shard after this long a pause between two polls.
-constexpr Duration kStallTimeMin = 500us;
 
 constexpr qos::FlowPolicy kHandshakePolicy{
     .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
@@ -43,8 +41,9 @@ class PollingShard final : public Shard, private io::SocketObserver {
   bool poll(TimePoint now) override {
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
     context_.dispatcher.get_cost_estimator().advance_time(now);
-    if (const Duration pause = now - context_.core.get_time(); pause > kStallTimeMin)
-      for (PingBudget& budget : context_.ping_budgets) budget.record_stall(pause, now);
+    for (PingBudget& budget : context_.ping_budgets)
+      budget.record_poll(now - context_.core.get_time(), now);
+    context_.throttle_monitor.record_poll(now);
     bool has_worked = context_.core.run_timers(now);
     has_worked |= context_.store.poll_requests(now);
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
@@ -67,7 +66,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
       return listener_ ? kImmediately : kNever;
     }
     return std::min({context_.store.get_next_deadline(), context_.core.get_next_deadline(),
-                     context_.dispatcher.get_next_deadline(), media_monitor_.get_next_deadline()});
+                     context_.dispatcher.get_next_deadline(), media_monitor_.get_next_deadline(),
+                     context_.throttle_monitor.get_next_deadline()});
   }
 
   void reconcile_members(const MemberList& list) override { context_.members.reconcile(list); }

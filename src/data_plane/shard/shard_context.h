@@ -7,6 +7,7 @@
 #include "data_plane/shard/pull_admission.h"
 #include "data_plane/shard/pull_pacer.h"
 #include "data_plane/shard/shard.h"
+#include "data_plane/shard/throttle_monitor.h"
 #include "data_plane/transport/connection_pool.h"
 
 namespace keel::shard {
@@ -94,6 +95,7 @@ struct ShardContext {
   IntrusiveList<FamilySync, FamilySync> family_syncs;  // In the order of their arrival.
   qos::Flow handshake_flow;
   std::array<PingBudget, 2> ping_budgets;
+  ThrottleMonitor throttle_monitor;
   std::uint8_t media_flags = 0;  // From the MediaMonitor.
   ShardStatistics statistics;
 };

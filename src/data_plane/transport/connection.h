@@ -44,6 +44,8 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   std::uint64_t get_received_frame_count() const { return received_frame_count_; }
 
  protected:
+  // Includes the frames that wait to be sent.
+  std::uint64_t get_sent_frame_count() const { return output_.get_frame_count(); }
   bool has_socket() const { return socket_ != nullptr; }
   void attach_socket(std::unique_ptr<io::Socket> socket);
   // Allows datagrams until the next disconnect. A client sends them once the shard has echoed a

@@ -21,17 +21,12 @@ constexpr Duration kDatagramPingTimeMax = 4ms;
 constexpr int kEchoSilenceFactor = 5;
 // This covers two consecutive retransmission timeouts of Linux.
 constexpr Duration kStreamSilenceMax = 1s;
-constexpr Duration kUnreachableDelay = 500ms;
-// A connection that has become fast again is not pinged, so no sample would lower the estimate.
-constexpr Duration kRoundTripLifetime = 10s;
+// Giving a shard up makes all its stripes sync, whereas a bypass costs only those that write. After
+// a longer partition, a new connection is quicker than TCP's retransmission backoff.
+constexpr Duration kUnreachableDelay = 3s;
 
 // A shard stalls frequently if it does so more than once in this time, at least three times.
 constexpr Duration kStallInterval = 1s;
-// A silence of this many ping delays raises the throttle score.
-constexpr int kLongSilenceDelayCount = 3;
-// The score rises this many times faster than it falls, so it grows if long silences take over a
-// quarter of the time. The shard is throttled from the score's maximum until it is zero.
-constexpr int kThrottleScoreFactor = 3;
 
 constexpr Duration kMediaTimeIncrement = 20us;
 constexpr Duration kMediaTimeLifetime = 1s;
@@ -47,27 +42,33 @@ Duration HealthEstimator::get_ping_delay() const {
 }
 
 Duration HealthEstimator::get_first_ping_delay() const {
-  // Behind a long queue, every request would otherwise add a ping to that queue.
-  if (round_trip_ >= kPingDelayMin) return std::max(2 * round_trip_, get_ping_delay());
-  return std::min(expects_prompt_reply_ ? reply_timeout_ + silence_allowance_ : Duration::max(),
-                  get_ping_delay());
+  // No hedge or bypass avoids the stalls of many shards.
+  const AdaptiveTimeout& stall_timeout = network_.stall_timeout;
+  const Duration prompt_delay =
+      (stall_timeout.is_raised() ? stall_timeout.get_duration() : reply_timeout_) +
+      silence_allowance_;
+  // Behind a queue, every request would otherwise add a ping to that queue.
+  return std::max(
+      std::min(expects_prompt_reply_ ? prompt_delay : Duration::max(), get_ping_delay()),
+      round_trips_.get_timeout());
 }
 
 bool HealthEstimator::stalls_frequently(TimePoint now) const {
   return stall_history_end_ > now + 2 * kStallInterval && !network_.stall_timeout.is_raised() &&
-         silence_allowance_ == Duration{};
+         get_ping_allowance() < network_.stall_timeout.get_duration() / 2;
 }
 
 void HealthEstimator::expect_reply(TimePoint now) {
   if (silence_health_ != Health::kGood) return;
-  if (now >= round_trip_expiry_) round_trip_ = round_trip_min_;
+  round_trips_.discard_expired_samples(now);
+  network_.stall_timeout.advance_time(now);
   deadline_ = std::min(deadline_, now + get_first_ping_delay());
 }
 
 void HealthEstimator::expect_prompt_reply(TimePoint now) {
   if (silence_health_ != Health::kGood) return;
   expects_prompt_reply_ = true;
-  deadline_ = std::min(deadline_, now + get_first_ping_delay());
+  expect_reply(now);
 }
 
 void HealthEstimator::expect_no_prompt_reply(TimePoint now) {
@@ -108,8 +109,10 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   // Each repeated ping also has the peers retransmit what they have lost.
   const bool needs_ping = silence_ >= next_ping_silence_;
   const Duration ping_time = silence_ - first_ping_silence_;
-  const Duration interval_min =
+  Duration interval_min =
       expects_prompt_reply_ ? network_.stall_timeout.get_duration() / 4 : get_ping_delay();
+  // Repeated pings of all its clients would prolong each stall of the shard.
+  if (stalls_frequently(now)) interval_min = 2 * get_ping_delay();
   if (needs_ping)
     next_ping_silence_ = silence_ + std::max({ping_time, interval_min, get_ping_allowance()});
   deadline_silence_ = next_ping_silence_;
@@ -136,20 +139,21 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
 
 void HealthEstimator::record_receive(TimePoint now, bool is_after_loss) {
   if (deadline_ == kNever) return;
-  Duration silence{};
   if (silence_health_ != Health::kGood) {
-    silence = std::clamp(deadline_silence_ - (deadline_ - now), silence_, deadline_silence_);
+    Duration silence =
+        std::clamp(deadline_silence_ - (deadline_ - now), silence_, deadline_silence_);
     if (first_echo_silence_ > Duration{}) silence = first_echo_silence_;
     record_ended_silence(silence, is_after_loss, now);
     expects_prompt_reply_ = expects_prompt_reply_ && is_after_loss;  // The repeat is still due.
   } else if (expects_prompt_reply_) {
-    const bool is_high = reply_timeout_ > network_.stall_timeout.get_duration() + 2 * round_trip_;
+    const bool is_high =
+        reply_timeout_ > network_.stall_timeout.get_duration() + 2 * round_trips_.get_round_trip();
     const Duration interval = std::clamp(now - receive_time_, kDecayIntervalMin,
                                          is_high ? kDecayIntervalMax : kDecayIntervalMin);
     const Duration decay = reply_timeout_ * interval.count() / kReplyTimeoutDecayTime.count();
     reply_timeout_ = std::max(reply_timeout_ - decay, kReplyTimeoutMin);
   }
-  update_throttle_score(silence, now);
+  receive_time_ = now;
   silence_health_ = Health::kGood;
   is_check_repeated_ = false;
   silence_ = {};
@@ -178,33 +182,13 @@ void HealthEstimator::record_ended_silence(Duration silence, bool is_after_loss,
   }
 }
 
-void HealthEstimator::update_throttle_score(Duration silence, TimePoint now) {
-  const Duration elapsed = now - std::exchange(receive_time_, now);
-  Duration silent_time{};
-  if (silence >= kLongSilenceDelayCount * get_ping_delay() + 2 * round_trip_min_) {
-    // One outage, however long, is a single silence. A probe stands for the time since the last.
-    silent_time =
-        may_throttle() ? elapsed : std::min(silence, network_.failure_timeout.get_duration());
-  }
-  throttle_score_ = std::max(throttle_score_ - (elapsed - silent_time), Duration{});
-  throttle_score_ =
-      std::min(throttle_score_ + kThrottleScoreFactor * silent_time, kThrottleScoreMax);
-  is_throttled_ =
-      is_throttled_ ? throttle_score_ > Duration{} : throttle_score_ == kThrottleScoreMax;
-}
-
 void HealthEstimator::record_reply(std::uint8_t flags, bool is_ping) {
   reported_health_ = (flags & wire::kFlagHungMedia) != 0 ? Health::kHungMedia : Health::kGood;
-  has_slow_media_ = (flags & wire::kFlagSlowMedia) != 0;
+  is_slow_ = (flags & wire::kFlagSlowMedia) != 0;
   if (!is_ping) ping_pause_ = {};
 }
 
-void HealthEstimator::record_round_trip(Duration sample, Duration pause_max, TimePoint now) {
-  // The estimate falls at once and at most doubles, so that it follows a slow network, but the one
-  // late reply of a shard that was paused does not lengthen the timeouts.
-  const bool is_first = std::exchange(round_trip_expiry_, now + kRoundTripLifetime) == kNever;
-  round_trip_ = is_first ? sample : std::min(sample, 2 * round_trip_ + 1ms);
-  round_trip_min_ = is_first ? sample : std::min(sample, round_trip_min_);
+void HealthEstimator::record_ping_reply(Duration pause_max, TimePoint now) {
   // Without the pause, the pings of a few thousand waiting clients would take the shard's core.
   if (expects_prompt_reply_) return;
   deadline_ = now + get_ping_delay() + std::min(ping_pause_, pause_max);

@@ -4,6 +4,7 @@
 
 #include "common/base/time.h"
 #include "data_plane/transport/adaptive_timeout.h"
+#include "data_plane/transport/round_trip_estimator.h"
 
 namespace keel::transport {
 
@@ -14,7 +15,7 @@ enum class Health : std::uint8_t {
   kStalled,      // The pings have exceeded the stall timeout.
   kHungMedia,    // The shard reports that its device completes no request.
   kSilent,       // The pings have exceeded the failure timeout.
-  kUnreachable,  // The shard has been kSilent for 0.5 s, or the last connection to it failed.
+  kUnreachable,  // The shard has been kSilent for 3 s, or the last connection to it failed.
   kRefused,      // Only of a channel: the shard lacks the member or rejects the capability.
 };
 
@@ -28,10 +29,6 @@ struct NetworkEstimate {
   Duration get_failure_timeout() const {
     return std::max(failure_timeout.get_duration(),
                     std::min<Duration>(8 * stall_timeout.get_duration(), 1s));
-  }
-  // Whether many shards answer so late that the failure timeout has grown.
-  bool is_overloaded() const {
-    return failure_timeout.is_raised() || get_failure_timeout() > failure_timeout.get_duration();
   }
 
   AdaptiveTimeout stall_timeout{2ms, 1s};
@@ -60,12 +57,11 @@ class HealthEstimator {
   ~HealthEstimator() { --network_.connection_count; }
 
   Health get_health() const { return std::max(silence_health_, reported_health_); }
-  // Whether the shard reports slow media, or is silent for much of the time.
-  bool is_slow() const { return has_slow_media_ || is_throttled_; }
+  // Whether the shard reports slow media or a throttled CPU.
+  bool is_slow() const { return is_slow_; }
   // Whether the shard must be pinged while it owes no reply, to find out if it has recovered.
-  bool needs_probes() const { return is_slow() || get_health() != Health::kGood || may_throttle(); }
-  // Returns the time for which the shard has been silent while this core was running.
-  Duration get_silence() const { return silence_; }
+  bool needs_probes() const { return is_slow() || get_health() != Health::kGood; }
+  bool has_timed_out() const { return silence_health_ == Health::kUnreachable; }
   // Returns how long the device takes for a conforming read. The result is zero without a recent
   // sample, so that a shard that is avoided gets another read.
   Duration get_media_time(TimePoint now) const {
@@ -92,23 +88,27 @@ class HealthEstimator {
   void record_reply(std::uint8_t flags, bool is_ping);
   // See wire::ShardTimes::silence_allowance_ms.
   void set_silence_allowance(Duration allowance) { silence_allowance_ = allowance; }
-  // The shard has answered all pings, the last one after `sample`. If it answers no request, the
-  // pause before the next ping doubles up to `pause_max`.
-  void record_round_trip(Duration sample, Duration pause_max, TimePoint now);
+  // The shard has answered all pings. If it answers no request, the pause before the next ping
+  // doubles up to `pause_max`.
+  void record_ping_reply(Duration pause_max, TimePoint now);
+  // `sample` leaves out the time in the shard's scheduler and media. See
+  // RoundTripEstimator::record_sample for the result.
+  [[nodiscard]] bool record_round_trip(Duration sample, TimePoint now) {
+    return round_trips_.record_sample(sample, now);
+  }
   void record_media_time(Duration sample, TimePoint now);
   void record_disconnect();
 
  private:
-  static constexpr Duration kReplyTimeoutMin = 500us;
-  static constexpr Duration kThrottleScoreMax = 1s;
+  static constexpr Duration kReplyTimeoutMin = RoundTripEstimator::kTimeoutMin;
 
   Duration get_ping_delay() const;
   Duration get_first_ping_delay() const;
-  Duration get_ping_allowance() const { return 2 * round_trip_ + silence_allowance_; }
-  bool may_throttle() const { return throttle_score_ > kThrottleScoreMax / 4; }
+  Duration get_ping_allowance() const {
+    return 2 * round_trips_.get_round_trip() + silence_allowance_;
+  }
   bool stalls_frequently(TimePoint now) const;
   void record_ended_silence(Duration silence, bool is_after_loss, TimePoint now);
-  void update_throttle_score(Duration silence, TimePoint now);
 
   NetworkEstimate& network_;
   AdaptiveTimeout::Round stall_round_{};
@@ -131,15 +131,11 @@ class HealthEstimator {
   // About one prompt reply in a hundred exceeds this, on any network and at any load.
   Duration reply_timeout_ = kReplyTimeoutMin;
   Duration silence_allowance_{};
-  Duration round_trip_{};
-  Duration round_trip_min_{};
-  TimePoint round_trip_expiry_ = kNever;  // It is kNever until the first sample.
+  RoundTripEstimator round_trips_;
 
   TimePoint stall_history_end_;  // Each stall moves it later by a fixed time.
   TimePoint receive_time_;
-  Duration throttle_score_{};
-  bool is_throttled_ = false;
-  bool has_slow_media_ = false;
+  bool is_slow_ = false;
   Duration media_time_{};
   TimePoint media_time_expiry_;
 };

@@ -5,10 +5,6 @@
 namespace keel::transport {
 namespace {
 
-// A silent connection is kept this long, because a false alarm then costs no handshake. After a
-// partition, a new connection is quicker than TCP's retransmission backoff.
-constexpr Duration kDisconnectSilence = 3s;
-
 // A connection outlives its last channel, so that consecutive syncs share it.
 constexpr Duration kLinger = 2s;
 
@@ -95,6 +91,7 @@ void ShardConnection::record_bulk_request(std::uint32_t block_count) {
 void ShardConnection::record_priority_request(VolumeId volume_id) {
   priority_volume_id_ = volume_id;
   priority_request_time_ = pool_.get_timers().get_time();
+  start_round_trip();
   estimator_.expect_prompt_reply(priority_request_time_);
   update_timers();
 }
@@ -112,7 +109,6 @@ void ShardConnection::on_datagram_sent() {
 
 void ShardConnection::on_receive(Input input) {
   if (input == Input::kDatagram) datagram_timeout_count_ = 0;
-  has_ping_stalled_ |= estimator_.get_silence() > Duration{} && health_ >= Health::kStalled;
   estimator_.record_receive(pool_.get_timers().get_time(), input == Input::kAfterLoss);
   update_timers();
   notify_channels();
@@ -121,6 +117,7 @@ void ShardConnection::on_receive(Input input) {
 bool ShardConnection::on_frame(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (!is_established_) return handle_hello(frame);
+  finish_round_trip(header);
   estimator_.set_silence_allowance(header.shard_times.silence_allowance_ms * 1ms);
   estimator_.record_reply(header.flags, header.type == wire::MessageType::kPing);
   notify_channels();
@@ -157,16 +154,33 @@ bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
   probe_interval_ = std::min(reply->connection_count, kProbeSharerCountMax) * kSharedProbeInterval;
   const TimePoint now = pool_.get_timers().get_time();
   const Duration socket_time = frame.header.shard_times.queue_us * 1us + get_input_age();
-  estimator_.record_round_trip(now - ping_time_, probe_interval_, now);
+  estimator_.record_ping_reply(probe_interval_, now);
   congestion_detector_.record_round_trip(now - ping_time_, socket_time, now);
   connect_backoff_.reset();
-  // Only another sample tells a stall from a network that has become slow.
-  if (std::exchange(has_ping_stalled_, false)) send_ping(qos::Priority::kHighest);
   update_timers();
   return true;
 }
 
+void ShardConnection::start_round_trip() {
+  if (timed_frame_time_ != kNever) return;
+  timed_frame_time_ = pool_.get_timers().get_time();
+  timed_frame_count_ = get_sent_frame_count();
+}
+
+void ShardConnection::finish_round_trip(const wire::FrameHeader& reply) {
+  if (timed_frame_time_ == kNever ||
+      static_cast<std::int32_t>(reply.received_frame_count - timed_frame_count_) < 0) {
+    return;
+  }
+  const TimePoint now = pool_.get_timers().get_time();
+  Duration sample = now - std::exchange(timed_frame_time_, kNever);
+  if (reply.type != wire::MessageType::kPing)
+    sample -= reply.shard_times.queue_us * 1us + reply.shard_times.media_us * 1us;
+  if (!estimator_.record_round_trip(std::max(sample, Duration{}), now)) send_ping();
+}
+
 void ShardConnection::on_disconnect() {
+  timed_frame_time_ = kNever;
   is_established_ = false;
   unanswered_ping_count_ = 0;
   estimator_.record_disconnect();
@@ -202,7 +216,7 @@ void ShardConnection::check_silence() {
     send_ping(ping == Ping::kDatagram ? qos::Priority::kHighest : qos::Priority::kBulk);
     if (ping == Ping::kStreamAndProbe) send_probe();
   }
-  if (estimator_.get_silence() >= kDisconnectSilence) return disconnect();
+  if (estimator_.has_timed_out()) return disconnect();
   update_timers();
   notify_channels();
 }
@@ -211,6 +225,7 @@ void ShardConnection::send_ping(qos::Priority priority) {
   ++unanswered_ping_count_;
   ping_time_ = pool_.get_timers().get_time();
   send({.type = wire::MessageType::kPing}, {}, {}, priority);
+  start_round_trip();
   estimator_.expect_reply(ping_time_);
   update_timers();
 }

@@ -53,6 +53,9 @@ class ShardConnection final : public Connection {
 
   bool handle_hello(const wire::Frame& frame);
   bool handle_ping_reply(const wire::Frame& frame);
+  // Measures the round trip of the last frame, unless a measurement is in progress.
+  void start_round_trip();
+  void finish_round_trip(const wire::FrameHeader& reply);
   void connect();
   void check_silence();
   void send_ping(qos::Priority priority = qos::Priority::kBulk);
@@ -81,7 +84,9 @@ class ShardConnection final : public Connection {
   CongestionDetector congestion_detector_;
   unsigned unanswered_ping_count_ = 0;
   TimePoint ping_time_;  // The last ping was sent at this time.
-  bool has_ping_stalled_ = false;
+  // One frame at a time measures a round trip, until a reply acknowledges it.
+  TimePoint timed_frame_time_ = kNever;
+  std::uint64_t timed_frame_count_ = 0;
   Duration probe_interval_{};
   Backoff connect_backoff_{20ms, 1s};
   bool has_unanswered_datagram_ = false;

@@ -23,7 +23,9 @@ TEST(FailoverTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvicts
   const TimePoint start_time = cluster.loop.get_time();
   EXPECT_LT(client.run(Operation::kWrite, 0, kBlockBytes, 2).completion_time - start_time, 100ms);
   EXPECT_EQ(client.get_volume().get_statistics().bypass_count, 1);
-  cluster.loop.run_for(510ms);
+  cluster.loop.run_for(2900ms);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+  cluster.loop.run_for(310ms);
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
 }
 
@@ -54,6 +56,18 @@ TEST(FailoverTest, AThrottledNodeStaysOutOfThePairAndAThrottledClientEvictsNobod
 
   client.wait_until_clean();
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
+}
+
+TEST(FailoverTest, OneLongPauseDoesNotCountAsThrottling) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  for (int round = 0; round < 3; ++round) {
+    cluster.get_node(0).process.set_paused(true);
+    cluster.loop.schedule(2s, [&] { cluster.get_node(0).process.set_paused(false); });
+    client.run(Operation::kWrite, 0, kBlockBytes, 1);
+    cluster.loop.run_for(2100ms);
+  }
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
 }
 
 TEST(FailoverTest, AStallingWitnessStillReplacesASilentReplica) {

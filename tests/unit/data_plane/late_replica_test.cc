@@ -155,9 +155,53 @@ TEST_F(LateReplicaTest, ReplicaThatStallsAgainWhileItReturnsIsBypassedAgain) {
   expect_last_write_on_first_replica();
 }
 
+TEST_F(LateReplicaTest, ReplicasThatAreSilentInTurnNeedNoSync) {
+  for (std::uint32_t round = 0; round < 6; ++round) {
+    set_paused(round % 2, true);
+    set_paused(1 - round % 2, false);
+    EXPECT_LT(run_requests(Operation::kWrite, 3), 100ms);
+    cluster_.loop.run_for(300ms);
+  }
+  set_paused(1, false);
+  cluster_.loop.run_for(2s);
+  EXPECT_EQ(get_statistics().failover_count, 0);
+  for (const std::uint32_t index : {0, 1})
+    EXPECT_EQ(get_shard_statistics(index).sync_listing_count, 0);
+  expect_last_write_on_first_replica();
+}
+
+TEST_F(LateReplicaTest, ReplicaBehindASlowLinkStaysInThePair) {
+  // The shard runs, but its replies leave in bursts.
+  for (int round = 0; round < 200; ++round) {
+    cluster_.network.block_link(simulation::HostId{0}, kClientHost);
+    cluster_.loop.schedule(
+        35ms, [this] { cluster_.network.unblock_link(simulation::HostId{0}, kClientHost); });
+    run_requests(Operation::kWrite, 1);
+    cluster_.loop.run_for(40ms);
+  }
+  EXPECT_EQ(get_statistics().failover_count, 0);
+}
+
+TEST_F(LateReplicaTest, ReadsDoNotWaitForAViewChange) {
+  set_device_latency(2, 20ms);
+  cluster_.kill_node(0);
+  EXPECT_LT(run_requests(Operation::kRead, 20), 1ms);
+  EXPECT_FALSE(client_.get_volume().get_report().stripes[0].is_available);
+}
+
+TEST_F(LateReplicaTest, ReadsDoNotWaitForAReplay) {
+  set_paused(0, true);
+  run_requests(Operation::kWrite, 10);
+  set_device_latency(0, 20ms);
+  set_paused(0, false);
+  EXPECT_LT(run_requests(Operation::kRead, 50), 1ms);
+}
+
 TEST_F(LateReplicaTest, BypassOfASilentReplicaBecomesAFailoverThatNoWriteWaitsFor) {
   cluster_.network.block_link(simulation::HostId{0}, kClientHost);
   EXPECT_LT(run_requests(Operation::kWrite, 1500), 4ms);
+  EXPECT_EQ(get_statistics().failover_count, 1);
+  cluster_.loop.run_for(3s);
   EXPECT_EQ(get_statistics().failover_count, 2);
   EXPECT_FALSE(client_.get_volume().get_report().stripes[0].is_clean);
   cluster_.network.unblock_link(simulation::HostId{0}, kClientHost);

@@ -8,8 +8,12 @@ namespace {
 class PingBudgetTest : public testing::Test {
  protected:
   void receive_pings(int ping_count, Duration interval) {
-    for (int index = 0; index < ping_count; ++index) budget_.record_ping(now_ += interval);
+    for (int index = 0; index < ping_count; ++index) {
+      pause(interval);
+      budget_.record_ping(now_);
+    }
   }
+  void pause(Duration duration) { budget_.record_poll(duration, now_ += duration); }
 
   PingBudget budget_;
   TimePoint now_{100s};
@@ -18,37 +22,38 @@ class PingBudgetTest : public testing::Test {
 TEST_F(PingBudgetTest, PingsWithinTheBudgetCauseNoAllowance) {
   receive_pings(90, 1us);
   receive_pings(10'000, 260us);
-  EXPECT_EQ(budget_.get_allowance(now_), 0ms);
+  EXPECT_EQ(budget_.get_allowance(), 0ms);
 }
 
 TEST_F(PingBudgetTest, AllowanceGrowsDuringAStormAndDecaysAfterIt) {
   receive_pings(2000, 10us);
-  EXPECT_GE(budget_.get_allowance(now_), 8ms);
-  EXPECT_LE(budget_.get_allowance(now_), 16ms);
-  EXPECT_EQ(budget_.get_allowance(now_ + 2s), 0ms);
-  EXPECT_EQ(budget_.get_allowance(now_ + 1000h), 0ms);
+  EXPECT_GE(budget_.get_allowance(), 8ms);
+  EXPECT_LE(budget_.get_allowance(), 16ms);
+  pause(2s);
+  EXPECT_EQ(budget_.get_allowance(), 0ms);
 }
 
 TEST_F(PingBudgetTest, PingsThatAStallOfTheShardCausedAreFree) {
-  budget_.record_stall(5ms, now_);
+  pause(5ms);
   receive_pings(600, 7us);
-  EXPECT_EQ(budget_.get_allowance(now_), 0ms);
+  EXPECT_EQ(budget_.get_allowance(), 0ms);
 }
 
 TEST_F(PingBudgetTest, PingsAfterRegularStallsStayFree) {
   for (int index = 0; index < 100; ++index) {
-    budget_.record_stall(5ms, now_ += 95ms);
+    now_ += 90ms;
+    pause(5ms);
     receive_pings(600, 7us);
-    ASSERT_EQ(budget_.get_allowance(now_), 0ms);
+    ASSERT_EQ(budget_.get_allowance(), 0ms);
   }
 }
 
 TEST_F(PingBudgetTest, AllowanceGrowsIfTheShardPausesBeforeEachBatchOfPings) {
   for (int index = 0; index < 200; ++index) {
-    budget_.record_stall(900us, now_ += 900us);
+    pause(900us);
     receive_pings(10, 10us);
   }
-  EXPECT_GE(budget_.get_allowance(now_), 8ms);
+  EXPECT_GE(budget_.get_allowance(), 8ms);
 }
 
 }  // namespace

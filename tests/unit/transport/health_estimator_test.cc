@@ -32,6 +32,10 @@ class HealthEstimatorTest : public testing::Test {
     return health;
   }
 
+  void record_round_trips(int count, Duration sample) {
+    while (count > 0) count -= estimator.record_round_trip(sample, now) ? 1 : 0;
+  }
+
   NetworkEstimate network{40ms};
   HealthEstimator estimator{network};
   TimePoint now{1h};
@@ -45,6 +49,8 @@ TEST_F(HealthEstimatorTest, SilenceRaisesTheHealthInOrderWithDoublingPingInterva
   EXPECT_EQ(wait_for(estimator, 42ms), 5);
   EXPECT_EQ(estimator.get_health(), Health::kStalled);
   EXPECT_EQ(wait_for(estimator, 500ms), 4);
+  EXPECT_EQ(estimator.get_health(), Health::kSilent);
+  wait_for(estimator, 2500ms);
   EXPECT_EQ(estimator.get_health(), Health::kSilent);
   wait_for(estimator, 1ms);
   EXPECT_EQ(estimator.get_health(), Health::kUnreachable);
@@ -87,22 +93,50 @@ TEST_F(HealthEstimatorTest, StallsOfAllShardsRaiseTheStallTimeoutUntilTheyEnd) {
   EXPECT_EQ(observe_reply(estimator, 3ms), Health::kStalled);
 }
 
-TEST_F(HealthEstimatorTest, RequestsBehindAStandingQueueCauseNoPing) {
-  estimator.record_round_trip(100ms, 1s, now);
-  estimator.stop_waiting();
-  EXPECT_EQ(observe_reply(estimator, 150ms), Health::kGood);
+TEST_F(HealthEstimatorTest, AFrequentStallTakesOnePing) {
+  for (int index = 0; index < 3; ++index, now += 95ms) observe_reply(estimator, 5ms);
+  estimator.expect_prompt_reply(now);
+  EXPECT_EQ(wait_for(estimator, 8ms), 1);
 }
 
-TEST_F(HealthEstimatorTest, OccasionalLongSilencesDoNotMakeAnIdleConnectionPing) {
-  for (int index = 0; index < 100; ++index, now += 400ms) {
-    observe_reply(estimator, 35ms);
-    ASSERT_FALSE(estimator.needs_probes()) << "index=" << index;
+TEST_F(HealthEstimatorTest, RequestsBehindAStandingQueueCauseNoPingUntilItDrains) {
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_GE(observe_reply(estimator, 100ms), Health::kStalled);
+    record_round_trips(1, 100ms);
   }
+  EXPECT_EQ(observe_reply(estimator, 250ms), Health::kGood);
+  record_round_trips(6, 50us);
+  EXPECT_GE(observe_reply(estimator, 1ms), Health::kLate);
 }
 
-TEST_F(HealthEstimatorTest, ConsecutiveLongSilencesMakeAnIdleConnectionPing) {
-  for (int index = 0; index < 5; ++index) observe_reply(estimator, 35ms);
-  EXPECT_TRUE(estimator.needs_probes());
+TEST_F(HealthEstimatorTest, OccasionalLongRoundTripsDoNotLengthenTheTimeouts) {
+  for (int index = 0; index < 100; ++index) record_round_trips(1, index % 4 == 3 ? 100ms : 50us);
+  EXPECT_EQ(observe_reply(estimator, 600us), Health::kLate);
+}
+
+TEST_F(HealthEstimatorTest, LateRoundTripsNeedTheStreamsConfirmation) {
+  const auto record_late_round_trip = [&] { return estimator.record_round_trip(100ms, now); };
+  ASSERT_TRUE(record_late_round_trip() && record_late_round_trip());
+  ASSERT_FALSE(record_late_round_trip());
+  record_round_trips(1, 50us);
+  EXPECT_EQ(observe_reply(estimator, 600us), Health::kLate);
+
+  ASSERT_FALSE(record_late_round_trip());
+  ASSERT_TRUE(record_late_round_trip());
+  EXPECT_EQ(observe_reply(estimator, 100ms), Health::kGood);
+}
+
+TEST_F(HealthEstimatorTest, AStandingQueueIsForgottenWithoutFurtherSamples) {
+  record_round_trips(8, 100ms);
+  estimator.expect_reply(now += 10s);
+  EXPECT_EQ(observe_reply(estimator, 600us), Health::kLate);
+}
+
+TEST_F(HealthEstimatorTest, SilencesThatEndNeverMakeAShardSlow) {
+  for (int index = 0; index < 100; ++index) {
+    observe_reply(estimator, 35ms);
+    ASSERT_FALSE(estimator.is_slow() || estimator.needs_probes()) << "index=" << index;
+  }
 }
 
 TEST_F(HealthEstimatorTest, ALongWaitTakesFewPingsAndANewRequestHasTheUsualTimeout) {
@@ -111,7 +145,7 @@ TEST_F(HealthEstimatorTest, ALongWaitTakesFewPingsAndANewRequestHasTheUsualTimeo
   for (int ping_count = 0; ping_count < 10; ++ping_count) {
     ASSERT_EQ(estimator.check_silence(now = estimator.get_deadline()), Ping::kStream);
     estimator.record_receive(now);
-    estimator.record_round_trip(0us, 1s, now);
+    estimator.record_ping_reply(1s, now);
   }
   EXPECT_GT(now - start_time, 3s);
   EXPECT_LT(now - start_time, 4s);
