@@ -101,7 +101,8 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 ## Agent and exports
 
 - [vhost-user-blk in the agent](vhost.md)
-- [One volume on several cores](network-cores.md)
+- [One volume on several cores: dedicated network cores](network-cores.md)
+- [One volume on several cores: idle cores send](send-offload.md)
 - [How much an NBD export may do in one iteration](nbd-slices.md)
 - [NBD over TCP with TLS](nbd-tls.md)
 - [The writes of a dead NBD client](dead-clients.md)

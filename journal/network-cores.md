@@ -1,5 +1,7 @@
 # One volume on several cores
 
+Replaced by [send-offload.md](send-offload.md). The code is in `experiments/network_cores`.
+
 **Problem.** The targets for one volume are 400,000 IOPS at any read share and 2 GB/s. One agent core gave 200,000 to 290,000
 writes a second and 1.1 to 1.8 GB/s.
 

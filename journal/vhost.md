@@ -53,7 +53,7 @@ it also returned torn blocks for reads that overlapped writes.
 ## Where the time goes
 
 With 4 KiB writes at depth 256, the agent's core spends 36% in the kernel, 28% in AES, and 3% following descriptors. The rate
-is that of a native client on one core. So 400,000 writes a second on one volume need [several cores](network-cores.md).
+is that of a native client on one core. So 400,000 writes a second on one volume need [several cores](send-offload.md).
 
 ## The main job through the agent, on 12 CPUs
 

@@ -29,9 +29,9 @@ SCENARIO = """
     """
 
 
-def check_export(directory, socket_path):
+def check_export(directory, socket_path, scenario=SCENARIO):
     """Writes the start of the export, and checks every block that it reads back."""
-    (directory / "scenario.toml").write_text(SCENARIO)
+    (directory / "scenario.toml").write_text(scenario)
     result = run_keel("bench", directory / "scenario.toml", "--interface", "vhost",
                       "--uri", socket_path, "--json")
     report = json.loads(result.stdout)
@@ -70,17 +70,19 @@ def test_export_returns_after_a_restart_and_nbd_reads_its_data(cluster, tmp_path
     assert bytes(4096) not in (tmp_path / "copy").read_bytes()
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="network_cpus needs a second CPU")
-def test_network_core_serves_through_a_node_failure(cluster, tmp_path):
-    cpu, network_cpu = random.sample(sorted(os.sched_getaffinity(0)), 2)
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it needs a second CPU")
+def test_agent_with_an_idle_core_serves_through_a_node_failure(cluster, tmp_path):
+    cpu, idle_cpu = random.sample(sorted(os.sched_getaffinity(0)), 2)
     path = cluster.get_config_path("agent")
     path.write_text(re.sub(r"core_count = .*", "", path.read_text()))
-    cluster.reconfigure_process("agent", f"cpus = '{cpu}'\nnetwork_cpus = '{network_cpu}'")
+    cluster.reconfigure_process("agent", f"cpus = '{cpu},{idle_cpu}'")
     cluster.create_volume("disk", "4MiB")
     socket_path = cluster.attach_volume("disk", "--vhost")
-    check_export(tmp_path, socket_path)
+    # A core sends by itself for 500 ms after a conforming request.
+    scenario = SCENARIO.replace("300ms", "1s")
+    check_export(tmp_path, socket_path, scenario)
     cluster.run_dev("kill", cluster.get_stripe_nodes("disk")[0])
-    check_export(tmp_path, socket_path)
+    check_export(tmp_path, socket_path, scenario)
 
 
 @pytest.mark.parametrize("first_flags, second_flags", [([], ["--vhost"]), (["--vhost"], [])])

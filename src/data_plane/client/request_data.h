@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "common/base/bytes.h"
+#include "common/base/geometry.h"
 #include "keel/request.h"
 
 // Access to a request's data, which may be in several buffers. Offsets are those in the volume.
@@ -12,6 +13,23 @@ namespace keel::client {
 
 inline MutableBytes get_request_data(const Request& request, std::uint64_t offset_bytes) {
   return request.get_data(offset_bytes - request.offset_bytes);
+}
+
+// Starts to load up to one block of a read's or write's data, which usually is in the cache of the
+// application's CPU, so that the cipher need not wait for it.
+#ifdef __x86_64__
+[[gnu::target("prfchw")]]
+#endif
+inline void
+prefetch_request_data(const Request& request, std::uint64_t offset_bytes) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  const Bytes data = get_request_data(request, offset_bytes);
+  const std::size_t byte_count = std::min<std::size_t>(data.size(), kBlockBytes);
+  for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
+    request.operation == Operation::kRead ? __builtin_prefetch(&data[offset], /*rw=*/1)
+                                          : __builtin_prefetch(&data[offset]);
+    asm volatile("");  // GCC 12 removes a loop that only prefetches.
+  }
 }
 
 inline void gather_request_data(const Request& request, std::uint64_t offset_bytes,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "data_plane/client/request_data.h"
 #include "data_plane/qos/usage.h"
 
 namespace keel::client {
@@ -270,6 +271,9 @@ void RequestPipeline::issue_slice() {
   is_scheduled_ = false;
   PendingRequest& pending = queued_.front();
   const Slice slice = get_next_slice(pending);
+  if (const auto next = std::next(queued_.begin());
+      next != queued_.end() && has_data(next->request))
+    prefetch_request_data(next->request, next->request.offset_bytes);
   const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
   const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
   for (std::uint32_t index = 0; index < piece_count; ++index) {

@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "common/config/table.h"
 #include "control_plane/metrics/metrics_server.h"
 #include "front_ends/agent/agent_daemon.h"
@@ -19,19 +17,6 @@ void check_length(const config::Table& table, std::string_view key, const std::s
                                       value.size(), bytes_max));
 }
 
-void check_network_cpus(const config::Table& table, const AgentConfig& config) {
-  if (config.network_cpus.empty()) return;
-  if (config.cpus.empty() || config.network_cpus.size() % config.cpus.size() != 0) {
-    table.reject_value("network_cpus",
-                       fmt::format("it has {} CPUs; expected a multiple of the {} in cpus",
-                                   config.network_cpus.size(), config.cpus.size()));
-  }
-  const auto shared = std::ranges::find_first_of(config.network_cpus, config.cpus);
-  if (shared != config.network_cpus.end())
-    table.reject_value("network_cpus",
-                       fmt::format("CPU {} is also in cpus; choose another", *shared));
-}
-
 }  // namespace
 
 AgentConfig load_agent_config(const std::filesystem::path& path) {
@@ -45,7 +30,6 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   config.control_socket = table.get_path("control_socket", config.socket_directory / "agent.sock");
   if (table.has_key("nbd_listen")) config.nbd_listen = table.get_endpoint("nbd_listen");
   config.cpus = table.get_cpu_list("cpus", config.cpus);
-  config.network_cpus = table.get_cpu_list("network_cpus", config.network_cpus);
   config.core_count = table.get_integer("core_count", 1, kCoreCountMax, config.core_count);
   if (table.has_key("core_capacity_iops"))
     config.core_capacity_iops = table.get_integer("core_capacity_iops", 1, kCoreCapacityIopsMax);
@@ -60,7 +44,6 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   if (config.cpus.size() > kCoreCountMax) {
     table.reject_value("cpus", fmt::format("expected at most {} CPUs", kCoreCountMax));
   }
-  check_network_cpus(table, config);
   if (config.nbd_listen && config.nbd_listen->port == 0)
     table.reject_value("nbd_listen", "expected a port other than 0, such as 10809");
   table.reject_unknown_keys();

@@ -29,7 +29,6 @@ inline constexpr std::uint64_t kCoreCapacityIopsMax = 1'000'000'000;
 //   control_socket = "/run/keel/agent.sock"  # default: agent.sock in socket_directory
 //   nbd_listen = "10.0.2.17:10809"           # default: no NBD over TCP
 //   cpus = "2-3"                             # or: core_count = 2
-//   network_cpus = "4-5"                     # default: none
 //   metrics_listen = "127.0.0.1:7403"        # default: no metrics
 struct AgentConfig {
   // Identifies the host to operators, as part of the lease holder's name.
@@ -50,11 +49,6 @@ struct AgentConfig {
   // are not pinned and that block when idle.
   std::vector<unsigned> cpus;
   std::size_t core_count = 1;
-  // Further CPUs, which `cpus` share equally as their NetworkCores. They raise a single volume's
-  // bandwidth of writes by about half. It is off by default, because the same CPU gains more as a
-  // core of its own when many volumes are busy. Set it on a host where one volume needs more than
-  // one core gives. See journal/network-cores.md.
-  std::vector<unsigned> network_cpus;
   // The reservations that admission books on one core. By default it is measured.
   std::optional<std::uint64_t> core_capacity_iops;
 

@@ -24,16 +24,13 @@ constexpr Duration kSizeCheckInterval = 250ms;
 std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
   const bool is_pinned = !config.cpus.empty();
   std::vector<std::unique_ptr<Core>> cores(is_pinned ? config.cpus.size() : config.core_count);
-  const std::size_t network_cpu_count = config.network_cpus.size() / cores.size();
+  const auto group = std::make_shared<SendOffloadGroup>();
   for (std::uint32_t index = 0; index < cores.size(); ++index) {
-    cores[index] = std::make_unique<Core>(
-        index, is_pinned ? std::optional{config.cpus[index]} : std::nullopt,
-        std::span{config.network_cpus}.subspan(index * network_cpu_count, network_cpu_count),
-        config.ping_timeout);
+    cores[index] =
+        std::make_unique<Core>(index, is_pinned ? std::optional{config.cpus[index]} : std::nullopt,
+                               group, config.ping_timeout);
   }
-  std::vector<unsigned> polling_cpus = config.cpus;
-  std::ranges::copy(config.network_cpus, std::back_inserter(polling_cpus));
-  reactor::set_allowed_cpus(reactor::get_background_cpus(polling_cpus));
+  reactor::set_allowed_cpus(reactor::get_background_cpus(config.cpus));
   return cores;
 }
 

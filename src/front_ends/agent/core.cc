@@ -9,17 +9,19 @@
 
 namespace keel::agent {
 
-Core::Core(std::uint32_t index, std::optional<unsigned> cpu, std::span<const unsigned> network_cpus,
-           Duration ping_timeout)
+Core::Core(std::uint32_t index, std::optional<unsigned> cpu,
+           std::shared_ptr<SendOffloadGroup> group, Duration ping_timeout)
     : index_(index),
       reactor_({.is_spinning = cpu.has_value()}),
-      network_cores_(reactor_, network_cpus),
-      engine_(client::create_engine(network_cores_,
+      send_offload_(reactor_, std::move(group), cpu.has_value()),
+      engine_(client::create_engine(send_offload_,
                                     {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
                                      .ping_timeout = ping_timeout,
                                      .on_version_mismatch = api::log_version_mismatch})) {
+  send_offload_.set_scheduler(engine_->get_core_scheduler());
   reactor_.add_poller(*engine_);
   reactor_.add_poller(queue_poller_);
+  reactor_.add_poller(send_offload_);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
     if (cpu) reactor::prefault_heap();
     reactor_.run();

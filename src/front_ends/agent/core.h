@@ -8,7 +8,7 @@
 
 #include "common/reactor/reactor.h"
 #include "data_plane/client/engine.h"
-#include "front_ends/agent/network_cores.h"
+#include "front_ends/agent/send_offload.h"
 #include "front_ends/nbd/server.h"
 #include "front_ends/vhost/queue.h"
 
@@ -18,7 +18,7 @@ namespace keel::agent {
 class Core {
  public:
   // With a `cpu`, the thread is pinned and spins. Throws Error if a CPU is not available.
-  Core(std::uint32_t index, std::optional<unsigned> cpu, std::span<const unsigned> network_cpus,
+  Core(std::uint32_t index, std::optional<unsigned> cpu, std::shared_ptr<SendOffloadGroup> group,
        Duration ping_timeout);
   // All volumes of the core must already be closed.
   ~Core();
@@ -36,11 +36,12 @@ class Core {
   nbd::Server& get_server() { return server_; }
   vhost::QueuePoller& get_queue_poller() { return queue_poller_; }
   client::Engine& get_engine() { return *engine_; }
+  SendOffload& get_send_offload() { return send_offload_; }
 
  private:
   std::uint32_t index_;
   reactor::Reactor reactor_;
-  NetworkCores network_cores_;
+  SendOffload send_offload_;
   std::unique_ptr<client::Engine> engine_;
   vhost::QueuePoller queue_poller_{reactor_};
   nbd::Server server_{engine_->get_core_scheduler(), nbd::ServerOptions{}};

@@ -79,6 +79,7 @@ std::span<const Snapshot> ExportedVolume::get_base_snapshots() const {
 }
 
 Status ExportedVolume::submit(Request& request) {
+  core_.get_send_offload().record_request();
   if (held_volume_) return held_volume_->submit(request);
   return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
 }

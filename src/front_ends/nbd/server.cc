@@ -22,7 +22,8 @@ qos::Priority Task::get_priority(TimePoint now) const {
 Duration Task::run_step() {
   const TimePoint now = scheduler_->get_time();
   scheduler_->end_poll();
-  if (get_priority(now) != qos::Priority::kBulk) scheduler_->request_short_steps();
+  if (transfers_data() && get_priority(now) != qos::Priority::kBulk)
+    scheduler_->request_short_steps();
   const std::size_t work_bytes =
       run_slice(scheduler_->has_short_steps() ? kShortSliceBytes : kLongSliceBytes);
   unmetered_bytes_ += work_bytes;

@@ -47,6 +47,9 @@ class Task {
  private:
   friend class Server;
 
+  // Otherwise its work conforms even if the volume's large requests do not, so it leaves the length
+  // of the core's steps to the volume.
+  virtual bool transfers_data() const { return true; }
   Duration run_step();
 
   qos::CoreScheduler* scheduler_ = nullptr;  // Set when the task is scheduled.

@@ -27,6 +27,7 @@ class Export final : public nbd::VolumeExport, private io::SocketObserver {
 
  private:
   std::size_t run_slice(std::size_t slice_bytes) override;
+  bool transfers_data() const override { return false; }
   void on_readable() override;
   void accept_connection();
   void start_session(SavedSession saved_session);

@@ -90,6 +90,8 @@ void Ring::prefetch_requests() {
       const Bytes target = memory_.translate(descriptor.addr);
       __builtin_prefetch(target.data());
       table = (descriptor.flags & VRING_DESC_F_INDIRECT) != 0 ? target : Bytes{};
+      // The shortest table has a header, data and a status, and may span two cache lines.
+      if (table.size() > 2 * sizeof(vring_desc)) __builtin_prefetch(&table[2 * sizeof(vring_desc)]);
     }
   }
 }

@@ -56,14 +56,6 @@ TEST_F(AgentTest, CpusAndCoreCountExcludeEachOther) {
               ThrowsMessage<Error>(HasSubstr("core_count")));
 }
 
-TEST_F(AgentTest, EachCoreGetsTheSameNumberOfOtherCpusForItsNetwork) {
-  EXPECT_THAT(load_config("cpus = '2'\nnetwork_cpus = '3-4'").network_cpus, ElementsAre(3, 4));
-  for (const char* lines : {"network_cpus = '4'", "cpus = '2-3'\nnetwork_cpus = '4-6'",
-                            "cpus = '2-3'\nnetwork_cpus = '3-4'"}) {
-    EXPECT_THAT([&] { load_config(lines); }, ThrowsMessage<Error>(HasSubstr("network_cpus")));
-  }
-}
-
 TEST_F(AgentTest, OnlyTheSameStateDirectoryProvesThatItsPreviousAgentHasExited) {
   const std::string lock_id = StateStore(directory_ / "state").get_lock_id();
   std::filesystem::copy(directory_ / "state", directory_ / "copy");

@@ -151,6 +151,13 @@ TEST_F(RequestTest, ChangeToDescriptorsInFlightHasNoEffect) {
   EXPECT_TRUE(is_stored(write));
 }
 
+// Parsing a write of any size is little work, which does not show whether the volume conforms.
+TEST_F(RequestTest, LargeWriteDoesNotShortenTheStepsOfTheCore) {
+  static_cast<nbd::Task&>(*volume_export).set_qos({.reservation_iops = 250}, 5ms);
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 1 << 20)), StatusCode::kOk);
+  EXPECT_FALSE(scheduler.has_short_steps());
+}
+
 TEST_F(RequestTest, MalformedRingStopsOnlyItsQueue) {
   const std::vector<std::function<void()>> corruptions{
       [this] { get_available_ring().idx = kQueueSize + 1; },

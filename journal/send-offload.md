@@ -1,0 +1,48 @@
+# Idle cores send for a busy one
+
+**Problem.** One volume stayed below 400,000 IOPS and 2 GB/s. [Network cores](network-cores.md) came closer, but they were an
+option that took CPUs which could serve no volume.
+
+**The limit** is the agent's core. At 384,000 writes a second, the three shards and the generator each spent about half of their samples in
+their idle loops. Without help, the core's time for a 4 KiB write is 40% kernel (37% in `send`), 29% Keel, 21% AES, 5% CRC32C and 5% copies. With
+1 MiB writes the kernel has 60%.
+
+**Method.** The vCPUs change speed: AES of a cached block takes 0.41 or 0.7 µs, within seconds on one vCPU, and a cache line's round trip takes
+130 or 300 ns. That hid gains of 10% before. So a temporary switch changed the variant every 30 ms inside one agent, and counted the requests
+of each. Each cell has the two periods of 2 s that followed the prefill, in kIOPS unless it says otherwise.
+
+| Variant | Reads | 70% reads | Writes | 1 MiB writes a second |
+|---|---|---|---|---|
+| One core | 355, 345 | 295, 309 | 354, 272 | 1,486, 1,502 |
+| Prefetching only | 372, 368 | 305, 324 | 336, 291 | 1,493, 1,513 |
+| Two idle cores send packets above 32 KiB, no prefetching | 354, 347 | 344, 355 | 475, 418 | 2,207, 2,347 |
+| Both | 356, 351 | 352, 367 | 475, 417 | 2,300, 2,523 |
+| **Both, from 1 KiB on** | 379, 368 | 353, 381 | 483, 423 | 2,389, 2,467 |
+
+Prefetching alone gained 5 to 11% in another series. It covers the next block's data and the second cache line of an indirect table.
+
+## Design
+
+Only `send` moves, so a socket never changes its core, and the decision can be made for each packet. The rules that keep tenants apart:
+
+- A core sends for others only after 100 ms without a request of its own, and one packet in an iteration.
+- A core offloads only while it has no conforming requests, so none depends on a second CPU.
+- The owner takes the packets back when the socket is full or fails, when no core is idle, or after 300 µs without progress. A core that loses
+  its CPU inside `send` still holds up that socket, as the kernel's lock would.
+- The owner does not call `recv` during another core's `send`, because the kernel would put it to sleep.
+
+## What gained nothing
+
+| Attempt | Result |
+|---|---|
+| One fixed sender for each socket | 1,918 against 2,038 large writes: three sockets do not divide by two cores |
+| The owner also sends when its buffer is full | Within 2% |
+| Non-temporal stores or `rep movsb` into the buffer | 5% slower; equal |
+| Prefetching the ciphertext's buffer | Equal |
+| 60 read requests in a packet instead of 30 | Within 2% |
+
+Two mistakes cost a series each. GCC 12 silently removes a loop that only prefetches. And 1 MiB writes through vhost-user were never offloaded at
+first: an export's work is metered to decide whether it conforms, and parsing a large request is so little work that an import kept the core's steps short.
+
+With two idle cores, the volume's core is the limit again: 40% Keel, with no function above 4%, 22% AES, 16% copies, 8% CRC32C and 7% kernel.
+Reads gain little, because `recv`, CRC32C and AES stay on that core.
