@@ -11,6 +11,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [The baseline](baseline.md)
 - [The distance to the roofline, and the targets that remain](roofline.md)
 - [400 storage machines](fleet-run.md)
+- [Keeping a host's volumes on few stores](host-locality.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 
 ## Scheduling and caps

@@ -11,7 +11,7 @@ NODE_IOPS = 15_000
 # The share of the volumes, and the reserved IOPS of each.
 TIERS = {"standard": (0.85, 250), "performance": (0.13, 2_000), "premium": (0.02, 8_000)}
 # 50 GB to 2 TB. The working set has a chunk on each of up to 32 stripes.
-THIN_VOLUME = {"size": "47GiB", "size_max": "1863GiB", "working_set": "2MiB"}
+THIN_VOLUME = {"size": "47GiB", "size_max": "1863GiB", "working_set": "2MiB", "assign": True}
 
 
 def find_volume_skew(volume_count: int, mean_share: float) -> float:
@@ -52,7 +52,7 @@ def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds
     """The operator causes each fault during the phase of its name. Those phases run at the first of
     `node_iops`. The others follow, and the last phase shows whether the fleet recovers."""
     def make_phase(name: str, iops: int, duration_seconds: int, **keys: object) -> Json:
-        return make_load_phase(name, iops, duration_seconds, warm_up="5s", drain="4s", **keys)
+        return make_load_phase(name, iops, duration_seconds, warm_up="3s", drain="3s", **keys)
 
     alone = make_phase("alone", node_iops[0], seconds, groups=list(TIERS)) | {"warm_up": "30s"}
     faults = [make_phase(name, node_iops[0], seconds, baseline="alone", windows=True)
@@ -61,7 +61,7 @@ def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds
             for iops in node_iops[1:]]
     # The warm-ups let the rack rejoin, and the parts finish the backlog of an overload.
     recovered, afterwards = (make_phase(name, node_iops[0], seconds // 2, groups=list(TIERS))
-                             | {"warm_up": "25s"} for name in ("recovered", "afterwards"))
+                             | {"warm_up": "12s"} for name in ("recovered", "afterwards"))
     return {"group": make_tenants(node_count, workers) + make_aggressors(node_count, workers),
             "phase": [alone, *faults, recovered, *ramp, afterwards]}
 

@@ -19,7 +19,7 @@ KEEL_JSON_ENUMERATORS(FaultCause, "network", "shard_queue", "media", "excluded",
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
-                 limit_bytes_per_second, weight, stripe_count, request_id, origin);
+                 limit_bytes_per_second, weight, stripe_count, request_id, origin, host_name);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name);
 KEEL_JSON_FIELDS(AssignmentRequest, volume_id, host_name, request_id);

@@ -49,6 +49,8 @@ struct CreateVolumeRequest {
   // VOLUME@SNAPSHOT makes the volume a clone of that snapshot. A size_bytes of zero then stands for
   // the snapshot's size, and without `tier` the clone starts from its parent's tier and overrides.
   std::optional<std::string> origin;
+  // Assigns the volume to this compute host, and places it on that host's stores.
+  std::optional<std::string> host_name;
 };
 
 // The rates that a volume can override.

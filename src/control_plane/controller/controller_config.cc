@@ -85,6 +85,8 @@ Policy read_policy(const config::Table& root) {
   policy.holder_timeout = read_interval(root, "holder_timeout", policy.holder_timeout);
   policy.is_rebalancing = root.get_boolean("rebalance", policy.is_rebalancing);
   policy.rebalance_delay = read_interval(root, "rebalance_delay", policy.rebalance_delay);
+  policy.stores_per_host =
+      root.get_integer("stores_per_host", 8, 1'000'000, policy.stores_per_host);
   policy.rebuilds_per_store =
       root.get_integer("rebuilds_per_store", 1, 1024, policy.rebuilds_per_store);
   return policy;

@@ -87,7 +87,8 @@ void ClusterVolumes::create_volume(VolumePlan& volume) {
       .limit_iops = group.limit_iops,
       .limit_bytes_per_second = group.limit_bytes_per_second,
       .weight = group.weight,
-      .stripe_count = group.stripe_count};
+      .stripe_count = group.stripe_count,
+      .host_name = volume.host_name};
   const api::VolumeInfo info =
       keeps_volumes_ ? find_or_create_volume(control_, request) : control_.create_volume(request);
   if (!keeps_volumes_) created_names_.push_back(info.name);

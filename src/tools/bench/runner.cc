@@ -114,8 +114,17 @@ Report Runner::execute_scenario() {
 }
 
 void Runner::create_volumes() {
-  for (VolumePlan& volume : plan_volumes(scenario_, options_.part.value_or(Part{}))) {
+  const Part part = options_.part.value_or(Part{});
+  WorkerDealer dealer{scenario_.get_worker_count(), options_.mixes_groups};
+  for (VolumePlan& volume : plan_volumes(scenario_, part)) {
     check_interruption();
+    const auto [worker_index, volume_index] = dealer.deal_volume(*volume.group);
+    if (const std::uint32_t client_count = options_.worker_client_count;
+        volume.group->is_assigned) {
+      volume.host_name = client_count == 0 ? fmt::format("bench-{}", part.index)
+                                           : fmt::format("bench-{}-{}-{}", part.index, worker_index,
+                                                         volume_index % client_count);
+    }
     try {
       backend_.create_volume(volume);
     } catch (const Error& error) {

@@ -6,21 +6,26 @@
 
 namespace keel::bench {
 
+WorkerDealer::Position WorkerDealer::deal_volume(const Group& group) {
+  const std::vector<unsigned>& choices = group.worker_indexes;
+  const std::size_t worker_index = mixes_groups_
+                                       ? volume_count_++ % worker_volume_counts_.size()
+                                       : choices[group_volume_counts_[&group]++ % choices.size()];
+  return {worker_index, worker_volume_counts_[worker_index]++};
+}
+
 WorkerPool::WorkerPool(std::span<const VolumePlan> volumes, const Options& options)
     : worker_volumes_(options.worker_count) {
   // Tags do not follow the run's seed, so that an earlier run's data never passes for this run's.
   RandomEngine tag_random{std::random_device{}()};
-  std::map<const Group*, std::size_t> dealt_counts;
+  WorkerDealer dealer{options.worker_count, options.mixes_groups};
   for (const VolumePlan& volume : volumes) {
-    const std::vector<unsigned>& choices = volume.group->worker_indexes;
-    const std::size_t worker_index = options.mixes_groups
-                                         ? assignments_.size() % options.worker_count
-                                         : choices[dealt_counts[volume.group]++ % choices.size()];
+    const auto [worker_index, volume_index] = dealer.deal_volume(*volume.group);
     const std::uint32_t block_bytes = volume.group->get_block_bytes();
     assignments_.push_back(
         {.volume = &volume,
          .worker_index = worker_index,
-         .volume_index = worker_volumes_[worker_index].size(),
+         .volume_index = volume_index,
          .verifier = {tag_random(), volume.group->working_set_bytes / block_bytes,
                       options.write_order, block_bytes}});
     worker_volumes_[worker_index].push_back(&volume);

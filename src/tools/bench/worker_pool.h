@@ -14,6 +14,27 @@
 
 namespace keel::bench {
 
+// Deals the volumes of each group to that group's workers in turn.
+class WorkerDealer {
+ public:
+  struct Position {
+    std::size_t worker_index = 0;
+    std::size_t volume_index = 0;  // In the worker's transport.
+  };
+
+  // With `mixes_groups`, it deals all volumes to all workers.
+  WorkerDealer(unsigned worker_count, bool mixes_groups)
+      : mixes_groups_(mixes_groups), worker_volume_counts_(worker_count) {}
+
+  Position deal_volume(const Group& group);
+
+ private:
+  bool mixes_groups_;
+  std::vector<std::size_t> worker_volume_counts_;
+  std::map<const Group*, std::size_t> group_volume_counts_;
+  std::size_t volume_count_ = 0;
+};
+
 // Distributes volumes over workers, and keeps each volume's BlockVerifier from phase to phase.
 class WorkerPool {
  public:

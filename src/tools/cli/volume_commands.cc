@@ -167,6 +167,8 @@ void add_create_command(CLI::App& group) {
   add_rate_options(command, *request, [](api::Rate) {});
   add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
                      "From 1 to 32; the default follows the size and the caps");
+  command.add_option("--host", request->host_name,
+                     "Assign it to this compute host, and place it with that host's volumes");
 }
 
 void add_clone_command(CLI::App& group) {

@@ -49,7 +49,8 @@ void Fleet::stop_nodes(std::uint32_t first_index, std::uint32_t node_count) {
 bool Fleet::create_volumes(std::uint32_t volume_count) {
   try {
     while (volume_count-- > 0) {
-      const api::CreateVolumeRequest request = make_volume_request(state_.get_volumes().size());
+      const api::CreateVolumeRequest request =
+          make_volume_request(options_, state_.get_volumes().size());
       commit_transaction(plan_create(get_context(), request));
       commit_transaction(plan_attach(
           get_context(), {.volume_name = request.name, .holder = "host", .request_id = "1"}));
@@ -93,6 +94,17 @@ Balance Fleet::measure_balance() {
     }
   }
   return {compute_spread(iops), compute_spread(bytes)};
+}
+
+FanIn Fleet::measure_fan_in() const {
+  std::vector<std::size_t> host_counts;
+  for (const StoreId store_id : state_.get_store_ids()) {
+    std::set<std::string_view> host_names;
+    for (const auto& [member_id, member] : state_.get_store(store_id).members)
+      host_names.insert(state_.find_volume(member.volume_id)->get_placement_host());
+    if (!host_names.empty()) host_counts.push_back(host_names.size());
+  }
+  return {absl::c_accumulate(host_counts, 0.0) / host_counts.size(), std::ranges::max(host_counts)};
 }
 
 std::uint64_t Fleet::count_exposed_stripes() {

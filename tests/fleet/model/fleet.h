@@ -21,6 +21,13 @@ struct Balance {
   Spread bytes;
 };
 
+// The compute hosts that have a member on one store, which is its connection count for each core
+// of a host.
+struct FanIn {
+  double mean = 0;
+  std::size_t maximum = 0;
+};
+
 struct CopySummary {
   Duration duration{};  // From the first candidate to the last swap.
   std::uint64_t member_count = 0;
@@ -45,6 +52,7 @@ class Fleet {
 
   api::ClusterStatus get_status();
   Balance measure_balance();
+  FanIn measure_fan_in() const;
   // Counts the stripes that do not have members in three failure domains on running nodes.
   std::uint64_t count_exposed_stripes();
 
@@ -60,7 +68,9 @@ class Fleet {
 
   const FleetOptions options_;
   // The holders send no periodic reports.
-  const controller::Policy policy_{.space_overcommit = kSpaceOvercommit, .holder_timeout = 10'000h};
+  const controller::Policy policy_{.space_overcommit = kSpaceOvercommit,
+                                   .stores_per_host = options_.stores_per_host,
+                                   .holder_timeout = 10'000h};
   const wire::ClusterSecret secret_{};
   const std::shared_ptr<security::ClusterKeys> cluster_keys_ =
       std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});

@@ -22,16 +22,22 @@ api::Heartbeat make_heartbeat(const FleetOptions& options, std::uint32_t node_in
   return heartbeat;
 }
 
-api::CreateVolumeRequest make_volume_request(std::uint32_t volume_index) {
+api::CreateVolumeRequest make_volume_request(const FleetOptions& options,
+                                             std::uint32_t volume_index) {
   std::mt19937_64 random{volume_index};
   const double size_gib = 50 * std::pow(2048.0 / 50, std::uniform_real_distribution{}(random));
   const std::uint64_t percentile = random() % 100;
+  // The creations of this many hosts are interleaved at random.
+  constexpr std::uint32_t kConcurrentHostCount = 20;
+  const std::uint32_t host_index =
+      volume_index / options.host_volume_count + random() % kConcurrentHostCount;
   return {.name = fmt::format("volume-{}", volume_index),
           .size_bytes = static_cast<std::uint64_t>(size_gib) << 30,
           .tier = percentile < 85   ? "standard"
                   : percentile < 98 ? "performance"
                                     : "premium",
-          .request_id = fmt::format("{:016x}{:016x}", random(), volume_index)};
+          .request_id = fmt::format("{:016x}{:016x}", random(), volume_index),
+          .host_name = fmt::format("host-{}", host_index)};
 }
 
 }  // namespace keel::fleet

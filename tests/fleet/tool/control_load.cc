@@ -39,7 +39,7 @@ api::ControlClient& get_client() {
   return client;
 }
 
-std::string get_volume_name(std::uint32_t index) { return make_volume_request(index).name; }
+std::string get_volume_name(std::uint32_t index) { return make_volume_request({}, index).name; }
 
 // Makes `call_count` calls from `thread_count` threads, and prints their rate and latencies.
 void measure_calls(std::uint32_t call_count, std::uint32_t thread_count,
@@ -90,7 +90,7 @@ class ControlLoad {
     };
     if (name == "create") {
       measure_calls(volume_count, kCallerThreadCount, [&](std::uint32_t index) {
-        get_client().create_volume(make_volume_request(index));
+        get_client().create_volume(make_volume_request(options_, index));
       });
     } else if (name == "attach") {
       measure_calls(leases_.size(), kCallerThreadCount, attach_volume);

@@ -13,6 +13,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--node-shards", options.node_shard_count)->check(CLI::Range(1, 256));
   app.add_option("--node-iops", options.node_iops)->check(CLI::Range(1000, 100'000'000));
   app.add_option("--volumes", options.volume_count)->check(CLI::Range(10, 250'000));
+  app.add_option("--host-volumes", options.host_volume_count)->check(CLI::Range(1, 250'000));
+  app.add_option("--stores-per-host", options.stores_per_host)->check(CLI::Range(8, 1'000'000));
   app.fallthrough()->require_subcommand(1);
   app.add_subcommand("simulate", "Placement, admission and repair on virtual time")->callback([&] {
     run_simulation(options);

@@ -10,11 +10,14 @@ namespace {
 void print_state(std::string_view event, Fleet& fleet) {
   const api::ClusterStatus status = fleet.get_status();
   const auto [iops, bytes] = fleet.measure_balance();
+  const FanIn fan_in = fleet.measure_fan_in();
   fmt::print(
       "{}: {} nodes, {} volumes, {} stripes ({} exposed); a node's booked IOPS are {:.3f} to "
-      "{:.3f} of the mean, and its bytes {:.3f} to {:.3f}\n",
+      "{:.3f} of the mean, and its bytes {:.3f} to {:.3f}; a shard serves {:.0f} hosts, at most "
+      "{}\n",
       event, status.up_node_count, status.volume_count, status.stripe_count,
-      fleet.count_exposed_stripes(), iops.minimum, iops.maximum, bytes.minimum, bytes.maximum);
+      fleet.count_exposed_stripes(), iops.minimum, iops.maximum, bytes.minimum, bytes.maximum,
+      fan_in.mean, fan_in.maximum);
   std::fflush(stdout);
 }
 

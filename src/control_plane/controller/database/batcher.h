@@ -10,9 +10,9 @@
 
 namespace keel::controller {
 
-// Combines the concurrent calls of many threads. One batch runs at a time, on the thread of one of
-// its callers, and the calls that arrive meanwhile form the next. A batch never starts before the
-// calls that it serves, and a single caller is not delayed.
+// Combines the concurrent calls of many threads. One batch runs at a time, on the thread of its
+// first caller, and the calls that arrive meanwhile form the next. A batch never starts before the
+// calls that it serves, unless it calls extend_batch, and a single caller is not delayed.
 template <typename Input, typename Result>
 class Batcher {
  public:
@@ -25,32 +25,46 @@ class Batcher {
 
   // Returns the result of the batch that included `input`, or throws its exception.
   Result submit_input(Input input) {
+    Call call{std::move(input)};
     std::unique_lock lock(mutex_);
-    if (!waiting_batches_.empty() && try_merge_(waiting_batches_.back()->input, input)) {
-      const std::shared_future<Result> result = waiting_batches_.back()->result;
+    calls_.push_back(&call);
+    call.wakeup.wait(lock, [&] { return call.result.valid() || calls_.front() == &call; });
+    if (!call.result.valid()) {
+      std::packaged_task<Result(const Input&)> task{run_batch_};
+      batch_size_ = 1;
       lock.unlock();
-      return get_result(result);
+      extend_batch();
+      task(call.input);
+      lock.lock();
+      finish_batch(task.get_future().share());
     }
-
-    Batch batch{std::move(input), std::packaged_task<Result(const Input&)>{run_batch_}};
-    waiting_batches_.push_back(&batch);
-    batch_ended_.wait(lock, [&] { return !is_running_ && waiting_batches_.front() == &batch; });
-    waiting_batches_.pop_front();
-    is_running_ = true;
     lock.unlock();
-    batch.task(batch.input);
-    lock.lock();
-    is_running_ = false;
-    batch_ended_.notify_all();
-    return get_result(batch.result);
+    return get_result(call.result);
+  }
+
+  // Adds the waiting calls to the input of the running batch. Only `run_batch` may call it.
+  void extend_batch() {
+    const std::lock_guard lock(mutex_);
+    while (batch_size_ < calls_.size() &&
+           try_merge_(calls_.front()->input, calls_[batch_size_]->input))
+      ++batch_size_;
   }
 
  private:
-  struct Batch {
+  struct Call {
     Input input;
-    std::packaged_task<Result(const Input&)> task;
-    std::shared_future<Result> result = task.get_future().share();
+    std::condition_variable wakeup{};
+    std::shared_future<Result> result{};
   };
+
+  void finish_batch(const std::shared_future<Result>& result) {
+    if (batch_size_ < calls_.size()) calls_[batch_size_]->wakeup.notify_one();
+    for (; batch_size_ > 0; --batch_size_) {
+      calls_.front()->result = result;
+      calls_.front()->wakeup.notify_one();
+      calls_.pop_front();
+    }
+  }
 
   // Each caller gets an Error of its own, because ThreadSanitizer does not see the reference count
   // of an exception that threads share.
@@ -65,9 +79,8 @@ class Batcher {
   const BatchFunction run_batch_;
   const MergeFunction try_merge_;
   std::mutex mutex_;
-  std::condition_variable batch_ended_;
-  std::deque<Batch*> waiting_batches_;
-  bool is_running_ = false;
+  std::deque<Call*> calls_;  // The first batch_size_ are in the running batch.
+  std::size_t batch_size_ = 0;
 };
 
 }  // namespace keel::controller

@@ -35,9 +35,14 @@ void check_deadline(TimePoint deadline) {
 }
 
 std::uint64_t generate_secure_random() {
-  std::uint64_t value = 0;
-  KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof(value)) == 1);
-  return value;
+  // A call of RAND_bytes costs about the same for one value as for all.
+  thread_local std::array<std::uint64_t, 64> values;
+  thread_local std::size_t unused_count = 0;
+  if (unused_count == 0) {
+    KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(values.data()), sizeof(values)) == 1);
+    unused_count = values.size();
+  }
+  return std::exchange(values[--unused_count], 0);
 }
 
 // Transactions on different keys may share a revision, because neither depends on the other.
@@ -119,10 +124,14 @@ void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadl
   }
 }
 
-void Database::execute_booking(const Planner& plan) {
+void Database::execute_booking(const Planner& plan, const std::function<void()>& extend_plan) {
   const TimePoint deadline = BootClock::now() + kRequestTimeout;
   const std::uint64_t claim_id = generate_secure_random();
-  while (!commit_transaction({wait_for_admission(claim_id)})) {
+  while (true) {
+    const Write claim = wait_for_admission(claim_id, deadline);
+    // The claim's commit brings the cache up to date only for the requests that precede it.
+    extend_plan();
+    if (commit_transaction({claim})) break;
     check_deadline(deadline);
     synchronize_cache();
   }
@@ -135,11 +144,17 @@ void Database::execute_booking(const Planner& plan) {
   run_plan(plan_and_release, {}, deadline);
 }
 
-Write Database::wait_for_admission(std::uint64_t claim_id) {
+Write Database::wait_for_admission(std::uint64_t claim_id, TimePoint deadline) {
   if (BootClock::now() - last_synchronization_time_.load() >= kRecentCacheAge) synchronize_cache();
   std::shared_lock lock(mutex_);
-  state_changed_.wait_for(lock, follower_.get_stop_token(), kAdmissionClaimTimeout,
-                          [this] { return !state_.get_admission().claim_id; });
+  // The timeout applies to each claim, or a controller that has missed its turn would void the
+  // next.
+  while (const std::optional<std::uint64_t> other_id = state_.get_admission().claim_id) {
+    check_deadline(deadline);
+    if (!state_changed_.wait_for(lock, follower_.get_stop_token(), kAdmissionClaimTimeout,
+                                 [&] { return state_.get_admission().claim_id != other_id; }))
+      break;
+  }
   AdmissionRecord admission = state_.get_admission();
   admission.claim_id = claim_id;
   return state_.make_write(kAdmissionKey, admission);

@@ -51,8 +51,9 @@ class Database {
   // date.
   void execute_write(const Planner& plan, const Reader& read);
   // The same for a `plan` that books capacity and takes long. It claims admission first, so that
-  // controllers take turns instead of discarding each other's plans.
-  void execute_booking(const Planner& plan);
+  // controllers take turns instead of discarding each other's plans. `extend_plan` runs
+  // before each attempt to claim, and may add the requests that have arrived meanwhile.
+  void execute_booking(const Planner& plan, const std::function<void()>& extend_plan);
 
   void read_recent_state(const Reader& read) { execute_poll({}, read); }
   // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
@@ -80,7 +81,7 @@ class Database {
   // Requires a cache that includes every transaction from before the request.
   void run_plan(const Planner& plan, const Reader& read, TimePoint deadline);
   // Returns the write that claims admission, once the previous claim has ended or timed out.
-  Write wait_for_admission(std::uint64_t claim_id);
+  Write wait_for_admission(std::uint64_t claim_id, TimePoint deadline);
   // Returns once the cache includes every transaction that was committed before the call.
   void synchronize_cache() { head_reads_.submit_input({}); }
   void catch_up_with_head();

@@ -71,6 +71,8 @@ std::vector<Route> Api::get_routes() {
 
 std::string Api::create_volume(const ApiRequest& request) {
   Creation creation{decode_identified_request<api::CreateVolumeRequest>(request), request.tenant};
+  if (creation.request.host_name)
+    authorize_request({.path = "a creation with host_name"}, request.token, request.query);
   creation.check_access = [&](const Context& context) { return scope_context(context, request); };
   creations_.submit_input({&creation});
   if (creation.refusal) throw Error(*creation.refusal);
@@ -79,7 +81,8 @@ std::string Api::create_volume(const ApiRequest& request) {
 
 void Api::run_creations(const std::vector<Creation*>& creations) {
   database_.execute_booking(
-      [&](const Context& context) { return plan_creations(context, creations); });
+      [&](const Context& context) { return plan_creations(context, creations); },
+      [this] { creations_.extend_batch(); });
 }
 
 bool Api::try_merge_creations(std::vector<Creation*>& batch, std::vector<Creation*>& creations) {

@@ -94,6 +94,7 @@ void read_volume_settings(const Table& table, Group& group) {
   }
   group.weight = read_optional_integer(table, "weight", 1, qos::kWeightMax);
   group.stripe_count = read_optional_integer(table, "stripes", 1, kStripeCountMax);
+  group.is_assigned = table.get_boolean("assign", false);
 }
 
 void read_sizes(const Table& table, Group& group) {

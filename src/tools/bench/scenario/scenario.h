@@ -62,6 +62,8 @@ struct Group {
   PeriodicAction action = PeriodicAction::kNone;
   Duration action_interval{};
 
+  // Each volume is assigned to a compute host, which stands for its part or its client.
+  bool is_assigned = false;
   // Each volume has a native client of its own, whatever the interface. Its workers serve no other
   // kind of group.
   bool has_own_client = false;

@@ -17,6 +17,7 @@ struct VolumePlan {
   std::uint32_t index = 0;  // In its group. It is also the volume's rank for Group::volume_skew.
 
   std::string cluster_name;                       // Empty if the volume is another server's export.
+  std::optional<std::string> host_name;           // For Group::is_assigned.
   std::string uri;                                // An NBD URI or a vhost-user socket, if any.
   qos::Settings qos;                              // A zero rate is not promised.
   Duration p99_budget{};                          // Zero if there is none.

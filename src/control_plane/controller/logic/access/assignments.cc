@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
@@ -27,6 +28,25 @@ void check_detached(const ClusterState& state, const VolumeRecord& volume, std::
   }
 }
 
+// Only the holder of a lease writes, and a restore raises the last epoch of every volume.
+bool is_unwritten(const VolumeRecord& volume) {
+  return volume.lease.get_last_epoch() == LeaseEpoch{} &&
+         volume.provenance == Provenance::kVerified && !volume.origin && !volume.lineage &&
+         volume.last_snapshot_id == SnapshotId{};
+}
+
+// Returns the volume with new members on its host's stores, or nothing if it keeps its members.
+std::optional<VolumeRecord> relocate_to_host(const Context& context, VolumeRecord volume) try {
+  const ClusterState& state = context.state;
+  if (state.get_store_ids().size() <= context.policy.stores_per_host || !is_unwritten(volume) ||
+      state.get_unsettled_volume_ids().contains(volume.volume_id))
+    return std::nullopt;
+  Placer{context}.relocate_volume(volume);
+  return volume;
+} catch (const Error&) {
+  return std::nullopt;  // Admission has refused the new members, and the present ones stay booked.
+}
+
 }  // namespace
 
 Transaction plan_assignment(const Context& context, const api::AssignmentRequest& request,
@@ -39,6 +59,7 @@ Transaction plan_assignment(const Context& context, const api::AssignmentRequest
   if (!is_assigned && volume.is_assigned_to(request.host_name))
     check_detached(context.state, volume, request.host_name);
   append_request_id(volume.update_request_ids, *request.request_id);
+  const bool is_new_host = is_assigned && !volume.is_assigned_to(request.host_name);
   set_assignment(volume, request.host_name, is_assigned);
   if (is_assigned && volume.host_names.size() > kVolumeHostCountMax) {
     throw Error(StatusCode::kInsufficientCapacity,
@@ -47,6 +68,8 @@ Transaction plan_assignment(const Context& context, const api::AssignmentRequest
   }
   // A holder whose token was limited before this assignment has missed grants.
   if (is_assigned) volume.reissue_grants();
+  if (auto relocated = is_new_host ? relocate_to_host(context, volume) : std::nullopt)
+    return {context.state.make_write(std::move(*relocated)), context.state.make_admission_write()};
   return {context.state.make_write(std::move(volume))};
 }
 

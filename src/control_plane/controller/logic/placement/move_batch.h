@@ -39,6 +39,9 @@ class MoveBatch {
   const FamilyStores& get_family_stores(const FamilyKey& key) {
     return placer_.get_family_stores(key);
   }
+  const HostStores* get_host_stores(const VolumeRecord& volume) {
+    return placer_.get_host_stores(volume);
+  }
 
   // Returns the member's destination, or null if it stays. See Placer::plan_move.
   const StoreEntry* move_member(const StoreEntry& source, MemberId member_id,

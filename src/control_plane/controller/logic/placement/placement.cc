@@ -65,6 +65,7 @@ struct Placer::Search {
       boost::container::static_vector<T, std::size_t{kStripeCountMax} * wire::kMemberCount>;
 
   Demand demand;
+  Host* host = nullptr;
   DomainList excluded_domains;
   // The stores of the volume's other members with the same role.
   MemberList<const StoreEntry*> member_stores;
@@ -107,6 +108,15 @@ void Placer::place_volume(VolumeRecord& volume) {
   require_reclaimed_space(volume);
 }
 
+void Placer::relocate_volume(VolumeRecord& volume) {
+  book_stripes(volume, volume.stripes, &Booking::remove_demand);
+  for (StripeRecord& stripe : volume.stripes) {
+    stripe = {.membership_version = stripe.membership_version};
+    stripe.raise_membership_version();
+  }
+  place_volume(volume);
+}
+
 void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot) {
   const Search search = start_search(volume, stripe, slot);
   Target* target = find_target(search, [&](const Target& option) {
@@ -115,6 +125,7 @@ void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint3
                                        get_first_replica_demand(volume, *option.store)));
   });
   if (target == nullptr) refuse_member(volume, stripe, search);
+  add_host_member(search, *target);
   stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
 }
 
@@ -233,6 +244,7 @@ const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_ind
   if (target == nullptr) target = find_target(search, is_admitted);
   if (target == nullptr) return nullptr;
   add_family_store(family_key, *target);
+  add_host_member(search, *target);
 
   // The other members' demands name this member's domain.
   const auto book_final_members = [&](void (Booking::*change)(const Demand&)) {
@@ -284,21 +296,24 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   const auto is_ready = [&](const Target& option) {
     return can_receive_copy(option, slot) && has_capacity(option);
   };
-  // The member waits for a store of its family that is only busy with other copies.
+  // The member waits for a store of its family or its host that is only busy with other copies.
   const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
   Target* target = find_family_target(search, family_key, has_capacity) != nullptr
                        ? find_family_target(search, family_key, is_ready)
+                   : find_host_target(search, has_capacity) != nullptr
+                       ? find_host_target(search, is_ready)
                        : find_target(search, is_ready);
   if (target == nullptr) return std::nullopt;
   add_family_store(family_key, *target);
+  add_host_member(search, *target);
   if (!is_booked(*target)) target->change_booking().add_demand(search.demand);
   return count_copy(stripe, slot, *target);
 }
 
 Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeRecord& stripe,
-                                    std::uint32_t slot) const {
+                                    std::uint32_t slot) {
   const ClusterState& state = context_.state;
-  Search search{.demand = state.get_member_demand(volume, stripe, slot)};
+  Search search{.demand = state.get_member_demand(volume, stripe, slot), .host = load_host(volume)};
   for (std::uint32_t other_slot = 0; other_slot < wire::kMemberCount; ++other_slot) {
     const Member& other = stripe.members[other_slot];
     if (other_slot == slot || other.store_id == StoreId{}) continue;
@@ -319,6 +334,26 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
 
 Placer::Target* Placer::find_target(const Search& search,
                                     absl::FunctionRef<bool(const Target&)> is_eligible) {
+  if (Target* target = find_host_target(search, is_eligible)) return target;
+  return compare_targets(
+      search, drawn_targets_.size() + undrawn_store_ids_.size(), [this] { return draw_target(); },
+      is_eligible);
+}
+
+Placer::Target* Placer::find_host_target(const Search& search,
+                                         absl::FunctionRef<bool(const Target&)> is_eligible) {
+  if (search.host == nullptr) return nullptr;
+  Host& host = *search.host;
+  const std::size_t target_count = host.active_targets.size();
+  if (target_count < host.stores.get_store_count_max(context_.policy)) return nullptr;
+  return compare_targets(
+      search, target_count, [&] { return host.active_targets[host.next_index++ % target_count]; },
+      is_eligible);
+}
+
+Placer::Target* Placer::compare_targets(const Search& search, std::size_t target_count,
+                                        absl::FunctionRef<Target*()> get_next_target,
+                                        absl::FunctionRef<bool(const Target&)> is_eligible) {
   Target* best = nullptr;
   std::size_t compared_count = 0;
   std::size_t tie_count = 0;
@@ -326,10 +361,8 @@ Placer::Target* Placer::find_target(const Search& search,
   const std::size_t store_count = context_.state.get_store_ids().size();
   const std::size_t sample_count =
       store_count <= kSmallClusterStoreCount ? store_count : kSampleStoreCount;
-  for (std::size_t count = 0;
-       compared_count < sample_count && count < drawn_targets_.size() + undrawn_store_ids_.size();
-       ++count) {
-    Target* target = draw_target();
+  for (std::size_t count = 0; compared_count < sample_count && count < target_count; ++count) {
+    Target* target = get_next_target();
     if (target == nullptr) break;
     if (search.excludes(*target->store)) continue;
     const auto rank = search.get_rank(*target, context_.policy);
@@ -371,6 +404,28 @@ FamilyStores& Placer::load_family_stores(const FamilyKey& key) {
 void Placer::add_family_store(const FamilyKey& key, const Target& target) {
   FamilyStores& stores = load_family_stores(key);
   if (!stores.empty()) stores.try_emplace(target.store->get_id());
+}
+
+Placer::Host* Placer::load_host(const VolumeRecord& volume) {
+  const std::string_view host_name = volume.get_placement_host();
+  if (host_name.empty()) return nullptr;
+  const auto [entry, is_new] = hosts_.try_emplace(std::string{host_name});
+  Host& host = entry->second;
+  if (!is_new) return &host;
+  host.stores = context_.state.list_host_stores(entry->first);
+  for (const auto& [store_id, member_count] : host.stores.member_counts)
+    if (Target& target = get_target(store_id); is_active(*target.store))
+      host.active_targets.push_back(&target);
+  std::ranges::shuffle(host.active_targets, random_);
+  return &host;
+}
+
+void Placer::add_host_member(const Search& search, Target& target) {
+  if (search.host == nullptr) return;
+  HostStores& stores = search.host->stores;
+  if (!stores.member_counts.contains(target.store->get_id()))
+    search.host->active_targets.push_back(&target);
+  stores.add_member(target.store->get_id());
 }
 
 bool Placer::is_active(const StoreEntry& store) const {

@@ -22,6 +22,9 @@ inline constexpr double kFamilyBookedShareMax = 0.5;
 // A member that leaves its store goes to one where its family already has a member of that stripe
 // and role, if any admits it. A replica shares its blocks there. Witnesses stay together too,
 // because each excludes its failure domain for its stripe's replicas.
+//
+// Otherwise a member goes to a store that its volume's compute host already uses, once that host
+// has enough stores and if any of them admits it. See journal/host-locality.md.
 class Placer {
  public:
   explicit Placer(const Context& context);
@@ -30,6 +33,9 @@ class Placer {
   // kInsufficientCapacity and the numbers of the closest store if admission refuses, and with kBusy
   // if it must wait for a deletion.
   void place_volume(VolumeRecord& volume);
+
+  // Gives a volume without data new members on the stores of its host. Throws like place_volume.
+  void relocate_volume(VolumeRecord& volume);
 
   // Admits a clone whose members are on its parent's stores, and gives it other witnesses if those
   // stores are filling up. If the stores lack the IOPS, the clone starts without its
@@ -62,6 +68,11 @@ class Placer {
   }
   // Returns the family's stores, including those chosen so far.
   const FamilyStores& get_family_stores(const FamilyKey& key) { return load_family_stores(key); }
+  // Returns the stores of the volume's host, including those chosen so far, or null if it has none.
+  const HostStores* get_host_stores(const VolumeRecord& volume) {
+    const Host* host = load_host(volume);
+    return host == nullptr ? nullptr : &host->stores;
+  }
 
  private:
   // A store, with the effect of this transaction's choices.
@@ -78,19 +89,34 @@ class Placer {
       return changed_booking ? *changed_booking : changed_booking.emplace(store->booking);
     }
   };
+  // The stores of a compute host, with the effect of this transaction's choices.
+  struct Host {
+    HostStores stores;
+    std::vector<Target*> active_targets;
+    std::size_t next_index = 0;
+  };
   struct Search;
 
   void place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot);
   void move_excess_members(VolumeRecord& volume);
-  Search start_search(const VolumeRecord& volume, const StripeRecord& stripe,
-                      std::uint32_t slot) const;
+  Search start_search(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
   Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);
+  // The same among the host's stores. Returns null if the host is to get a further store.
+  Target* find_host_target(const Search& search,
+                           absl::FunctionRef<bool(const Target&)> is_eligible);
+  // The same among at most `target_count` results of `get_next_target`, which may return null.
+  Target* compare_targets(const Search& search, std::size_t target_count,
+                          absl::FunctionRef<Target*()> get_next_target,
+                          absl::FunctionRef<bool(const Target&)> is_eligible);
   // The same among the family's stores.
   Target* find_family_target(const Search& search, const FamilyKey& key,
                              absl::FunctionRef<bool(const Target&)> is_eligible);
   FamilyStores& load_family_stores(const FamilyKey& key);
   void add_family_store(const FamilyKey& key, const Target& target);
+  // Returns null if the volume has no host.
+  Host* load_host(const VolumeRecord& volume);
+  static void add_host_member(const Search& search, Target& target);
   bool is_active(const StoreEntry& store) const;
   // Returns the next active store in a random, cyclic order, or null if there is none.
   Target* draw_target();
@@ -124,6 +150,7 @@ class Placer {
   std::mt19937_64 random_;
   absl::node_hash_map<StoreId, Target> targets_;
   std::map<FamilyKey, FamilyStores> family_stores_;
+  std::map<std::string, Host, std::less<>> hosts_;
   std::vector<StoreId> undrawn_store_ids_;
   std::vector<Target*> drawn_targets_;
   std::size_t next_index_ = 0;

@@ -25,7 +25,10 @@ constexpr double kUnderusedLoad = 0.8;
 // With this fraction of a member moved, its source must still be the fuller store. Any value above
 // one half reduces the sum of the squared loads, so no sequence of moves repeats.
 constexpr double kMovedFraction = 0.75;
-constexpr std::size_t kSourceCountMax = 64;
+// While a store fills, its IOPS or its bytes may lead the other by about this much load.
+constexpr double kLoadLeadMax = 0.02;
+// One plan compares this many of the fullest stores with this many of the emptiest.
+constexpr std::size_t kComparedStoreCountMax = 64;
 constexpr std::size_t kSampleMemberCount = 32;
 
 struct SampledMember {
@@ -74,6 +77,59 @@ bool may_add_store(const Context& context, const FamilyKey& key, const FamilySto
   }
   const double needed_count = std::max(std::ceil(filled_store_count), key.is_witness ? 1.0 : 2.0);
   return stores.size() + 1 <= 1.5 * needed_count;
+}
+
+// Returns whether a further member on the store fits the host's present distribution.
+bool fits_host(const Policy& policy, const HostStores& host, const StoreEntry& store) {
+  const auto entry = host.member_counts.find(store.get_id());
+  return host.member_counts.size() < host.get_store_count_max(policy) ||
+         (entry != host.member_counts.end() && entry->second < host.get_mean_member_count());
+}
+
+// Moves the member to one of `receivers`, which is sorted, if that evens the loads. A receiver
+// takes only the members of its present hosts, and only those that keep its own loads even. With
+// `is_fallback` it takes any, but only one further host.
+bool try_fill_move(const Context& context, const LoadScale& scale, MoveBatch& batch,
+                   const StoreEntry& source, const SampledMember& member,
+                   std::span<const StoreEntry* const> receivers, bool is_fallback) {
+  const VolumeRecord& volume =
+      *context.state.find_volume(source.members.at(member.member_id).volume_id);
+  // Dividing a family duplicates its shared blocks: at once for replicas, and at their next
+  // rebuild for witnesses. That pays only where new clones, which start on their parent's stores,
+  // could soon be refused.
+  const bool is_sharing = shares_blocks(context.state, volume);
+  if (is_sharing &&
+      get_booked_share(context, source, batch.get_booking(source)) <= kFamilyBookedShareMax)
+    return false;
+  const FamilyStores& family_stores = batch.get_family_stores(member.family_key);
+  const bool may_spread = !is_sharing || may_add_store(context, member.family_key, family_stores);
+  const HostStores* host = batch.get_host_stores(volume);
+  const auto get_load = [&](const StoreEntry& store, double fraction) {
+    return scale.get_weighted_load(store, batch.get_booking(store), member.demand, fraction);
+  };
+  const auto evens_loads = [&](const StoreEntry& store, double member_count) {
+    const double fraction = kMovedFraction * member_count;
+    return get_load(store, fraction) < get_load(source, -fraction);
+  };
+  const auto accepts_host = [&](const StoreEntry& store) {
+    // A further store is not worth its connection unless it can take the host's usual share.
+    return host == nullptr || fits_host(context.policy, *host, store) ||
+           (is_fallback && !batch.has_moved(store) &&
+            evens_loads(store, host->get_mean_member_count()));
+  };
+  const auto accepts_demand = [&](const StoreEntry& store) {
+    return is_fallback || member.demand.is_witness ||
+           get_load(store, 0) <=
+               scale.get_lower_replica_load(store, batch.get_booking(store)) + kLoadLeadMax;
+  };
+  const auto is_eligible = [&](const StoreEntry& store) {
+    return absl::c_binary_search(receivers, &store) && accepts_host(store) &&
+           (may_spread || family_stores.contains(store.get_id())) && !batch.is_full(store) &&
+           !is_overloaded(store) && accepts_demand(store) && get_load(store, 0.5) < 1 &&
+           evens_loads(store, 1);
+  };
+  return absl::c_any_of(receivers, [&](const StoreEntry* store) { return is_eligible(*store); }) &&
+         batch.move_member(source, member.member_id, is_eligible) != nullptr;
 }
 
 }  // namespace
@@ -213,48 +269,33 @@ void Rebalancer::fill_stores(const Context& context, Stores stores, const LoadSc
   for (const StoreEntry* store : stores)
     (histories_[store->get_id()].is_filling ? receivers : sources).push_back(store);
   if (receivers.empty()) return;
-  std::ranges::stable_sort(sources, std::greater{}, [&](const StoreEntry* store) {
-    return scale.get_mean_load(*store, store->booking);
-  });
-  sources.resize(std::min(sources.size(), kSourceCountMax));
-
-  const auto try_move = [&](const StoreEntry& source, const SampledMember& member) {
-    // Dividing a family duplicates its shared blocks: at once for replicas, and at their next
-    // rebuild for witnesses. That pays only where new clones, which start on their parent's stores,
-    // could soon be refused.
-    const bool is_sharing = shares_blocks(
-        context.state, *context.state.find_volume(source.members.at(member.member_id).volume_id));
-    if (is_sharing &&
-        get_booked_share(context, source, batch.get_booking(source)) <= kFamilyBookedShareMax)
-      return false;
-    const FamilyStores& family_stores = batch.get_family_stores(member.family_key);
-    const bool may_spread = !is_sharing || may_add_store(context, member.family_key, family_stores);
-    const auto get_load = [&](const StoreEntry& store, double fraction) {
-      return scale.get_weighted_load(store, batch.get_booking(store), member.demand, fraction);
-    };
-    const double source_load = get_load(source, -kMovedFraction);
-    const auto is_eligible = [&](const StoreEntry& store) {
-      return (may_spread || family_stores.contains(store.get_id())) &&
-             histories_[store.get_id()].is_filling && is_settled(context, store) &&
-             !batch.is_full(store) && !is_overloaded(store) && get_load(store, 0.5) < 1 &&
-             get_load(store, kMovedFraction) < source_load;
-    };
-    return absl::c_any_of(receivers,
-                          [&](const StoreEntry* store) { return is_eligible(*store); }) &&
-           batch.move_member(source, member.member_id, is_eligible) != nullptr;
-  };
-  // The sources take turns, which spreads the copies.
-  while (!sources.empty()) {
-    std::erase_if(sources, [&](const StoreEntry* source) {
-      return batch.is_full() || absl::c_none_of(sample_quiet_members(context, *source),
-                                                [&](const SampledMember& member) {
-                                                  return try_move(*source, member);
-                                                });
+  const auto keep_first_stores = [&](std::vector<const StoreEntry*>& list, auto compare) {
+    std::ranges::stable_sort(list, compare, [&](const StoreEntry* store) {
+      return scale.get_mean_load(*store, store->booking);
     });
+    list.resize(std::min(list.size(), kComparedStoreCountMax));
+  };
+  keep_first_stores(sources, std::greater{});
+  keep_first_stores(receivers, std::less{});
+  std::ranges::sort(receivers);
+
+  for (const bool is_fallback : {false, true}) {
+    // The sources take turns, which spreads the copies.
+    for (std::vector remaining_sources = sources;
+         !remaining_sources.empty() && !receivers.empty();) {
+      std::erase_if(remaining_sources, [&](const StoreEntry* source) {
+        return batch.is_full() ||
+               absl::c_none_of(sample_quiet_members(context, *source),
+                               [&](const SampledMember& member) {
+                                 return try_fill_move(context, scale, batch, *source, member,
+                                                      receivers, is_fallback);
+                               });
+      });
+    }
+    std::erase_if(receivers, [&](const StoreEntry* store) { return batch.has_moved(*store); });
   }
   if (batch.is_full()) return;
   for (const StoreEntry* store : receivers) {
-    if (batch.has_moved(*store)) continue;
     histories_[store->get_id()].is_filling = false;
     histories_[store->get_id()].underused_time = {};
   }

@@ -33,6 +33,11 @@ double LoadScale::get_mean_load(const StoreEntry& store, const Booking& booking)
          (kResourceCount - std::ranges::count(booked_, 0));
 }
 
+double LoadScale::get_lower_replica_load(const StoreEntry& store, const Booking& booking) const {
+  const Amounts loads = get_loads(store, get_amounts(booking));
+  return booked_[0] == 0 ? loads[1] : std::min(loads[0], loads[1]);
+}
+
 double LoadScale::get_weighted_load(const StoreEntry& store, const Booking& booking,
                                     const Demand& demand, double fraction) const {
   const Amounts amounts =

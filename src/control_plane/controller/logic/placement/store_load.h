@@ -16,6 +16,8 @@ class LoadScale {
   // Both consider only the resources that the cluster has booked, and return 1 if there is none.
   double get_highest_load(const StoreEntry& store, const Booking& booking) const;
   double get_mean_load(const StoreEntry& store, const Booking& booking) const;
+  // Compares only the IOPS and the bytes.
+  double get_lower_replica_load(const StoreEntry& store, const Booking& booking) const;
 
   // Returns the mean of the store's loads, weighted by how much of each resource `demand` takes,
   // as if `fraction` of the demand were added. Moving a member toward a store where this is lower

@@ -50,6 +50,7 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
                          std::uint32_t stripe_index) {
   if (first == nullptr || second == nullptr || first->volume_id != second->volume_id) return false;
   return first->get_booked_allocation() == second->get_booked_allocation() &&
+         first->get_placement_host() == second->get_placement_host() &&
          first->snapshot_ids == second->snapshot_ids &&
          first->is_snapshot_pending == second->is_snapshot_pending &&
          first->stripes[stripe_index].snapshot_block_count ==
@@ -510,6 +511,7 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   });
   book_stripe(volume, stripe_index, is_added);
   family_index_.index_stripe(volume, stripe_index, is_added);
+  host_index_.index_stripe(volume, stripe_index, is_added);
   if (stripe.candidate && stripe.candidate->replaced_slot != wire::kWitnessSlot) {
     const Member& source = stripe.members[1 - stripe.candidate->replaced_slot];
     adjust_counter(stores_[source.store_id].outgoing_rebuild_count, 1, is_added);

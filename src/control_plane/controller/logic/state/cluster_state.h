@@ -11,6 +11,7 @@
 #include "common/base/time.h"
 #include "control_plane/controller/logic/placement/booking.h"
 #include "control_plane/controller/logic/state/family_index.h"
+#include "control_plane/controller/logic/state/host_index.h"
 #include "control_plane/controller/logic/state/member_log.h"
 #include "control_plane/controller/logic/state/orphan_table.h"
 #include "control_plane/controller/logic/state/records.h"
@@ -149,6 +150,9 @@ class ClusterState {
   FamilyStores list_family_stores(const FamilyKey& key) const {
     return family_index_.list_stores(key, find_volume(key.family_id));
   }
+  HostStores list_host_stores(const std::string& host_name) const {
+    return host_index_.list_stores(host_name);
+  }
 
   const std::map<std::string, TenantRecord>& get_tenants() const { return tenants_; }
   // Throws Error with kNotFound.
@@ -227,6 +231,7 @@ class ClusterState {
   absl::flat_hash_map<VolumeId, VolumeId> successor_ids_;              // The latest, by lineage_id.
   absl::flat_hash_map<VolumeId, std::uint64_t> family_sizes_;
   FamilyIndex family_index_;
+  HostIndex host_index_;
   std::map<std::string, TenantRecord> tenants_{{api::kDefaultTenant, {}}};
   absl::flat_hash_map<std::string, api::TenantUsage> tenant_usages_;
   std::map<security::Sha256, TokenRecord> tokens_;

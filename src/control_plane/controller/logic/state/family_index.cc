@@ -1,21 +1,13 @@
 #include "control_plane/controller/logic/state/family_index.h"
 
 namespace keel::controller {
-namespace {
-
-StoreId get_future_store_id(const StripeRecord& stripe, std::uint32_t slot) {
-  return stripe.is_replacing(slot) ? stripe.candidate->member.store_id
-                                   : stripe.members[slot].get_final_store_id();
-}
-
-}  // namespace
 
 void FamilyIndex::index_stripe(const VolumeRecord& volume, std::size_t stripe_index,
                                bool is_added) {
   if (!volume.origin || volume.is_reader) return;
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const FamilyKey key = make_family_key(volume, stripe_index, slot);
-    const StoreId store_id = get_future_store_id(volume.stripes[stripe_index], slot);
+    const StoreId store_id = volume.stripes[stripe_index].get_future_store_id(slot);
     FamilyStores& stores = clone_stores_[key];
     if (is_added) {
       ++stores[store_id];
@@ -33,7 +25,7 @@ FamilyStores FamilyIndex::list_stores(const FamilyKey& key,
   FamilyStores stores = entry->second;
   for (std::uint32_t slot = 0; first_ancestor != nullptr && slot < wire::kMemberCount; ++slot) {
     if (make_family_key(*first_ancestor, key.stripe_index, slot) == key)
-      ++stores[get_future_store_id(first_ancestor->stripes[key.stripe_index], slot)];
+      ++stores[first_ancestor->stripes[key.stripe_index].get_future_store_id(slot)];
   }
   return stores;
 }

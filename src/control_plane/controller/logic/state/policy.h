@@ -26,6 +26,8 @@ struct Policy {
 
   // Admission books up to this multiple of a store's bytes. Infinity disables the check.
   double space_overcommit = 1;
+  // The volumes of a compute host share this many stores, and more if they have many members.
+  std::uint32_t stores_per_host = 24;
   api::RecoverySettings recovery;  // These settings apply until the first update through the API.
 
   // A node is down after this long without a heartbeat,

@@ -68,6 +68,11 @@ struct StripeRecord {
     return candidate && candidate->replaced_slot == slot;
   }
 
+  // Returns the store that `slot` will have once its replacement or move has ended.
+  StoreId get_future_store_id(std::uint32_t slot) const {
+    return is_replacing(slot) ? candidate->member.store_id : members[slot].get_final_store_id();
+  }
+
   // Returns the slot of one replica that receives the stripe's writes.
   std::uint32_t get_metered_slot() const { return excluded_slot == 0 ? 1 : 0; }
 
@@ -201,6 +206,10 @@ struct VolumeRecord {
 
   bool is_assigned_to(std::string_view host_name) const {
     return std::ranges::count(host_names, host_name) > 0;
+  }
+  // Returns the host of the latest assignment, or an empty string if there is none.
+  std::string_view get_placement_host() const {
+    return host_names.empty() ? std::string_view{} : host_names.back();
   }
   bool is_predecessor() const { return lineage && lineage->is_predecessor; }
   VolumeId get_lineage_id() const { return lineage ? lineage->lineage_id : volume_id; }

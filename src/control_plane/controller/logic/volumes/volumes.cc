@@ -46,6 +46,10 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
                       .overrides = {request.reservation_iops, request.limit_iops,
                                     request.limit_bytes_per_second, request.weight}};
   if (volume.overrides != api::RateOverrides{}) check_override_permission(context);
+  if (request.host_name) {
+    api::validate_name("host_name", *request.host_name);
+    volume.host_names = {*request.host_name};
+  }
   volume.tier = get_tier(context.policy, request.tier.value_or(context.policy.default_tier));
   volume.qos = apply_overrides(volume.tier.qos, volume.overrides);
   const std::uint32_t stripe_count =
