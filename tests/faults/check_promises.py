@@ -25,7 +25,8 @@ from promises import Promise
 CPU_COUNT_MAX = 8
 CONCURRENT_RUN_COUNT = 6
 RANDOM_RUNS = {"random_file": ["--media=file"], "random_ram": ["--media=ram", "--cores-per-node=2"]}
-EPISODE_FLAGS = {"trim_full_stores": ["--store-size=128MiB"]}
+EPISODE_FLAGS = {"trim_full_stores": ["--store-size=128MiB"],
+                 "drain_and_replace_disk": ["--cores-per-node=2"]}
 
 
 def list_runs(seconds):

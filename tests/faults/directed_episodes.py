@@ -3,6 +3,7 @@ a healthy cluster under load, and ends with every process running and every volu
 """
 
 import contextlib
+import json
 import re
 import shutil
 import struct
@@ -49,6 +50,39 @@ def take_over_during_faults(nemesis):
     for _ in nemesis.volumes:
         nemesis.force_takeover()
     nemesis.run_overlapping_faults(2)
+
+
+def unassign_during_faults(nemesis):
+    """Half of the volumes move, so that later episodes unassign a fenced host."""
+    for _ in nemesis.volumes[::2]:
+        nemesis.unassign_host()
+        nemesis.force_takeover()
+    nemesis.run_overlapping_faults(2)
+
+
+def drain_and_replace_disk(nemesis):
+    """Other faults overlap the drain. Once it has finished, the disk's contents are discarded."""
+    cluster = nemesis.cluster
+    nemesis.choose_targets(["drain"])
+    node, shard_index = nemesis.choose_disk()
+    shard_flag = f"--shard={shard_index}"
+    nemesis.count_fault("drain_and_replace_disk", node, shard_flag)
+    nemesis.repeat_keel("node", "drain", node, shard_flag)
+    nemesis.run_overlapping_faults(2)
+    nemesis.repeat_keel("node", "drain", node, shard_flag, "--wait=30")
+    store_id = json.loads(cluster.repeat_keel("node", "show", node, "--json"))[
+        "stores"][shard_index]["heartbeat"]["store_id"]
+    for volume in nemesis.volumes:
+        output = cluster.repeat_keel("volume", "show", volume.name, "--json")
+        with check_promise(Promise.DRAINS):
+            assert all(member["store_id"] != store_id for stripe in json.loads(output)["stripes"]
+                       for member in stripe["members"]), f"{volume.name} is on a drained disk"
+    node.stop()
+    cluster.list_store_paths(node)[shard_index].unlink()
+    cluster.run_keel("node", "format", "--config", cluster.get_config_path(node.name), shard_flag)
+    node.start()
+    nemesis.repeat_keel("node", "activate", node, shard_flag)
+    nemesis.counts["replaced_disk_count"] += 1
 
 
 def wipe_node_while_degraded(nemesis):
@@ -190,14 +224,22 @@ def list_leaf_page_offsets(store_path):
             if is_leaf_page(data[offset:offset + BLOCK_BYTES])]
 
 
-def damage_map_pages(nemesis):
+def list_data_block_offsets(store_path):
+    """Finds every eighth block that looks like ciphertext. Metadata has many more zeros."""
+    data = store_path.read_bytes()
+    return [offset for offset in range(0, len(data), BLOCK_BYTES)
+            if data.count(0, offset, offset + BLOCK_BYTES) < 64][::8]
+
+
+def flip_bits(nemesis, fault_name, list_offsets):
+    """Damages half of the blocks that `list_offsets` finds in a store, and returns their count."""
     cluster = nemesis.cluster
     node = cluster.nodes[0]  # A second node's damage could meet pages that nobody has read yet.
     store_ids = nemesis.get_store_ids(node)
     node.stop()
     path = cluster.list_store_paths(node)[0]
-    offsets = list_leaf_page_offsets(path)[nemesis.generator.randrange(2)::2]
-    nemesis.count_fault("damage_map_pages", node, len(offsets))
+    offsets = list_offsets(path)[nemesis.generator.randrange(2)::2]
+    nemesis.count_fault(fault_name, node, len(offsets))
     with path.open("r+b") as store_file:
         for offset in offsets:
             store_file.seek(offset)
@@ -207,13 +249,29 @@ def damage_map_pages(nemesis):
     run_commands(nemesis, "probe", "scan")
     time.sleep(3)  # A checkpoint reads the pages of the blocks that were written.
     cluster.wait_until_healthy()
-    nemesis.counts["damaged_page_count"] += len(offsets)
     with check_promise(Promise.CONFINED_DAMAGE):
         assert nemesis.get_store_ids(node) == store_ids, f"{node} has discarded a store"
+    return len(offsets)
+
+
+def damage_map_pages(nemesis):
+    nemesis.counts["damaged_page_count"] += flip_bits(
+        nemesis, "damage_map_pages", list_leaf_page_offsets)
+
+
+def damage_data_blocks(nemesis):
+    with suspend_snapshots(nemesis):
+        # Corruption of the writes since the last checkpoint cannot be told from a torn write.
+        run_commands(nemesis, "idle")
+        time.sleep(3)
+        nemesis.counts["damaged_block_count"] += flip_bits(
+            nemesis, "damage_data_blocks", list_data_block_offsets)
+    run_commands(nemesis, "load")
+    time.sleep(2)
 
 
 def scrub_damaged_node(cluster):
-    """Finds the damaged pages that nobody has read. Until then, the stop of another node would be a
+    """Finds the damaged blocks that nobody has read. Until then, the stop of another node would be a
     second fault.
     """
     node = cluster.nodes[0]
@@ -288,7 +346,7 @@ def migrate_under_faults(nemesis):
     run_commands(nemesis, "idle", "begin migration")
     for volume in nemesis.volumes:
         nemesis.count_fault("migrate_volume", volume.name)
-        nemesis.repeat_keel("volume", "attach", volume.name, "--standby", host=1 - volume.holder)
+        cluster.attach_volume(volume.name, "--standby", host=1 - volume.holder)
     run_commands(nemesis, "load")
     for inject_fault in [nemesis.kill_node,
                          lambda: nemesis.pause_processes("pause_group", cluster.controllers)]:
@@ -305,4 +363,5 @@ def migrate_under_faults(nemesis):
 DIRECTED_EPISODES = {episode.__name__: episode for episode in [
     migrate_under_faults, drain_node_without_holder, trim_full_stores, restart_nodes_without_disks,
     serve_from_copied_store, damage_map_pages, kill_clients_with_queued_writes,
-    wipe_node_while_degraded, kill_all_nodes_but_one, take_over_during_faults]}
+    wipe_node_while_degraded, kill_all_nodes_but_one, take_over_during_faults,
+    damage_data_blocks, unassign_during_faults, drain_and_replace_disk]}

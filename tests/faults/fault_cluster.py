@@ -16,6 +16,7 @@ from pathlib import Path
 from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_command, run_keel
 
 FIRST_GROUP_ID = 60_000
+HOST_NAMES = ["agent", "agent-1"]
 
 
 class Process:
@@ -92,11 +93,15 @@ class FaultCluster(DevCluster):
         """`store_size` is None for stores without a limit."""
         defaults = {"polling": "block", "controllers": 3, "capacity_iops_min": 40_000}
         self.run_dev("up", *format_flags(defaults | options))
+        # Release 0.1.0 has neither assignments nor the drain of a disk.
+        self.has_assignments = "assign" in self.run_keel("volume", "--help").stdout
+        tokens = [self.create_host_token(name) for name in HOST_NAMES]
+        (self.directory / "agent/host.token").write_text(tokens[0])
         for name, status in reversed(self.get_processes().items()):
             arguments = Path(f"/proc/{status['pid']}/cmdline").read_text().split("\0")[:-1]
             self.add_process(self.directory / name, arguments)
             self.run_dev("kill", name)
-        self.add_second_agent()
+        self.add_second_agent(tokens[1])
         self.processes.sort(key=str)
         self.agents, self.controllers, self.etcd_members, self.nodes = (
             [process for process in self.processes if process.name.startswith(prefix)]
@@ -112,16 +117,22 @@ class FaultCluster(DevCluster):
         self.processes.append(
             Process(directory, arguments, list_ports(read_config(directory)), next(self.group_ids)))
 
-    def add_second_agent(self):
-        directory = self.directory / "agent-1"
+    def create_host_token(self, host_name):
+        scope = f"--host={host_name}" if self.has_assignments else "--role=host"
+        return self.run_keel("token", "create", f"limited-{host_name}", scope).stdout.strip()
+
+    def add_second_agent(self, token):
+        directory = self.directory / HOST_NAMES[1]
         directory.mkdir()
         client_config = tomllib.loads(self.config_path.read_text())
         access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
-                         for key in ("controllers", "ca_file", "token"))
+                         for key in ("controllers", "ca_file"))
         (directory / "agent.toml").write_text(
-            f'{access}name = "agent-1"\nstate_directory = "."\ncore_capacity_iops = 1_000_000\n')
+            f'{access}token = "{token}"\nname = "{directory.name}"\nstate_directory = "."\n'
+            "core_capacity_iops = 1_000_000\n")
         (self.directory / "client-1.toml").write_text(
-            f'{access}agent_socket = "agent-1/agent.sock"\n')
+            f'{access}token = "{client_config["token"]}"\n'
+            f'agent_socket = "{directory.name}/agent.sock"\n')
         self.add_process(directory, [KEEL_BINARY, "agent", "run", "--config", "agent.toml"])
 
     def wait_until_healthy(self):
@@ -164,6 +175,14 @@ class FaultCluster(DevCluster):
             assert time.monotonic() < deadline, f"keel {arguments} fails: {result.stderr}"
             time.sleep(0.2)
         return result.stdout
+
+    def attach_volume(self, name, *flags, host=0):
+        """Also attaches a snapshot. Repeats each command until it succeeds, and returns the URI."""
+        volume_name, is_snapshot, _ = name.partition("@")
+        if self.has_assignments:
+            self.repeat_keel("volume", "assign", volume_name, HOST_NAMES[host])
+        return self.repeat_keel(
+            "snapshot" if is_snapshot else "volume", "attach", name, *flags, host=host).strip()
 
     def list_uris(self, first_agent_uri):
         """Returns a volume's URI on each host."""

@@ -11,6 +11,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from fault_cluster import HOST_NAMES
 from harness import KIB, run_command, wait_until
 from promises import Promise, check_promise
 from workload import run_recorder_command
@@ -55,6 +56,8 @@ class Nemesis:
             self.pause_control_process: 2, self.kill_group: 2, self.pause_group: 1,
             self.force_takeover: 5, self.move_volume: 2, self.drain_node: 2,
             self.maintain_node: 3, self.change_rates: 2, self.grow_volume: 2}
+        if cluster.has_assignments:
+            self.other_faults |= {self.unassign_host: 2, self.drain_disk: 2}
         if cluster.network:
             self.node_faults[self.isolate_node] = 4
             self.other_faults |= {self.isolate_process: 3, self.cut_links: 4, self.split_cluster: 2}
@@ -320,7 +323,8 @@ class Nemesis:
         run_recorder_command([volume], f"attaching {host}")
         if not is_forced:
             self.detach_volume(volume)
-        self.repeat_keel("volume", "attach", volume.name, *["--force"] * is_forced, host=host)
+        self.cluster.attach_volume(volume.name, *["--force"] * is_forced, host=host)
+        log_event("     attached", volume.name, f"(host {host})")
         run_recorder_command([volume], f"attached {host}")
         volume.holder = host
 
@@ -336,6 +340,21 @@ class Nemesis:
             host = self.generator.randrange(2)
             self.count_fault("move_volume", volume.name, "to", self.cluster.agents[host])
             self.commands.append(self.executor.submit(self.attach_volume, volume, host, False))
+
+    def unassign_host(self):
+        """The host without the lease may still export the volume, and tries to take it by force."""
+        def unassign_and_attach(volume):
+            host = 1 - volume.holder
+            self.repeat_keel("volume", "unassign", volume.name, HOST_NAMES[host])
+            uri = self.cluster.repeat_keel("volume", "attach", volume.name, "--force", host=host,
+                                           final_error="is not assigned")
+            with check_promise(Promise.ASSIGNMENTS):
+                assert not uri, f"{HOST_NAMES[host]} has attached {volume.name} after its unassign"
+            self.counts["refused_attach_count"] += 1
+
+        for volume in self.choose_targets(self.volumes):
+            self.count_fault("unassign_host", volume.name, HOST_NAMES[1 - volume.holder])
+            self.commands.append(self.executor.submit(unassign_and_attach, volume))
 
     def change_rates(self):
         volume = self.generator.choice(self.volumes)
@@ -355,18 +374,29 @@ class Nemesis:
             self.commands.append(
                 self.executor.submit(self.repeat_keel, "volume", "resize", volume.name, size_flag))
 
-    def drain_node(self):
-        def drain_and_activate(node, wait_flags):
-            self.repeat_keel("node", "drain", node, *wait_flags)
-            self.repeat_keel("node", "activate", node)
+    def start_drain(self, name, node, *shard_flags):
+        def drain_and_activate(wait_flags):
+            self.repeat_keel("node", "drain", node, *shard_flags, *wait_flags)
+            self.repeat_keel("node", "activate", node, *shard_flags)
 
         if self.choose_targets(["drain"]):
-            node = self.generator.choice(self.cluster.nodes)
-            self.count_fault("drain_node", node)
+            self.count_fault(name, node, *shard_flags)
             # Half of the drains are cancelled midway.
             is_complete = self.generator.random() < 0.5
-            self.commands.append(self.executor.submit(
-                drain_and_activate, node, ["--wait=30"] * is_complete))
+            self.commands.append(
+                self.executor.submit(drain_and_activate, ["--wait=30"] * is_complete))
+
+    def drain_node(self):
+        self.start_drain("drain_node", self.generator.choice(self.cluster.nodes))
+
+    def choose_disk(self):
+        """Returns a node and the index of one of its shards."""
+        node = self.generator.choice(self.cluster.nodes)
+        return node, self.generator.randrange(len(self.cluster.list_store_paths(node)))
+
+    def drain_disk(self):
+        node, shard_index = self.choose_disk()
+        self.start_drain("drain_disk", node, f"--shard={shard_index}")
 
     def maintain_node(self):
         """Other faults may delay the maintenance, or hit the two members that it relies on."""

@@ -14,6 +14,8 @@ class Promise(enum.Enum):
     LATEST_READ = ("P2: a read returns the latest acknowledged write", "read_count")
     FENCING = ("P2: a write under a stale lease is neither acknowledged nor read",
                "attach_count", "fenced_write_count")
+    ASSIGNMENTS = ("A host cannot attach a volume that is not assigned to it",
+                   "refused_attach_count")
     ENDED_WRITES = ("P2: a write takes effect before its error or its connection's end, or never",
                     "indeterminate_write_count")
     INTEGRITY = ("No read returns corrupt or misplaced data, or a torn 4 KiB block",
@@ -24,7 +26,9 @@ class Promise(enum.Enum):
                  "snapshot_count")
     COPIES = ("A snapshot never changes, and a clone only by its own writes", "copy_check_count")
     FAILOVER = ("Every stripe serves I/O while one node is away", "failover_check_count")
-    CONFINED_DAMAGE = ("A damaged map page is repaired, and costs no store", "damaged_page_count")
+    CONFINED_DAMAGE = ("P1: a corrupt data block or map page is repaired, and costs no store",
+                       "damaged_block_count", "damaged_page_count")
+    DRAINS = ("A drained disk has no member, and can be replaced", "replaced_disk_count")
     FULL_STORES = ("A full store with snapshots answers reads and trims", "full_trim_count")
     RECOVERY = ("After faults, I/O resumes, commands succeed and the cluster heals unaided",
                 "episode_count")

@@ -21,7 +21,7 @@ from pathlib import Path
 
 from directed_episodes import DIRECTED_EPISODES, scrub_damaged_node
 from fault_cluster import FaultCluster
-from harness import CRASH_PATTERN, wait_until
+from harness import CRASH_PATTERN
 from nemesis import Nemesis, log_event
 from network import Network
 from promises import Promise, Violation, check_promise
@@ -63,11 +63,8 @@ def start_volumes(cluster, options):
         name = f"volume-{index}"
         cluster.create_volume(name, options.volume_size, tier=TIERS[index % len(TIERS)],
                               stripes=STRIPE_COUNTS[index % len(STRIPE_COUNTS)])
-        # The agent may still be starting.
-        uri = wait_until(lambda: cluster.try_keel("volume", "attach", name).stdout.strip(),
-                         f"{name} is attached")
         volumes.append(RecordedVolume(
-            name, cluster.list_uris(uri),
+            name, cluster.list_uris(cluster.attach_volume(name)),
             options.directory / f"{name}.history",
             [f"--rate={options.rate}", f"--seed={options.seed}/{index}"]))
     run_recorder_command(volumes, "fill")
@@ -135,7 +132,7 @@ def run_faults(options):
         with check_promise(Promise.RECOVERY):
             run_recorder_command(volumes, "load")
             run_episodes(nemesis, workloads, options)
-            if nemesis.counts["damaged_page_count"]:
+            if nemesis.counts["damaged_page_count"] or nemesis.counts["damaged_block_count"]:
                 scrub_damaged_node(cluster)
             read_without_each_node(cluster, volumes, workloads)
             for volume in volumes:

@@ -166,7 +166,7 @@ class SnapshotWorkload:
     def run_client(self, copy, format_command):
         """Attaches `copy`, and returns the output of an NBD client's first successful run."""
         def try_client():
-            uri = self.cluster.repeat_keel(copy.kind, "attach", copy.name, host=copy.host).strip()
+            uri = self.cluster.attach_volume(copy.name, host=copy.host)
             result = subprocess.run(format_command(uri), capture_output=True,
                                     timeout=TIMEOUT_SECONDS)
             if result.returncode != 0:
