@@ -31,6 +31,10 @@ reached no member.
 A snapshot's export is the exception. It has no data to repair, so if neither controllers nor shards hear
 from it during a drain, it is deleted. A repair would keep a dead host's export, and so its snapshot.
 
+An attach that ended a repair lease at first waited 2 s before its first write, like a forced one. The check of P6
+found that: a volume that was attached during a rebuild had a p99 of 1.5 s. A repair serves no reads, so now only a
+wait that the repair itself has not finished passes on.
+
 ## Live migration
 
 | Option | Verdict |

@@ -89,6 +89,16 @@ TEST_F(AttachmentTest, RepairLeavesTheLeaseWithAHolderThatTheShardsHear) {
   wait_for_probe(Probe::kSwapApplied, c_.get_host());
 }
 
+TEST_F(AttachmentTest, AttachDuringTheRepairOfAReleasedVolumeDelaysNoWrite) {
+  first_.start_detach(1s);
+  wait_until([&] { return first_.is_finished(); });
+  cluster_.set_node_state(b_, api::NodeState::kDraining);
+  wait_for_probe(Probe::kRepairLease, kControllerHost);
+  const PendingOutcome outcome = start_request(start_attach(h2_), Operation::kWrite, kX);
+  cluster_.run_for(500ms);
+  EXPECT_TRUE(outcome->has_value());
+}
+
 TEST_F(AttachmentTest, HolderCompletesItsRequestsInOrderAfterARepair) {
   start_request(first_, Operation::kWrite, kX);
   const PendingOutcome last_write = start_request(first_, Operation::kWrite, kX);

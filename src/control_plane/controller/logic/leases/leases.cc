@@ -386,7 +386,9 @@ LeaseEpoch get_next_epoch(const VolumeRecord& volume) {
 void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string& holder) {
   LeaseRecord& lease = volume.lease;
   lease.epoch = get_next_epoch(volume);
-  lease.is_takeover |= lease.holder_kind != HolderKind::kNone;
+  const bool was_released = lease.holder_kind == HolderKind::kNone && !lease.is_takeover;
+  // A repair reads for no tenant, so only its own wait, if that has not ended, passes on.
+  lease.is_takeover |= lease.holder_kind == HolderKind::kClient;
   if (lease.holder_kind == HolderKind::kClient) lease.former_holder = lease.holder;
   lease.holder_kind = holder_kind;
   lease.holder = holder;
@@ -397,7 +399,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
   for (StripeRecord& stripe : volume.stripes) {
     stripe.grant_revision = kCommitRevision;
     // The previous holder may have failed over without reporting it.
-    stripe.is_clean &= !lease.is_takeover;
+    stripe.is_clean &= was_released;
   }
 }
 

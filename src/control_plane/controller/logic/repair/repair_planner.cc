@@ -153,7 +153,7 @@ std::optional<VolumeRecord> RepairPlanner::plan_own_lease(const Context& context
                                                           const VolumeRecord& volume,
                                                           Progress& progress) const {
   const Duration elapsed = context.get_observed_time(progress.since);
-  // An attach often follows a snapshot, and would have to wait for this lease's read lease.
+  // A lease for a snapshot ends at once, unless its wait for a previous holder would pass on.
   const bool is_due = elapsed >= kIdleLeaseTimeout ||
                       (progress.snapshot_epoch == volume.lease.epoch && !volume.lease.is_takeover);
   progress.is_stopped |= !progress.observation.has_work && is_due;
