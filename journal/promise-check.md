@@ -47,11 +47,40 @@ Two episodes passed at 14b41bd at first, so they proved nothing:
 | The mutation `markers_at_different_times` was dropped | Random seeds rarely stall one stripe's marker while a write on another completes | A schedule detects it |
 | The mutation `clone_starts_without_origin` was dropped | Nothing. The header of each request also carries the origin, so removing one of the two changed no result | It discards both, and a schedule detects it |
 
+## P3 to P6
+
+| Option | Why not, or why |
+|---|---|
+| Read the verdicts of `keel bench` | It is part of the product, and was written with the scheduler |
+| fio's latency logs | They count from the submission, in milliseconds, and have no `busy` |
+| The real tiers on the `nvme` profile | About 24 dedicated CPUs, and a recorder in C++. The benchmarks do that |
+| **A Python recorder on the C API and libnbd, with devices and budget 33 times slower** | It takes 4 CPUs and under 3 minutes |
+
+A recorder that stalls sees replies together, which looks like a broken cap and a missed reservation. So each record
+has the earliest time at which its reply can have arrived, and each bound counts only what is certain. Recovery is
+measured by counting the blocks of ciphertext in the new store's file, because its duration includes seconds of leases
+and reports, which would hide a rate that is a fifth too high.
+
+Each figure is a ratio to its bound. The first column has two runs on a guest with a load average of 15 to 40.
+
+| Check | Keel | Broken implementation |
+|---|---|---|
+| Highest second ÷ 1.05 caps | 0.978 to 0.985 | 1.64 without the holder's gates; 8.8 with `fifo` |
+| Reservation ÷ lowest second; with a node down | 0.985 to 0.989; 0.945 to 0.947 | 30; 41 with `fifo` |
+| Longest accepted request ÷ 1.5 s, at twice a cap | 0.67 | Requests never complete if nothing is `busy` |
+| The agent's growth ÷ 160 MiB | 0.04 to 0.05 | 6.4 without flow control |
+| Recovery's highest second ÷ 1.05 limits | 0.945 | 1.14 with a limit of 30% instead of 25% |
+| Recovery's reservation ÷ its rate | 0.47 to 0.48 | 14 without a reservation |
+| p99 ÷ budget | 0.33 to 0.76 | 2.8 to 5.9 over NBD with `fifo`, and `busy` replies in the library |
+
+The first aggressors used only the library, whose `busy` replies kept the shards below saturation. Half now use NBD.
+The first complete run found that [an attach during a repair](attachments.md#resuming-after-a-repair) stalled writes.
+
 ## Left out
 
 - No snapshot is taken between a client's death and its successor's first reads. Writes that the volume has accepted
   still complete then, and nothing orders them with a snapshot.
-- The recorder uses no TLS, vhost-user or native client.
+- The recorder of the fault runs uses no TLS, vhost-user or native client.
 
 ## A read that waited for 180 s
 

@@ -1,8 +1,10 @@
 #!/usr/bin/python3
-"""Checks the promises about durability and consistency on real clusters, and prints a verdict for
-each. Every run of run_faults.py has a cluster of its own, so one violation hides no other.
+"""Checks the promises on real clusters, and prints a verdict for each. Every run of run_faults.py
+has a cluster of its own, so one violation hides no other. run_load.py follows alone, because it
+measures time: it needs 4 CPUs that other programs leave mostly idle.
 
-Needs root, for the partitions. The exit code is 0 only if every promise was checked and kept.
+The faults need root, for the partitions. The exit code is 0 only if every promise was checked and
+kept.
 """
 
 import argparse
@@ -20,7 +22,7 @@ from pathlib import Path
 from directed_episodes import DIRECTED_EPISODES
 from harness import DevCluster
 from network import can_partition
-from promises import Promise
+from promises import LOAD_PROMISES, Promise
 
 CPU_COUNT_MAX = 8
 CONCURRENT_RUN_COUNT = 6
@@ -30,18 +32,18 @@ EPISODE_FLAGS = {"trim_full_stores": ["--store-size=128MiB"],
 
 
 def list_runs(seconds):
-    """Returns the flags of each run, by its name."""
+    """Returns the flags of each run of run_faults.py, by its name."""
     return {name: [*flags, f"--seconds={seconds}"] for name, flags in RANDOM_RUNS.items()} | {
         name: [f"--episode={name}", f"--seconds={seconds / 4}", "--volume-size=4MiB",
                *EPISODE_FLAGS.get(name, [])] for name in DIRECTED_EPISODES}
 
 
-def execute_run(directory, flags):
-    """Returns the result of run_faults.py, or None if it has failed without one."""
+def execute_run(script_name, directory, flags):
+    """Returns the result of the script, or None if it has failed without one."""
     with directory.with_suffix(".log").open("w") as log:
         subprocess.run(
-            ["setpriv", "--pdeathsig=KILL", Path(__file__).with_name("run_faults.py"),
-             f"--directory={directory}", "--partitions", *flags], stdout=log, stderr=log)
+            ["setpriv", "--pdeathsig=KILL", Path(__file__).with_name(script_name),
+             f"--directory={directory}", *flags], stdout=log, stderr=log)
     # The stores of a failed run move from shared memory to its directory.
     if (directory / "cluster/dev-cluster.toml").exists():
         DevCluster(directory / "cluster").run_dev("down")
@@ -52,7 +54,7 @@ def execute_run(directory, flags):
     return result
 
 
-def print_verdicts(results):
+def print_verdicts(promises, results):
     """Takes each run's result by its name. Returns whether every promise was checked and kept."""
     counts = collections.Counter()
     messages = collections.defaultdict(list)
@@ -61,7 +63,8 @@ def print_verdicts(results):
         for violation in result["violations"]:
             messages[Promise[violation["promise"]]].append(f"{name}: {violation['message']}")
     verdicts = set()
-    for promise in Promise:
+    promises = [promise for promise in Promise if promise in promises or messages[promise]]
+    for promise in promises:
         is_checked = all(counts[name] for name in promise.count_names)
         verdict = "VIOLATED" if messages[promise] else "kept" if is_checked else "UNCHECKED"
         verdicts.add(verdict)
@@ -79,8 +82,11 @@ def main():
     parser.add_argument("--seconds", type=float, default=180,
                         help="duration of the random faults; each directed episode repeats for a "
                              "quarter of it (default: 180)")
+    parser.add_argument("--only", choices=["faults", "load"],
+                        help="checks only the promises about data, or only P3 to P6")
     options = parser.parse_args()
-    if not can_partition():
+    fault_runs = {} if options.only == "load" else list_runs(options.seconds)
+    if fault_runs and not can_partition():
         sys.exit("cannot filter packets in a new network namespace; run as root, with nftables")
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CPU_COUNT_MAX])
 
@@ -88,12 +94,17 @@ def main():
     directory = Path(tempfile.mkdtemp(prefix="keel-", dir="/var/tmp"))
     print(f"The histories and logs are in {directory}, and stay after a failure.", file=sys.stderr)
     with ThreadPoolExecutor(CONCURRENT_RUN_COUNT) as executor:
-        runs = {name: executor.submit(execute_run, directory / name,
-                                      [f"--seed={100 * options.seed + index}", *flags])
-                for index, (name, flags) in enumerate(list_runs(options.seconds).items())}
-    results = {name: run.result() for name, run in runs.items() if run.result()}
-    are_kept = print_verdicts(results)
-    if missing_names := runs.keys() - results.keys():
+        runs = {name: executor.submit(
+                    execute_run, "run_faults.py", directory / name,
+                    [f"--seed={100 * options.seed + index}", "--partitions", *flags])
+                for index, (name, flags) in enumerate(fault_runs.items())}
+    results = {name: run.result() for name, run in runs.items()}
+    if options.only != "faults":
+        results["load"] = execute_run("run_load.py", directory / "load", [f"--seed={options.seed}"])
+    promises = {"faults": set(Promise) - LOAD_PROMISES, "load": LOAD_PROMISES, None: Promise}
+    are_kept = print_verdicts(promises[options.only],
+                              {name: result for name, result in results.items() if result})
+    if missing_names := [name for name, result in results.items() if not result]:
         sys.exit(f"the check is incomplete: no result from {', '.join(sorted(missing_names))}")
     if not are_kept:
         sys.exit(1)

@@ -271,8 +271,8 @@ def damage_data_blocks(nemesis):
 
 
 def scrub_damaged_node(cluster):
-    """Finds the damaged blocks that nobody has read. Until then, the stop of another node would be a
-    second fault.
+    """Finds the damaged blocks that nobody has read. Until then, the stop of another node would be
+    a second fault.
     """
     node = cluster.nodes[0]
     node.stop()

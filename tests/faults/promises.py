@@ -1,4 +1,4 @@
-"""What Keel promises about durability and consistency, and the evidence that a run counts."""
+"""What Keel promises and the evidence that a run counts."""
 
 import contextlib
 import enum
@@ -32,10 +32,25 @@ class Promise(enum.Enum):
     FULL_STORES = ("A full store with snapshots answers reads and trims", "full_trim_count")
     RECOVERY = ("After faults, I/O resumes, commands succeed and the cluster heals unaided",
                 "episode_count")
+    CAPS = ("P3: in any second, a volume exceeds its caps by at most 5%", "capped_request_count")
+    RESERVATIONS = ("P4: every volume of a fully booked cluster gets its reservation, also with "
+                    "skew and without a node", "reserved_window_count", "degraded_window_count")
+    BUSY_REPLIES = ("P5: excess requests get a fast busy error, and the others a bounded delay",
+                    "busy_count")
+    BOUNDED_MEMORY = ("P5: an NBD client's backlog stays out of the agent", "backlog_request_count")
+    RECOVERY_BUDGET = ("P5: recovery stays within its limit, and gets its reservation",
+                       "idle_rebuild_block_count", "loaded_rebuild_block_count")
+    TAIL_LATENCY = ("P6: no tenant pushes a well-behaved volume's p99 above its budget",
+                    "latency_sample_count", "rebuild_latency_sample_count")
 
     def __init__(self, statement, *count_names):
         self.statement = statement
         self.count_names = count_names
+
+
+# run_load.py checks these, and run_faults.py the others.
+LOAD_PROMISES = {Promise.CAPS, Promise.RESERVATIONS, Promise.BUSY_REPLIES, Promise.BOUNDED_MEMORY,
+                 Promise.RECOVERY_BUDGET, Promise.TAIL_LATENCY}
 
 
 class Violation(Exception):

@@ -7,6 +7,7 @@ The bugs are applied one at a time to a copy of the source, so the work tree is 
 import argparse
 import contextlib
 import dataclasses
+import json
 import os
 import re
 import shutil
@@ -31,6 +32,7 @@ class Mutation:
     schedule: str | None = None
     schedule_program: str = "simulation_test"
     cluster_test: str | None = None
+    load_phase: str | None = None
     # The `file` and `find` of an assertion that would stop the bug before a checker sees it.
     removed_assertion: dict[str, str] | None = None
 
@@ -97,6 +99,18 @@ def run_cluster_test(directory: Path, name: str, job_count: int) -> str | None:
     return name if b"1 failed" in result.stdout else None
 
 
+def run_load_phase(directory: Path, name: str, job_count: int) -> str | None:
+    """Builds and runs a phase of tests/faults/run_load.py. Returns its first violation."""
+    build_program(directory, "lib/libkeel.so", job_count)
+    environment = os.environ | {"KEEL_BINARY": str(build_program(directory, "bin/keel", job_count))}
+    with tempfile.TemporaryDirectory(prefix="keel-load-") as run_directory:
+        subprocess.run([directory / "tests/faults/run_load.py", f"--directory={run_directory}/run",
+                        f"--phase={name}"], env=environment, capture_output=True)
+        violations = [violation for path in Path(run_directory).glob("run/result.json")
+                      for violation in json.loads(path.read_text())["violations"]]
+    return "{promise}, {message}".format(**violations[0]) if violations else None
+
+
 def find_failure(directory: Path, options: argparse.Namespace) -> str | None:
     """Builds and runs the simulator. Returns the failure of the lowest seed, if any failed."""
     output = subprocess.run(
@@ -121,6 +135,8 @@ def detect_mutation(mutation: Mutation, directory: Path, options: argparse.Names
             path.write_text(edit.apply(original_text))
         if mutation.cluster_test:
             failure = run_cluster_test(directory, mutation.cluster_test, options.jobs)
+        elif mutation.load_phase:
+            failure = run_load_phase(directory, mutation.load_phase, options.jobs)
         elif mutation.schedule:
             failure = run_schedule(directory, mutation, options.jobs)
         else:
