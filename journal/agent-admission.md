@@ -62,3 +62,17 @@ for 100 ms, and the others for 200 µs. Open loop with 300 volumes, one run each
 `bench/vhost --case booked` also books a core (67,285 IOPS) with 128 open-loop volumes that offer 1.1 times their reservations.
 They completed all of it in every second through both protocols, with a p99 of 0.6 to 2.9 ms. `--case memory` has 500 exports with eight
 1 MiB writes each: the agent kept 1,112 MiB through NBD, and 129 MiB through vhost-user.
+
+## The factor 3 was too small
+
+A later run measured 75,000 IOPS on a vCPU that then slowed down, and 128 open-loop volumes got as little as 0.69 of their reservations. With
+fixed bookings, offering 0.95 of them in writes:
+
+| Booked kIOPS | 60 | 75 | 90 |
+|---|---|---|---|
+| Completed, two runs | 57, 57 | 61, 59 | 50, 76 |
+| p99, ms | 80, 1.1 | 1,061, 801 | 2,038, 935 |
+
+An overloaded core does not recover by batching. It takes 13 to 20 µs a write, 60% of it in Keel's own functions with none above 5%, against 29% of 4 µs
+for one volume. The likely cause is cache misses, because it serves 128 volumes in turn; the guest has no performance counters. The calibration, which took 3.3 to
+5.7 µs on one machine, cannot see that. So the factor is now 5, and the result at most 45,000.

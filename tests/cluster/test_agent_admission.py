@@ -36,4 +36,6 @@ def test_measured_capacity_admits_a_premium_volume(start_cluster):
     set_core_capacity(cluster, "")
     cluster.create_volume("orders", "1MiB", tier="premium")
     cluster.attach_volume("orders")
-    assert "measured the capacity of a core" in (cluster.directory / "agent/log").read_text()
+    log = (cluster.directory / "agent/log").read_text()
+    capacity_iops, = re.findall(r"measured the capacity of a core.*core_capacity_iops=(\d+)", log)
+    assert 20_000 <= int(capacity_iops) <= 45_000

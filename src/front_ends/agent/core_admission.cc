@@ -15,10 +15,13 @@ namespace {
 // Smaller ones would all go to the core that has one large reservation fewer, whatever their caps.
 constexpr std::uint64_t kLargeReservationIops = 2000;
 constexpr std::uint64_t kNbdCostFactor = 2;
-// The booked time of a request, as a multiple of the client engine's time for a batched write.
-constexpr int kOverheadFactor = 3;
+// The booked time of a request, as a multiple of the client engine's time for a batched write. With
+// 128 volumes, whose state does not fit the cache, a write took up to four times as long.
+constexpr int kOverheadFactor = 5;
 // A slower result comes from emulation or instrumentation.
 constexpr std::uint64_t kMeasuredIopsMin = 20'000;
+// Cache misses take as long on a faster CPU, and a virtual one may lose 40% of its speed later.
+constexpr std::uint64_t kMeasuredIopsMax = 45'000;
 
 std::uint64_t get_booked_iops(std::uint64_t reservation_iops, Protocol protocol) {
   return reservation_iops * (protocol == Protocol::kNbd ? kNbdCostFactor : 1);
@@ -26,8 +29,8 @@ std::uint64_t get_booked_iops(std::uint64_t reservation_iops, Protocol protocol)
 
 std::uint64_t measure_core_capacity() {
   const Duration write_cost = node::measure_client_write_cost();
-  const std::uint64_t capacity_iops =
-      std::max<std::uint64_t>(1s / (kOverheadFactor * write_cost), kMeasuredIopsMin);
+  const std::uint64_t capacity_iops = std::clamp<std::uint64_t>(1s / (kOverheadFactor * write_cost),
+                                                                kMeasuredIopsMin, kMeasuredIopsMax);
   logging::log_info("measured the capacity of a core",
                     {{"write_ns", write_cost / 1ns}, {"core_capacity_iops", capacity_iops}});
   return capacity_iops;
