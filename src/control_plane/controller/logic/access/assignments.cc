@@ -83,9 +83,9 @@ void set_assignment(VolumeRecord& volume, std::string_view host_name, bool is_as
 
 std::vector<const VolumeRecord*> list_assigned_volumes(const ClusterState& state,
                                                        std::string_view host_name) {
-  std::vector<const VolumeRecord*> volumes;
-  for (const auto& [name, volume] : state.get_volumes())
-    if (volume->is_assigned_to(host_name)) volumes.push_back(volume.get());
+  std::vector<const VolumeRecord*> volumes = state.list_host_volumes(host_name);
+  std::erase_if(volumes,
+                [&](const VolumeRecord* volume) { return !volume->is_assigned_to(host_name); });
   return volumes;
 }
 

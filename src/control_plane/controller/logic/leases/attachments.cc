@@ -147,11 +147,7 @@ Transaction plan_suspensions(const Context& context, std::span<const api::Holder
 }
 
 bool is_holder_on_host(std::string_view holder, std::string_view host) {
-  constexpr std::string_view kAgentPrefix = "agent@";
-  if (holder.starts_with("pid-") && holder.substr(holder.find('@') + 1) == host) return true;
-  return holder == host ||
-         (holder.starts_with(kAgentPrefix) &&
-          holder.substr(0, holder.rfind('/')).substr(kAgentPrefix.size()) == host);
+  return holder == host || get_holder_host(holder) == host;
 }
 
 bool is_attached_on_host(const LeaseRecord& lease, std::string_view host) {
@@ -161,9 +157,10 @@ bool is_attached_on_host(const LeaseRecord& lease, std::string_view host) {
 
 std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
                                                    std::string_view host) {
-  std::vector<const VolumeRecord*> volumes;
-  for (const auto& [name, volume] : state.get_volumes())
-    if (is_attached_on_host(volume->lease, host)) volumes.push_back(volume.get());
+  std::vector<const VolumeRecord*> volumes = state.list_host_volumes(host);
+  std::erase_if(volumes, [&](const VolumeRecord* volume) {
+    return !is_attached_on_host(volume->lease, host);
+  });
   return volumes;
 }
 

@@ -24,8 +24,7 @@ void remove_standby(VolumeRecord& volume);
 // Returns the next writes for those of `reports` that have a suspension.
 Transaction plan_suspensions(const Context& context, std::span<const api::HolderReport> reports);
 
-// `host` is a holder's name, or its part NAME: an agent's holder is "agent@NAME/AGENT_ID", and that
-// of the library is "pid-NUMBER@NAME".
+// `host` is a holder's name, or the result of get_holder_host.
 bool is_holder_on_host(std::string_view holder, std::string_view host);
 // Both count an attachment in standby too.
 bool is_attached_on_host(const LeaseRecord& lease, std::string_view host);

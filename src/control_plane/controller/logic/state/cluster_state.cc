@@ -411,6 +411,16 @@ std::vector<const VolumeRecord*> ClusterState::list_lineage(const VolumeRecord& 
   return lineage;
 }
 
+std::vector<const VolumeRecord*> ClusterState::list_host_volumes(std::string_view name) const {
+  std::vector<const VolumeRecord*> volumes;
+  for (const VolumeId volume_id : host_index_.list_volume_ids(name))
+    volumes.push_back(find_volume(volume_id));
+  std::ranges::sort(volumes, {}, [](const VolumeRecord* volume) {
+    return std::tie(volume->tenant, volume->name);
+  });
+  return volumes;
+}
+
 std::uint64_t ClusterState::get_family_size(VolumeId family_id) const {
   return get_or_empty(family_sizes_, family_id);
 }
@@ -446,6 +456,7 @@ void ClusterState::index_lineage(const VolumeRecord& volume, bool is_added) {
 void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   if (!volume.is_reader) index_usage(volume, is_added);
   if (volume.lineage) index_lineage(volume, is_added);
+  host_index_.index_volume(volume, is_added);
   adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
   if (volume.origin) adjust_index(clone_ids_, volume.origin->volume_id, volume.volume_id, is_added);
   if (volume.lease.holder_kind != HolderKind::kNone)

@@ -150,6 +150,8 @@ class ClusterState {
   FamilyStores list_family_stores(const FamilyKey& key) const {
     return family_index_.list_stores(key, find_volume(key.family_id));
   }
+  // Returns the volumes of HostIndex::list_volume_ids, in the order of get_volumes.
+  std::vector<const VolumeRecord*> list_host_volumes(std::string_view name) const;
   HostStores list_host_stores(const std::string& host_name) const {
     return host_index_.list_stores(host_name);
   }

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "control_plane/controller/logic/state/policy.h"
 #include "control_plane/controller/logic/state/records.h"
 
@@ -27,13 +29,23 @@ struct HostStores {
   double get_mean_member_count() const { return 1.0 * member_count / member_counts.size(); }
 };
 
-// Where the members of each compute host's volumes are, by VolumeRecord::get_placement_host.
+// Returns the part NAME of an agent's holder, "agent@NAME/AGENT_ID", or of the library's,
+// "pid-NUMBER@NAME". Returns any other `holder` whole.
+std::string_view get_holder_host(std::string_view holder);
+
+// The volumes of each compute host, and where their members are.
 class HostIndex {
  public:
+  void index_volume(const VolumeRecord& volume, bool is_added);
+  // Includes all volumes that are assigned to `name`, or whose holder or its host has that name.
+  std::set<VolumeId> list_volume_ids(std::string_view name) const;
+
+  // A stripe counts for VolumeRecord::get_placement_host.
   void index_stripe(const VolumeRecord& volume, std::size_t stripe_index, bool is_added);
   HostStores list_stores(const std::string& host_name) const;
 
  private:
+  std::set<std::pair<std::string, VolumeId>> volume_ids_;  // With a host's name.
   absl::flat_hash_map<std::string, HostStores> hosts_;
 };
 
