@@ -91,6 +91,26 @@ def test_tenant_keeps_the_io_of_renamed_and_deleted_volumes_and_of_snapshots(sta
         "allocated_bytes": 0, "io": tenant["io"]}]
 
 
+def test_snapshots_from_before_a_rollback_count_until_they_are_deleted(start_cluster):
+    cluster = start_cluster(media="ram")
+    cluster.create_volume("data", "8MiB", stripes=2)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    cluster.run_keel("snapshot", "create", "data@empty")
+    disk.write_range(0, 2 * MIB)
+    cluster.run_keel("snapshot", "create", "data@written")
+    disk.write_range(2 * MIB, 4 * MIB)
+    wait_for_usage(cluster, allocated_bytes=6 * MIB)
+    cluster.detach_and_wait_until_clean("data")
+
+    cluster.run_keel("volume", "rollback", "data@empty")
+    CheckedDisk(cluster.attach_volume("data")).write_range(0, MIB)
+    wait_for_usage(cluster, allocated_bytes=3 * MIB)
+    assert cluster.query_json("usage", "tenants")[0]["allocated_bytes"] == 3 * MIB
+
+    cluster.run_keel("snapshot", "delete", "data@written")
+    wait_for_usage(cluster, allocated_bytes=MIB)
+
+
 def test_only_an_administrator_sees_the_usage_of_other_tenants(start_cluster):
     cluster = start_cluster(media="ram")
     tenants = {name: create_tenant(cluster, name) for name in ("a", "b")}

@@ -20,7 +20,7 @@ struct MeteredVolume {
   std::uint64_t size_bytes = 0;
   std::uint64_t reservation_iops = 0;
   // An upper bound of one copy of the data of the volume and of its snapshots. It includes the
-  // blocks that a clone shares with its origin.
+  // blocks that a clone, or a volume after a rollback, shares with its origin.
   std::uint64_t allocated_bytes = 0;
   IoTotals io;  // The totals since the volume's creation.
 };

@@ -1,11 +1,21 @@
 #include "control_plane/controller/logic/metering/usage_report.h"
 
+#include "common/base/geometry.h"
+
 namespace keel::controller {
 namespace {
 
-std::uint64_t sum_allocated_bytes(const VolumeRecord& volume) {
+// Only the snapshots of a predecessor count, and not the writes that the rollback has discarded.
+std::uint64_t sum_allocated_bytes(const ClusterState& state, const VolumeRecord& volume) {
   std::uint64_t allocated_bytes = 0;
-  for (const StripeRecord& stripe : volume.stripes) allocated_bytes += stripe.allocated_bytes;
+  for (const VolumeRecord* record : state.list_lineage(volume)) {
+    for (const StripeRecord& stripe : record->stripes) {
+      allocated_bytes +=
+          record->is_predecessor()
+              ? std::min(stripe.allocated_bytes, stripe.snapshot_block_count * kBlockBytes)
+              : stripe.allocated_bytes;
+    }
+  }
   return allocated_bytes;
 }
 
@@ -19,7 +29,7 @@ api::MeteredTenant meter_tenant(const ClusterState& state, const std::string& na
     const VolumeRecord& volume = *entry->second;
     tenant.io += volume.io.totals;
     if (!volume.is_reader && !volume.is_predecessor())
-      tenant.allocated_bytes += sum_allocated_bytes(volume);
+      tenant.allocated_bytes += sum_allocated_bytes(state, volume);
   }
   return tenant;
 }
@@ -36,7 +46,7 @@ api::MeteredVolumePage list_metered_volumes(const Context& context, const PageRe
                             .tier = volume->tier.name,
                             .size_bytes = volume->size_bytes,
                             .reservation_iops = volume->qos.reservation_iops,
-                            .allocated_bytes = sum_allocated_bytes(*volume),
+                            .allocated_bytes = sum_allocated_bytes(context.state, *volume),
                             .io = volume->io.totals});
   }
   return page;
