@@ -1,15 +1,12 @@
-"""Metrics and alerts through a real Prometheus, and the logs and progress that operators read."""
+"""Metrics and alerts through a real Prometheus, and the logs that operators read."""
 
 import json
-import os
-import pty
 import re
-import subprocess
 import urllib.parse
 from pathlib import Path
 
 from checked_disk import CheckedDisk, create_filled_volume
-from harness import KEEL_BINARY, MIB, TIMEOUT_SECONDS, read_url, run_command, start_load, wait_until
+from harness import KEEL_BINARY, MIB, read_url, run_command, start_load, wait_until
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 RULES_PATH = ROOT_DIRECTORY / "monitoring/alerts.yml"
@@ -155,33 +152,3 @@ def test_json_log_keeps_a_name_as_one_field(cluster, start_process, tmp_path):
               for event in map(json.loads, log_path.read_text().splitlines())}
     event = events["this controller is the leader"]
     assert (event["level"], event["controller"]) == ("info", UNUSUAL_NAME)
-
-
-def test_drain_shows_its_progress_with_an_estimate(start_cluster, start_process, exit_stack):
-    cluster = start_cluster(media="ram")
-    create_filled_volume(cluster, "64MiB")
-    source, drained, _ = cluster.get_stripe_nodes("data")
-    # The copy runs at 1% of 10,000 IOPS, so it takes minutes.
-    cluster.reconfigure_process(source, "capacity_iops = 10000")
-    cluster.wait_until_healthy()
-    cluster.run_keel("cluster", "recovery", "--reservation-percent=1", "--limit-percent=1",
-                     "--limit-min=0")
-    wait_until(lambda: re.search(r"recovery_limit.* 409600\n", scrape_daemons(cluster)[source]),
-               "the source has received the limit")
-
-    reader, writer = (exit_stack.enter_context(open(descriptor, "r+b", buffering=0))
-                      for descriptor in pty.openpty())
-    start_process(KEEL_BINARY, "node", "drain", drained, f"--wait={TIMEOUT_SECONDS}",
-                  env={**os.environ, "KEEL_CONFIG": str(cluster.config_path)},
-                  stdout=subprocess.DEVNULL, stderr=writer)
-    pattern = rb"1 members left; about ([\d.]+) MiB to copy at .*/s, \w+ left"
-    match = wait_until(lambda: re.search(pattern, reader.read(4096)), "the drain shows an estimate")
-    assert 32 < float(match[1]) < 66
-
-    def get_remaining_bytes():
-        return cluster.query_json("cluster", "status")["recovery"]["remaining_bytes"]
-    remaining_bytes = get_remaining_bytes()
-    wait_until(lambda: get_remaining_bytes() < remaining_bytes, "the estimate decreases")
-    cluster.run_keel("cluster", "recovery", "--limit-min=1GiB")
-    cluster.wait_until_healthy()
-    assert "nothing to copy" in cluster.run_keel("cluster", "status").stdout

@@ -63,7 +63,12 @@ void finish_restore(Duration timeout, Format format) {
 
 void add_backup_commands(CLI::App& controller) {
   add_file_command(controller, "backup", "Copy the control plane's records from etcd to a file",
-                   controller::write_backup);
+                   [](const ControllerConfig& config, const std::filesystem::path& path) {
+                     BackupSummary summary;
+                     call_with_progress("reading the records from etcd",
+                                        [&] { summary = controller::write_backup(config, path); });
+                     return summary;
+                   });
 
   const auto options = std::make_shared<controller::RestoreOptions>();
   CLI::App& restore = add_file_command(

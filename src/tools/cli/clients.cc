@@ -1,6 +1,7 @@
 #include "tools/cli/clients.h"
 
 #include <CLI/CLI.hpp>
+#include <future>
 #include <thread>
 
 #include "common/config/client_config.h"
@@ -58,6 +59,13 @@ bool poll_controllers(Duration timeout,
     std::this_thread::sleep_for(kPollInterval);
   }
   return !get_pending(client);
+}
+
+void call_with_progress(std::string_view text, const std::function<void()>& call) {
+  logging::ProgressLine progress;
+  std::future<void> result = std::async(std::launch::async, call);
+  while (result.wait_for(kPollInterval) == std::future_status::timeout) progress.show_text(text);
+  result.get();
 }
 
 }  // namespace keel::cli

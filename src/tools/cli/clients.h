@@ -26,4 +26,7 @@ using Pending = std::optional<std::string>;
 bool poll_controllers(Duration timeout,
                       const std::function<Pending(api::ControlClient&)>& get_pending);
 
+// Runs `call`, and shows `text` as progress while it blocks.
+void call_with_progress(std::string_view text, const std::function<void()>& call);
+
 }  // namespace keel::cli

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/logging/progress.h"
 #include "tools/cli/arguments.h"
 #include "tools/cli/clients.h"
 #include "tools/cli/commands.h"
@@ -53,11 +54,10 @@ void initialize_cluster(const setup::ClusterFilesOptions& options, Format format
 void rotate_cluster_key(Format format) {
   api::ControlClient client = connect_to_controllers();
   api::KeyRotation rotation;
-  TimePoint progress_time;
-  while ((rotation = client.rotate_cluster_key()).remaining_volume_count > 0) {
-    if (BootClock::now() < progress_time) continue;
-    progress_time = BootClock::now() + 1s;
-    fmt::print(stderr, "{} volume keys remain\n", format_count(rotation.remaining_volume_count));
+  for (logging::ProgressLine progress;
+       (rotation = client.rotate_cluster_key()).remaining_volume_count > 0;) {
+    progress.show_text(
+        fmt::format("{} volume keys remain", format_count(rotation.remaining_volume_count)));
   }
   if (format == Format::kJson) return print_control_json(rotation);
   fmt::print("The last key in cluster.keys, {}, wraps every volume key.\n",

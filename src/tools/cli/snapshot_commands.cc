@@ -33,6 +33,14 @@ void print_snapshot(const SnapshotInfo& snapshot, Format format) {
                {"Attached to:", snapshot.holder.value_or("-")}});
 }
 
+void create_snapshot(const SnapshotName& name, Format format) {
+  SnapshotInfo snapshot;
+  call_with_progress("waiting for the volume's holder to take the snapshot", [&] {
+    snapshot = connect_to_controllers().create_snapshot({name.volume_name, name.name});
+  });
+  print_snapshot(snapshot, format);
+}
+
 std::vector<SnapshotInfo> list_all_snapshots(api::ControlClient& client) {
   std::vector<SnapshotInfo> snapshots;
   for (const api::VolumeInfo& volume : client.list_volumes()) {
@@ -84,12 +92,8 @@ CLI::App& add_snapshot_command(CLI::App& group, const std::string& command_name,
 
 void add_snapshot_commands(CLI::App& app) {
   CLI::App& group = add_group(app, "snapshot", "Create, attach, inspect and delete snapshots");
-  add_snapshot_command(
-      group, "create", "Take a crash-consistent snapshot of a volume",
-      [](const SnapshotName& name, Format format) {
-        print_snapshot(connect_to_controllers().create_snapshot({name.volume_name, name.name}),
-                       format);
-      });
+  add_snapshot_command(group, "create", "Take a crash-consistent snapshot of a volume",
+                       create_snapshot);
   const auto volume_name = std::make_shared<std::optional<std::string>>();
   add_command(group, "list", "Print the snapshots of one volume or of all, the oldest first",
               [volume_name](Format format) { print_snapshots(*volume_name, format); })

@@ -341,10 +341,13 @@ void add_attach_flags(CLI::App& command, AttachFlags& flags) {
 
 void attach_volume(const std::string& name, const AttachFlags& flags, Format format) {
   const agent::AgentClient client = connect_to_agent();
-  agent::AttachmentInfo attachment = client.attach_volume(
-      name, {.is_forced = flags.is_forced,
-             .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd,
-             .is_standby = flags.is_standby});
+  agent::AttachmentInfo attachment;
+  call_with_progress("waiting for the agent to get the lease and open the stripes", [&] {
+    attachment = client.attach_volume(
+        name, {.is_forced = flags.is_forced,
+               .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd,
+               .is_standby = flags.is_standby});
+  });
   if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
   if (format == Format::kJson) return print_json(attachment);
   fmt::print("{}\n", attachment.uri);
@@ -355,7 +358,8 @@ void add_detach_flag(CLI::App& command, bool& is_forced) {
 }
 
 void detach_volume(const std::string& name, bool is_forced, Format format) {
-  connect_to_agent().detach_volume(name, is_forced);
+  call_with_progress("waiting for the agent to close the export and release the lease",
+                     [&] { connect_to_agent().detach_volume(name, is_forced); });
   if (format == Format::kJson) print_json({{"detached", name}});
 }
 
