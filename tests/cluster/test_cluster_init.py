@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import signal
 import ssl
 import tempfile
@@ -193,3 +194,19 @@ def test_invalid_settings_change_nothing(deployment, settings, message):
     assert message in deployment.write_files(
         settings.format(deployment.get_address(11)), expected_exit_code=1).stderr
     assert deployment.read_files() == files
+
+
+def test_former_control_machine_keeps_no_secret_of_the_control_plane(deployment):
+    deployment.hosts["control"] = [1, 2, 11]
+    deployment.write_files(SETTINGS)
+    expected_files = deployment.read_files()
+
+    deployment.hosts["control"] = [1, 2, 3]
+    error = deployment.write_files(expected_exit_code=1).stderr
+    assert deployment.read_files() == expected_files
+
+    for name in re.search("first delete (.*?) from", error)[1].split(", "):
+        deployment.get_path(11, name).unlink()
+    deployment.write_files()
+    assert {path.name for path in deployment.get_path(11).iterdir()} == {
+        "ca.pem", "node.token", "node.toml"}

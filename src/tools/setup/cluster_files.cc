@@ -1,6 +1,9 @@
 #include "tools/setup/cluster_files.h"
 
+#include <fmt/format.h>
+
 #include "common/config/files.h"
+#include "keel/status.h"
 #include "tools/setup/config_check.h"
 #include "tools/setup/config_format.h"
 #include "tools/setup/config_generator.h"
@@ -26,6 +29,28 @@ fs::path prepare_directory(const fs::path& output_directory, const Machine& mach
       config::write_private_file(directory / name, text);
   }
   return directory;
+}
+
+// The operator installs a machine's whole directory, which must not keep the cluster's secrets.
+void check_former_control_machines(const fs::path& root, const AddressList& machines) {
+  for (const auto* list : {&machines.storage, &machines.compute}) {
+    for (const Machine& machine : *list) {
+      if (std::ranges::count(machines.control, machine.name, &Machine::name) > 0 ||
+          !fs::exists(root / machine.name / kClusterKeysFileName)) {
+        continue;
+      }
+      throw Error(
+          StatusCode::kConflict,
+          fmt::format(
+              "{} is no longer a control machine; first delete {} from {} and from its /etc/keel",
+              machine.name,
+              fmt::join(std::array{"controller.toml", kEtcdConfigFileName, kCertificateFileName,
+                                   kPrivateKeyFileName, kTokensFileName, kClusterSecretFileName,
+                                   kClusterKeysFileName},
+                        ", "),
+              (root / machine.name).native()));
+    }
+  }
 }
 
 void write_credentials(const ClusterFilesOptions& options, const AddressList& machines,
@@ -85,6 +110,7 @@ ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
   const fs::path& root = options.output_directory;
   if (options.adds_cluster_key || options.renews_certificates) Credentials::check_existing(root);
   const AddressList machines = load_address_list(options.address_list);
+  check_former_control_machines(root, machines);
 
   const fs::path applied_path = root / kAppliedSettingsFileName;
   Settings previous_settings;
