@@ -2,11 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <libnbd.h>
 
 #include <cerrno>
 #include <optional>
 #include <utility>
+
+#include "tools/bench/nbd_library.h"
 
 namespace keel::bench {
 namespace {
@@ -46,21 +47,22 @@ class NbdTransport::Connection {
   Connection(reactor::Epoll& epoll, const VolumePlan& volume)
       : sends_flushes_(volume.group->sends_flushes) {
     // BlockVerifier detects a buffer that a read did not fill, so libnbd need not clear it.
-    if (!handle_ || nbd_set_pread_initialize(handle_.get(), false) < 0 ||
-        nbd_add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION) < 0 ||
-        nbd_connect_uri(handle_.get(), volume.uri.c_str()) < 0) {
+    if (!handle_ || nbd_.set_pread_initialize(handle_.get(), false) < 0 ||
+        nbd_.add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION) < 0 ||
+        nbd_.connect_uri(handle_.get(), volume.uri.c_str()) < 0) {
       throw Error(StatusCode::kUnavailable,
-                  fmt::format("cannot connect to {}: {}", volume.uri, nbd_get_error()));
+                  fmt::format("cannot connect to {}: {}", volume.uri, nbd_.get_error()));
     }
-    check_export_size(volume, std::max<std::int64_t>(nbd_get_size(handle_.get()), 0));
+    check_export_size(volume, std::max<std::int64_t>(nbd_.get_size(handle_.get()), 0));
     if (volume.group->action == PeriodicAction::kTrim && volume.group->size_bytes > UINT32_MAX) {
       throw Error(StatusCode::kInvalidArgument,
                   fmt::format("group {}: one NBD command trims less than 4 GiB; lower the size",
                               volume.group->name));
     }
-    write_flags_ = nbd_can_fua(handle_.get()) == 1 ? LIBNBD_CMD_FLAG_FUA : 0;
+    write_flags_ = nbd_.can_fua(handle_.get()) == 1 ? LIBNBD_CMD_FLAG_FUA : 0;
     // libnbd closes its descriptor when the connection fails, but a watched one must stay open.
-    descriptor_ = reactor::FileDescriptor{fcntl(nbd_aio_get_fd(handle_.get()), F_DUPFD_CLOEXEC, 0)};
+    descriptor_ =
+        reactor::FileDescriptor{fcntl(nbd_.aio_get_fd(handle_.get()), F_DUPFD_CLOEXEC, 0)};
     watch_.emplace(epoll, descriptor_.get(), [this](std::uint32_t events) { notify(events); });
     if (!update_events()) reactor::throw_system_error("watch", volume.uri);
   }
@@ -70,13 +72,13 @@ class NbdTransport::Connection {
     const std::int64_t cookie = start_command(request);
     if (sends_flushes_ && request.operation == Operation::kWrite) {
       has_failed_flush_ |=
-          nbd_aio_flush(handle_.get(),
-                        {.callback = complete_flush, .user_data = &has_failed_flush_}, 0) < 0;
+          nbd_.aio_flush(handle_.get(),
+                         {.callback = complete_flush, .user_data = &has_failed_flush_}, 0) < 0;
     }
     update_events();
     if (cookie >= 0) return {};
-    return {.code = nbd_aio_is_ready(handle_.get()) == 1 ? StatusCode::kInvalidArgument
-                                                         : StatusCode::kUnavailable};
+    return {.code = nbd_.aio_is_ready(handle_.get()) == 1 ? StatusCode::kInvalidArgument
+                                                          : StatusCode::kUnavailable};
   }
 
   void set_receiving(bool is_receiving) {
@@ -91,32 +93,32 @@ class NbdTransport::Connection {
     const std::uint64_t offset = request.offset_bytes;
     switch (request.operation) {
       case Operation::kRead:
-        return nbd_aio_pread(handle_.get(), request.data, length, offset, callback, 0);
+        return nbd_.aio_pread(handle_.get(), request.data, length, offset, callback, 0);
       case Operation::kWrite:
-        return nbd_aio_pwrite(handle_.get(), request.data, length, offset, callback, write_flags_);
+        return nbd_.aio_pwrite(handle_.get(), request.data, length, offset, callback, write_flags_);
       case Operation::kBlockStatus:
-        return nbd_aio_block_status(handle_.get(), length, offset, {.callback = ignore_extents},
-                                    callback, 0);
+        return nbd_.aio_block_status(handle_.get(), length, offset, {.callback = ignore_extents},
+                                     callback, 0);
       default:  // Unlike NBD_CMD_TRIM, this guarantees zeros on any server.
-        return nbd_aio_zero(handle_.get(), length, offset, callback, write_flags_);
+        return nbd_.aio_zero(handle_.get(), length, offset, callback, write_flags_);
     }
   }
 
   // A failure completes all commands with an error, so the results need no handling here.
   void notify(std::uint32_t events) {
     if ((events & ~EPOLLOUT) != 0 &&
-        (nbd_aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_READ) != 0) {
-      nbd_aio_notify_read(handle_.get());
+        (nbd_.aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_READ) != 0) {
+      nbd_.aio_notify_read(handle_.get());
     }
     if ((events & ~EPOLLIN) != 0 &&
-        (nbd_aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_WRITE) != 0) {
-      nbd_aio_notify_write(handle_.get());
+        (nbd_.aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_WRITE) != 0) {
+      nbd_.aio_notify_write(handle_.get());
     }
     update_events();
   }
 
   bool update_events() {
-    const unsigned direction = nbd_aio_get_direction(handle_.get());
+    const unsigned direction = nbd_.aio_get_direction(handle_.get());
     std::uint32_t events = 0;
     if (is_receiving_ && (direction & LIBNBD_AIO_DIRECTION_READ) != 0) events |= EPOLLIN;
     if ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0) events |= EPOLLOUT;
@@ -126,7 +128,8 @@ class NbdTransport::Connection {
   const bool sends_flushes_;
   bool has_failed_flush_ = false;
   bool is_receiving_ = true;
-  std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nbd_create(), nbd_close};
+  const NbdLibrary& nbd_ = load_nbd_library();
+  std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nbd_.create(), nbd_.close};
   std::uint32_t write_flags_ = 0;
   reactor::FileDescriptor descriptor_;
   std::optional<reactor::Watch> watch_;

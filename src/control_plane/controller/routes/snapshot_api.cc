@@ -52,7 +52,8 @@ std::string SnapshotApi::create_snapshot(const ApiRequest& request) {
   execute_plan(request, plan, read, &Database::execute_write);
   if (info.is_pending) {
     wait_for_completion(info.volume_id, info.snapshot_id);
-    execute_plan(request, plan, read);
+    // The cache has the snapshot, and a stale state only makes the client repeat the request.
+    execute_plan(request, plan, read, &Database::execute_poll);
   }
   return api::encode_json(info);
 }
