@@ -94,7 +94,7 @@ void ShardThread::run_shard(const NodeConfig& node, ResourcePlanner& planner) {
     is_started = true;
     runner_->start_opening();
     runner_->request_report(std::move(first_report_));
-    reactor_.run();
+    reactor_.run_until_stopped();
     runner_.reset();
   } catch (const std::exception& error) {
     runner_.reset();

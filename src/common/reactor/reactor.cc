@@ -74,7 +74,7 @@ bool Reactor::run_once(Duration max_wait) {
   return has_worked;
 }
 
-void Reactor::run() {
+void Reactor::run_until_stopped() {
   while (!is_stop_requested_.load(std::memory_order_acquire)) run_once(Duration::max());
   is_stop_requested_ = false;
   run_tasks();

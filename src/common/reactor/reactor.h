@@ -67,7 +67,7 @@ class Reactor final : public io::Network {
   // Returns whether the next iteration blocks unless a Poller has a deadline.
   bool may_block() const { return spin_policy_.may_block(); }
   // Runs iterations until stop() is called, then the tasks that were posted before that call.
-  void run();
+  void run_until_stopped();
   void stop();
 
   // Has the loop run `task`, in the order of posting. Tasks that never ran are destroyed with the

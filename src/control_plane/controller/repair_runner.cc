@@ -20,7 +20,8 @@ RepairRunner::RepairRunner(api::ControlClientOptions client_options)
                                                .preallocated_bytes = 0,
                                                .on_version_mismatch = api::log_version_mismatch})) {
   reactor_.add_poller(*engine_);
-  thread_ = reactor::start_thread("keel-repair", std::nullopt, [this] { reactor_.run(); });
+  thread_ =
+      reactor::start_thread("keel-repair", std::nullopt, [this] { reactor_.run_until_stopped(); });
 }
 
 RepairRunner::~RepairRunner() {

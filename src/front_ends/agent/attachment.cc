@@ -5,7 +5,7 @@ namespace keel::agent {
 Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
                        ExportDescriptors descriptors, ExportEnvironment& environment)
     : core_(core), record_(record) {
-  core_.run([&] {
+  core_.run_function([&] {
     volume_ = std::make_unique<ExportedVolume>(core, std::move(booking), record,
                                                std::move(descriptors), environment, size_bytes_);
   });
@@ -13,7 +13,7 @@ Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& 
 
 void Attachment::save_name(const StateStore& state_store, const std::string& volume_name) {
   record_.volume_name = volume_name;
-  core_.run([&] {
+  core_.run_function([&] {
     if (volume_) volume_->set_name(volume_name);
   });
   state_store.save_record(record_);
@@ -28,14 +28,14 @@ void Attachment::save_size(const StateStore& state_store) {
 void Attachment::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
   needs_lease_ = false;
   record_.lease_epoch = lease.lease_epoch;
-  core_.run([&] {
+  core_.run_function([&] {
     if (volume_) volume_->hold_lease(lease_manager, lease);
   });
 }
 
 void Attachment::fence() {
   needs_lease_ = false;
-  core_.run([this] {
+  core_.run_function([this] {
     if (volume_) volume_->fence();
   });
 }
@@ -43,7 +43,7 @@ void Attachment::fence() {
 std::optional<Error> Attachment::detach() {
   auto promise = std::make_shared<std::promise<std::optional<Error>>>();
   auto result = promise->get_future();
-  core_.run([&] {
+  core_.run_function([&] {
     if (!volume_) throw Error(StatusCode::kUnavailable, "the agent is stopping; detach again");
     volume_->start_detach(
         [promise](const std::optional<Error>& error) { promise->set_value(error); });
@@ -55,22 +55,23 @@ std::optional<Error> Attachment::detach() {
 
 void Attachment::close() {
   needs_lease_ = false;
-  core_.run([this] { volume_.reset(); });
+  core_.run_function([this] { volume_.reset(); });
 }
 
 void Attachment::wait_until_attached(Duration timeout) const {
-  const std::shared_future<void> completion = core_.run(
+  const std::shared_future<void> completion = core_.run_function(
       [this] { return volume_ ? volume_->get_attach_completion() : std::shared_future<void>{}; });
   if (completion.valid()) completion.wait_for(timeout);
 }
 
 std::optional<VolumeSample> Attachment::get_sample() const {
-  return core_.run(
+  return core_.run_function(
       [this] { return volume_ ? std::optional{volume_->get_sample()} : std::nullopt; });
 }
 
 std::optional<AttachmentInfo> Attachment::get_info() const {
-  return core_.run([this] { return volume_ ? std::optional{volume_->get_info()} : std::nullopt; });
+  return core_.run_function(
+      [this] { return volume_ ? std::optional{volume_->get_info()} : std::nullopt; });
 }
 
 }  // namespace keel::agent

@@ -24,7 +24,7 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu,
   reactor_.add_poller(send_offload_);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
     if (cpu) reactor::prefault_heap();
-    reactor_.run();
+    reactor_.run_until_stopped();
   });
 }
 

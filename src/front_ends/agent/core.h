@@ -27,7 +27,7 @@ class Core {
 
   // Runs `function` on the core's thread, and returns its result or throws its exception.
   template <typename Function>
-  auto run(Function function) {
+  auto run_function(Function function) {
     return reactor_.call(std::move(function)).get();
   }
 

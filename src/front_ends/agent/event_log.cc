@@ -6,7 +6,8 @@
 namespace keel::agent {
 
 EventLog::EventLog()
-    : thread_(reactor::start_thread("agent-log", std::nullopt, [this] { reactor_.run(); })) {}
+    : thread_(reactor::start_thread("agent-log", std::nullopt,
+                                    [this] { reactor_.run_until_stopped(); })) {}
 
 void EventLog::log_state(const AttachmentInfo& info, LeaseEpoch lease_epoch) {
   reactor_.post([info, lease_epoch] {

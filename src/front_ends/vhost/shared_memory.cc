@@ -28,7 +28,8 @@ reactor::FileDescriptor create_memory_file(const char* name, std::size_t size_by
 }
 
 Unmapper::Unmapper()
-    : thread_(reactor::start_thread("unmapper", std::nullopt, [this] { reactor_.run(); })) {}
+    : thread_(reactor::start_thread("unmapper", std::nullopt,
+                                    [this] { reactor_.run_until_stopped(); })) {}
 
 void Unmapper::start_removal(MutableBytes mapping) {
   reactor_.post([mapping] {

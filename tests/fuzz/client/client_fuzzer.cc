@@ -30,7 +30,7 @@ class Program {
  public:
   explicit Program(Input& input) : input_(input) { attach_volume(); }
 
-  void run() {
+  void run_input() {
     while (!input_.is_exhausted() && cluster_.loop.get_elapsed_time() < kProgramDurationMax) {
       run_step();
     }

@@ -39,7 +39,7 @@ class Program {
     for (Channel*& channel : channels_) channel = &connect_client();
   }
 
-  void run() {
+  void run_input() {
     while (input_.remaining_bytes() > 0) run_step(channels_[take_below(channels_.size())]);
     drain_connections();
     KEEL_ASSERT(disk_.nbd_export.get_connection_count() == 0);
@@ -134,6 +134,6 @@ class Program {
 }  // namespace keel::nbd
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  keel::nbd::Program(data, size).run();
+  keel::nbd::Program(data, size).run_input();
   return 0;
 }

@@ -41,7 +41,7 @@ class Program {
  public:
   explicit Program(Input& input) : input_(input) {}
 
-  void run() {
+  void run_input() {
     write_neighbor_block(0);
     while (!input_.is_exhausted() && cluster_.loop.get_elapsed_time() < kProgramDurationMax) {
       run_step(input_.take_below(kNodeCount));

@@ -75,7 +75,7 @@ class FieldMutation {
 template <typename Program>
 int run_program(const std::uint8_t* data, std::size_t size) {
   Input input(data, size);
-  Program(input).run();
+  Program(input).run_input();
   return 0;
 }
 

@@ -55,7 +55,7 @@ class Program {
     restart_device();
   }
 
-  void run() {
+  void run_input() {
     while (!input_.is_exhausted()) run_step();
     volume_.is_paused = false;
     device_->close();

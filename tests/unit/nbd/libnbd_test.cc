@@ -34,7 +34,7 @@ class LibnbdTest : public testing::Test {
   LibnbdTest() {
     reactor_.add_poller(scheduler_);
     reactor_.add_poller(volume_);
-    thread_ = std::jthread([this] { reactor_.run(); });
+    thread_ = std::jthread([this] { reactor_.run_until_stopped(); });
     nbd_add_meta_context(handle_, LIBNBD_CONTEXT_BASE_ALLOCATION);
   }
   ~LibnbdTest() override {

@@ -95,7 +95,7 @@ TEST(ReactorTest, NoWakeupIsLostBetweenThreads) {
   const auto send_calls = [&] {
     for (int index = 0; index < kCallCount; ++index) reactor.call([&] { ++call_count; }).get();
   };
-  std::jthread loop([&] { reactor.run(); });
+  std::jthread loop([&] { reactor.run_until_stopped(); });
   {
     const std::jthread first(send_calls);
     const std::jthread second(send_calls);
@@ -111,7 +111,7 @@ TEST(ReactorTest, RunsTasksPostedBeforeStopInOrder) {
   reactor.post([&] { order.push_back(1); });
   reactor.post([&, value = std::make_unique<int>(2)] { order.push_back(*value); });
   reactor.stop();
-  reactor.run();
+  reactor.run_until_stopped();
   EXPECT_THAT(order, ElementsAre(1, 2));
 }
 

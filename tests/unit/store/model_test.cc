@@ -68,7 +68,7 @@ class ModelRun {
       : random_(seed), driver_{draw_image(random_), draw_options(random_), seed} {}
 
   // Returns the final state.
-  std::string run() {
+  std::string run_operations() {
     recover();
     for (unsigned count = 0; count < kActionCount && !testing::Test::HasFailure(); ++count) {
       run_action();
@@ -426,11 +426,13 @@ TEST(StoreModelTest, MatchesReferenceAcrossCrashes) {
   const std::uint64_t end_seed = first_seed + read_environment_number("KEEL_STORE_SEED_COUNT", 32);
   for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE("KEEL_STORE_FIRST_SEED=" + std::to_string(seed));
-    EXPECT_NO_THROW(ModelRun(seed).run());
+    EXPECT_NO_THROW(ModelRun(seed).run_operations());
   }
 }
 
-TEST(StoreModelTest, SeedReproducesRun) { EXPECT_EQ(ModelRun(5).run(), ModelRun(5).run()); }
+TEST(StoreModelTest, SeedReproducesRun) {
+  EXPECT_EQ(ModelRun(5).run_operations(), ModelRun(5).run_operations());
+}
 
 }  // namespace
 }  // namespace keel::store
