@@ -47,8 +47,10 @@ void print_stripes(const VolumeInfo& volume) {
   for (const api::StripeInfo& stripe : volume.stripes) {
     Row row{fmt::to_string(rows.size() - 1), std::string{to_string(stripe.health)}};
     for (const api::MemberInfo& member : stripe.members) {
-      row.push_back(fmt::format("{}/{}{}", member.node_name, member.shard_index,
-                                member.is_live ? "" : " (down)"));
+      row.push_back(member.node_name.empty()
+                        ? "(removed)"
+                        : fmt::format("{}/{}{}", member.node_name, member.shard_index,
+                                      member.is_live ? "" : " (down)"));
     }
     if (row.size() > rows.front().size()) rows.front().emplace_back("CANDIDATE");
     rows.push_back(std::move(row));
