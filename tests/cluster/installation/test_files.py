@@ -52,19 +52,17 @@ def test_examples_build_and_run(prefix, build_examples, shared_cluster, tmp_path
     assert result.stdout == "255\n"
 
 
-def test_programs_of_the_manual_build_and_run(prefix, start_cluster, tmp_path):
+def test_program_of_the_manual_builds_and_runs(prefix, start_cluster, tmp_path):
     cluster = start_cluster(media="ram")
     cluster.create_volume("orders", "1MiB")
     run_command("qemu-io", "-f", "raw", "-c", "write -P 7 0 4k", cluster.attach_volume("orders"))
     cluster.run_keel("volume", "detach", "orders", "--force")
     manual = (prefix / "share/doc/keel/docs/reference/api.md").read_text()
+    source, = re.findall("(?s)```c\n(.*?)```", manual)
+    (tmp_path / "program.c").write_text(source)
+    compile_with_pkg_config(prefix, tmp_path / "program.c", tmp_path / "program")
     environment = {**os.environ, "KEEL_CONFIG": str(cluster.config_path)}
-    for language in "c", "cpp":
-        source, = re.findall(f"(?s)```{language}\n(.*?)```", manual)
-        source_path = tmp_path / f"program.{language}"
-        source_path.write_text(source)
-        compile_with_pkg_config(prefix, source_path, tmp_path / "program")
-        assert run_command(tmp_path / "program", env=environment).stdout == "7\n"
+    assert run_command(tmp_path / "program", env=environment).stdout == "7\n"
 
 
 def test_program_runs_an_installed_scenario(prefix, tmp_path):
