@@ -29,6 +29,7 @@ std::optional<std::string> find_dependency(const Context& context, const VolumeR
     const auto describe_member = [&](std::string_view condition) {
       return fmt::format("its member on node \"{}\" {}", store.node_name, condition);
     };
+    if (store.node_name.empty()) return "one of its members was on a removed node";
     if (is_in_maintenance(store)) return describe_member("is in maintenance");
     if (!context.is_live(other)) return describe_member("is down or lost");
     if (context.awaits_confirmation(volume, store)) return describe_member("has just restarted");
