@@ -19,6 +19,9 @@ constexpr Duration kInspectionInterval = 1s;
 // abandoned view, so that a rejoin also succeeds on slow media or a slow network.
 constexpr Duration kRejoinTimeoutMin = 30ms;
 constexpr Duration kRejoinTimeoutMax = 4s;
+// The shortest sync and its accept take five round trips, which that timeout excludes with a
+// margin.
+constexpr int kSyncRoundTripCount = 8;
 
 // A bypass sends two messages for each of its view changes, and a renewal to the witness. It also
 // stages each unsettled write at both members.
@@ -228,7 +231,8 @@ void Holder::inspect_members() {
     activity_time_ = group_.get_time();
     inspection_time_ = activity_time_ + kInspectionInterval;
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-      group_.send_renewal(group_.get_link(slot));
+      MemberLink& link = group_.get_link(slot);
+      if (group_.get_time() - link.reply_time > kInspectionInterval / 2) group_.send_renewal(link);
     }
   }
   group_.schedule_step(inspection_time_);
@@ -264,7 +268,10 @@ void Holder::check_view() {
     propose_view(*best);
   } else if (view_change_ && view_change_->get_sync_time() != kNever &&
              best_defects.unhealthy_count == 0 && best_defects.stale_count < defects.stale_count) {
-    const TimePoint deadline = view_change_->get_sync_time() + rejoin_timeout_;
+    const Duration round_trip = std::max(group_.get_link(0).channel.get_round_trip(),
+                                         group_.get_link(1).channel.get_round_trip());
+    const TimePoint deadline =
+        view_change_->get_sync_time() + rejoin_timeout_ + kSyncRoundTripCount * round_trip;
     if (group_.get_time() < deadline) return group_.schedule_step(deadline);
     rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
     propose_view(*best);

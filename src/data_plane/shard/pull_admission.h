@@ -12,8 +12,8 @@ namespace keel::shard {
 class PullAdmission {
  public:
   static constexpr std::size_t kOpeningCountMax = 2;
-  // A source that does not answer delays the other pulls by at most this long.
-  static constexpr Duration kOpeningTimeMax = 50ms;
+  // Neither a silent source nor a slow network keeps the rate below 100 pulls a second.
+  static constexpr Duration kOpeningTimeMax = 20ms;
 
   class Pull : public ListNode<Pull>, public ListNode<PullAdmission> {
    public:

@@ -67,6 +67,10 @@ bool Channel::is_slow() const {
   return connection_ != nullptr && connection_->get_estimator().is_slow();
 }
 
+Duration Channel::get_round_trip() const {
+  return connection_ == nullptr ? Duration{} : connection_->get_estimator().get_round_trip();
+}
+
 Duration Channel::get_media_time() const {
   if (connection_ == nullptr) return {};
   return connection_->get_estimator().get_media_time(pool_.get_timers().get_time());

@@ -51,8 +51,9 @@ class Channel : public ListNode<Channel> {
 
   bool is_open() const { return is_open_; }
   Health get_health() const;
-  // HealthEstimator describes these three functions. Recording requires is_open().
+  // HealthEstimator describes these four functions. Recording requires is_open().
   bool is_slow() const;
+  Duration get_round_trip() const;
   Duration get_media_time() const;
   void record_media_time(Duration sample);
   std::uint32_t get_used_credit() const { return used_credit_; }

@@ -8,12 +8,12 @@ namespace keel::transport {
 namespace {
 
 // The reply timeout grows by half with each false alarm, and shrinks by 1/256 with each timely
-// reply. It is therefore stable if one reply in 105 exceeds it. Above the stall timeout, it shrinks
-// by up to 1/32 after an interval without replies. A connection with few requests would otherwise
-// remember a burst for minutes.
-constexpr Duration kReplyTimeoutDecayTime = 10s;
+// reply. It is therefore stable if one reply in 105 exceeds it. Above the stall timeout, a reply
+// within a quarter of it shrinks it by up to 1/8 after an interval without replies. A connection
+// with few requests would otherwise remember a burst for minutes.
+constexpr Duration kReplyTimeoutDecayTime = 2s;
 constexpr Duration kDecayIntervalMin = kReplyTimeoutDecayTime / 256;
-constexpr Duration kDecayIntervalMax = kReplyTimeoutDecayTime / 32;
+constexpr Duration kDecayIntervalMax = kReplyTimeoutDecayTime / 8;
 constexpr Duration kPingDelayMin = 5ms;
 // After this time without an answer, either transport may be the cause.
 constexpr Duration kDatagramPingTimeMax = 4ms;
@@ -25,7 +25,7 @@ constexpr Duration kStreamSilenceMax = 1s;
 // a longer partition, a new connection is quicker than TCP's retransmission backoff.
 constexpr Duration kUnreachableDelay = 3s;
 
-// A shard stalls frequently if it does so more than once in this time, at least three times.
+// A shard stalls frequently from its second stall within this time, until the stalls are rarer.
 constexpr Duration kStallInterval = 1s;
 
 constexpr Duration kMediaTimeIncrement = 20us;
@@ -54,7 +54,7 @@ Duration HealthEstimator::get_first_ping_delay() const {
 }
 
 bool HealthEstimator::stalls_frequently(TimePoint now) const {
-  return stall_history_end_ > now + 2 * kStallInterval && !network_.stall_timeout.is_raised() &&
+  return stall_history_end_ > now + kStallInterval && !network_.stall_timeout.is_raised() &&
          get_ping_allowance() < network_.stall_timeout.get_duration() / 2;
 }
 
@@ -117,7 +117,7 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
     next_ping_silence_ = silence_ + std::max({ping_time, interval_min, get_ping_allowance()});
   deadline_silence_ = next_ping_silence_;
   const Duration stall_silence =
-      first_ping_silence_ + network_.stall_timeout.get_duration() + get_ping_allowance();
+      first_ping_silence_ + network_.get_stall_timeout() + get_ping_allowance();
   const Duration failure_silence =
       std::max(std::max(first_ping_silence_, get_ping_delay()) + network_.get_failure_timeout() +
                    get_ping_allowance(),
@@ -146,8 +146,8 @@ void HealthEstimator::record_receive(TimePoint now, bool is_after_loss) {
     record_ended_silence(silence, is_after_loss, now);
     expects_prompt_reply_ = expects_prompt_reply_ && is_after_loss;  // The repeat is still due.
   } else if (expects_prompt_reply_) {
-    const bool is_high =
-        reply_timeout_ > network_.stall_timeout.get_duration() + 2 * round_trips_.get_round_trip();
+    const bool is_high = reply_timeout_ > network_.stall_timeout.get_duration() &&
+                         now - (deadline_ - get_first_ping_delay()) < reply_timeout_ / 4;
     const Duration interval = std::clamp(now - receive_time_, kDecayIntervalMin,
                                          is_high ? kDecayIntervalMax : kDecayIntervalMin);
     const Duration decay = reply_timeout_ * interval.count() / kReplyTimeoutDecayTime.count();
@@ -173,7 +173,7 @@ void HealthEstimator::record_ended_silence(Duration silence, bool is_after_loss,
   const Duration stall_timeout = network_.stall_timeout.get_duration();
   if (ping_time >= stall_timeout) {
     stall_history_end_ =
-        std::min(std::max(stall_history_end_, now) + kStallInterval, now + 4 * kStallInterval);
+        std::min(std::max(stall_history_end_, now) + kStallInterval, now + 3 * kStallInterval);
     reply_timeout_ = std::max(reply_timeout_ / 2, kReplyTimeoutMin);
   } else if (!is_after_loss && expects_prompt_reply_ && ping_time < stall_timeout / 4 &&
              !stalls_frequently(now)) {

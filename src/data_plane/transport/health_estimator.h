@@ -24,6 +24,10 @@ struct NetworkEstimate {
   explicit NetworkEstimate(Duration failure_timeout_min)
       : failure_timeout(failure_timeout_min, 3s) {}
 
+  // While many shards stall, a view change is as likely to be delayed as the write that it serves.
+  Duration get_stall_timeout() const {
+    return (stall_timeout.is_raised() ? 3 : 1) * stall_timeout.get_duration();
+  }
   // The stall timeout adapts to delays long before they approach the failure timeout, whose own
   // adaptation would start only after the first false alarms.
   Duration get_failure_timeout() const {
@@ -61,6 +65,7 @@ class HealthEstimator {
   bool is_slow() const { return is_slow_; }
   // Whether the shard must be pinged while it owes no reply, to find out if it has recovered.
   bool needs_probes() const { return is_slow() || get_health() != Health::kGood; }
+  Duration get_round_trip() const { return round_trips_.get_round_trip(); }
   bool has_timed_out() const { return silence_health_ == Health::kUnreachable; }
   // Returns how long the device takes for a conforming read. The result is zero without a recent
   // sample, so that a shard that is avoided gets another read.

@@ -88,7 +88,8 @@ class ShardConnection final : public Connection {
   TimePoint timed_frame_time_ = kNever;
   std::uint64_t timed_frame_count_ = 0;
   Duration probe_interval_{};
-  Backoff connect_backoff_{20ms, 1s};
+  // An earlier attempt would compete with the view changes that follow a reset.
+  Backoff connect_backoff_{80ms, 1s};
   bool has_unanswered_datagram_ = false;
   unsigned datagram_timeout_count_ = 0;  // Each received datagram resets it.
   Timer connect_timer_;
