@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+namespace keel {
+
+inline constexpr std::size_t kCacheLineBytes = 64;
+
+// GCC would delete a call whose only effect is to prefetch, so these are always inlined.
+[[gnu::always_inline]] inline void prefetch_bytes(const void* address, std::size_t size_bytes) {
+  for (std::size_t offset = 0; offset < size_bytes; offset += kCacheLineBytes)
+    __builtin_prefetch(static_cast<const std::byte*>(address) + offset);
+}
+
+// With hundreds of clients, a request finds none of its state in the core's cache. This overlaps
+// the cache misses of one object, which would otherwise follow one another. See
+// journal/lone-requests.md.
+template <typename T>
+[[gnu::always_inline]] inline void prefetch_object(const T& object) {
+  prefetch_bytes(&object, sizeof(T) + kCacheLineBytes - alignof(T));
+}
+
+}  // namespace keel
