@@ -18,13 +18,14 @@ constexpr int kSocketBufferBytes = 4 << 20;
 
 class UdpSocket final : public io::DatagramSocket {
  public:
-  UdpSocket(Epoll& epoll, FileDescriptor descriptor)
+  UdpSocket(Epoll& epoll, FileDescriptor descriptor, bool is_server)
       : descriptor_(std::move(descriptor)),
+        is_server_(is_server),
         watch_(epoll, descriptor_.get(), [this](std::uint32_t) { observer_->on_readable(); }) {}
 
   void set_observer(io::SocketObserver& observer) override {
     observer_ = &observer;
-    watch_.set_events(EPOLLIN);
+    if (!is_server_ || !watch_.poll_directly()) watch_.set_events(EPOLLIN);
   }
 
   std::span<const io::ReceivedDatagram> receive(MutableBytes storage,
@@ -68,6 +69,7 @@ class UdpSocket final : public io::DatagramSocket {
   }
 
   FileDescriptor descriptor_;
+  const bool is_server_;
   Watch watch_;
   io::SocketObserver* observer_ = nullptr;
   std::vector<Slot> slots_;
@@ -77,7 +79,8 @@ class UdpSocket final : public io::DatagramSocket {
 
 }  // namespace
 
-std::unique_ptr<io::DatagramSocket> open_udp_socket(Epoll& epoll, const Endpoint& endpoint) {
+std::unique_ptr<io::DatagramSocket> open_udp_socket(Epoll& epoll, const Endpoint& endpoint,
+                                                    bool is_server) {
   const SocketAddress address = make_address(endpoint);
   FileDescriptor descriptor{
       socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
@@ -89,7 +92,7 @@ std::unique_ptr<io::DatagramSocket> open_udp_socket(Epoll& epoll, const Endpoint
   }
   for (const int option : {SO_RCVBUF, SO_SNDBUF})
     setsockopt(descriptor.get(), SOL_SOCKET, option, &kSocketBufferBytes, sizeof(int));
-  return std::make_unique<UdpSocket>(epoll, std::move(descriptor));
+  return std::make_unique<UdpSocket>(epoll, std::move(descriptor), is_server);
 }
 
 }  // namespace keel::reactor

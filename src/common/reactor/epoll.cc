@@ -1,14 +1,21 @@
 #include "common/reactor/epoll.h"
 
+#include <poll.h>
 #include <sys/prctl.h>
 
 namespace keel::reactor {
 namespace {
 
 // The default slack of 50 µs is longer than the latencies that a device profile injects.
-void minimize_timer_slack() {
-  thread_local const int result = prctl(PR_SET_TIMERSLACK, 1);
-  static_cast<void>(result);
+timespec prepare_timeout(Duration timeout) {
+  [[maybe_unused]] thread_local const int result = prctl(PR_SET_TIMERSLACK, 1);
+  return {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+}
+
+// Returns the number of ready descriptors.
+std::size_t check_result(int result) {
+  if (result < 0 && errno != EINTR) throw_system_error("wait on", "an epoll instance");
+  return std::max(result, 0);
 }
 
 }  // namespace
@@ -18,17 +25,27 @@ Epoll::Epoll() : descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
 }
 
 void Epoll::wait(Duration timeout) {
-  int event_count = 0;
-  if (timeout == Duration::zero() || timeout == Duration::max()) {
-    const int timeout_ms = timeout == Duration::zero() ? 0 : -1;
-    event_count = epoll_wait(descriptor_.get(), events_.data(), kEventCountMax, timeout_ms);
+  std::size_t event_count = 0;
+  if (direct_watch_ != nullptr) {
+    std::array descriptors{pollfd{descriptor_.get(), POLLIN},
+                           pollfd{direct_watch_->descriptor_, POLLIN}};
+    const timespec time = prepare_timeout(timeout);
+    check_result(ppoll(descriptors.data(), descriptors.size(), &time, nullptr));
+    if (descriptors[1].revents != 0) events_[event_count++] = {EPOLLIN, {.ptr = direct_watch_}};
+    if (descriptors[0].revents != 0) event_count += read_events(event_count, {});
   } else {
-    minimize_timer_slack();
-    const timespec time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-    event_count = epoll_pwait2(descriptor_.get(), events_.data(), kEventCountMax, &time, nullptr);
+    event_count = read_events(0, timeout);
   }
-  if (event_count < 0 && errno != EINTR) throw_system_error("wait on", "an epoll instance");
-  undelivered_events_ = std::span{events_}.first(std::max(event_count, 0));
+  undelivered_events_ = std::span{events_}.first(event_count);
+}
+
+std::size_t Epoll::read_events(std::size_t first_index, Duration timeout) {
+  epoll_event* const events = &events_[first_index];
+  const int count_max = kEventCountMax - first_index;
+  if (timeout == Duration::zero())
+    return check_result(epoll_wait(descriptor_.get(), events, count_max, 0));
+  const timespec time = prepare_timeout(timeout);
+  return check_result(epoll_pwait2(descriptor_.get(), events, count_max, &time, nullptr));
 }
 
 bool Epoll::dispatch() {
@@ -47,9 +64,15 @@ bool Epoll::dispatch() {
 
 Watch::~Watch() {
   set_events(0);
+  if (epoll_.direct_watch_ == this) epoll_.direct_watch_ = nullptr;
   for (epoll_event& event : epoll_.undelivered_events_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
+}
+
+bool Watch::poll_directly() {
+  if (epoll_.direct_watch_ == nullptr) epoll_.direct_watch_ = this;
+  return epoll_.direct_watch_ == this;
 }
 
 bool Watch::set_events(std::uint32_t events) {

@@ -19,7 +19,7 @@ class Epoll {
  public:
   Epoll();
 
-  // Waits up to `timeout` for events, which dispatch() then delivers. Duration::max() never ends.
+  // Waits up to `timeout` for events, which dispatch() then delivers.
   void wait(Duration timeout);
   // Returns whether there was an event.
   bool dispatch();
@@ -33,9 +33,13 @@ class Epoll {
   // The kernel rotates its ready list, so more ready descriptors than this are served in turn.
   static constexpr std::size_t kEventCountMax = 256;
 
+  // Stores the events from events_[first_index] on, and returns their count.
+  std::size_t read_events(std::size_t first_index, Duration timeout);
+
   FileDescriptor descriptor_;
   std::array<epoll_event, kEventCountMax> events_{};
   std::span<epoll_event> undelivered_events_;
+  Watch* direct_watch_ = nullptr;
   TimerQueue timers_;
 };
 
@@ -53,6 +57,10 @@ class Watch {
   // `events` is that of epoll_ctl. Zero unregisters the descriptor, because
   // epoll reports a hang-up whatever was requested. Returns false, and sets errno, on failure.
   bool set_events(std::uint32_t events);
+  // Instead of set_events: reports EPOLLIN without a registration. A registered socket makes each
+  // of its senders, and each of its own sends, take the locks of the epoll instance. Returns false
+  // if another watch already does so.
+  bool poll_directly();
 
  private:
   friend class Epoll;

@@ -36,7 +36,7 @@ std::unique_ptr<io::Socket> Reactor::connect(const Endpoint& endpoint) {
 }
 
 std::unique_ptr<io::DatagramSocket> Reactor::open_datagram_socket(const Endpoint& endpoint) {
-  return open_udp_socket(epoll_, endpoint);
+  return open_udp_socket(epoll_, endpoint, /*is_server=*/false);
 }
 
 TcpListener Reactor::listen_tcp(const Endpoint& endpoint) {

@@ -134,7 +134,7 @@ void StreamListener::log_accept_error(int error_number) {
 }
 
 std::unique_ptr<io::DatagramSocket> StreamListener::open_datagram_socket() {
-  return open_udp_socket(epoll_, get_local_endpoint(descriptor_));
+  return open_udp_socket(epoll_, get_local_endpoint(descriptor_), /*is_server=*/true);
 }
 
 void StreamListener::start_watching() {

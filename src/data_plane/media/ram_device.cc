@@ -11,6 +11,7 @@
 
 #include "common/base/assert.h"
 #include "common/base/geometry.h"
+#include "common/base/prefetch.h"
 #include "data_plane/media/growing_device.h"
 #include "data_plane/media/request_queue.h"
 #include "keel/status.h"
@@ -22,7 +23,6 @@ namespace {
 constexpr std::uint64_t kPollBytesMax = std::uint64_t{256} << 10;
 
 constexpr std::uint64_t kHugePageBytes = std::uint64_t{2} << 20;
-constexpr std::size_t kCacheLineBytes = 64;
 
 struct Unmapper {
   std::size_t length_bytes = 0;
@@ -147,9 +147,7 @@ class RamDevice final : public GrowingDevice {
                                                 std::size_t line_count) const {
     for (std::size_t index = 0; index < std::min(request_count_max, requests_.get_size());
          ++index) {
-      for (std::size_t line = 0; line < line_count; ++line) {
-        __builtin_prefetch(mapping_ + requests_[index].offset_bytes + line * kCacheLineBytes);
-      }
+      prefetch_bytes(mapping_ + requests_[index].offset_bytes, line_count * kCacheLineBytes);
     }
   }
 

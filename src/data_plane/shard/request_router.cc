@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/prefetch.h"
+
 namespace keel::shard {
 namespace {
 
@@ -15,7 +17,11 @@ bool is_permitted(const Session& session, const wire::FrameHeader& header) {
 }
 
 Result apply_header(Session& session, const wire::FrameHeader& header) {
+  prefetch_object(session);
+  if (session.member) prefetch_object(*session.member);
   if (!session.has_member()) return Result::kUnknownMember;
+  prefetch_object(*session.member->volume);
+  session.member->get_store().prefetch_state();
   if (!is_permitted(session, header)) return Result::kDenied;
   const LeaseEpoch lease_epoch = session.capability.lease_epoch;
   if (get_epoch(header.view_id) != lease_epoch ||

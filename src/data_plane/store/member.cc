@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/assert.h"
+#include "common/base/prefetch.h"
 #include "data_plane/store/codec.h"
 #include "data_plane/store/write_delay.h"
 
@@ -26,6 +27,11 @@ Member::Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRe
       layers_(context),
       image_checkpoint_count_(context.checkpoint_count),
       creation_checkpoint_count_(context.checkpoint_count) {}
+
+void Member::prefetch_state() const {
+  prefetch_object(*this);
+  prefetch_object(layers_.get_live());
+}
 
 std::uint64_t Member::get_allocated_block_count() const {
   return layers_.count_blocks() + tail_block_count_;

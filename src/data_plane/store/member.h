@@ -30,6 +30,7 @@ class Member final : public MemberStore {
 
   Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRecord& record);
 
+  void prefetch_state() const override;
   const MemberRecord& get_record() const override { return record_; }
   const MemberState& get_state() const override { return state_; }
   std::uint64_t get_allocated_block_count() const override;

@@ -68,6 +68,9 @@ class MemberStore {
  public:
   virtual ~MemberStore() = default;
 
+  // Starts to load what a read or a write needs into the CPU's cache.
+  virtual void prefetch_state() const {}
+
   virtual const MemberRecord& get_record() const = 0;
   virtual const MemberState& get_state() const = 0;
   // The data blocks that the member occupies, with its tail and snapshots. An upper bound.
