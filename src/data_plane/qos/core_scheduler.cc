@@ -36,10 +36,13 @@ bool CoreScheduler::run_jobs() {
   const Duration cost_max = get_step_scale() * kStepCost / 2;
   for (Duration cost{}; cost < cost_max && !jobs_.empty() && !is_poll_ended_;) {
     Job& job = select_job();
+    const bool is_first = &job == &*jobs_.begin();
+    const bool is_preempting = job.key_.priority != jobs_.rbegin()->key_.priority;
     job.unlink();
     const Duration step_cost = job.run_step_();
     cost += step_cost;
-    preemption_cost_ += step_cost;
+    preemption_cost_ = is_preempting ? preemption_cost_ + step_cost : 0ns;
+    tier_preemption_cost_ = is_preempting && is_first ? tier_preemption_cost_ + step_cost : 0ns;
   }
   has_postponed_jobs_ = !jobs_.empty();
   return true;
@@ -51,21 +54,16 @@ bool CoreScheduler::poll(TimePoint now) {
 }
 
 // On a nearly saturated core, the tightest tier would take all the time with unbatched requests. So
-// a lower tier that has waited takes every other step, which costs the tighter one a bounded delay.
+// after a step's worth of its work, a lower tier that has waited takes a step.
 Job& CoreScheduler::select_job() {
-  Job& first = *jobs_.begin();
-  const bool may_yield = !std::exchange(has_yielded_, false);
-  if (first.key_.priority == jobs_.rbegin()->key_.priority) {
-    preemption_cost_ = {};
-    return first;
-  }
   if (preemption_cost_ >= kPreemptionCostMax) {
     preemption_cost_ = {};
     return find_earliest_job(/*includes_bulk=*/true);
   }
+  Job& first = *jobs_.begin();
+  if (tier_preemption_cost_ < kStepCost) return first;
   Job& earliest = find_earliest_job(/*includes_bulk=*/false);
-  has_yielded_ = may_yield && earliest.key_.deadline + kTierDelayMax < first.key_.deadline;
-  return has_yielded_ ? earliest : first;
+  return earliest.key_.deadline + kTierDelayMax < first.key_.deadline ? earliest : first;
 }
 
 Job& CoreScheduler::find_earliest_job(bool includes_bulk) {

@@ -80,11 +80,13 @@ class CoreScheduler final : public io::Poller {
 
   TimerQueue timers_;
   boost::intrusive::multiset<Job, boost::intrusive::constant_time_size<false>> jobs_;
-  Duration preemption_cost_{};  // Of the steps since a less urgent job last had a turn.
+  // The cost of the steps that have gone ahead of a less urgent job since one last had a turn, and
+  // since the job with the earliest deadline last had one.
+  Duration tier_preemption_cost_{};
+  Duration preemption_cost_{};
   TimePoint short_steps_end_;
   Duration stall_time_{};
   bool has_postponed_jobs_ = false;  // In the last poll.
-  bool has_yielded_ = false;         // To a lower tier, in the last step.
   bool is_poll_ended_ = false;
 };
 

@@ -54,10 +54,11 @@ class DeviceQueue {
     return std::nullopt;
   }
 
-  // Conforming requests have room of their own, so bulk requests cannot keep them out.
-  bool has_conforming_room(double scale = 1) const {
+  // Conforming requests have room of their own, so bulk requests cannot keep them out. Beyond it,
+  // the bursts of a lower tier than the tightest are dispatched like bulk requests.
+  bool has_conforming_room(double scale = 1, bool is_tightest_tier = true) const {
     return conforming_cost_ < std::max(scale, 1.0) * conforming_cost_max_ ||
-           outstanding_cost_ < weight_cost_max_;
+           (is_tightest_tier && outstanding_cost_ < weight_cost_max_);
   }
 
   void add(Duration cost, bool is_conforming = false) {

@@ -18,7 +18,9 @@ constexpr Duration kRefillLead = qos::CoreScheduler::kBatchDelay;
 void Dispatcher::enqueue(qos::Flow& flow, Task& task) {
   task.flow_ = &flow;
   scheduler_.enqueue(flow, task, core_.get_time());
-  if (task.priority != qos::Priority::kBulk) core_.request_short_steps();
+  if (task.priority == qos::Priority::kBulk) return;
+  core_.request_short_steps();
+  tightest_tier_.record(task.priority, core_.get_time());
 }
 
 void Dispatcher::start_task(qos::ScheduledRequest& request) {
@@ -77,8 +79,10 @@ bool Dispatcher::complete_commits() {
 }
 
 bool Dispatcher::can_start_conforming_task() const {
-  return scheduler_.get_first_priority(core_.get_time()) != qos::Priority::kBulk &&
-         device_queue_.has_conforming_room(cost_estimator_.get_queue_scale()) &&
+  const qos::Priority priority = scheduler_.get_first_priority(core_.get_time());
+  return priority != qos::Priority::kBulk &&
+         device_queue_.has_conforming_room(cost_estimator_.get_queue_scale(),
+                                           priority <= tightest_tier_.get()) &&
          !store_.is_waiting_for_growth();
 }
 

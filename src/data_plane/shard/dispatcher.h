@@ -92,6 +92,7 @@ class Dispatcher {
   qos::DeviceQueue device_queue_;
   qos::CostEstimator cost_estimator_;
   BatchingPolicy batching_policy_;
+  qos::RecentPriority tightest_tier_{500ms};
   qos::Job bulk_job_{[this] { return start_bulk_tasks(); }};
   IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.
 };

@@ -15,6 +15,8 @@ using wire::MessageType;
 // What one short step receives: a packet, and the frame that it ends in.
 constexpr std::size_t kStepReceiveBytes = 68 << 10;
 constexpr std::size_t kReceiveBytesMax = 2 * kStepReceiveBytes;
+// A packet can hold 500 reads, so a short step also ends after this many frames.
+constexpr std::uint64_t kStepFrameCount = 64;
 
 // A batch of this many frames is due, which keeps the peer supplied when frames are small.
 constexpr std::uint32_t kBatchFrameCountMax = 30;
@@ -65,7 +67,8 @@ void Connection::disconnect() {
   receive_job_.unlink();
   send_job_.unlink();
   unread_input_time_ = kNever;
-  partial_frame_.clear();
+  buffered_input_.clear();
+  has_buffered_frames_ = false;
   received_frame_count_ = 0;
   reorder_buffer_ = {};
   output_ = {};
@@ -104,20 +107,34 @@ Duration Connection::receive_stream() {
   scheduler_.end_poll();
   const std::size_t byte_count_max =
       std::min(scheduler_.get_step_scale() * kStepReceiveBytes, kReceiveBytesMax);
-  const std::size_t partial_bytes = partial_frame_.size();
-  io::TransferResult result = socket_->receive({receive_buffer_ + partial_bytes, byte_count_max});
+  const std::size_t buffered_bytes = buffered_input_.size();
+  const bool was_interrupted = std::exchange(has_buffered_frames_, false);
+  io::TransferResult result;
+  if (!was_interrupted)
+    result = socket_->receive({receive_buffer_ + buffered_bytes, byte_count_max});
+  Bytes input{receive_buffer_, buffered_bytes + result.byte_count};
+  const std::size_t input_bytes = input.size();
   if (result.byte_count > 0) {
     if (is_shard()) suspend_datagrams();
     on_receive(Input::kStream);
-    std::ranges::copy(partial_frame_, receive_buffer_);
-    Bytes input{receive_buffer_, partial_bytes + result.byte_count};
-    result.is_closed |= !handle_frames(input);
-    partial_frame_.assign(input.begin(), input.end());
+  }
+  if (was_interrupted || result.byte_count > 0) {
+    std::ranges::copy(buffered_input_, receive_buffer_);
+    const std::uint64_t frame_count_max =
+        received_frame_count_ + scheduler_.get_step_scale() * kStepFrameCount;
+    result.is_closed |= !handle_frames(input, frame_count_max);
+    buffered_input_.assign(input.begin(), input.end());
+    has_buffered_frames_ = received_frame_count_ == frame_count_max && !input.empty();
     result.is_closed = result.is_closed || !handle_early_datagrams();
   }
-  if (result.byte_count < byte_count_max) unread_input_time_ = kNever;
+  // The socket does not repeat a notification that came while the frames were buffered.
+  if (was_interrupted || has_buffered_frames_) {
+    on_readable();
+  } else if (result.byte_count < byte_count_max) {
+    unread_input_time_ = kNever;
+  }
   if (result.is_closed) disconnect();
-  return get_receive_cost(result.byte_count);
+  return get_receive_cost(input_bytes - input.size());
 }
 
 void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) {
@@ -164,10 +181,10 @@ bool Connection::handle_datagram_frames(Bytes frames) {
   return handle_frames(frames) && frames.empty();
 }
 
-bool Connection::handle_frames(Bytes& input) {
+bool Connection::handle_frames(Bytes& input, std::uint64_t frame_count_max) {
   wire::Frame frame;
   const wire::FrameHeader& header = frame.header;
-  while (wire::BodyReader{input}.read(frame.header)) {
+  while (received_frame_count_ < frame_count_max && wire::BodyReader{input}.read(frame.header)) {
     if (header.get_body_bytes() > wire::kBodyBytesMax ||
         header.data_block_count > kChunkBlockCount) {
       return false;

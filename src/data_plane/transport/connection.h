@@ -95,8 +95,9 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   bool handle_early_datagrams();
   bool handle_datagram_frames(Bytes frames);
   void request_repeat();
-  // Consumes the complete frames at the front of `input`. Returns false if one is invalid.
-  bool handle_frames(Bytes& input);
+  // Consumes the complete frames at the front of `input`, until received_frame_count_ reaches
+  // `frame_count_max`. Returns false if one is invalid.
+  bool handle_frames(Bytes& input, std::uint64_t frame_count_max = UINT64_MAX);
   bool handle_frame(const wire::Frame& frame);
 
   void schedule_output();
@@ -123,8 +124,9 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   Timer slack_timer_{[this] { schedule_output(); }};
 
   qos::Job receive_job_{[this] { return receive_stream(); }};
-  TimePoint unread_input_time_ = kNever;  // From when the socket is readable until it is empty.
-  std::vector<std::byte> partial_frame_;
+  TimePoint unread_input_time_ = kNever;   // From when the socket is readable until it is empty.
+  std::vector<std::byte> buffered_input_;  // From the stream, and not yet handled.
+  bool has_buffered_frames_ = false;       // Otherwise it is at most a part of one.
   TimePoint next_probe_time_;
   Timer repeat_timer_{[this] { request_repeat(); }};
 };

@@ -53,7 +53,7 @@ TEST_F(CoreSchedulerTest, OverdueBurstOfALowerTierGetsOnlyEveryOtherStep) {
   scheduler_.run_timers(TimePoint{1s});
   start_job('p', kPremium);
   start_job('q', kPremium);
-  EXPECT_EQ(run_polls(4), "spsq");
+  EXPECT_EQ(run_polls(4), "psqs");
 }
 
 TEST_F(CoreSchedulerTest, DelayHoldsAJobOnlyWhileTheCoreHasOtherWork) {
@@ -68,7 +68,7 @@ TEST_F(CoreSchedulerTest, EndlessUrgentWorkStarvesNoPriority) {
   start_job('b', Priority::kBulk, {}, /*is_endless=*/true);
   start_job('s', kStandard, {}, /*is_endless=*/true);
   start_job('p', kPremium, {}, /*is_endless=*/true);
-  EXPECT_EQ(run_polls(13), "ppppspppbppsb");
+  EXPECT_EQ(run_polls(13), "ppppspppbppsp");
 }
 
 TEST_F(CoreSchedulerTest, SchedulingAgainOnlyMakesAJobMoreUrgent) {

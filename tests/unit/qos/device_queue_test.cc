@@ -40,6 +40,13 @@ TEST(DeviceQueueTest, ScaleLowersOnlyTheBoundOfTheWeightPhaseAndRaisesAll) {
   EXPECT_TRUE(queue.has_conforming_room(2));
 }
 
+TEST(DeviceQueueTest, LowerTierLeavesRoomForTheTightest) {
+  DeviceQueue queue({.saturation_cost = 80us});
+  queue.add(40us, /*is_conforming=*/true);
+  EXPECT_FALSE(queue.has_conforming_room(1, /*is_tightest_tier=*/false));
+  EXPECT_TRUE(queue.has_conforming_room(1, /*is_tightest_tier=*/true));
+}
+
 TEST(DeviceQueueTest, ConformingRequestsHaveBoundedRoomBesideAFullQueue) {
   DeviceQueue queue({.saturation_cost = 80us});
   queue.add(80us + DeviceQueue::kStepRefillInterval);

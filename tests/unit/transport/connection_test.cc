@@ -95,8 +95,19 @@ TEST_F(ConnectionTest, InputAgesUntilTheSocketIsEmpty) {
   start_input_backlog();
   run_receive_steps(1, 400us);
   EXPECT_EQ(connection_.get_input_age(), 400us);
-  run_receive_steps(20, 1ms);
+  run_receive_steps(100, 1ms);
   EXPECT_EQ(connection_.get_input_age(), 0ms);
+}
+
+TEST_F(ConnectionTest, PacketOfSmallFramesTakesSeveralStepsAfterOneNotification) {
+  send_frames(400);
+  count_sent_bytes(0us);
+  scheduler_.request_short_steps();
+  run_receive_steps(1, 0us);
+  EXPECT_EQ(connection_.get_received_frame_count(), 64);
+  send_frames(1, 0, qos::get_tier_priority(1ms));  // It arrives behind the buffered frames.
+  EXPECT_EQ(count_sent_bytes(0us), 0);
+  EXPECT_EQ(connection_.get_received_frame_count(), 401);
 }
 
 TEST_F(ConnectionTest, DisconnectResetsTheInputAge) {
