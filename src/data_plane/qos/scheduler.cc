@@ -55,6 +55,8 @@ constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
 // and the requests of a longer turn share a packet. See journal/lone-requests.md.
 constexpr std::size_t kFlowsPerTurnBlock = 16;
 constexpr std::size_t kTurnBlockCountMax = 8;
+// A backlogged flow has no unused reservation, so such a turn may take this much of it in advance.
+constexpr Duration kTurnLeadMax = 20ms;
 
 Duration get_shifted_debt_max(const RateTag& tag, const ScheduledRequest& request) {
   return std::clamp(tag.get_duration(kShiftedDebtRequestCount * request.block_count),
@@ -158,15 +160,16 @@ Flow& Scheduler::select_flow(const auto& heap, std::uint64_t tag_max) const {
 }
 
 ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
+  const std::uint64_t turn_tag_max = to_tag(now + kTurnLeadMax);
   if (get_first_time(base_heap_) <= now) {
-    return dispatch_first_request(select_flow(base_heap_, to_tag(now)), Phase::kBase, now);
+    return dispatch_first_request(select_flow(base_heap_, turn_tag_max), Phase::kBase, now);
   }
   if (last_phase == Phase::kBase) return nullptr;
   if (get_first_time(shifted_heap_) <= now) {
-    return dispatch_first_request(select_flow(shifted_heap_, to_tag(now)), Phase::kShifted, now);
+    return dispatch_first_request(select_flow(shifted_heap_, turn_tag_max), Phase::kShifted, now);
   }
   if (get_first_time(surplus_heap_) <= now) {
-    Flow& flow = select_flow(surplus_heap_, to_tag(now));
+    Flow& flow = select_flow(surplus_heap_, turn_tag_max);
     const Phase phase = flow.restriction_.is_demoted ? Phase::kShifted : Phase::kBase;
     return dispatch_first_request(flow, phase, now);
   }

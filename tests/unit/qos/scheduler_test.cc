@@ -86,6 +86,27 @@ TEST_F(SchedulerTest, HundredsOfFlowsTakeLongerTurnsAndKeepEqualShares) {
   for (const auto& [flow, block_count] : block_counts) EXPECT_NEAR(block_count, 1000, 20);
 }
 
+TEST_F(SchedulerTest, BackloggedFlowsAlsoGetTheirReservationsInLongerTurns) {
+  for (int index = 0; index < 200; ++index) {
+    Flow& flow = add_flow({400, {.reservation_iops = 400}});
+    for (int count = 0; count < 16; ++count) enqueue_request(flow);
+  }
+  serve_backlog(1s, Phase::kBase);  // It uses up the flows' credit.
+  const auto block_counts = serve_backlog(1s, Phase::kBase);
+  ASSERT_EQ(block_counts.size(), 200);
+  for (const auto& [flow, block_count] : block_counts)
+    EXPECT_NEAR(block_count, 400 * kReservationMargin, 8);
+
+  int turn_count = 0;
+  const Flow* previous_flow = nullptr;
+  for (int index = 0; index < 800; ++index) {
+    now_ = std::max(now_, scheduler_.get_next_dispatch_time(Phase::kBase));
+    const Flow* const flow = dispatch_request(Phase::kBase)->flow;
+    turn_count += std::exchange(previous_flow, flow) != flow;
+  }
+  EXPECT_LT(turn_count, 400);
+}
+
 TEST_F(SchedulerTest, AddedCostCountsAgainstTheWeight) {
   Flow& charged = add_backlogged_flow({});
   const Flow& other = add_backlogged_flow({});
