@@ -8,15 +8,16 @@
 namespace keel::client {
 
 // Estimates the backlog that a volume completes within kLatencyTarget, from the backlog that each
-// request found and the time that it then took. See journal/busy-by-time.md.
+// request found and the age of the oldest request when it completed. See journal/busy-by-time.md.
 class BacklogLimit {
  public:
   // Leaves room for the estimate's error below the 50 ms that an accepted request may wait.
-  static constexpr Duration kLatencyTarget = 15ms;
+  static constexpr Duration kLatencyTarget = 10ms;
 
   double get_block_count() const { return kLatencyTarget / time_per_block_; }
 
-  // `backlog_block_count` includes the request itself. `latency` excludes its own caps.
+  // `backlog_block_count` includes the request itself. `latency` is that age, without the volume's
+  // own caps.
   void record_completion(std::uint64_t backlog_block_count, Duration latency) {
     // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
     const double gain = std::min(4.0 / backlog_block_count, kGainMax);

@@ -312,6 +312,15 @@ void RequestPipeline::record_reply(const Piece& piece) {
                                        active_block_count_, context_.timers.get_time());
 }
 
+// A backlog collects at the slowest shard, while the requests to the others still complete at once.
+// So the limit follows the age of the oldest request, and not the latency of `completed`.
+void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
+  const RequestTimeline& oldest = (are_writes_blocked_ ? completed : issued_.front()).timeline;
+  const Duration age = context_.timers.get_time() - oldest.arrival_time - oldest.times.own_cap;
+  backlog_limit_.record_completion(completed.backlog_block_count,
+                                   age - completed.timeline.times.failover);
+}
+
 void RequestPipeline::on_piece_completion(Piece& piece) {
   PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
@@ -322,10 +331,7 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
   if (is_last_piece) {
     accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
-    const RequestTimeline& timeline = pending.timeline;
-    backlog_limit_.record_completion(pending.backlog_block_count,
-                                     timeline.service_end_time - timeline.arrival_time -
-                                         timeline.times.own_cap - timeline.times.failover);
+    update_backlog_limit(pending);
   }
   context_.pieces.destroy(piece);
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);

@@ -64,6 +64,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool overtake_blocked_writes();
   bool must_wait_for_network() const;
   void record_reply(const Piece& piece);
+  void update_backlog_limit(const PendingRequest& completed);
   void release_completions();
   void complete_request(PendingRequest& pending);
   void discard_pieces();
