@@ -3,6 +3,8 @@
 import os
 import re
 import shlex
+import shutil
+import subprocess
 
 import pytest
 
@@ -65,16 +67,42 @@ def test_program_of_the_manual_builds_and_runs(prefix, start_cluster, tmp_path):
     assert run_command(tmp_path / "program", env=environment).stdout == "7\n"
 
 
-def test_program_runs_an_installed_scenario(prefix, tmp_path):
+def write_small_main_job(scenario_directory, output_directory):
+    """Returns the path of the main job's scenario with one volume a group and short phases."""
+    text = (scenario_directory / "main-job-databases.toml").read_text()
+    settings = {"count": 1, "working_set": '"16MiB"', "duration": '"1s"'}
+    for key, value in settings.items():
+        text = re.sub(f"(?m)^{key} = .*", f"{key} = {value}", text)
+    (output_directory / "main-job.toml").write_text(text)
+    return output_directory / "main-job.toml"
+
+
+def test_program_runs_the_installed_scenarios(prefix, tmp_path):
     def run_installed(*arguments):
         return run_command(prefix / "bin/keel", *arguments, "--directory=cluster", cwd=tmp_path)
 
+    directory = prefix / "share/keel/scenarios"
     run_installed("dev", "up", "--media=ram", "--polling=block")
     try:
-        result = run_installed("bench", prefix / "share/keel/scenarios/quickstart.toml")
+        assert "node-failure" in run_installed("bench", directory / "quickstart.toml").stdout
+        main_job_path = write_small_main_job(directory, tmp_path)
+        assert "contended-30" in run_installed("bench", main_job_path).stdout
     finally:
         run_installed("dev", "down", "--delete")
-    assert "node-failure" in result.stdout
+
+
+# Without the objects of scripts/build in ccache, the clone is compiled from the start.
+@pytest.mark.timeout(3600)
+@pytest.mark.skipif(not (REPOSITORY / ".git").exists(), reason="the source has no Git metadata")
+def test_clone_of_the_repository_builds_and_runs_the_main_job(tmp_path):
+    clone = tmp_path / "clone"
+    run_command("git", "clone", "--depth=1", REPOSITORY.resolve().as_uri(), clone)
+    subprocess.run([clone / "scripts/build"], check=True)
+    cpus = ",".join(map(str, sorted(os.sched_getaffinity(0))[:4]))  # Too few to be pinned.
+    result = run_command(clone / "bench/main-job", f"--cpus={cpus}",
+                         "--scenario", write_small_main_job(clone / "bench/scenarios", tmp_path))
+    shutil.rmtree(clone)
+    assert re.search(r"(?m)^top_number .*p99_us=\d+", result.stdout)
 
 
 def test_example_configuration_is_valid(prefix, tmp_path):
