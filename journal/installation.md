@@ -78,3 +78,16 @@ with random addresses each process translates its libraries again.
 
 These were not timed separately. CI also runs the stage beside the other tests instead of after them, and its package has a faster
 compression. Building the two images from the mirror takes 2 to 3 minutes under that load.
+
+## A trial from the manual alone
+
+A reader who had not seen the code installed the hardened package in a fresh Debian guest, and joined it to a cluster outside the guest.
+
+| Procedure | Result |
+|---|---|
+| Package, units, kernel NBD, NBD over TLS, libvirt as a system service | Worked |
+| PostgreSQL, then a reboot | It did not start. Debian's unit waits only for mounts at `/var/lib/postgresql/VERSION/CLUSTER`, and the manual used `/srv/orders` |
+| Adding a disk | The shard stayed offline, because that page did not mention the device's owner. The manual also named devices by number |
+| Taking the control role from a storage machine | Its directory kept `cluster.keys` and etcd's certificate, which the next installation copies. `cluster init` now refuses |
+| A new etcd member on an interface with several addresses | Its peers rejected it, because its connections came from another address |
+| Salvage under PostgreSQL | All rows were kept. The manual did not say to unmount first, and two messages printed a removed node as an empty name |

@@ -46,3 +46,15 @@ Only the stores know them. A node's record is written with every heartbeat, so i
 
 The size of a stripe comes from one replica, the first one in the pair. Two replicas can differ for good, for example while one is stale, and
 their reports would then overwrite each other for ever.
+
+## After a rollback
+
+The older snapshots then belong to a predecessor, which the first report skipped. A tenant could keep them unbilled.
+
+| Option | Result |
+|---|---|
+| Add the predecessor's allocated bytes | It bills the writes that the rollback has discarded, which nobody can read |
+| Add what its snapshots book, at most its allocated bytes (chosen) | An upper bound. As for a clone, the blocks that the volume shares with its snapshot count twice: 64 MiB become 128 MiB |
+| Also subtract that snapshot | Exact only until the volume overwrites those blocks. After a full overwrite the snapshot is unbilled again |
+
+An exact figure needs a store that reports which of a clone's blocks it still shares.

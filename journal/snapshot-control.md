@@ -36,6 +36,23 @@ step of 100 ms, and now starts when the release ends. That was found by reading 
 guest, 3 took over 100 ms, at most 108, and the one examined had its time spread over three commits of etcd. One untraced run
 after the change had two of 167 ms, whose cause is unknown.
 
+## Where the slowest commands and writes come from
+
+`bench/snapshots --case many` missed both targets on a loaded host, with commands of 102 ms and writes of 14 ms. The suspect was work that grows with the
+256 snapshots. There is none: the medians of the first and the last 32 commands were 43 and 45 ms.
+
+One run recorded every context switch (`perf record --switch-events`) while compilers shared the CPUs. 761 writes took over 5 ms, at most 13.4. For 99.4% of
+their time another process had the CPU of a shard, the agent or fio, and no write had more than 1.2 ms left to explain. The read-only `snapshot show` sees the same
+writes as `snapshot create`.
+
+| Part of a 45 ms command | ms | Change |
+|---|---|---|
+| Loading and starting the program | 13 to 14 | It was 19 with libnbd, which brings GnuTLS, libxml2 and ICU for `keel bench` alone. It is now loaded on first use |
+| Initializing OpenSSL, the handshake and one read of etcd | 18 | None. This machine's OpenSSL policy selects P-384 |
+| Two commits of etcd, and the holder's calls | 13 | The reply no longer reads etcd again. This was not timed separately |
+
+Together they lowered the median from 49.5 to 46.3 ms, in one pair of runs. Abseil's 28 libraries cost about 3 ms more, and stay shared as Debian prefers.
+
 ## Decisions
 
 | Question | Choice | Rejected |

@@ -13,8 +13,8 @@ void* load_nbd_function(const char* name);
       reinterpret_cast<decltype(&nbd_##name)>(load_nbd_function("nbd_" #name))
 // NOLINTEND(bugprone-macro-parentheses)
 
-// The functions of libnbd, which is loaded on first use. Linking it would add 15 libraries, and
-// 40% of the start time, to every `keel` command. See journal/snapshot-control.md.
+// The functions of libnbd, which is loaded on first use. Linking it would add 15 libraries, a
+// quarter of the start time, to every `keel` command. See journal/snapshot-control.md.
 struct NbdLibrary {
   KEEL_NBD_FUNCTION(add_meta_context);
   KEEL_NBD_FUNCTION(aio_block_status);
