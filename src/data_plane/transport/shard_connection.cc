@@ -102,13 +102,16 @@ bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
 }
 
 void ShardConnection::on_datagram_sent() {
-  has_unanswered_datagram_ = true;
+  has_unanswered_datagram_ = may_time_datagram_ = true;
   estimator_.expect_prompt_reply(pool_.get_timers().get_time());
   update_timers();
 }
 
 void ShardConnection::on_receive(Input input) {
   if (input == Input::kDatagram) datagram_timeout_count_ = 0;
+  // Karn's rule: the stream repeats lost datagrams too, and a sample that included the wait for a
+  // repeat would lengthen the next such wait.
+  if (input != Input::kDatagram && may_time_datagram_) timed_frame_time_ = kNever;
   estimator_.record_receive(pool_.get_timers().get_time(), input == Input::kAfterLoss);
   update_timers();
   notify_channels();
@@ -165,6 +168,7 @@ void ShardConnection::start_round_trip() {
   if (timed_frame_time_ != kNever) return;
   timed_frame_time_ = pool_.get_timers().get_time();
   timed_frame_count_ = get_sent_frame_count();
+  may_time_datagram_ = false;
 }
 
 void ShardConnection::finish_round_trip(const wire::FrameHeader& reply) {

@@ -87,6 +87,7 @@ class ShardConnection final : public Connection {
   // One frame at a time measures a round trip, until a reply acknowledges it.
   TimePoint timed_frame_time_ = kNever;
   std::uint64_t timed_frame_count_ = 0;
+  bool may_time_datagram_ = false;  // The timed frame may have been sent in a datagram.
   Duration probe_interval_{};
   // An earlier attempt would compete with the view changes that follow a reset.
   Backoff connect_backoff_{80ms, 1s};

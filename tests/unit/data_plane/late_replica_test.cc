@@ -257,6 +257,18 @@ TEST_F(LateReplicaTest, LossesDoNotLengthenTheWaitForTheNextRepeat) {
   EXPECT_LT(slow_write_count, 5);
 }
 
+// A round trip that included the wait for a repeat would lengthen the next such wait.
+TEST_F(LateReplicaTest, HeavyDatagramLossDoesNotRaiseTheRoundTripEstimate) {
+  cluster_.network.set_options(
+      {.latency = {200us, 600us, 0.1, 10ms}, .datagram_loss_probability = 0.3});
+  Duration latency_max{};
+  for (int index = 0; index < 1000; ++index) {
+    latency_max = std::max(latency_max, run_requests(Operation::kWrite, 4));
+    cluster_.loop.run_for(100ms);
+  }
+  EXPECT_LT(latency_max / 1ms, 400);
+}
+
 TEST_F(LateReplicaTest, JitterOfMillisecondsCausesFewBypassesAndNoSync) {
   constexpr int kWriteCount = 3000;
   cluster_.network.set_options({.latency = {.outlier_probability = 0.3, .outlier_maximum = 20ms}});
