@@ -125,6 +125,8 @@ class Run {
     control_plane.execute(controller::plan_restore_confirmation);
     if (!cluster_.expect_progress("the restore finishes", [&] { return !state.is_restoring(); }))
       return false;
+    // An idle holder notices a rolled-back member when it opens it with the grants that follow.
+    if (disk_faults_.has_damaged_any()) cluster_.run_for(5s);
     // Only a holder knows of a resize since the backup.
     for (const TrackedVolume& volume : cluster_.get_volumes())
       cluster_.update_volume(volume, {.size_bytes = volume.layout.get_volume_bytes()});

@@ -20,14 +20,22 @@ class AttachmentTest : public ScriptFixture {
     wait_until([&] { return get_lease().holder_kind == HolderKind::kNone; });
   }
 
-  void restore_backup() {
-    const controller::ClusterState& state = control_plane_.get_state();
+  void start_restore() {
     cluster_.set_controller_available(false);
     control_plane_.restore_backup(backup_);
     cluster_.set_controller_available(true);
-    wait_until([&] { return describe_restore(state).unreported_node_count == 0; });
+    wait_until(
+        [&] { return describe_restore(control_plane_.get_state()).unreported_node_count == 0; });
+  }
+
+  void finish_restore() {
     control_plane_.execute(controller::plan_restore_confirmation);
-    wait_until([&] { return !state.is_restoring(); });
+    wait_until([&] { return !control_plane_.get_state().is_restoring(); });
+  }
+
+  void restore_backup() {
+    start_restore();
+    finish_restore();
   }
 
   ControlPlane& control_plane_ = cluster_.get_control_plane();
@@ -56,6 +64,31 @@ TEST_F(AttachmentTest, RestoreDoesNotTrustAHolderThatDetachesBeforeItsTakeover) 
   context_.loop.schedule(5s, [&] { a_.set_paused(false); });
   h2_.crash(CrashKind::kPowerLoss);
   EXPECT_EQ(read(attach(h3_), kX), x2);
+}
+
+// H2 takes over with B and the witness, and then B's disk loses that promise. H1 must stop before
+// the end of the restore lets B serve, because A and B would accept its view.
+TEST_F(AttachmentTest, RestoreStopsAHolderOnceAMemberReportsALaterLease) {
+  const DiskImage image = b_.get_image();
+  for (const HostId host : {kControllerHost, b_.get_host(), w_.get_host()})
+    partition(h1_.get_host(), host);
+  partition(h2_.get_host(), a_.get_host());
+  write(attach(h2_), kX);
+  h2_.crash(CrashKind::kPowerLoss);
+  b_.crash(CrashKind::kKill);
+  b_.replace_disk(image);
+  b_.forget_served_stores();
+  b_.start();
+  for (const HostId host : {kControllerHost, b_.get_host()}) heal(h1_.get_host(), host);
+  start_restore();
+  cluster_.run_for(5s);
+  partition(h1_.get_host(), kControllerHost);
+  finish_restore();
+
+  const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
+  cluster_.run_for(10s);
+  heal(h1_.get_host(), kControllerHost);
+  EXPECT_EQ(wait_for_outcome(outcome).code, StatusCode::kFenced);
 }
 
 // The backup does not name the new witness, and C has no member list that does. So a restore can

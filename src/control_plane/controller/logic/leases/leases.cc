@@ -299,6 +299,10 @@ api::LeaseUpdate build_lease_update(const Context& context, const api::HolderRep
   if (state.is_restoring()) {
     update.needs_claim = !report.claim && !(suspension && suspension->is_standby) &&
                          needs_claim(state, update.volume_id, update.lease_epoch);
+    // A member that has lost its promise of that later lease serves as soon as the restore ends.
+    update.is_suspended =
+        !suspension &&
+        get_epoch(state.get_orphans().find_promised_view_id(update.volume_id)) > update.lease_epoch;
     if (is_held || volume == nullptr || volume->provenance != Provenance::kClaim ||
         volume->lease.epoch < update.lease_epoch) {
       return update;
@@ -320,7 +324,7 @@ api::LeaseUpdate build_lease_update(const Context& context, const api::HolderRep
 
 // A confirmation raises confirmed_revision, so the inputs never return to earlier values.
 api::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder) {
-  std::size_t digest = state.is_restoring() ? 1 : 0;
+  std::size_t digest = state.is_restoring() ? 1 + state.get_orphans().get_records().size() : 0;
   for (const VolumeId volume_id : state.get_held_volume_ids(holder)) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     Revision grants_revision{};

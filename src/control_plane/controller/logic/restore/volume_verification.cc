@@ -175,11 +175,7 @@ void adopt_origin(const OrphanRecord& member, StripeRecord& stripe, LeaseRecord&
 // later one.
 bool verify_lease(const Context& context, VolumeRecord& volume) {
   LeaseRecord& lease = volume.lease;
-  ViewId view_id{};
-  for (std::uint32_t index = 0; index < volume.stripes.size(); ++index)
-    for (const OrphanRecord* member :
-         context.state.get_orphans().list_stripe_records(volume.volume_id, index))
-      view_id = std::max(view_id, member->entry.state.promised_view_id);
+  const ViewId view_id = context.state.get_orphans().find_promised_view_id(volume.volume_id);
   const LeaseEpoch epoch = std::max(lease.epoch, get_epoch(view_id));
 
   const bool is_continued = volume.provenance == Provenance::kClaim &&

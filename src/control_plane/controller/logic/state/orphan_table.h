@@ -31,12 +31,15 @@ class OrphanTable {
   const auto& get_records() const { return records_; }
 
   Orphans list_stripe_records(VolumeId volume_id, std::uint32_t stripe_index) const {
-    const std::string prefix = get_key_prefix(volume_id, stripe_index);
-    Orphans records;
-    for (auto entry = records_.lower_bound(prefix);
-         entry != records_.end() && entry->first.starts_with(prefix); ++entry)
-      records.push_back(&entry->second);
-    return records;
+    return list_records(get_key_prefix(volume_id, stripe_index));
+  }
+
+  // Returns the highest view that any member of the volume has promised.
+  ViewId find_promised_view_id(VolumeId volume_id) const {
+    ViewId view_id{};
+    for (const OrphanRecord* member : list_records(get_key_prefix(volume_id)))
+      view_id = std::max(view_id, member->entry.state.promised_view_id);
+    return view_id;
   }
 
   void visit_store_members(StoreId store_id, auto&& visitor) const {
@@ -46,7 +49,18 @@ class OrphanTable {
 
  private:
   static std::string get_key_prefix(VolumeId volume_id, std::uint32_t stripe_index) {
-    return fmt::format("{}{:016x}/{}/", kOrphanKeyPrefix, to_integer(volume_id), stripe_index);
+    return fmt::format("{}{}/", get_key_prefix(volume_id), stripe_index);
+  }
+  static std::string get_key_prefix(VolumeId volume_id) {
+    return fmt::format("{}{:016x}/", kOrphanKeyPrefix, to_integer(volume_id));
+  }
+
+  Orphans list_records(const std::string& prefix) const {
+    Orphans records;
+    for (auto entry = records_.lower_bound(prefix);
+         entry != records_.end() && entry->first.starts_with(prefix); ++entry)
+      records.push_back(&entry->second);
+    return records;
   }
 
   absl::btree_map<std::string, OrphanRecord> records_;
