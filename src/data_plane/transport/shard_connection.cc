@@ -216,6 +216,8 @@ void ShardConnection::check_silence() {
     if (is_first_ping && std::exchange(has_unanswered_datagram_, false) &&
         ++datagram_timeout_count_ >= kDatagramTimeoutCountMax) {
       suspend_datagrams();
+      // After the next echo, a single late reply must not suspend them again.
+      datagram_timeout_count_ = kDatagramTimeoutCountMax - 2;
     }
     send_ping(ping == Ping::kDatagram ? qos::Priority::kHighest : qos::Priority::kBulk);
     if (ping == Ping::kStreamAndProbe) send_probe();
