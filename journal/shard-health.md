@@ -69,3 +69,11 @@ timeout had doubled. It is therefore at least 8 times the stall timeout, which a
 - `bench/overload --case twice-peak` misses its targets. At 70% of the links' nominal rate, one run had 6,519 failovers, a p99 of 52 s and up to 9% of the stripes degraded.
   The skew probably overloads the busiest links at that rate, and each request behind a long queue added a ping to it. A connection with a round trip of 5 ms or more now
   waits two round trips before it pings.
+
+## Samples that include a repeat
+
+At 30% datagram loss, 4 of 300,000 simulator seeds had a read that never completed. A timed frame's round trip
+included the wait for its repeat, which is three times the estimate. Such a sample is not late, so the estimate fed
+itself up to its maximum of 500 ms, and no read lease lasted for the renewals. Following Karn's rule, a frame that may
+have travelled in a datagram now gives no sample once the stream or a sign of loss has delivered anything. In a
+simulated network with that loss and a round trip of 1 ms, the longest of 12,000 writes fell from 1,756 to 146 ms.
