@@ -50,6 +50,8 @@ class FaultInjector {
   void crash_client_process(SimulatedClient& client, CrashKind kind);
   void degrade_device(SimulatedNode& node, const DeviceOptions& options);
 
+  // Returns false if the controller refuses.
+  bool try_set_node_state(const SimulatedNode& node, api::NodeState state);
   // Returns false if no further node may be drained.
   bool claim_drain();
 

@@ -165,6 +165,16 @@ void FaultInjector::fail_device_reads() {
   if (disk_faults_.allow_read_errors(node)) degrade_device(node, options);
 }
 
+bool FaultInjector::try_set_node_state(const SimulatedNode& node, api::NodeState state) {
+  try {
+    cluster_.set_node_state(node, state);
+    return true;
+  } catch (const Error& refusal) {
+    context_.trace("{}", refusal.what());
+    return false;
+  }
+}
+
 bool FaultInjector::claim_drain() {
   return cluster_.get_nodes().size() > wire::kMemberCount + maintenance_count_ &&
          !std::exchange(is_draining_, true);
@@ -173,7 +183,9 @@ bool FaultInjector::claim_drain() {
 void FaultInjector::drain_node() {
   if (!claim_drain()) return;
   SimulatedNode& node = choose_node();
-  cluster_.set_node_state(node, api::NodeState::kDraining);
+  // A delayed heartbeat can list a draining store again after its wipe.
+  is_draining_ = try_set_node_state(node, api::NodeState::kDraining);
+  if (!is_draining_) return;
   if (random_.draw_chance(0.3)) return;  // The drain must then finish.
   schedule_undo([this, &node] {
     is_draining_ = false;
@@ -197,11 +209,7 @@ void FaultInjector::drain_shard() {
 // The operator does not wait until the node is unused.
 void FaultInjector::maintain_node() {
   SimulatedNode& node = choose_node();
-  try {
-    cluster_.set_node_state(node, api::NodeState::kMaintenance);
-  } catch (const Error& refusal) {
-    return context_.trace("{}", refusal.what());
-  }
+  if (!try_set_node_state(node, api::NodeState::kMaintenance)) return;
   context_.record_probe(Probe::kMaintenance, node.get_host());
   ++maintenance_count_;
   schedule_undo([this, &node] {
