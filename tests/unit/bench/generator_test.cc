@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "tools/bench/report/windows.h"
 #include "tools/bench/scenario/volume_plan.h"
@@ -92,11 +93,13 @@ class GeneratorTest : public testing::Test {
   void run_loads(Duration duration, Duration warm_up = 0s) {
     const TimePoint start = transport.now;
     generator->start({start, start + warm_up, start + warm_up + duration, &fault_time});
-    while (!generator->is_finished()) {
-      transport.now += kTimeStep;
-      transport.poll(0ns);
-      generator->poll(transport.now);
-    }
+    while (!generator->is_finished()) advance_time();
+  }
+
+  void advance_time() {
+    transport.now += kTimeStep;
+    transport.poll(0ns);
+    generator->poll(transport.now);
   }
 
   const Group group{.working_set_bytes = kBlockCount * kBlockBytes};
@@ -263,6 +266,28 @@ TEST_F(GeneratorTest, BurstsKeepRateAndArriveTogether) {
   run_loads(1001ms);
   EXPECT_NEAR(measurement.write_latency.get_sample_count(), 2000, 150);
   EXPECT_GE(measurement.longest_stall, 100 * kLatency);  // At depth 1, a burst runs serially.
+}
+
+TEST_F(GeneratorTest, JitterDelaysWholeBursts) {
+  const Measurement& measurement =
+      add_load({.rate_iops = 2000, .burst_interval = 50ms, .burst_jitter = 40ms, .depth = 256});
+  const TimePoint start = transport.now;
+  generator->start({start, start, start + 1s, &fault_time});
+  std::map<Duration::rep, std::vector<Duration>> offsets_by_interval;
+  while (!generator->is_finished()) {
+    const std::uint64_t previous_count = measurement.write_latency.get_sample_count();
+    advance_time();
+    if (measurement.write_latency.get_sample_count() > previous_count)
+      offsets_by_interval[(transport.now - start) / 50ms].push_back((transport.now - start) % 50ms);
+  }
+  std::vector<Duration> jitters;
+  for (const auto& [interval, offsets] : offsets_by_interval) {
+    EXPECT_LT(offsets.back() - offsets.front(), 5ms) << interval;
+    jitters.push_back(offsets.front());
+  }
+  ASSERT_EQ(jitters.size(), 19);
+  EXPECT_LT(std::ranges::min(jitters), 10ms);
+  EXPECT_GT(std::ranges::max(jitters), 30ms);
 }
 
 TEST_F(GeneratorTest, SweepOfSparseSectorsReadsOnlyWrittenChunksAndFindsLostSector) {

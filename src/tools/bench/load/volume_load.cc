@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace keel::bench {
 namespace {
@@ -135,7 +136,7 @@ Duration VolumeLoad::get_stall_duration(TimePoint now) const {
 }
 
 void VolumeLoad::schedule_arrival(TimePoint previous_arrival) {
-  next_arrival_ = previous_arrival;
+  const TimePoint previous_burst_time = std::exchange(next_arrival_, previous_arrival);
   if (is_open_loop()) {
     // Drawing millions of intervals a second would cost more than refusing the requests does.
     const double seconds = workload_.drops_busy
@@ -148,6 +149,13 @@ void VolumeLoad::schedule_arrival(TimePoint previous_arrival) {
   drawn_arrival_ = next_arrival_;
   if (const Duration interval = workload_.burst_interval; interval > 0ns) {
     next_arrival_ += interval - (next_arrival_ - schedule_.start) % interval;
+    // The arrivals of one interval share its jitter.
+    if (previous_burst_time != kNever && next_arrival_ <= previous_burst_time) {
+      next_arrival_ = previous_burst_time;
+    } else if (const Duration::rep jitter_max = workload_.burst_jitter.count(); jitter_max > 0) {
+      next_arrival_ +=
+          1ns * std::uniform_int_distribution<Duration::rep>{0, jitter_max - 1}(*random_);
+    }
   }
   if (next_arrival_ >= schedule_.end || arrival_count_ == workload_.request_count_max) {
     next_arrival_ = kNever;

@@ -204,6 +204,7 @@ void read_hot_spot(const Table& table, Group& group) {
 
 void read_client_behavior(const Table& table, Group& group) {
   group.burst_interval = read_duration(table, "burst_interval", 0s, kIntervalMax, 0s);
+  group.burst_jitter = read_duration(table, "burst_jitter", 0s, group.burst_interval, 0s);
   if (group.burst_interval > 0s && !group.is_open_loop()) {
     table.reject_value("burst_interval", "needs rate_iops or reservation_share");
   }

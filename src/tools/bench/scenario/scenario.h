@@ -59,6 +59,7 @@ struct Group {
   // The first hot stripe has a replica on this node. By default, it is the volume's index.
   std::optional<unsigned> hot_node_number;
   Duration burst_interval{};
+  Duration burst_jitter{};
   PeriodicAction action = PeriodicAction::kNone;
   Duration action_interval{};
 

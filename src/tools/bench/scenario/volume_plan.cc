@@ -128,6 +128,7 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
   hot_spot.first_stripe = volume.hot_stripe_index.value_or(volume.index);
   return {.rate_iops = rate_iops,
           .burst_interval = group.burst_interval,
+          .burst_jitter = group.burst_jitter,
           .depth = get_depth(volume, is_overloaded),
           .request_block_count =
               static_cast<std::uint32_t>(group.request_bytes / group.get_block_bytes()),
