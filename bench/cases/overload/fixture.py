@@ -69,9 +69,12 @@ class Cluster:
             return json.load(response)
 
     def get_shard_heartbeats(self) -> dict[str, Json]:
-        """Returns the latest heartbeat of each node's shard, with the node's instance_id."""
+        """Returns the latest heartbeat of each node's shard, with the node's instance_id.
+
+        A node that is replacing a lost store is left out.
+        """
         return {node["name"]: node["stores"][0]["heartbeat"] | {"instance_id": node["instance_id"]}
-                for node in self.call_api("/v1/nodes")}
+                for node in self.call_api("/v1/nodes") if node["stores"]}
 
     def get_shard_ports(self) -> dict[str, str]:
         return {name: heartbeat["endpoint"].rpartition(":")[2]
