@@ -18,15 +18,16 @@ constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
 // The delay before a failed device is opened again doubles with each failure.
 constexpr Duration kRetryDelayMin = 1s;
 constexpr Duration kRetryDelayMax = 1min;
+constexpr std::size_t kSurveyedMembersPerPoll = 8;
 
-std::vector<api::MemberAllocation> list_allocations(store::Store& store) {
-  std::vector<api::MemberAllocation> allocations;
-  for (const store::MemberStore* const member : store.list_members()) {
-    if (member->get_record().role != MemberRole::kReplica) continue;
-    allocations.push_back({store.get_store_id(), member->get_record().member_id,
-                           member->get_allocated_block_count() * kBlockBytes});
-  }
-  return allocations;
+void add_survey(shard::MemberSurvey survey, ShardReport& report) {
+  api::StoreHeartbeat& heartbeat = report.heartbeat;
+  heartbeat.statistics.corrupt_member_ids = std::move(survey.corrupt_member_ids);
+  heartbeat.statistics.member_sizes = survey.sizes;
+  heartbeat.demand = shard::estimate_demand(survey.activities, survey.activity_interval);
+  report.allocations.reserve(survey.replica_sizes.size());
+  for (const auto& [member_id, allocated_bytes] : survey.replica_sizes)
+    report.allocations.push_back({heartbeat.store_id, member_id, allocated_bytes});
 }
 
 }  // namespace
@@ -120,6 +121,7 @@ bool ShardRunner::poll(TimePoint now) {
 }
 
 TimePoint ShardRunner::get_next_deadline() const {
+  if (survey_.next_member_id != MemberId{}) return kImmediately;
   return shard_ != nullptr ? shard_->get_next_deadline() : store_->get_next_deadline();
 }
 
@@ -155,6 +157,7 @@ void ShardRunner::close_store() {
   device_.reset();
   store_.reset();
   next_generation_ = 0;
+  survey_ = {};
   report_commit_index_.reset();
 }
 
@@ -210,16 +213,14 @@ bool ShardRunner::advance_report() {
     return true;
   }
   if (report_commit_index_ && store_->get_durable_index() < *report_commit_index_) return false;
-  send_report();
+  if (shard_ != nullptr) shard_->advance_survey(survey_, kSurveyedMembersPerPoll);
+  if (shard_ == nullptr || survey_.is_complete) send_report();
   return true;
 }
 
 void ShardRunner::send_report() {
   ShardReport report = build_report();
-  if (shard_ != nullptr) {
-    report.heartbeat.demand = shard_->measure_demand();
-    report.allocations = list_allocations(*store_);
-  }
+  if (shard_ != nullptr) add_survey(std::exchange(survey_, {}), report);
   if (store_ != nullptr && needs_inventory_)
     report.inventory = {store_->get_store_id(), shard::list_inventory(*store_)};
   report_promise_->set_value(std::move(report));

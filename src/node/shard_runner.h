@@ -98,6 +98,7 @@ class ShardRunner final : public io::Poller {
 
   std::optional<std::promise<ShardReport>> report_promise_;
   std::optional<store::CommitIndex> report_commit_index_;
+  shard::MemberSurvey survey_;  // For that report.
 };
 
 }  // namespace keel::node

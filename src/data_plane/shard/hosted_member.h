@@ -63,7 +63,7 @@ class HostedMember {
   std::uint64_t stripe_block_count = 0;
   std::uint64_t excess_block_count = 0;  // What a witness held above its quota when last counted.
   std::uint64_t full_trim_count = 0;     // Appended since the last reply without kFlagFull.
-  // The holder's requests since the last MemberTable::measure_demand, and its `delta` then.
+  // The holder's requests since the last MemberSurvey, and its `delta` then.
   std::uint64_t dispatched_block_count = 0;
   Duration queue_time{};
   std::uint32_t measured_delta = 0;

@@ -190,8 +190,6 @@ std::uint32_t MemberTable::get_credit_window() const {
 
 void MemberTable::set_witness_space(std::uint64_t size_bytes) {
   witness_block_count_max_ = size_bytes / kBlockBytes;
-  // A checkpoint frees a witness's blocks without any request.
-  for (const auto& [member_id, member] : members_) count_witness_blocks(*member);
 }
 
 void MemberTable::count_witness_blocks(HostedMember& member) {
@@ -246,43 +244,43 @@ void MemberTable::restrict_lease(const qos::LeaseRestriction& lease) {
   }
 }
 
-std::vector<MemberId> MemberTable::list_corrupt_members() const {
-  std::vector<MemberId> member_ids;
-  for (const auto& [member_id, member] : members_) {
-    if (!member->corrupt_blocks.is_empty()) member_ids.push_back(member_id);
-  }
-  return member_ids;
-}
-
-MemberSizes MemberTable::sum_member_sizes() const {
-  MemberSizes sizes;
-  for (const store::MemberStore* const member : store_.list_members()) {
-    const bool is_witness = member->get_record().role == MemberRole::kWitness;
-    (is_witness ? sizes.witness_bytes : sizes.replica_bytes) +=
-        member->get_allocated_block_count() * kBlockBytes;
-  }
-  for (const auto& [member_id, member] : members_) {
-    sizes.syncing_bytes += member->syncing_bytes;
-    if (!member->is_rebuild_source) continue;
-    ++sizes.source_count;
-    sizes.source_bytes += member->get_store().get_allocated_block_count() * kBlockBytes;
-  }
-  return sizes;
-}
-
-ReservedDemand MemberTable::measure_demand() {
-  std::vector<MemberActivity> activities;
-  for (const auto& [member_id, member] : members_) {
-    if (!member->volume) continue;
-    const std::uint32_t delta = member->volume->counters.delta;
-    const std::uint32_t volume_block_count = delta - std::exchange(member->measured_delta, delta);
-    if (member->dispatched_block_count == 0) continue;
-    activities.push_back({member_id, member->volume->settings.reservation_iops,
-                          std::exchange(member->dispatched_block_count, 0), volume_block_count,
-                          std::exchange(member->queue_time, {})});
-  }
+void MemberTable::advance_survey(MemberSurvey& survey, std::size_t member_count_max) {
+  const auto members = store_.list_members_from(survey.next_member_id, member_count_max);
+  for (const store::MemberStore* const member : members) survey_member(*member, survey);
+  survey.is_complete = members.size() < member_count_max;
   const TimePoint now = timers_.get_time();
-  return estimate_demand(activities, now - std::exchange(measurement_time_, now));
+  if (survey.is_complete) survey.activity_interval = now - std::exchange(measurement_time_, now);
+}
+
+void MemberTable::survey_member(const store::MemberStore& member_store, MemberSurvey& survey) {
+  const MemberId member_id = member_store.get_record().member_id;
+  survey.next_member_id = get_successor(member_id);
+  const std::uint64_t allocated_bytes = member_store.get_allocated_block_count() * kBlockBytes;
+  if (member_store.get_record().role == MemberRole::kWitness) {
+    survey.sizes.witness_bytes += allocated_bytes;
+  } else {
+    survey.sizes.replica_bytes += allocated_bytes;
+    survey.replica_sizes.push_back({member_id, allocated_bytes});
+  }
+
+  const auto entry = members_.find(member_id);
+  if (entry == members_.end()) return;
+  HostedMember& member = *entry->second;
+  count_witness_blocks(member);  // A checkpoint frees a witness's blocks without any request.
+  if (!member.corrupt_blocks.is_empty()) survey.corrupt_member_ids.push_back(member_id);
+  survey.sizes.syncing_bytes += member.syncing_bytes;
+  if (member.is_rebuild_source) {
+    ++survey.sizes.source_count;
+    survey.sizes.source_bytes += allocated_bytes;
+  }
+
+  if (!member.volume) return;
+  const std::uint32_t delta = member.volume->counters.delta;
+  const std::uint32_t volume_block_count = delta - std::exchange(member.measured_delta, delta);
+  if (member.dispatched_block_count == 0) return;
+  survey.activities.push_back({member_id, member.volume->settings.reservation_iops,
+                               std::exchange(member.dispatched_block_count, 0), volume_block_count,
+                               std::exchange(member.queue_time, {})});
 }
 
 }  // namespace keel::shard

@@ -6,11 +6,10 @@
 #include <vector>
 
 #include "common/model/member_list.h"
-#include "common/model/member_sizes.h"
 #include "data_plane/qos/comparison/selectable_scheduler.h"
 #include "data_plane/shard/hosted_member.h"
 #include "data_plane/shard/lineage.h"
-#include "data_plane/shard/reserved_demand.h"
+#include "data_plane/shard/member_survey.h"
 #include "data_plane/wire/capability.h"
 
 namespace keel::shard {
@@ -54,15 +53,14 @@ class MemberTable {
   std::vector<qos::LeaseUsage> take_usage();
   void restrict_lease(const qos::LeaseRestriction& lease);
 
-  std::vector<MemberId> list_corrupt_members() const;
-  MemberSizes sum_member_sizes() const;
-  // See Shard::measure_demand.
-  ReservedDemand measure_demand();
+  // See Shard::advance_survey.
+  void advance_survey(MemberSurvey& survey, std::size_t member_count_max);
 
  private:
   std::shared_ptr<HostedVolume> find_volume(VolumeId volume_id) const;
   void create_if_new(MemberId member_id, const wire::Capability& capability);
   void count_witness_blocks(HostedMember& member);
+  void survey_member(const store::MemberStore& member_store, MemberSurvey& survey);
   void delete_member(MemberId member_id);
   void update_policy(HostedVolume& volume);
 

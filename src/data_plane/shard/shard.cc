@@ -104,8 +104,6 @@ class PollingShard final : public Shard, private io::SocketObserver {
     ShardStatistics statistics = context_.statistics;
     statistics.time_us = context_.timers.get_time().time_since_epoch() / 1us;
     statistics.corrupt_page_count = context_.store.get_corrupt_page_count();
-    statistics.corrupt_member_ids = context_.members.list_corrupt_members();
-    statistics.member_sizes = context_.members.sum_member_sizes();
     for (const VolumeId volume_id : queried_volume_ids_) {
       if (const auto time = context_.members.find_holder_request_time(volume_id)) {
         const std::uint64_t silence_ms = (context_.timers.get_time() - *time) / 1ms;
@@ -119,7 +117,9 @@ class PollingShard final : public Shard, private io::SocketObserver {
     return context_.dispatcher.get_cost_estimator().get_sustained_iops();
   }
 
-  ReservedDemand measure_demand() override { return context_.members.measure_demand(); }
+  void advance_survey(MemberSurvey& survey, std::size_t member_count_max) override {
+    context_.members.advance_survey(survey, member_count_max);
+  }
 
  private:
   void on_readable() override { context_.core.schedule(accept_job_, qos::Priority::kBulk); }

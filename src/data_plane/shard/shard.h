@@ -12,7 +12,7 @@
 #include "common/model/shard_report.h"
 #include "data_plane/qos/cost_model.h"
 #include "data_plane/qos/usage.h"
-#include "data_plane/shard/reserved_demand.h"
+#include "data_plane/shard/member_survey.h"
 #include "data_plane/store/store.h"
 #include "data_plane/wire/capability.h"
 
@@ -53,11 +53,12 @@ class Shard : public io::Poller {
   virtual void set_queried_volumes(std::vector<VolumeId> volume_ids) = 0;
   // Whether a conforming request has arrived recently.
   virtual bool is_protecting() const = 0;
+  // Leaves the fields empty that a MemberSurvey provides.
   virtual ShardStatistics get_statistics() const = 0;
   // See qos::CostEstimator.
   virtual std::optional<std::uint64_t> get_sustained_iops() const = 0;
-  // Returns the demand since the previous call.
-  virtual ReservedDemand measure_demand() = 0;
+  // Adds up to `member_count_max` further members to `survey`, and resets their activity.
+  virtual void advance_survey(MemberSurvey& survey, std::size_t member_count_max) = 0;
 };
 
 // Starts to serve at once, so the store must be ready, and the control plane must have accepted its

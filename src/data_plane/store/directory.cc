@@ -4,10 +4,14 @@
 
 namespace keel::store {
 
-std::vector<MemberStore*> Directory::list_members() const {
+std::vector<MemberStore*> Directory::list_members_from(MemberId first_id,
+                                                       std::size_t count_max) const {
   std::vector<MemberStore*> members;
-  members.reserve(members_by_id_.size());
-  for (const auto& [member_id, member] : members_by_id_) members.push_back(member);
+  members.reserve(std::min(members_by_id_.size(), count_max));
+  for (auto entry = members_by_id_.lower_bound(first_id);
+       entry != members_by_id_.end() && members.size() < count_max; ++entry) {
+    members.push_back(entry->second);
+  }
   return members;
 }
 

@@ -31,7 +31,7 @@ class Directory {
  public:
   explicit Directory(MemberContext& context) : context_(context) {}
 
-  std::vector<MemberStore*> list_members() const;
+  std::vector<MemberStore*> list_members_from(MemberId first_id, std::size_t count_max) const;
   Member* find_member(MemberId member_id) const;
 
   // These do not log. The member_id must be new, or must exist, respectively.

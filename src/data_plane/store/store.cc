@@ -73,7 +73,9 @@ class DeviceStore final : public Store {
         {.type = RecordType::kSetReconciledRevision, .value = to_integer(revision)});
   }
 
-  std::vector<MemberStore*> list_members() override { return store_.directory.list_members(); }
+  std::vector<MemberStore*> list_members_from(MemberId first_id, std::size_t count_max) override {
+    return store_.directory.list_members_from(first_id, count_max);
+  }
   MemberStore* find_member(MemberId member_id) override {
     return store_.directory.find_member(member_id);
   }

@@ -142,7 +142,8 @@ class Store : public io::Poller {
   virtual void set_reconciled_revision(Revision revision) = 0;
 
   // In the order of their member_id. A MemberStore is valid until it is deleted.
-  virtual std::vector<MemberStore*> list_members() = 0;
+  std::vector<MemberStore*> list_members() { return list_members_from(MemberId{}, SIZE_MAX); }
+  virtual std::vector<MemberStore*> list_members_from(MemberId first_id, std::size_t count_max) = 0;
   virtual MemberStore* find_member(MemberId member_id) = 0;
   virtual MemberStore& create_member(const MemberRecord& record) = 0;
   // Frees the member's blocks in the background.

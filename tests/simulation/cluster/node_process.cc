@@ -121,6 +121,12 @@ void NodeProcess::send_heartbeat() {
       .reconciled_revision = store_->get_reconciled_revision(),
       .statistics = shard_ ? shard_->get_statistics() : ShardStatistics{},
   }};
+  if (shard_) {
+    shard::MemberSurvey survey;
+    shard_->advance_survey(survey, SIZE_MAX);
+    heartbeat_.stores[0].statistics.corrupt_member_ids = survey.corrupt_member_ids;
+    heartbeat_.stores[0].statistics.member_sizes = survey.sizes;
+  }
   heartbeat_.inventories.clear();
   if (needs_inventory_)
     heartbeat_.inventories = {{store_->get_store_id(), shard::list_inventory(*store_)}};

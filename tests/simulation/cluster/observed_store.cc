@@ -170,8 +170,9 @@ class ObservedMember final : public store::MemberStore {
 
 }  // namespace
 
-std::vector<store::MemberStore*> ObservedStore::list_members() {
-  std::vector<store::MemberStore*> members = store_->list_members();
+std::vector<store::MemberStore*> ObservedStore::list_members_from(MemberId first_id,
+                                                                  std::size_t count_max) {
+  std::vector<store::MemberStore*> members = store_->list_members_from(first_id, count_max);
   for (store::MemberStore*& member : members) member = &observe_member(*member);
   return members;
 }

@@ -48,7 +48,8 @@ class ObservedStore final : public store::Store {
   store::CommitIndex get_durable_index() const override { return store_->get_durable_index(); }
   bool has_outstanding_commit() const { return get_durable_index() < requested_index_; }
 
-  std::vector<store::MemberStore*> list_members() override;
+  std::vector<store::MemberStore*> list_members_from(MemberId first_id,
+                                                     std::size_t count_max) override;
   store::MemberStore* find_member(MemberId member_id) override;
   store::MemberStore& create_member(const MemberRecord& record) override;
   void delete_member(MemberId member_id) override;

@@ -14,6 +14,12 @@ constexpr Duration kScrubInterval = 100s;
 constexpr std::array kOffsets{0 * kMiB, 1 * kMiB, 200 * kMiB, 201 * kMiB};
 constexpr std::size_t kMapPageCount = 7;
 
+bool reports_corrupt_member(shard::Shard& shard) {
+  shard::MemberSurvey survey;
+  shard.advance_survey(survey, SIZE_MAX);
+  return !survey.corrupt_member_ids.empty();
+}
+
 // The parameter selects the map page of node 0 that becomes corrupt.
 class CorruptMapPageTest : public testing::TestWithParam<std::size_t> {
  protected:
@@ -56,8 +62,7 @@ class CorruptMapPageTest : public testing::TestWithParam<std::size_t> {
 TEST_P(CorruptMapPageTest, ScrubRepairsItFromTheOtherReplica) {
   corrupt_page();
   restart_node();
-  const shard::Shard& shard = *cluster_.get_node(0).shard;
-  const auto is_reported = [&] { return !shard.get_statistics().corrupt_member_ids.empty(); };
+  const auto is_reported = [&] { return reports_corrupt_member(*cluster_.get_node(0).shard); };
   ASSERT_TRUE(cluster_.loop.run_until(is_reported, kScrubInterval));
   // Without a controller, only a reply tells an idle holder.
   client_.run(Operation::kWrite, 900 * kMiB, kBlockBytes, 2);
@@ -143,7 +148,7 @@ TEST(ScrubTest, PassContinuesAcrossRestarts) {
   image.flip_bit(blocks[blocks.size() * 2 / 3], 0);
 
   unsigned restart_count = 0;
-  for (; cluster.get_node(0).shard->get_statistics().corrupt_member_ids.empty(); ++restart_count) {
+  for (; !reports_corrupt_member(*cluster.get_node(0).shard); ++restart_count) {
     ASSERT_LT(restart_count, 8);
     cluster.kill_node(0);
     cluster.start_node(0);
