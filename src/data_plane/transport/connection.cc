@@ -140,7 +140,8 @@ Duration Connection::receive_stream() {
 void Connection::on_datagram(const wire::DatagramHeader& header, Bytes payload) {
   if (header.kind == wire::DatagramKind::kProbe) {
     may_send_datagrams_ = !is_shard();
-    return is_shard() ? send_probe() : on_probe_echo();
+    if (!is_shard()) on_probe_echo();
+    return;
   }
   if (!is_receiving_) return;
   reorder_buffer_.record_header(header, received_frame_count_, scheduler_.get_time());

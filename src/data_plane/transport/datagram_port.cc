@@ -18,14 +18,15 @@ DatagramPort::Route::Route(DatagramPort& port, Receiver& receiver, const wire::C
 
 DatagramPort::Route::~Route() { port_.routes_.erase(challenge_); }
 
-void DatagramPort::Route::send(wire::DatagramHeader header, Bytes payload) const {
+void DatagramPort::Route::send_to(const Endpoint& destination, wire::DatagramHeader header,
+                                  Bytes payload) const {
   header.challenge = challenge_;
   header.sender = port_.sender_;
-  if (port_.socket_) port_.socket_->send(peer_, get_object_bytes(header), payload);
+  if (port_.socket_) port_.socket_->send(destination, get_object_bytes(header), payload);
 }
 
-void DatagramPort::Route::send_probe() const {
-  send({.kind = wire::DatagramKind::kProbe}, kProbePadding);
+void DatagramPort::Route::send_probe_to(const Endpoint& destination) const {
+  send_to(destination, {.kind = wire::DatagramKind::kProbe}, kProbePadding);
 }
 
 DatagramPort::DatagramPort(qos::CoreScheduler& scheduler,
@@ -64,11 +65,10 @@ void DatagramPort::deliver_datagram(const io::ReceivedDatagram& datagram) {
   const auto entry = routes_.find(header.challenge);
   if (entry == routes_.end()) return;
   Route& route = *entry->second;
-  // A replayed datagram must not redirect the replies. A probe's source gets only the echo, because
-  // the next datagram with frames sets the peer again.
-  if (is_shard() && (header.sent_frame_count > route.peer_frame_count_ ||
-                     header.kind == wire::DatagramKind::kProbe)) {
-    route.peer_frame_count_ = std::max(route.peer_frame_count_, header.sent_frame_count);
+  // A replayed datagram must not redirect the replies, so a probe's source gets only the echo.
+  if (is_shard() && header.kind == wire::DatagramKind::kProbe) route.send_probe_to(datagram.source);
+  if (is_shard() && header.sent_frame_count > route.peer_frame_count_) {
+    route.peer_frame_count_ = header.sent_frame_count;
     route.peer_ = datagram.source;
   }
   route.receiver_.on_datagram(header, datagram.bytes.subspan(sizeof(header)));

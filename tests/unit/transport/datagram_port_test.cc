@@ -1,0 +1,54 @@
+#include "data_plane/transport/datagram_port.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace keel::transport {
+namespace {
+
+struct FakeSocket final : io::DatagramSocket {
+  void set_observer(io::SocketObserver& new_observer) override { observer = &new_observer; }
+  std::span<const io::ReceivedDatagram> receive(MutableBytes /*storage*/,
+                                                std::size_t /*datagram_bytes_max*/) override {
+    return {&input, 1};
+  }
+  void send(const Endpoint& destination, Bytes /*header*/, Bytes /*payload*/) override {
+    destination_ports.push_back(destination.port);
+  }
+
+  io::SocketObserver* observer = nullptr;
+  io::ReceivedDatagram input;
+  std::vector<int> destination_ports;
+};
+
+struct IdleReceiver final : DatagramPort::Receiver {
+  void on_datagram(const wire::DatagramHeader& /*header*/, Bytes /*payload*/) override {}
+};
+
+TEST(DatagramPortTest, OnlyNewFramesRedirectTheRepliesOfAShard) {
+  qos::CoreScheduler scheduler;
+  auto owned_socket = std::make_unique<FakeSocket>();
+  FakeSocket& socket = *owned_socket;
+  DatagramPort port{scheduler, std::move(owned_socket), wire::Sender::kShard};
+  IdleReceiver receiver;
+  DatagramPort::Route route{port, receiver, {}, {}};
+
+  // Returns the destinations of the echo, if there is one, and of a reply.
+  const auto receive_and_reply = [&](wire::DatagramHeader header, std::uint16_t source_port) {
+    header.sender = wire::Sender::kClient;
+    socket.input = {get_object_bytes(header), {.port = source_port}};
+    socket.observer->on_readable();
+    scheduler.run_jobs();
+    route.send({});
+    return std::exchange(socket.destination_ports, {});
+  };
+  EXPECT_EQ(receive_and_reply({.sent_frame_count = 1}, 1000), std::vector{1000});
+  EXPECT_EQ(receive_and_reply({.sent_frame_count = 1}, 2000), std::vector{1000});
+  EXPECT_EQ(receive_and_reply({.kind = wire::DatagramKind::kProbe}, 2000),
+            (std::vector{2000, 1000}));
+  EXPECT_EQ(receive_and_reply({.sent_frame_count = 2}, 2000), std::vector{2000});
+}
+
+}  // namespace
+}  // namespace keel::transport
