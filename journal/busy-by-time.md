@@ -7,18 +7,25 @@ complete, so clients saw long waits and no `busy`.
 |---|---|
 | The shard refuses a request that it cannot start in time | Not built. The other replica may have taken the write, and `busy` must mean that it took effect nowhere |
 | Expire requests in the client's queue | Not built. The refusal comes after the wait instead of at once |
-| The client limits its backlog to what it completes in 15 ms (chosen) | No message, and no setting |
+| The client limits its backlog to what it completes in a target time (chosen) | No message, and no setting |
 
-`BacklogLimit` divides the mean latency by the mean backlog that those requests found. Time behind the volume's own
-caps does not count.
+`BacklogLimit` divides a mean waiting time by the mean backlog that the requests found. Time behind the volume's own caps
+does not count.
 
-## Measured
+## Which waiting time
 
-On simulated time, with twice the capacity offered, no accepted request waits 50 ms and the goodput is at least 95% of
-the peak. With 367,000 IOPS offered to a real cluster, 246,000 to 327,000 completed, against 205,000 to 302,000 without
-`busy`. The 50 ms bound has not been shown there.
+The first version used the latency of the requests that completed. It met the 50 ms on simulated time, but not on a real
+cluster. There, a volume's backlog collects at its slowest shard, while its requests to the others complete at once and
+keep the mean low. `bench/fan-in --case backlog`, with twice the peak offered:
+
+| Waiting time | Target | p99, ms | Longest accepted request, ms |
+|---|---|---|---|
+| Latency of the completed request | 15 ms | 66 | 127 to 136 |
+| Age of the volume's oldest request (chosen) | 10 ms | 27 | 58 |
+
+The goodput stayed above the closed loop's peak.
 
 ## What remains
 
-Volumes within their reservation are spared. So if admission has [sold too much](lone-requests.md), their requests
-still wait for seconds.
+Volumes within their reservation are spared. So if the shards have become [slower than admission assumed](lone-requests.md#what-remains),
+their requests still wait for as long as the queue takes.

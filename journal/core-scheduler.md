@@ -54,7 +54,32 @@ sockets. A smaller job on three nodes ran three restarts with each lead, on each
 
 On the quiet guest, 200 µs brought the stalls back to 3.5 to 6.4 ms, but also the throughput: 95,000 to 103,000 IOPS a
 core, and 80,000 to 108,000 beside databases, against 129,000 to 145,000 with 1 ms. So the loss is not made good.
-Giving that sync the priority of the volume which waits for it might allow the longer lead.
+
+Counting bytes showed that the longer lead is no gain. It moves device time from the imports to the 4 KiB aggressors:
+
+| Refill | kIOPS | MiB/s | Worst p99, µs |
+|---|---|---|---|
+| 200 µs ahead (chosen) | 482 to 548 | 2,967 to 3,195 | About 230 |
+| 1 ms ahead, or in every other step | 562 to 630 | 2,655 to 2,895 | About 270 |
+
+## The bursts of a lower tier
+
+Standard volumes that burst together within their reservations are conforming work too, and delayed premium requests in
+three ways. A lower tier that had waited took the very next step, so each of a premium request's steps waited for one.
+A packet could hold 500 reads, all handled in one step. And the bursts filled the device's queue to its longer bound.
+
+Now the lower tier gets a step only after a step's worth of tighter work, a step ends after 64 frames, and only the
+tightest tier may use the longer bound. The three were measured together, with 24 frames a step. Premium p99 of reads and
+writes in µs, which is 175 and 138 alone:
+
+| Beside | Before | After |
+|---|---|---|
+| Bursts above the reservation | 317, 309 | 251, 228 |
+| Bursts within it | 358, 494 | 268, 241 |
+
+For premium volumes that burst themselves, three stricter rules were tried: the lower tier's step after 80 µs or after
+400 µs, and only once it has waited for an eighth of its budget. Beside `joint-bursts` of `bench/isolation`, the p99 was
+1.04 to 1.44 times that alone, against 0.93 with the present rule, on a busy guest. None was kept.
 
 ## When a shard reads its UDP port
 

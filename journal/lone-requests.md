@@ -45,9 +45,35 @@ Three shards and four client cores on 8-vCPU guests, 300 clients at depth 8, ful
 | One request | 133, 197, 138 | 108, 168, 113 | 0.66, 0.69, 0.52 |
 | Up to 8 blocks | 297, 265, 270 | 217, 205, 167 | 1.23, 1.10, 1.01 |
 
+A fully booked cluster with a node down still missed its reservations. There, nearly all service is reserved, and a
+backlogged volume never has a second request due, so its turns stayed at one request. The first plan was to sell 150,000
+IOPS instead of 199,000. Instead, a reserved turn may now take 20 ms of its reservation in advance. With 249 backlogged
+clients, 30% reads and a node down, the lowest second rose from 0.61 to 1.01 times the reservation, and the throughput
+by 10 to 25% (single runs).
+
+## The last few percent
+
+After those changes, a lone request takes 13 to 14 µs, and a bare UDP server 6.4 µs on the same guest. Runs in sequence
+differ by more than any of the following gains, so both variants ran interleaved or side by side.
+
+| Change | A shard's CPU time for a request | Kept |
+|---|---|---|
+| Prefetch the session, member and volume | −2 to −3% | Yes |
+| Prefetch the store's layer | −0.4 to −1.3% | Yes |
+| Prefetch the connections of a whole batch of datagrams | −1% | No |
+| Keep the UDP socket out of epoll | −1.4 to −5.8% with `recvmmsg` in each poll. The form that was kept uses `ppoll`, and was not measured apart | Yes |
+| A second socket for sending | −2% | No: replies would come from another port |
+| `sendmmsg` | −1.7% | No: it needs a second output queue |
+| Polls that are three times as long | −3% | No: a conforming request waits for one |
+| Link-time optimization | −6% of the user time, so −2.5% | No: each link takes 80 s |
+
+All of them together would give about 11 µs. The target of 75,000 IOPS with every p99 in budget needs about 9 µs, of which
+the kernel takes 7. So the next large step is to bypass the kernel's UDP stack, with AF_XDP or DPDK, which loopback cannot
+show.
+
 ## What remains
 
-1. Four cores sell 199,000 IOPS, because the main job reserves 190,000. With a node down and 30% reads, the other three
-   would need 113,000 requests a second each, and serve about 87,000. Selling 150,000 would close that gap.
-2. A lone write still takes a whole log block. Under load, about three share one.
-3. Prefetching the sessions of a batch, and polling the UDP socket without epoll, might each gain a few percent.
+1. A lone write still takes a whole log block. Under load, about three share one.
+2. Near saturation, replies wait for up to 9 ms in their send jobs, and the pings that this causes are answered first.
+3. A shard measures its capacity at its start. On a guest whose other CPUs ran compilers, the same cores were about 35%
+   slower, and a fully booked cluster missed both its budgets and its reservations.
