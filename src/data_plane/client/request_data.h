@@ -5,6 +5,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/geometry.h"
+#include "common/base/prefetch.h"
 #include "keel/request.h"
 
 // Access to a request's data, which may be in several buffers. Offsets are those in the volume.
@@ -22,7 +23,6 @@ inline MutableBytes get_request_data(const Request& request, std::uint64_t offse
 #endif
 inline void
 prefetch_request_data(const Request& request, std::uint64_t offset_bytes) {
-  constexpr std::size_t kCacheLineBytes = 64;
   const Bytes data = get_request_data(request, offset_bytes);
   const std::size_t byte_count = std::min<std::size_t>(data.size(), kBlockBytes);
   for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {

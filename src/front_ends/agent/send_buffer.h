@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "common/base/prefetch.h"
 #include "common/io/network.h"
 #include "data_plane/transport/connection.h"
 
@@ -13,7 +14,7 @@ namespace keel::agent {
 
 // The packets of one TCP socket on their way from the core that has the socket, the *owner*, to
 // the idle cores that send them. The owner claims it for as long as it uses it.
-class alignas(64) SendBuffer {
+class alignas(kCacheLineBytes) SendBuffer {
  public:
   static constexpr std::size_t kPacketBytes = transport::Connection::kPacketBytes;
   static constexpr std::uint32_t kPacketCountMax = 4;
@@ -45,7 +46,7 @@ class alignas(64) SendBuffer {
  private:
   struct Packet {
     std::size_t size_bytes;
-    alignas(64) std::array<std::byte, kPacketBytes> bytes;
+    alignas(kCacheLineBytes) std::array<std::byte, kPacketBytes> bytes;
   };
 
   std::atomic<bool> is_claimed_{false};
@@ -55,7 +56,7 @@ class alignas(64) SendBuffer {
   const std::unique_ptr<Packet[]> packets_ =
       std::make_unique_for_overwrite<Packet[]>(kPacketCountMax);
 
-  alignas(64) std::atomic<std::uint32_t> sent_count_{0};
+  alignas(kCacheLineBytes) std::atomic<std::uint32_t> sent_count_{0};
   std::size_t consumed_bytes_ = 0;  // Of the first packet.
   std::mutex mutex_;
 };

@@ -7,12 +7,11 @@
 #include <numeric>
 
 #include "common/base/geometry.h"
+#include "common/base/prefetch.h"
 #include "front_ends/vhost/input_check.h"
 
 namespace keel::vhost {
 namespace {
-
-constexpr std::size_t kCacheLineBytes = 64;
 
 std::size_t get_size_class(std::size_t size_bytes) {
   return std::bit_width(std::max(size_bytes, kCacheLineBytes) - 1);
