@@ -142,7 +142,7 @@ void Piece::encrypt_block(std::uint32_t index, const std::byte* source) {
   write.checksums[index] = compute_checksum(block);
 }
 
-void Piece::prefetch_next_block(std::uint64_t offset_bytes) const {
+void Piece::prefetch_block(std::uint64_t offset_bytes) const {
   if (offset_bytes < end_bytes_) prefetch_request_data(pending_.request, offset_bytes);
 }
 
@@ -155,18 +155,19 @@ void Piece::encrypt_request_data() {
       source = write.data.get_block(index);
       gather_request_data(pending_.request, offset, source);
     }
-    prefetch_next_block(offset + kBlockBytes);
+    prefetch_block(offset + kBlockBytes);
     encrypt_block(index, source.data());
   }
 }
 
 void Piece::copy_to_request(std::span<const wire::ReceivedBlock> blocks) {
   std::uint64_t offset = offset_bytes_;
+  prefetch_block(offset);
   for (const wire::ReceivedBlock& block : blocks) {
     const std::uint64_t volume_block = offset / kBlockBytes;
     const std::uint64_t length = std::min(end_bytes_, (volume_block + 1) * kBlockBytes) - offset;
     const MutableBytes destination = get_request_data(pending_.request, offset);
-    prefetch_next_block(offset + length);
+    prefetch_block(offset + length);
     if (length == kBlockBytes && destination.size() >= kBlockBytes) {
       decrypt_block(volume_block, block, destination.data());
     } else {

@@ -105,7 +105,7 @@ class Piece : public replication::StripeOperation,
   void decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
                      std::byte* destination);
   void encrypt_block(std::uint32_t index, const std::byte* source);
-  void prefetch_next_block(std::uint64_t offset_bytes) const;
+  void prefetch_block(std::uint64_t offset_bytes) const;
   void encrypt_request_data();
   void copy_to_request(std::span<const wire::ReceivedBlock> blocks);
   void modify_block(const wire::ReceivedBlock& block);

@@ -272,7 +272,7 @@ void RequestPipeline::issue_slice() {
   PendingRequest& pending = queued_.front();
   const Slice slice = get_next_slice(pending);
   if (const auto next = std::next(queued_.begin());
-      next != queued_.end() && has_data(next->request))
+      next != queued_.end() && next->request.operation == Operation::kWrite)
     prefetch_request_data(next->request, next->request.offset_bytes);
   const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
   const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
