@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace keel::client {
+namespace {
+
+// Both count the chunks of the piece's stripe.
+std::uint64_t get_first_chunk(const Piece& piece) {
+  return piece.write.extent.first_block / kChunkBlockCount;
+}
+
+std::uint64_t count_chunks(const Piece& piece) {
+  return divide_rounding_up(piece.write.extent.get_end_block(), kChunkBlockCount) -
+         get_first_chunk(piece);
+}
+
+}  // namespace
 
 void OverlapTracker::add(Piece& piece) {
   piece.number = ++piece_count_;
@@ -14,14 +27,15 @@ void OverlapTracker::add(Piece& piece) {
     piece.ListNode<OverlapTag>::unlink();
     piece.follow(*conflict);
   } else {
-    blocked_.push_back(piece);
+    stripes_[piece.get_stripe_index()].blocked.push_back(piece);
   }
 }
 
 void OverlapTracker::remove(Piece& piece) {
   if (!piece.ListNode<OverlapTag>::is_linked()) return;
   piece.ListNode<OverlapTag>::unlink();
-  for (auto next = blocked_.begin(); next != blocked_.end();) {
+  Stripe& stripe = stripes_[piece.get_stripe_index()];
+  for (auto next = stripe.blocked.begin(); next != stripe.blocked.end();) {
     auto& blocked = static_cast<Piece&>(*next++);
     if (!blocked.overlaps(piece) || find_last_conflict(blocked) != nullptr) continue;
     blocked.ListNode<replication::StripeOperation>::unlink();
@@ -29,8 +43,14 @@ void OverlapTracker::remove(Piece& piece) {
   }
 }
 
+OverlapTracker::PieceList& OverlapTracker::get_bucket(std::uint32_t stripe_index,
+                                                      std::uint64_t chunk_index) {
+  return buckets_[stripe_index * stripe_bucket_count_ + chunk_index % stripe_bucket_count_];
+}
+
 OverlapTracker::PieceList& OverlapTracker::get_list(const Piece& piece) {
-  return piece.spans_chunks() ? spanning_ : buckets_[piece.get_chunk_index() % buckets_.size()];
+  return count_chunks(piece) > 1 ? stripes_[piece.get_stripe_index()].spanning
+                                 : get_bucket(piece.get_stripe_index(), get_first_chunk(piece));
 }
 
 Piece* OverlapTracker::find_last_conflict(Piece& piece) {
@@ -46,12 +66,10 @@ Piece* OverlapTracker::find_last_conflict(Piece& piece) {
       last = &*conflict;
     }
   };
-  search_list(own_list);
-  if (piece.spans_chunks()) {
-    std::ranges::for_each(buckets_, search_list);
-  } else {
-    search_list(spanning_);
-  }
+  search_list(stripes_[piece.get_stripe_index()].spanning);
+  const auto bucket_count = std::min<std::uint64_t>(count_chunks(piece), stripe_bucket_count_);
+  for (std::uint64_t index = 0; index < bucket_count; ++index)
+    search_list(get_bucket(piece.get_stripe_index(), get_first_chunk(piece) + index));
   return last;
 }
 

@@ -87,10 +87,7 @@ class Piece : public replication::StripeOperation,
   // Replaces start(): the read takes the data of `write_piece` when that is acknowledged. Later
   // writes need not wait for it, so a hot block costs no round trip for each change of operation.
   void follow(Piece& write_piece) { write_piece.followers_.push_back(*this); }
-  bool spans_chunks() const {
-    return offset_bytes_ / kChunkBytes != (end_bytes_ - 1) / kChunkBytes;
-  }
-  std::uint64_t get_chunk_index() const { return offset_bytes_ / kChunkBytes; }
+  std::uint32_t get_stripe_index() const { return stripe_index_; }
 
   std::uint64_t number = 0;  // Rises with the order of submission.
 

@@ -102,7 +102,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   IntrusiveList<Piece, Piece> active_pieces_;
   std::uint32_t active_block_count_ = 0;
-  OverlapTracker overlaps_;
+  OverlapTracker overlaps_{layout.stripe_count};
 
   qos::CapGate completion_gate_;
   Duration excluded_stall_time_{};

@@ -11,19 +11,25 @@
 namespace keel::data_plane_test {
 namespace {
 
-TEST(EngineTest, OverlappingUnalignedRequestsTakeEffectInSubmissionOrder) {
+using OverlapTest = testing::TestWithParam<std::pair<std::uint32_t, std::uint32_t>>;
+INSTANTIATE_TEST_SUITE_P(StripeAndChunkCounts, OverlapTest,
+                         testing::Values(std::pair{3, 5}, std::pair{1, 8}, std::pair{32, 200}));
+
+TEST_P(OverlapTest, UnalignedRequestsTakeEffectInSubmissionOrder) {
+  const auto [stripe_count, chunk_count] = GetParam();
   TestCluster cluster;
-  TestClient client{cluster, TestCluster::make_lease(3)};
-  constexpr std::uint64_t kLength = 5 * kChunkBytes;
+  TestClient client{cluster, TestCluster::make_lease(stripe_count)};
   simulation::Random random{1};
-  std::vector<std::byte> model(kLength);
+  std::vector<std::byte> model(std::size_t{chunk_count} * kChunkBytes);
   std::vector<std::vector<std::byte>> expected;
   for (int index = 1; index <= 250; ++index) {
     const auto operation =
         random.draw_from({Operation::kRead, Operation::kWrite, Operation::kTrim});
     const std::uint64_t alignment = random.draw_from({1U, kBlockBytes});
-    const std::uint64_t offset = random.draw_below(kLength / alignment) * alignment;
-    const std::uint64_t length = random.draw_between(1, (kLength - offset) / alignment) * alignment;
+    const std::uint64_t offset = random.draw_below(model.size() / alignment) * alignment;
+    const std::uint64_t length_max = std::min<std::uint64_t>(
+        model.size() - offset, operation == Operation::kTrim ? model.size() : 5 * kChunkBytes);
+    const std::uint64_t length = random.draw_between(1, length_max / alignment) * alignment;
     ASSERT_TRUE(client.submit(operation, offset, length, index).is_ok());
     const auto range = std::span{model}.subspan(offset, length);
     if (operation == Operation::kWrite) std::ranges::fill(range, static_cast<std::byte>(index));
