@@ -193,9 +193,13 @@ ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
 }
 
 Priority Scheduler::get_first_priority(TimePoint now) const {
-  if (conforming_heap_.is_empty()) return Priority::kBulk;
   if (now - base_served_time_ > kBaseDelayMax && get_first_time(base_heap_) <= now)
     return Priority::kBulk;
+  return get_waiting_priority();
+}
+
+Priority Scheduler::get_waiting_priority() const {
+  if (conforming_heap_.is_empty()) return Priority::kBulk;
   return conforming_heap_.get_first().get_first_request().priority;
 }
 

@@ -146,6 +146,8 @@ class Scheduler {
   ScheduledRequest* dispatch_conforming(TimePoint now);
   // Returns the priority of that request, or Priority::kBulk if there is none.
   Priority get_first_priority(TimePoint now) const;
+  // Likewise, but also while overdue base shares make conforming requests wait for dispatch().
+  Priority get_waiting_priority() const;
 
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
   virtual TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;

@@ -99,8 +99,15 @@ bool Dispatcher::start_tasks() {
   Duration cost{};
   for (; cost < qos::CoreScheduler::kStepCost && can_start_conforming_task(); cost += kTaskCost)
     start_task(*scheduler_.dispatch_conforming(core_.get_time()));
-  if (!bulk_job_.is_linked() && get_bulk_start_time() <= core_.get_time())
-    core_.schedule(bulk_job_, qos::Priority::kBulk, -kRefillLead);
+  // Conforming requests that wait for overdue base shares lend the refill their priority. It would
+  // otherwise take turns with the bulk jobs of every connection, and never catch up.
+  const qos::Priority refill_priority =
+      scheduler_.get_first_priority(core_.get_time()) == qos::Priority::kBulk
+          ? scheduler_.get_waiting_priority()
+          : qos::Priority::kBulk;
+  if ((!bulk_job_.is_linked() || refill_priority != qos::Priority::kBulk) &&
+      get_bulk_start_time() <= core_.get_time())
+    core_.schedule(bulk_job_, refill_priority, -kRefillLead);
   return cost > Duration{};
 }
 
