@@ -36,6 +36,13 @@ std::optional<std::uint32_t> Bypass::find_stalled_replica() const {
   return stalled_slot;
 }
 
+bool Bypass::can_avoid_stalled_witness() const {
+  return is_active() && !group_.get_pair().is_clean() &&
+         group_.get_link(wire::kWitnessSlot).get_health() == Health::kStalled &&
+         group_.is_usable(group_.make_pair(wire::kWitnessSlot)) &&
+         !is_stalled(group_.get_link(0)) && !is_stalled(group_.get_link(1));
+}
+
 void Bypass::start() {
   KEEL_ASSERT(!is_active() && group_.get_delta_base() == group_.get_settled_through());
   missed_writes_ = std::make_shared<MissedWrites>();

@@ -34,6 +34,8 @@ class Bypass {
   // Returns the slot of a replica that is kStalled or kSilent, if the pair is clean and the other
   // members can take its writes.
   std::optional<std::uint32_t> find_stalled_replica() const;
+  // Whether the witness has stalled in a bypass, and both replicas are prompt.
+  bool can_avoid_stalled_witness() const;
   // Requires an accepted clean view. The caller then proposes a pair with the witness.
   void start();
   void record_settled_write(const Write& write);

@@ -79,7 +79,8 @@ void Holder::send_requests() {
   if (state_ >= State::kFenced) return;
   if (std::exchange(needs_step_, false)) run_step();
   if (state_ != State::kServing && state_ != State::kChangingView) return;
-  if (const auto slot = bypass_.find_stalled_replica()) bypass_replica(*slot);
+  if (const auto slot = bypass_.find_stalled_replica()) bypass_member(*slot);
+  if (bypass_.can_avoid_stalled_witness()) bypass_member(wire::kWitnessSlot);
   if (view_change_) {
     while (may_read() && reads_.start_next()) continue;
     return view_change_->send_requests();
@@ -297,7 +298,7 @@ bool Holder::prefers_bypass() const {
          (is_serving() || (state_ == State::kChangingView && bypass_.is_active()));
 }
 
-void Holder::bypass_replica(std::uint32_t slot) {
+void Holder::bypass_member(std::uint32_t slot) {
   // A replica may stall again during the return.
   if (view_change_ && !bypass_.is_active()) return;
   if (group_.get_link(slot).get_health() == Health::kSilent) {
@@ -305,15 +306,17 @@ void Holder::bypass_replica(std::uint32_t slot) {
   } else {
     const qos::Priority priority = writes_.get_waiting_priority();
     if (priority == qos::Priority::kBulk) return;
-    if (group_.get_link(1 - slot).get_health() != Health::kGood ||
-        group_.get_link(wire::kWitnessSlot).get_health() != Health::kGood ||
+    const auto is_late = [&](std::uint32_t other_slot) {
+      return group_.get_link(other_slot).get_health() != Health::kGood;
+    };
+    if (std::ranges::any_of(group_.make_pair(slot).get_slots(), is_late) ||
         !context_.hedge_budget.take_messages(kBypassMessageCount +
                                              2 * writes_.get_unsettled_count())) {
       return group_.schedule_step(group_.get_time() + kBypassRetryInterval);
     }
     priority_ = priority;
   }
-  if (!view_change_) bypass_.start();
+  if (!bypass_.is_active()) bypass_.start();
   if (report_.is_clean && !report_delay_end_)
     report_delay_end_ = group_.get_time() + Bypass::kReportDelay;
   propose_view(group_.make_pair(slot));

@@ -115,7 +115,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void check_view();
   // Returns whether a failover waits until `time`, which it chooses if that is kNever.
   bool postpone_idle_failover(TimePoint time);
-  void bypass_replica(std::uint32_t slot);
+  void bypass_member(std::uint32_t slot);
   bool prefers_bypass() const;
   void record_failover();
   void propose_view(Pair pair);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "common/base/ids.h"
 #include "common/base/time.h"
@@ -16,8 +17,15 @@ class AdaptiveTimeout {
   // A period between two adjustments, in which each connection counts once.
   enum class Round : std::uint64_t {};
 
-  AdaptiveTimeout(Duration minimum, Duration round_duration)
-      : minimum_(minimum), round_duration_(round_duration), timeout_(minimum) {}
+  // What raises the timeout above its minimum.
+  enum class Trigger : std::uint8_t {
+    kFirstDelay,
+    // One pause of a switch or a hypervisor delays many shards at once, but is no overload.
+    kSecondDelay,
+  };
+
+  AdaptiveTimeout(Duration minimum, Duration round_duration, Trigger trigger)
+      : minimum_(minimum), round_duration_(round_duration), trigger_(trigger), timeout_(minimum) {}
 
   Duration get_duration() const { return timeout_; }
   bool is_raised() const { return timeout_ > minimum_; }
@@ -25,6 +33,7 @@ class AdaptiveTimeout {
   // Halves the timeout for each round that has ended without a doubling.
   void advance_time(TimePoint now) {
     if (now < round_end_) return;
+    first_delay_end_.reset();
     for (; round_end_ <= now && is_raised(); round_end_ += round_duration_)
       timeout_ = std::max(timeout_ / 2, minimum_);
     start_round(now);
@@ -36,17 +45,24 @@ class AdaptiveTimeout {
   void record_silence(Duration silence, Round& counted_round, std::size_t connection_count,
                       TimePoint now) {
     if (2 * silence < timeout_ || counted_round == round_) return;
+    if (first_delay_end_ && now < *first_delay_end_) return;
     counted_round = round_;
     // One failure domain has up to a third of a small cluster's shards, and less of a large one's.
     const std::size_t late_count_max =
         std::min(connection_count / 3, std::max<std::size_t>(16, connection_count / 8));
     if (++late_count_ <= std::max<std::size_t>(late_count_max, 2)) return;
-    timeout_ = std::min(2 * timeout_, std::max(kMaximum, minimum_));
+    if (trigger_ == Trigger::kSecondDelay && !is_raised() && !first_delay_end_) {
+      first_delay_end_ = now + kReplySpread;
+    } else {
+      timeout_ = std::min(2 * timeout_, std::max(kMaximum, minimum_));
+    }
     start_round(now);
   }
 
  private:
   static constexpr Duration kMaximum = 2s;
+  // The replies that one pause has delayed arrive within this time.
+  static constexpr Duration kReplySpread = 10ms;
 
   void start_round(TimePoint now) {
     round_ = get_successor(round_);
@@ -56,7 +72,9 @@ class AdaptiveTimeout {
 
   Duration minimum_;
   Duration round_duration_;
+  Trigger trigger_;
   Duration timeout_;
+  std::optional<TimePoint> first_delay_end_;
   Round round_{1};
   TimePoint round_end_;
   std::size_t late_count_ = 0;

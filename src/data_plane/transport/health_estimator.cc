@@ -24,6 +24,8 @@ constexpr Duration kStreamSilenceMax = 1s;
 // Giving a shard up makes all its stripes sync, whereas a bypass costs only those that write. After
 // a longer partition, a new connection is quicker than TCP's retransmission backoff.
 constexpr Duration kUnreachableDelay = 3s;
+// Credit bounds the backlog of a shard that resumes, however long it was silent.
+constexpr Duration kResumeTime = 25ms;
 
 // A shard stalls frequently from its second stall within this time, until the stalls are rarer.
 constexpr Duration kStallInterval = 1s;
@@ -60,6 +62,7 @@ bool HealthEstimator::stalls_frequently(TimePoint now) const {
 
 void HealthEstimator::expect_reply(TimePoint now) {
   if (silence_health_ != Health::kGood) return;
+  check_resume_end(now);
   round_trips_.discard_expired_samples(now);
   network_.stall_timeout.advance_time(now);
   deadline_ = std::min(deadline_, now + get_first_ping_delay());
@@ -154,6 +157,7 @@ void HealthEstimator::record_receive(TimePoint now, bool is_after_loss) {
     reply_timeout_ = std::max(reply_timeout_ - decay, kReplyTimeoutMin);
   }
   receive_time_ = now;
+  if (silence_health_ == Health::kSilent) resume_end_ = now + kResumeTime;
   silence_health_ = Health::kGood;
   is_check_repeated_ = false;
   silence_ = {};
@@ -193,6 +197,13 @@ void HealthEstimator::record_ping_reply(Duration pause_max, TimePoint now) {
   if (expects_prompt_reply_) return;
   deadline_ = now + get_ping_delay() + std::min(ping_pause_, pause_max);
   ping_pause_ = std::min(2 * (ping_pause_ + kPingDelayMin), pause_max);
+}
+
+bool HealthEstimator::record_round_trip(Duration sample, TimePoint now) {
+  const bool is_recorded = round_trips_.record_sample(sample, now);
+  // A standing queue explains the silence, and waiting does not shorten it.
+  if (get_round_trip() > kResumeTime) resume_end_ = kNever;
+  return is_recorded;
 }
 
 // The estimate falls at once and rises slowly, so it is high only if all reads are slow.

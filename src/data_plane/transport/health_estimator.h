@@ -12,7 +12,7 @@ namespace keel::transport {
 enum class Health : std::uint8_t {
   kGood,
   kLate,         // The shard owes a reply and is unusually silent, so it has been pinged.
-  kStalled,      // The pings have exceeded the stall timeout.
+  kStalled,      // The pings have exceeded the stall timeout, or the shard is resuming.
   kHungMedia,    // The shard reports that its device completes no request.
   kSilent,       // The pings have exceeded the failure timeout.
   kUnreachable,  // The shard has been kSilent for 3 s, or the last connection to it failed.
@@ -22,7 +22,7 @@ enum class Health : std::uint8_t {
 // The connections of one core share these estimates of the network.
 struct NetworkEstimate {
   explicit NetworkEstimate(Duration failure_timeout_min)
-      : failure_timeout(failure_timeout_min, 3s) {}
+      : failure_timeout(failure_timeout_min, 3s, AdaptiveTimeout::Trigger::kFirstDelay) {}
 
   // While many shards stall, a view change is as likely to be delayed as the write that it serves.
   Duration get_stall_timeout() const {
@@ -35,7 +35,7 @@ struct NetworkEstimate {
                     std::min<Duration>(8 * stall_timeout.get_duration(), 1s));
   }
 
-  AdaptiveTimeout stall_timeout{2ms, 1s};
+  AdaptiveTimeout stall_timeout{2ms, 1s, AdaptiveTimeout::Trigger::kSecondDelay};
   AdaptiveTimeout failure_timeout;
   std::size_t connection_count = 0;
 };
@@ -60,7 +60,16 @@ class HealthEstimator {
   HealthEstimator& operator=(const HealthEstimator&) = delete;
   ~HealthEstimator() { --network_.connection_count; }
 
-  Health get_health() const { return std::max(silence_health_, reported_health_); }
+  Health get_health() const {
+    return std::max({silence_health_, reported_health_,
+                     resume_end_ != kNever ? Health::kStalled : Health::kGood});
+  }
+  // A shard that was kSilent first serves the backlog of all its clients. It is resuming until
+  // check_resume_end is called at this time, which is otherwise kNever.
+  TimePoint get_resume_end() const { return resume_end_; }
+  void check_resume_end(TimePoint now) {
+    if (now >= resume_end_) resume_end_ = kNever;
+  }
   // Whether the shard reports slow media or a throttled CPU.
   bool is_slow() const { return is_slow_; }
   // Whether the shard must be pinged while it owes no reply, to find out if it has recovered.
@@ -98,9 +107,7 @@ class HealthEstimator {
   void record_ping_reply(Duration pause_max, TimePoint now);
   // `sample` leaves out the time in the shard's scheduler and media. See
   // RoundTripEstimator::record_sample for the result.
-  [[nodiscard]] bool record_round_trip(Duration sample, TimePoint now) {
-    return round_trips_.record_sample(sample, now);
-  }
+  [[nodiscard]] bool record_round_trip(Duration sample, TimePoint now);
   void record_media_time(Duration sample, TimePoint now);
   void record_disconnect();
 
@@ -120,6 +127,7 @@ class HealthEstimator {
   AdaptiveTimeout::Round failure_round_{};
   Health silence_health_ = Health::kGood;
   Health reported_health_ = Health::kGood;
+  TimePoint resume_end_ = kNever;
 
   TimePoint deadline_ = kNever;
   bool expects_prompt_reply_ = false;

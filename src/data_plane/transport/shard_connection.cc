@@ -32,6 +32,10 @@ ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
       connect_timer_([this] { connect(); }),
       check_timer_([this] { check_silence(); }),
       probe_timer_([this] { send_ping(); }),
+      resume_timer_([this] {
+        estimator_.check_resume_end(pool_.get_timers().get_time());
+        notify_channels();
+      }),
       release_timer_([this] { pool_.destroy_connection(key_); }) {
   connect();
 }
@@ -112,7 +116,10 @@ void ShardConnection::on_receive(Input input) {
   // Karn's rule: the stream repeats lost datagrams too, and a sample that included the wait for a
   // repeat would lengthen the next such wait.
   if (input != Input::kDatagram && may_time_datagram_) timed_frame_time_ = kNever;
-  estimator_.record_receive(pool_.get_timers().get_time(), input == Input::kAfterLoss);
+  TimerQueue& timers = pool_.get_timers();
+  estimator_.record_receive(timers.get_time(), input == Input::kAfterLoss);
+  if (const TimePoint end = estimator_.get_resume_end(); end != kNever)
+    timers.schedule(resume_timer_, end);
   update_timers();
   notify_channels();
 }

@@ -96,6 +96,7 @@ class ShardConnection final : public Connection {
   Timer connect_timer_;
   Timer check_timer_;
   Timer probe_timer_;
+  Timer resume_timer_;
   Timer release_timer_;
 };
 

@@ -182,6 +182,28 @@ TEST_F(LateReplicaTest, ReplicaBehindASlowLinkStaysInThePair) {
   EXPECT_EQ(get_statistics().failover_count, 0);
 }
 
+TEST_F(LateReplicaTest, BypassLeavesAStalledWitnessOnceTheReplicaAnswers) {
+  set_paused(0, true);
+  set_paused(2, true);
+  cluster_.loop.schedule(4ms, [this] { set_paused(0, false); });
+  EXPECT_LT(run_requests(Operation::kWrite, 5), 10ms);
+  EXPECT_EQ(get_statistics().bypass_count, 1);
+  set_paused(2, false);
+  expect_last_write_on_first_replica();
+}
+
+TEST_F(LateReplicaTest, ReadsAvoidAReplicaWhileItResumes) {
+  set_paused(0, true);
+  run_requests(Operation::kRead, 300);
+  set_paused(0, false);
+  cluster_.loop.run_for(1ms);
+  const std::uint64_t read_count = get_shard_statistics(0).read_count;
+  run_requests(Operation::kRead, 20);
+  EXPECT_EQ(get_shard_statistics(0).read_count, read_count);
+  run_requests(Operation::kRead, 200);
+  EXPECT_GT(get_shard_statistics(0).read_count, read_count + 40);
+}
+
 TEST_F(LateReplicaTest, ReadsDoNotWaitForAViewChange) {
   set_device_latency(2, 20ms);
   cluster_.kill_node(0);

@@ -41,6 +41,23 @@ class HealthEstimatorTest : public testing::Test {
   TimePoint now{1h};
 };
 
+TEST_F(HealthEstimatorTest, OnlyARecurringDelayOfManyShardsRaisesTheStallTimeout) {
+  HealthEstimator second{network};
+  HealthEstimator third{network};
+  const auto delay_all_shards = [&](Duration interval) {
+    const TimePoint start_time = now + interval;
+    for (HealthEstimator* const observer : {&estimator, &second, &third}) {
+      now = start_time;
+      observe_reply(*observer, 6ms);
+    }
+  };
+  delay_all_shards(0s);
+  delay_all_shards(2s);
+  EXPECT_FALSE(network.stall_timeout.is_raised());
+  delay_all_shards(100ms);
+  EXPECT_TRUE(network.stall_timeout.is_raised());
+}
+
 TEST_F(HealthEstimatorTest, SilenceRaisesTheHealthInOrderWithDoublingPingIntervals) {
   estimator.expect_prompt_reply(now);
   EXPECT_EQ(wait_for(estimator, 499us), 0);
@@ -158,7 +175,7 @@ TEST_F(HealthEstimatorTest, ALongWaitTakesFewPingsAndANewRequestHasTheUsualTimeo
 // Returns the timeout after `late_count` connections have each answered after 100 ms, ten times.
 Duration learn_timeout(std::size_t late_count, std::size_t connection_count) {
   const TimePoint now{1h};
-  AdaptiveTimeout timeout{40ms, 3s};
+  AdaptiveTimeout timeout{40ms, 3s, AdaptiveTimeout::Trigger::kFirstDelay};
   std::vector<AdaptiveTimeout::Round> rounds(late_count);
   for (int index = 0; index < 10; ++index) {
     for (AdaptiveTimeout::Round& round : rounds)
