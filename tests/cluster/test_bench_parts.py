@@ -1,6 +1,7 @@
 """`keel bench` as several processes that share one scenario."""
 
 import json
+import subprocess
 import time
 
 import pytest
@@ -50,6 +51,25 @@ def test_parts_cover_each_volume_once(shared_cluster, scenario, start_process, t
     assert report["checked_block_count"] > window["sample_count"]
 
 
+def test_part_reads_its_start_time_after_the_prefill(shared_cluster, scenario, start_process,
+                                                     tmp_path):
+    def start_part(index, start_time, **options):
+        return start_process(KEEL_BINARY, "bench", scenario, "--directory", shared_cluster.directory,
+                             f"--part={index}/2", f"--start-at={start_time}", "--output",
+                             tmp_path / f"{index}.part", **options)
+
+    first = start_part(0, "-", stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert any("prefilling" in line for line in first.stderr)
+    assert "reading the start time" in first.stderr.readline()
+    start_time = int(time.time())
+    second = start_part(1, start_time)
+    first.communicate(f"{start_time}\r\n", TIMEOUT_SECONDS)
+    assert [first.returncode, second.wait(TIMEOUT_SECONDS)] == [0, 0]
+    # The merge refuses parts with different start times.
+    report = run_keel("bench", scenario, "--json", "--merge", *tmp_path.glob("*.part")).stdout
+    assert json.loads(report)["volume_count"] == 9
+
+
 def test_late_part_fails_and_keeps_its_volume_set(shared_cluster, scenario, tmp_path):
     def run_late_part():
         return shared_cluster.run_keel(
@@ -74,6 +94,7 @@ def test_late_part_fails_and_keeps_its_volume_set(shared_cluster, scenario, tmp_
 
 @pytest.mark.parametrize("options, exit_code, message", [
     (["--part=2/2", "--start-at=1", "--output=x"], 1, "expected an index from 0"),
+    (["--part=0/2", "--start-at=now", "--output=x"], 1, "expected seconds since 1970"),
     (["--part=0/2", "--output=x"], 2, "--part requires --start-at"),
     (["--part=0/2", "--start-at=1"], 2, "--part requires --output"),
     (["--clients=2", "--interface=nbd"], 1, "--clients needs --interface native"),

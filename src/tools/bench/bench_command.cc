@@ -22,7 +22,7 @@ struct Arguments {
   std::string cpu_list;
   std::string output_path;
   std::pair<std::uint32_t, std::uint32_t> part_index_and_count;
-  std::optional<std::uint32_t> start_time_seconds;
+  std::optional<std::string> start_time;
   std::vector<std::filesystem::path> merged_paths;
   bool is_json = false;
   bool lists_volumes = false;
@@ -52,7 +52,7 @@ Part get_part(const Arguments& arguments, const Scenario& scenario) {
         StatusCode::kInvalidArgument,
         "--part cannot inject a scenario's faults; remove them, and cause them from outside");
   }
-  return {index, count, std::chrono::sys_seconds{arguments.start_time_seconds.value() * 1s}};
+  return {.index = index, .count = count};
 }
 
 Interface get_interface(const Arguments& arguments) {
@@ -78,9 +78,12 @@ RunOptions get_run_options(const Arguments& arguments, const Scenario& scenario)
     throw Error(StatusCode::kInvalidArgument,
                 "--volume-set needs prefill in every group, because the volumes keep their data");
   }
-  if (arguments.start_time_seconds) {
+  if (arguments.start_time) {
     options.part = get_part(arguments, scenario);
     options.part_path = arguments.output_path;
+    options.reads_start_time = arguments.start_time == "-";
+    if (!options.reads_start_time)
+      options.part->start_time = parse_start_time(*arguments.start_time);
   }
   return options;
 }
@@ -90,7 +93,7 @@ void print_report(const Arguments& arguments, const Report& report) {
   fmt::print("{}", arguments.is_json ? format_report_json(report)
                                      : format_report_tables(report, arguments.lists_volumes));
   std::fflush(stdout);
-  if (!arguments.output_path.empty() && !arguments.start_time_seconds) {
+  if (!arguments.output_path.empty() && !arguments.start_time) {
     config::write_private_file(arguments.output_path, format_report_json(report));
   }
   if (report.error_count > 0) {
@@ -118,8 +121,9 @@ void run_bench(const Arguments& arguments) {
 
 void add_part_options(CLI::App& command, Arguments& arguments) {
   CLI::Option* start_time =
-      command.add_option("--start-at", arguments.start_time_seconds,
-                         "When all parts start the first phase, in seconds since 1970");
+      command.add_option("--start-at", arguments.start_time,
+                         "When all parts start the first phase, in seconds since 1970; - reads it "
+                         "from standard input after the prefill");
   CLI::Option* part =
       command
           .add_option("--part", arguments.part_index_and_count,

@@ -2,8 +2,11 @@
 
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <iostream>
 #include <map>
 #include <thread>
 
@@ -46,7 +49,8 @@ class Runner {
       : scenario_(scenario),
         options_(options),
         is_interrupted_(is_interrupted),
-        random_(options.random_seed + options.part.value_or(Part{}).index),
+        part_(options.part.value_or(Part{})),
+        random_(options.random_seed + part_.index),
         report_{.worker_cpus = assign_cpus(options.cpus, scenario.get_worker_count())},
         backend_(scenario, options) {}
 
@@ -58,6 +62,7 @@ class Runner {
   void sweep_working_set(Operation operation);
   void overwrite_working_set(const Group& group);
   void run_prepared_loads();
+  void read_start_time();
   void run_phase(const Phase& phase);
   Schedule wait_for_start(const Phase& phase) const;
   const ZipfDistribution* get_offsets(const Group& group);
@@ -75,6 +80,7 @@ class Runner {
   const Scenario& scenario_;
   const RunOptions& options_;
   const std::atomic<bool>& is_interrupted_;
+  Part part_;
   const TimePoint start_time_ = BootClock::now();
   TimePoint phase_end_;
   RandomEngine random_;
@@ -88,7 +94,7 @@ class Runner {
 };
 
 Report Runner::execute_scenario() {
-  if (options_.part) part_writer_.emplace(options_.part_path, scenario_, *options_.part);
+  if (options_.part) part_writer_.emplace(options_.part_path, scenario_, part_);
   report_.interface_name = kInterfaceNames.at(static_cast<std::size_t>(options_.interface));
   report_.random_seed = options_.random_seed;
   report_.storage_core_count = backend_.count_storage_cores();
@@ -99,6 +105,7 @@ Report Runner::execute_scenario() {
   print_progress(fmt::format("prefilling {}", config::format_size(report_.working_set_bytes)));
   sweep_working_set(Operation::kWrite);
   for (const Group& group : scenario_.groups) overwrite_working_set(group);
+  if (options_.reads_start_time) read_start_time();
   if (!scenario_.list_faults().empty()) backend_.take_resync_bytes();  // Earlier ones do not count.
   for (const Phase& phase : scenario_.phases) {
     if (report_.error_count == 0) run_phase(phase);
@@ -114,16 +121,15 @@ Report Runner::execute_scenario() {
 }
 
 void Runner::create_volumes() {
-  const Part part = options_.part.value_or(Part{});
   WorkerDealer dealer{scenario_.get_worker_count(), options_.mixes_groups};
-  for (VolumePlan& volume : plan_volumes(scenario_, part)) {
+  for (VolumePlan& volume : plan_volumes(scenario_, part_)) {
     check_interruption();
     const auto [worker_index, volume_index] = dealer.deal_volume(*volume.group);
     if (const std::uint32_t client_count = options_.worker_client_count;
         volume.group->is_assigned) {
-      volume.host_name = client_count == 0 ? fmt::format("bench-{}", part.index)
-                                           : fmt::format("bench-{}-{}-{}", part.index, worker_index,
-                                                         volume_index % client_count);
+      volume.host_name = client_count == 0 ? fmt::format("bench-{}", part_.index)
+                                           : fmt::format("bench-{}-{}-{}", part_.index,
+                                                         worker_index, volume_index % client_count);
     }
     try {
       backend_.create_volume(volume);
@@ -192,6 +198,16 @@ void Runner::run_prepared_loads() {
   collect_results();
 }
 
+void Runner::read_start_time() {
+  print_progress("reading the start time from standard input");
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  while (poll(&input, 1, kWaitStep / 1ms) <= 0) check_interruption();
+  std::string line;
+  std::getline(std::cin, line);
+  part_.start_time = parse_start_time(line);
+  part_writer_.emplace(options_.part_path, scenario_, part_);  // Its header has the start time.
+}
+
 void Runner::run_phase(const Phase& phase) {
   const Duration health_wait = wait_until_healthy(phase.health_timeout);
   print_progress("phase " + phase.name);
@@ -225,7 +241,7 @@ Schedule Runner::wait_for_start(const Phase& phase) const {
   const TimePoint now = BootClock::now();
   TimePoint start = now + kStartDelay;
   if (options_.part) {
-    start = now + (options_.part->start_time - std::chrono::system_clock::now()) +
+    start = now + (part_.start_time - std::chrono::system_clock::now()) +
             get_phase_offset(scenario_, phase);
   }
   const TimePoint measurement_start = start + phase.warm_up;

@@ -43,6 +43,8 @@ struct RunOptions {
   // Runs only this part of the scenario, and writes its measurements to `part_path`.
   std::optional<Part> part;
   std::filesystem::path part_path;
+  // Reads Part::start_time from standard input once the volumes are prefilled.
+  bool reads_start_time = false;
 };
 
 // Creates and prefills the volumes, runs the phases, reads everything back and deletes the volumes.

@@ -17,6 +17,9 @@ struct Part {
   std::chrono::sys_seconds start_time;  // Of the first phase's warm-up.
 };
 
+// Parses seconds since 1970. Throws Error with kInvalidArgument.
+std::chrono::sys_seconds parse_start_time(const std::string& text);
+
 // Returns when the warm-up of `phase`, which belongs to `scenario`, starts after Part::start_time.
 inline Duration get_phase_offset(const Scenario& scenario, const Phase& phase) {
   Duration offset{};
