@@ -54,7 +54,7 @@ def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds
     def make_phase(name: str, iops: int, duration_seconds: int, **keys: object) -> Json:
         return make_load_phase(name, iops, duration_seconds, warm_up="3s", drain="3s", **keys)
 
-    alone = make_phase("alone", node_iops[0], seconds, groups=list(TIERS)) | {"warm_up": "30s"}
+    alone = make_phase("alone", node_iops[0], seconds, groups=list(TIERS)) | {"warm_up": "10s"}
     faults = [make_phase(name, node_iops[0], seconds, baseline="alone", windows=True)
               for name in ("contended", "node-restart", "leader-kill", "rack-loss")]
     ramp = [make_phase(f"load-{iops}", iops, seconds // 2, groups=list(TIERS))

@@ -54,9 +54,9 @@ def test_parts_cover_each_volume_once(shared_cluster, scenario, start_process, t
 def test_part_reads_its_start_time_after_the_prefill(shared_cluster, scenario, start_process,
                                                      tmp_path):
     def start_part(index, start_time, **options):
-        return start_process(KEEL_BINARY, "bench", scenario, "--directory", shared_cluster.directory,
-                             f"--part={index}/2", f"--start-at={start_time}", "--output",
-                             tmp_path / f"{index}.part", **options)
+        return start_process(KEEL_BINARY, "bench", scenario, f"--part={index}/2",
+                             "--directory", shared_cluster.directory, f"--start-at={start_time}",
+                             "--output", tmp_path / f"{index}.part", **options)
 
     first = start_part(0, "-", stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     assert any("prefilling" in line for line in first.stderr)

@@ -22,33 +22,21 @@ Json parse_json(std::string_view text) {
   }
 }
 
-std::uint64_t read_integer(const Json& json, const JsonPath& path, std::uint64_t maximum) {
-  if (!json.is_number_unsigned() || json.get<std::uint64_t>() > maximum)
-    path.reject_value(fmt::format("an integer from 0 to {}", maximum));
-  return json.get<std::uint64_t>();
-}
-
-const std::string& read_string(const Json& json, const JsonPath& path) {
-  if (!json.is_string()) path.reject_value("a string");
-  return json.get_ref<const std::string&>();
-}
-
-std::string read_hexadecimal(const Json& json, const JsonPath& path, std::size_t byte_count) {
-  const std::string& text = read_string(json, path);
+std::string read_hexadecimal(const std::string& text, const JsonPath& path,
+                             std::size_t byte_count) {
   if (text.size() != 2 * byte_count || !std::all_of(text.begin(), text.end(), absl::ascii_isxdigit))
     path.reject_value(fmt::format("{} hexadecimal digits", 2 * byte_count));
   return absl::HexStringToBytes(text);
 }
 
-std::uint64_t read_identifier(const Json& json, const JsonPath& path) {
+std::uint64_t read_identifier(const std::string& text, const JsonPath& path) {
   std::uint64_t identifier = 0;
-  for (const unsigned char byte : read_hexadecimal(json, path, sizeof(identifier)))
+  for (const unsigned char byte : read_hexadecimal(text, path, sizeof(identifier)))
     identifier = identifier << 8 | byte;
   return identifier;
 }
 
-Endpoint read_endpoint(const Json& json, const JsonPath& path) {
-  const std::string& text = read_string(json, path);
+Endpoint read_endpoint(const std::string& text, const JsonPath& path) {
   try {
     return text.empty() ? Endpoint{} : parse_endpoint(text);
   } catch (const Error&) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -71,11 +72,20 @@ struct JsonPath {
 };
 
 Json parse_json(std::string_view text);
-std::uint64_t read_integer(const Json& json, const JsonPath& path, std::uint64_t maximum);
-const std::string& read_string(const Json& json, const JsonPath& path);
-std::string read_hexadecimal(const Json& json, const JsonPath& path, std::size_t byte_count);
-std::uint64_t read_identifier(const Json& json, const JsonPath& path);
-Endpoint read_endpoint(const Json& json, const JsonPath& path);
+std::string read_hexadecimal(const std::string& text, const JsonPath& path, std::size_t byte_count);
+std::uint64_t read_identifier(const std::string& text, const JsonPath& path);
+Endpoint read_endpoint(const std::string& text, const JsonPath& path);
+
+std::uint64_t read_integer(const auto& json, const JsonPath& path, std::uint64_t maximum) {
+  if (!json.is_number_unsigned() || json.template get<std::uint64_t>() > maximum)
+    path.reject_value(fmt::format("an integer from 0 to {}", maximum));
+  return json.template get<std::uint64_t>();
+}
+
+const std::string& read_string(const auto& json, const JsonPath& path) {
+  if (!json.is_string()) path.reject_value("a string");
+  return json.template get_ref<const std::string&>();
+}
 
 // Values that use all 64 bits are strings, because many JSON readers round numbers above 2^53.
 template <typename T>
@@ -142,10 +152,10 @@ Json write_value(const T& value) {
 }
 
 template <Layout kLayout = Layout::kNamed, typename T>
-void read_value(const Json& json, const JsonPath& path, T& value);
+void read_value(const auto& json, const JsonPath& path, T& value);
 
 template <Layout kLayout, typename T>
-void read_elements(const Json& json, const JsonPath& path, T& value) {
+void read_elements(const auto& json, const JsonPath& path, T& value) {
   if (!json.is_array()) path.reject_value("an array");
   if constexpr (Vector<T>) value.resize(json.size());
   if (json.size() != value.size()) path.reject_value(fmt::format("{} elements", value.size()));
@@ -154,7 +164,7 @@ void read_elements(const Json& json, const JsonPath& path, T& value) {
 }
 
 template <typename T>
-void read_fields(const Json& json, const JsonPath& path, T& value) {
+void read_fields(const auto& json, const JsonPath& path, T& value) {
   if (!json.is_object()) path.reject_value("an object");
   std::size_t known_key_count = 0;
   JsonFields<T>::visit(value, [&](const char* key, auto& field) {
@@ -171,7 +181,7 @@ void read_fields(const Json& json, const JsonPath& path, T& value) {
 }
 
 template <typename T>
-void read_positional_fields(const Json& json, const JsonPath& path, T& value) {
+void read_positional_fields(const auto& json, const JsonPath& path, T& value) {
   if (!json.is_array()) path.reject_value("an array");
   auto element = json.begin();
   JsonFields<T>::visit(value, [&](const char* key, auto& field) {
@@ -181,16 +191,16 @@ void read_positional_fields(const Json& json, const JsonPath& path, T& value) {
 }
 
 template <Layout kLayout, typename T>
-void read_value(const Json& json, const JsonPath& path, T& value) {
+void read_value(const auto& json, const JsonPath& path, T& value) {
   if constexpr (std::same_as<T, bool>) {
     if (!json.is_boolean()) path.reject_value("true or false");
-    value = json.get<bool>();
+    value = json.template get<bool>();
   } else if constexpr (std::is_integral_v<T>) {
     value = read_integer(json, path, std::numeric_limits<T>::max());
   } else if constexpr (std::same_as<T, std::string>) {
     value = read_string(json, path);
   } else if constexpr (Identifier<T> && kLayout == Layout::kNamed) {
-    value = T{read_identifier(json, path)};
+    value = T{read_identifier(read_string(json, path), path)};
   } else if constexpr (NamedEnumeration<T>) {
     const auto& names = JsonEnumerators<T>::kNames;
     const auto name = std::find(names.begin(), names.end(), read_string(json, path));
@@ -200,11 +210,12 @@ void read_value(const Json& json, const JsonPath& path, T& value) {
     using Integer = std::underlying_type_t<T>;
     value = static_cast<T>(read_integer(json, path, std::numeric_limits<Integer>::max()));
   } else if constexpr (std::same_as<T, Endpoint>) {
-    value = read_endpoint(json, path);
+    value = read_endpoint(read_string(json, path), path);
   } else if constexpr (Optional<T>) {
     if (!json.is_null()) read_value<kLayout>(json, path, value.emplace());
   } else if constexpr (ByteArray<T>) {
-    std::memcpy(value.data(), read_hexadecimal(json, path, value.size()).data(), value.size());
+    std::memcpy(value.data(), read_hexadecimal(read_string(json, path), path, value.size()).data(),
+                value.size());
   } else if constexpr (Vector<T> || Array<T>) {
     read_elements<kLayout>(json, path, value);
   } else if constexpr (kLayout == Layout::kPositional) {
@@ -252,6 +263,15 @@ Json describe_json(Json& schemas) {
 
 template <typename T>
 std::string encode_json(const T& value, int indent) {
+  // A document takes about ten times the memory of its text, so a list has one for each element.
+  if constexpr (Vector<T>) {
+    if (indent < 0) {
+      const auto append_element = [](std::string* text, const auto& element) {
+        *text += encode_json(element);
+      };
+      return "[" + absl::StrJoin(value, ",", append_element) + "]";
+    }
+  }
   return write_value(value).dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 

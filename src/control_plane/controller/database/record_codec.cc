@@ -4,6 +4,7 @@
 
 #include "common/base/geometry.h"
 #include "control_plane/api/json_fields.h"
+#include "control_plane/controller/database/record_document.h"
 #include "keel/status.h"
 
 namespace keel::api {
@@ -66,7 +67,8 @@ void require(bool condition, std::string_view reason) {
 
 template <typename T>
 T decode_envelope(const std::string& value) {
-  const Json envelope = Json::from_cbor(value, /*strict=*/true, /*allow_exceptions=*/false);
+  const RecordDocument document{value};
+  const auto& envelope = document.get_root();
   require(envelope.is_array() && envelope.size() == 2 && envelope[0].is_number(),
           "it has no format version");
   if (envelope[0] < 1 || envelope[0] > kFormatVersion) {

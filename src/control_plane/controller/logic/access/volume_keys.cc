@@ -18,8 +18,7 @@ std::set<security::ClusterKeyId> list_missing_key_ids(const ClusterState& state,
                                                       const security::ClusterKeys& keys) {
   std::set<security::ClusterKeyId> ids;
   if (const auto& record = state.get_cluster_key()) ids.insert(record->current_id);
-  for (const auto& [name, volume] : state.get_volumes())
-    ids.insert(volume->volume_key.cluster_key_id);
+  for (const auto& [key_id, count] : state.get_wrapped_key_counts()) ids.insert(key_id);
   std::erase_if(ids, std::bind_front(&security::ClusterKeys::has_key, &keys));
   return ids;
 }

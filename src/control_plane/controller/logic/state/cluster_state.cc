@@ -74,6 +74,14 @@ void adjust_counter(Counter& counter, std::uint64_t amount, bool is_added) {
 }
 
 template <typename Map>
+void adjust_count(Map& counts, const typename Map::key_type& key, std::uint64_t amount,
+                  bool is_added) {
+  std::uint64_t& count = counts[key];
+  adjust_counter(count, amount, is_added);
+  if (count == 0) counts.erase(key);
+}
+
+template <typename Map>
 void adjust_index(Map& index, const typename Map::key_type& key, VolumeId volume_id,
                   bool is_added) {
   std::set<VolumeId>& volume_ids = index[key];
@@ -429,9 +437,7 @@ void ClusterState::index_usage(const VolumeRecord& volume, bool is_added) {
   api::TenantUsage& usage = tenant_usages_[volume.tenant];
   adjust_counter(volume_totals_.snapshot_count, volume.snapshot_ids.size(), is_added);
   adjust_counter(usage.snapshot_count, volume.snapshot_ids.size(), is_added);
-  std::uint64_t& family_size = family_sizes_[volume.get_family_id()];
-  adjust_counter(family_size, 1 + volume.snapshot_ids.size(), is_added);
-  if (family_size == 0) family_sizes_.erase(volume.get_family_id());
+  adjust_count(family_sizes_, volume.get_family_id(), 1 + volume.snapshot_ids.size(), is_added);
   if (volume.is_predecessor()) return;
 
   adjust_counter(volume_totals_.volume_count, 1, is_added);
@@ -457,6 +463,7 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   if (!volume.is_reader) index_usage(volume, is_added);
   if (volume.lineage) index_lineage(volume, is_added);
   host_index_.index_volume(volume, is_added);
+  adjust_count(wrapped_key_counts_, volume.volume_key.cluster_key_id, 1, is_added);
   adjust_counter(volume_totals_.stripe_count, volume.stripes.size(), is_added);
   if (volume.origin) adjust_index(clone_ids_, volume.origin->volume_id, volume.volume_id, is_added);
   if (volume.lease.holder_kind != HolderKind::kNone)

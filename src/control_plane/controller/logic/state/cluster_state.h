@@ -145,6 +145,10 @@ class ClusterState {
   const VolumeRecord& get_current_volume(const VolumeRecord& volume) const;
   // Returns the predecessors of `volume`, and then `volume`. A predecessor itself has none.
   std::vector<const VolumeRecord*> list_lineage(const VolumeRecord& volume) const;
+  // The number of volume keys that each cluster key wraps. No count is zero.
+  const std::map<security::ClusterKeyId, std::uint64_t>& get_wrapped_key_counts() const {
+    return wrapped_key_counts_;
+  }
   // Counts volumes and snapshots.
   std::uint64_t get_family_size(VolumeId family_id) const;
   FamilyStores list_family_stores(const FamilyKey& key) const {
@@ -232,6 +236,7 @@ class ClusterState {
   absl::flat_hash_map<VolumeId, std::set<VolumeId>> predecessor_ids_;  // By lineage_id.
   absl::flat_hash_map<VolumeId, VolumeId> successor_ids_;              // The latest, by lineage_id.
   absl::flat_hash_map<VolumeId, std::uint64_t> family_sizes_;
+  std::map<security::ClusterKeyId, std::uint64_t> wrapped_key_counts_;
   FamilyIndex family_index_;
   HostIndex host_index_;
   std::map<std::string, TenantRecord> tenants_{{api::kDefaultTenant, {}}};
