@@ -73,7 +73,9 @@ def test_clones_stay_thin_through_a_drain_and_a_rebuild(start_cluster, create_cl
     create_clones(family)
     # Each of the two replicas has the image, and less than that in changes and map pages.
     family_bytes_max = 2 * SIZE_BYTES
-    wait_until(lambda: get_used_bytes(cluster) < 2 * family_bytes_max, "the clones are thin")
+    wait_until(lambda: 2 * SIZE_BYTES < get_used_bytes(cluster) < 2 * family_bytes_max,
+               "the clones are thin")
+    moved_bytes_max = min(1.5 * get_used_bytes(cluster), 2 * family_bytes_max)
 
     drained_node, wiped_node, _ = cluster.get_stripe_nodes("clone-0")
     cluster.run_keel("node", "drain", drained_node, "--wait=150")
@@ -82,7 +84,7 @@ def test_clones_stay_thin_through_a_drain_and_a_rebuild(start_cluster, create_cl
     cluster.wait_until_healthy()
     for name in family.contents:
         family.open_disk(name).verify_volume()
-    wait_until(lambda: 2 * SIZE_BYTES < get_used_bytes(cluster) < 2 * family_bytes_max,
+    wait_until(lambda: 2 * SIZE_BYTES < get_used_bytes(cluster) < moved_bytes_max,
                "the moved clones are thin")
 
 

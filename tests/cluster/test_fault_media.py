@@ -1,17 +1,19 @@
 """Corrupt, slow and full stores cost time or give an error, and never wrong data."""
 
 import os
+import re
 import resource
 import signal
 import struct
 import threading
 import time
+import tomllib
 
 import nbd
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
-from harness import MIB, wait_until
+from harness import MIB, read_url, wait_until
 
 # The smallest store that a node accepts.
 SMALL_STORE_LINE = 'size = "64MiB"'
@@ -110,6 +112,42 @@ def test_scrub_repairs_blocks_that_nobody_reads(start_cluster, is_attached):
     corrupt_data_blocks(cluster, [victim, other_replica], [victim], 20)
     wait_for_repairs(cluster, victim, 20)
 
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
+
+
+def test_scrub_pass_continues_across_restarts(start_cluster):
+    cluster = start_cluster(media="ram")
+    create_filled_volume(cluster, size="3MiB")
+    victim = cluster.get_stripe_nodes("data")[0]
+    cluster.detach_and_wait_until_clean("data")
+    cluster.reconfigure_process(victim, 'scrub_interval = "16s"')
+    url = "http://{metrics_listen}/metrics".format(
+        **tomllib.loads(cluster.get_config_path(victim).read_text()))
+
+    def get_counter(name):
+        return sum(map(int, re.findall(rf"(?m)^keel_shard_{name}_total\S* (\d+)", read_url(url))))
+
+    for _ in range(10):
+        wait_until(lambda: get_counter("scrubbed_bytes") >= MIB, "a third has been scrubbed")
+        if get_counter("scrub_passes") > 0:
+            break
+        cluster.reconfigure_process(victim)
+    else:
+        pytest.fail("no pass has ended in 10 starts of the node")
+
+
+def test_scrub_repairs_a_map_page_that_nobody_reads(start_cluster):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster, size="4MiB")
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+    cluster.detach_and_wait_until_clean("data")
+    wait_until(lambda: corrupt_map_leaf(cluster.get_store_path(victim)), "a leaf is on the device")
+    cluster.reconfigure_process(victim, 'scrub_interval = "1s"')
+
+    wait_for_repairs(cluster, victim, MIB // BLOCK_BYTES)
     cluster.wait_until_healthy()
     cluster.run_dev("kill", other_replica)
     disk.connect(cluster.attach_volume("data"))

@@ -6,8 +6,9 @@ import time
 import nbd
 import pytest
 
-from checked_disk import BLOCK_BYTES, create_filled_volume
+from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
 from harness import wait_until
+from restore_operator import Operator
 
 
 def get_volume(cluster):
@@ -72,15 +73,22 @@ def test_rebuild_is_spread_over_several_nodes(start_cluster):
     disk.verify_volume()
 
 
-def test_volume_of_a_paused_holder_is_repaired_and_the_holder_resumes(start_cluster):
+@pytest.mark.parametrize("is_restored", [False, True], ids=["same_database", "across_a_restore"])
+def test_volume_of_a_paused_holder_is_repaired_and_the_holder_resumes(
+        start_cluster, tmp_path, is_restored):
     cluster = start_cluster(media="ram")
     cluster.reconfigure_process("controller-0", 'holder_timeout = "4s"')
     disk = create_filled_volume(cluster)
     wiped_replica, other_replica, _ = cluster.get_stripe_nodes("data")
+    operator = Operator(cluster, tmp_path / "backup")
+    operator.run_controller("backup")
 
     cluster.run_dev("pause", "agent")
     cluster.wipe_node(wiped_replica)
     cluster.wait_until_healthy()
+    if is_restored:
+        operator.restore_and_finish()
+        cluster.wait_until_healthy()
     cluster.run_dev("kill", other_replica)
     cluster.run_dev("resume", "agent")
 
@@ -88,14 +96,18 @@ def test_volume_of_a_paused_holder_is_repaired_and_the_holder_resumes(start_clus
     disk.verify_volume()
 
 
-def test_holder_with_a_revoked_token_keeps_serving_during_a_drain(start_cluster):
+@pytest.mark.parametrize("flags", [[], ["--tcp"]], ids=["unix", "tcp"])
+def test_holder_with_a_revoked_token_keeps_serving_during_a_drain(start_cluster, flags):
     cluster = start_cluster(media="ram")
     cluster.reconfigure_process("controller-0", 'holder_timeout = "8s"')
     token_path = cluster.directory / "agent/host.token"
     original_token = token_path.read_text()
     token_path.write_text(cluster.run_keel("token", "create", "old", "--role=host").stdout)
     cluster.reconfigure_process("agent")
-    disk = create_filled_volume(cluster)
+    cluster.create_volume("data", "8MiB", stripes=1)
+    uri = cluster.attach_volume("data", *flags)
+    disk = CheckedDisk(uri)
+    disk.fill_volume()
     node = cluster.get_stripe_nodes("data")[0]
 
     cluster.run_keel("token", "revoke", "old")
@@ -106,7 +118,6 @@ def test_holder_with_a_revoked_token_keeps_serving_during_a_drain(start_cluster)
         time.sleep(0.05)
 
     token_path.write_text(original_token)
-    uri = disk.handle.get_uri()
     cluster.reconfigure_process("agent")
     disk.connect(uri)
     wait_until(lambda: node not in cluster.get_stripe_nodes("data"), "the drain finishes")

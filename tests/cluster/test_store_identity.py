@@ -6,6 +6,7 @@ import socket
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -82,6 +83,34 @@ def test_refused_copy_does_not_displace_a_node_that_is_down(start_cluster, start
     cluster.run_dev("start", "node-0")
     cluster.wait_until_healthy()
     assert cluster.query_json("volume", "show", "data")["stripes"][0]["members"] == members
+    disk.verify_volume()
+
+
+def test_member_without_acknowledged_writes_is_recognized_after_a_detach(start_cluster, tmp_path):
+    """No controller records a generation after the copy, so the store itself is accepted."""
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster)
+    replica, other_replica, witness = cluster.get_stripe_nodes("data")
+    cluster.run_dev("kill", "controller-0")
+    cluster.run_dev("pause", replica)
+    shutil.copyfile(cluster.get_store_path(replica), tmp_path / "old.store")
+    cluster.run_dev("resume", replica)
+    disk.fill_volume()
+    for node in witness, replica, other_replica:  # A failover would tell the witness of the writes.
+        cluster.run_dev("kill", node)
+    cluster.run_dev("start", "controller-0")
+    cluster.detach_volume("data")
+    shutil.copyfile(tmp_path / "old.store", cluster.get_store_path(replica))
+    for node in replica, witness:
+        cluster.run_dev("start", node)
+
+    assert list_offline_causes(cluster) == []
+    with ThreadPoolExecutor() as executor:  # Until the start, only old data is available.
+        executor.submit(lambda: (time.sleep(5), cluster.run_dev("start", other_replica)))
+        disk.connect(cluster.attach_volume("data"))
+        disk.verify_volume()
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
     disk.verify_volume()
 
 

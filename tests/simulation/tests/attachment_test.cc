@@ -91,6 +91,27 @@ TEST_F(AttachmentTest, RestoreStopsAHolderOnceAMemberReportsALaterLease) {
   EXPECT_EQ(wait_for_outcome(outcome).code, StatusCode::kFenced);
 }
 
+// The restored database lacks the generation that would expose B, and no request reaches B.
+TEST_F(AttachmentTest, IdleHolderHasARolledBackReplicaReplacedAfterARestore) {
+  const DiskImage image = b_.get_image();
+  const ContentId x2 = write(first_, kX);
+  cluster_.run_for(60s);
+  const MemberId member_id = get_member(b_).get_record().member_id;
+  b_.crash(CrashKind::kKill);
+  b_.replace_disk(image);
+  b_.forget_served_stores();
+  b_.start();
+  start_restore();
+  cluster_.run_for(5s);
+  finish_restore();
+
+  cluster_.run_for(5s);
+  EXPECT_NE(get_stripe().members[1].member_id, member_id);
+  EXPECT_EQ(disk_checker_.compare_replicas(volume_), DiskChecker::Comparison::kIdentical);
+  a_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
 // The backup does not name the new witness, and C has no member list that does. So a restore can
 // find that witness only on C's disk.
 TEST_F(AttachmentTest, NewWitnessIsDurableBeforeItsSwap) {
