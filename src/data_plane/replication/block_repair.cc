@@ -7,6 +7,12 @@ namespace {
 // it must first be silent for as long as the controller by default waits for any node.
 constexpr Duration kReplacedMemberTimeout = 10min;
 
+// This ignores penalties. A stale replica is penalized nearly all the time while its syncs fail on
+// the very blocks that await the repair.
+bool is_reachable(const MemberLink& link) {
+  return !link.is_lost && link.channel.is_open() && link.channel.get_health() <= Health::kStalled;
+}
+
 }  // namespace
 
 bool BlockRepair::advance_round() {
@@ -27,7 +33,7 @@ bool BlockRepair::advance_round() {
     attempt_index_ = 0;
     ++started_round_count_;
   }
-  if (pending_request_id_ != 0 && !get_target().is_available()) end_attempt(false);
+  if (pending_request_id_ != 0 && !is_reachable(get_target())) end_attempt(false);
   while (pending_request_id_ == 0 && attempt_index_ < kAttemptCount) start_attempt();
   if (pending_request_id_ != 0) return false;
 
@@ -93,7 +99,7 @@ void BlockRepair::start_attempt() {
   if (&source == &target || !target.has_corrupt_blocks || is_permanently_unavailable(target) ||
       is_permanently_unavailable(source)) {
     ++attempt_index_;
-  } else if (!target.is_available() || !source.is_available()) {
+  } else if (!is_reachable(target) || !is_reachable(source)) {
     end_attempt(false);
   } else {
     pending_request_id_ = ++last_request_id_;

@@ -153,6 +153,22 @@ TEST_F(AttachmentTest, AttachDuringTheRepairOfAReleasedVolumeDelaysNoWrite) {
   EXPECT_TRUE(outcome->has_value());
 }
 
+TEST_F(AttachmentTest, ReleaseOfADeadHostRepairsAFailoverThatItHasNotReported) {
+  wait_until([&] { return get_lease().report_number && get_stripe().is_clean; });
+  partition(h1_.get_host(), kControllerHost);
+  isolate(b_);
+  write(first_, kX);
+  read(first_, kX);
+  const std::string holder_name = first_.get_holder_name();
+  h1_.crash(CrashKind::kPowerLoss);
+  reconnect(b_);
+  control_plane_.execute(
+      [&](const auto& logic) { return controller::plan_release(logic.state, holder_name); });
+  wait_until([&] {
+    return get_member(b_).get_state().settled_through == get_member(a_).get_state().settled_through;
+  });
+}
+
 TEST_F(AttachmentTest, HolderCompletesItsRequestsInOrderAfterARepair) {
   start_request(first_, Operation::kWrite, kX);
   const PendingOutcome last_write = start_request(first_, Operation::kWrite, kX);

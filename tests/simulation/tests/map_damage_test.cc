@@ -24,7 +24,10 @@ TEST_F(MapDamageTest, StaleReplicaAloneDoesNotRepairAMapPage) {
 
   heal(a_.get_host(), w_.get_host());
   EXPECT_EQ(wait_for_outcome(outcome).content_id, x2);
+  // The same round of the repair asks B, although B's syncs keep failing.
+  const TimePoint start_time = context_.loop.get_time();
   EXPECT_EQ(read(holder_, kY), y1_);
+  EXPECT_LT(context_.loop.get_time() - start_time, 10ms);
   wait_until_clean(holder_);
 }
 

@@ -172,6 +172,9 @@ Transaction plan_release(const ClusterState& state, std::string_view host) {
     if (volume.lease.standby && is_holder_on_host(volume.lease.standby->holder, host)) {
       remove_standby(volume);
     } else {
+      // The holder may have failed over without reporting it, which only a repair lease finds out.
+      for (StripeRecord& stripe : volume.stripes)
+        stripe.is_clean &= volume.lease.holder_kind != HolderKind::kClient;
       end_attachment(volume, /*is_releasable=*/false);
     }
     transaction.push_back(state.make_write(std::move(volume)));
