@@ -99,3 +99,15 @@ pulled a lost block is no longer a source of shared blocks. That mark does not s
 Seed 1,108,500 at b1208dc stayed degraded on a small store. A stale replica's tail filled the reserve, so its sync
 was refused, and only the end of that sync discards the tail. A sync may now use as much of the reserve as the tail
 holds. Discarding the tail first was rejected: the member would then look rolled back, and a repair may need its blocks.
+
+Seed 804,307 at 830a384, the only failure in a million, never became clean. A holder that reached no controller failed
+over and died, and `keel host release` ended its lease. The stripe kept the state of the last report, so nothing repaired
+it before the next attach. A release now marks the stripes as not clean, as a forced attach does, and a repair lease
+finds out.
+
+## A mutation that another bug had hidden
+
+At 830a384, `repair_trusts_stale_replica` passed its schedule, because the repair never asked the stale replica. That
+replica's sync failed on the corrupt page, each failure penalized it for 100 to 200 ms, and the repair skipped a penalized
+member. So it skipped it in seven rounds of eight, and a read waited 1.8 s for a block that was available. A repair now
+ignores penalties, the schedule bounds that read, and it detects the mutation again.
