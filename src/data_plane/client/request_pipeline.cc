@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/prefetch.h"
 #include "data_plane/client/request_data.h"
 #include "data_plane/qos/usage.h"
 
@@ -278,6 +279,7 @@ void RequestPipeline::issue_slice() {
   const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
   for (std::uint32_t index = 0; index < piece_count; ++index) {
     const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
+    prefetch_object(holders_[stripe_index]);
     Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/assert.h"
+#include "common/base/prefetch.h"
 #include "data_plane/transport/connection_pool.h"
 
 namespace keel::replication {
@@ -62,6 +63,8 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
 }
 
 void Holder::submit(StripeOperation& operation) {
+  for (const std::uint32_t slot : group_.get_pair().get_slots())
+    prefetch_object(group_.get_link(slot));
   if (operation.kind == StripeOperation::Kind::kWrite) {
     writes_.enqueue(operation);
   } else {
