@@ -50,6 +50,7 @@ class DriverQueue {
   void kick();
   // Returns whether there were any. A device's error becomes kUnavailable.
   bool run_completions();
+  bool is_idle() const { return free_heads_.size() == size_; }
   // They are enabled initially. A completion may precede the change, so poll after enabling them.
   void set_interrupts_enabled(bool is_enabled);
 

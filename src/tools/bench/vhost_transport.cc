@@ -56,6 +56,7 @@ bool VhostTransport::run_queues() {
   bool has_completions = false;
   for (Device& device : devices_) {
     for (vhost::DriverQueue& queue : device.front_end.get_queues()) {
+      if (queue.is_idle()) continue;  // Reading hundreds of rings would delay the others.
       if (device.is_receiving) has_completions |= queue.run_completions();
       queue.kick();
     }
