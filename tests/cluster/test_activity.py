@@ -3,6 +3,7 @@
 import json
 import re
 
+from api_client import create_tenant
 from harness import start_load, wait_until
 
 
@@ -51,6 +52,24 @@ def test_each_cap_and_a_stall_are_named_from_any_controller(start_cluster, start
     for node in stopped_nodes:
         cluster.run_dev("start", node)
     assert wait_for_bottleneck(cluster, "iops", "iops_cap")["worst"]["bottleneck"] == "failover"
+
+
+def test_top_shows_a_tenant_only_its_own_volumes(start_cluster, start_process):
+    cluster = start_cluster(media="ram")
+    tenant = create_tenant(cluster, "acme")
+    tenant.run_keel("volume", "create", "own", "--size=16MiB")
+    cluster.create_volume("other", "16MiB")
+    start_load(start_process, cluster.attach_volume("own", "--tenant=acme"))
+    start_load(start_process, cluster.attach_volume("other"))
+    wait_until(lambda: cluster.query_json("top")["active_volume_count"] == 2,
+               "the administrator sees both volumes")
+
+    activity = wait_until(lambda: (result := tenant.query_json("top"))["volumes"] and result,
+                          "the tenant sees a volume")
+    [volume] = activity["volumes"]
+    assert volume["name"] == "own"
+    assert activity["active_volume_count"] == 1
+    assert activity["iops"] == volume["current"]["iops"]
 
 
 def slow_down_disk(cluster, node_name, latency):

@@ -47,7 +47,7 @@ std::vector<Route> Api::get_routes() {
       {kGet, kVolumeActivityPath, std::bind_front(&Api::show_volume_activity, this), kDefaultCost,
        owners_and_hosts},
       {kGet, kActivityPath, std::bind_front(&Api::show_cluster_activity, this), kListingCost,
-       admins_and_hosts},
+       owners_and_hosts},
       {kPost, kAttachPath, std::bind_front(&Api::attach_volume, this), kDefaultCost, hosts},
       {kPost, kReportPath, std::bind_front(&Api::report_leases, this), kExemptCost, hosts},
       {kGet, kDigestPath, std::bind_front(&Api::show_lease_digest, this), kExemptCost, hosts},
@@ -240,8 +240,9 @@ std::string Api::show_cluster_activity(const ApiRequest& request) {
         fmt::format("the parameter limit must be an integer from 0 to {}", api::kActivityCountMax));
   }
   api::ClusterActivity cluster;
-  execute_plan(request, {},
-               [&](const Context& context) { cluster = activity_.describe_cluster(context); });
+  execute_plan(request, {}, [&](const Context& context) {
+    cluster = activity_.describe_cluster(context, request.token.tenant);
+  });
   api::keep_highest(cluster.volumes, order, limit);
   return api::encode_json(cluster);
 }

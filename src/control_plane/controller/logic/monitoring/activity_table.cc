@@ -47,9 +47,11 @@ void ActivityTable::visit_active_volumes(const Context& context, auto&& visitor)
   }
 }
 
-api::ClusterActivity ActivityTable::describe_cluster(const Context& context) const {
+api::ClusterActivity ActivityTable::describe_cluster(const Context& context,
+                                                     std::optional<std::string_view> tenant) const {
   api::ClusterActivity cluster;
   visit_active_volumes(context, [&](const Entry& entry, const VolumeRecord& volume) {
+    if (tenant && volume.tenant != *tenant) return;
     cluster.iops += entry.latest.summary.iops;
     cluster.bytes_per_second += entry.latest.summary.bytes_per_second;
     cluster.volumes.push_back(describe_entry(&entry, volume, context.now));
