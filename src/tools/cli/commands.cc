@@ -44,8 +44,9 @@ void add_commands(CLI::App& app) {
   add_top_command(app);
   add_usage_commands(app);
   CLI::App& node = add_group(app, "node", "List, drain, remove and run storage nodes");
-  CLI::App& controller = add_group(app, "controller", "Run a controller");
-  CLI::App& agent = add_group(app, "agent", "Run a compute host's NBD agent");
+  CLI::App& controller = add_group(
+      app, "controller", "Run or remove a controller, and back up or restore its records");
+  CLI::App& agent = add_group(app, "agent", "Run a compute host's agent, which exports volumes");
   add_node_commands(node);
   add_backup_commands(controller);
   add_controller_remove_command(controller);

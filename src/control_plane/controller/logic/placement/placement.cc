@@ -536,7 +536,7 @@ void Placer::refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
     using config::format_size;
     refuse_volume(
         context_, volume,
-        fmt::format("a size of {} over {} stripes would raise the booked space of {}, from "
+        fmt::format("a size of {} with stripe_count={} would raise the booked space of {}, from "
                     "{} to {}, above its limit of {} with space_overcommit={}; lower the "
                     "size, delete volumes or add nodes",
                     format_size(volume.size_bytes), volume.stripes.size(), shard,
@@ -546,11 +546,12 @@ void Placer::refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
   const std::uint64_t recovery_iops = get_recovery_iops(context_, store);
   refuse_volume(
       context_, volume,
-      fmt::format("reservation_iops={} over {} stripes would raise the booked IOPS of {}, from "
-                  "{} to {}, above its capacity of {}; lower the reservation or add nodes",
-                  volume.qos.reservation_iops, volume.stripes.size(), shard,
-                  current.get_iops() + recovery_iops, needed.get_iops() + recovery_iops,
-                  store.record.heartbeat.capacity_iops));
+      fmt::format(
+          "reservation_iops={} with stripe_count={} would raise the booked IOPS of {}, from "
+          "{} to {}, above its capacity of {}; lower the reservation or add nodes",
+          volume.qos.reservation_iops, volume.stripes.size(), shard,
+          current.get_iops() + recovery_iops, needed.get_iops() + recovery_iops,
+          store.record.heartbeat.capacity_iops));
 }
 
 }  // namespace keel::controller

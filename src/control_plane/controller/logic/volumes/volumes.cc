@@ -181,8 +181,8 @@ Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes
   if (!volume->is_predecessor()) check_writable(*volume);
   if (volume->lease.holder_kind == HolderKind::kClient) {
     throw Error(StatusCode::kConflict,
-                fmt::format("volume \"{}\" is attached to \"{}\"; detach it first, after "
-                            "`keel volume attach --force` if that holder is gone",
+                fmt::format("volume \"{}\" is attached to \"{}\"; detach it first, or "
+                            "run `keel host release` as an administrator if that host is dead",
                             volume->name, volume->lease.holder));
   }
   const ClusterState& state = context.state;
