@@ -119,12 +119,6 @@ Table Table::parse_text(std::string_view text, const std::filesystem::path& path
 
 bool Table::has_key(std::string_view key) const { return scope_->find_node(key) != nullptr; }
 
-std::vector<std::string> Table::get_keys() const {
-  std::vector<std::string> keys;
-  for (const auto& [key, node] : *scope_->table) keys.emplace_back(key.str());
-  return keys;
-}
-
 std::string Table::get_string(std::string_view key, std::optional<std::string> fallback) const {
   return scope_->get_value(key, std::move(fallback), convert_to_string);
 }

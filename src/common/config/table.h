@@ -30,8 +30,6 @@ class Table {
   static Table parse_text(std::string_view text, const std::filesystem::path& path);
 
   bool has_key(std::string_view key) const;
-  // Returns the keys in alphabetical order, for a table whose keys the user chooses.
-  std::vector<std::string> get_keys() const;
 
   std::string get_string(std::string_view key, std::optional<std::string> fallback = {}) const;
   bool get_boolean(std::string_view key, std::optional<bool> fallback = {}) const;

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "tools/bench/report/measurement_codec.h"
+#include "tools/bench/report/report_format.h"
 
 namespace keel::bench {
 namespace {
@@ -23,23 +24,6 @@ struct PhaseResults {
   std::map<const Group*, LatencyTimeline> timelines;
   std::vector<VolumeResult> results;
 };
-
-Json encode_totals(const Report& report) {
-  return {{"interface", report.interface_name},
-          {"seed", report.random_seed},
-          {"worker_count", report.worker_count},
-          {"worker_cpus", report.worker_cpus},
-          {"reserved_iops", report.reserved_iops},
-          {"reservable_iops", report.reservable_iops},
-          {"storage_core_count", report.storage_core_count},
-          {"volume_count", report.volume_count},
-          {"refused_volume_count", report.refused_volume_count},
-          {"first_refusal", report.first_refusal},
-          {"working_set_bytes", report.working_set_bytes},
-          {"checked_block_count", report.checked_block_count},
-          {"error_count", report.error_count},
-          {"first_error", report.first_error}};
-}
 
 void add_totals(const Json& totals, Report& report) {
   const auto get_count = [&](const char* key) { return totals.at(key).get<std::uint64_t>(); };

@@ -113,22 +113,26 @@ Json encode(const PhaseReport& report) {
 
 }  // namespace
 
+Json encode_totals(const Report& report) {
+  return {{"interface", report.interface_name},
+          {"seed", report.random_seed},
+          {"worker_count", report.worker_count},
+          {"worker_cpus", report.worker_cpus},
+          {"storage_core_count", report.storage_core_count},
+          {"reserved_iops", report.reserved_iops},
+          {"reservable_iops", report.reservable_iops},
+          {"volume_count", report.volume_count},
+          {"refused_volume_count", report.refused_volume_count},
+          {"first_refusal", report.first_refusal},
+          {"working_set_bytes", report.working_set_bytes},
+          {"checked_block_count", report.checked_block_count},
+          {"error_count", report.error_count},
+          {"first_error", report.first_error}};
+}
+
 std::string format_report_json(const Report& report) {
-  const Json json{{"interface", report.interface_name},
-                  {"seed", report.random_seed},
-                  {"worker_count", report.worker_count},
-                  {"worker_cpus", report.worker_cpus},
-                  {"storage_core_count", report.storage_core_count},
-                  {"reserved_iops", report.reserved_iops},
-                  {"reservable_iops", report.reservable_iops},
-                  {"volume_count", report.volume_count},
-                  {"refused_volume_count", report.refused_volume_count},
-                  {"first_refusal", report.first_refusal},
-                  {"working_set_bytes", report.working_set_bytes},
-                  {"checked_block_count", report.checked_block_count},
-                  {"error_count", report.error_count},
-                  {"first_error", report.first_error},
-                  {"phases", encode(report.phases)}};
+  Json json = encode_totals(report);
+  json["phases"] = encode(report.phases);
   return json.dump(2) + '\n';
 }
 
