@@ -18,7 +18,7 @@ WARM_UP_SECONDS = 1
 
 @dataclasses.dataclass(frozen=True)
 class Load:
-    """Uniform random requests of `job_count` jobs, which are dealt to the volumes."""
+    """Uniform random requests of `job_count` jobs, which are assigned to the volumes."""
 
     name: str
     read_share: float

@@ -19,7 +19,7 @@ std::optional<std::vector<api::MemberAllocation>> AllocationFilter::select_alloc
   selection_time_ = now;
   if (now - reset_time_ >= kResetInterval) {
     reset_time_ = now;
-    forget_sent_allocations();
+    clear_sent_allocations();
   }
   std::vector<api::MemberAllocation> changes;
   for (const ShardReport& report : reports) {

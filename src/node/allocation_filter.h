@@ -19,7 +19,7 @@ class AllocationFilter {
   std::optional<std::vector<api::MemberAllocation>> select_allocations(
       std::span<const ShardReport> reports, TimePoint now);
   // Makes the next selections repeat every replica.
-  void forget_sent_allocations() { sent_bytes_.clear(); }
+  void clear_sent_allocations() { sent_bytes_.clear(); }
 
  private:
   absl::flat_hash_map<MemberId, std::uint64_t> sent_bytes_;

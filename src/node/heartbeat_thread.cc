@@ -89,7 +89,7 @@ bool HeartbeatThread::exchange_heartbeat() {
     const std::scoped_lock lock(report_mutex_);
     node_report_.heartbeat_time = BootClock::now();
   } catch (const Error& error) {
-    if (heartbeat_.allocations) allocation_filter_.forget_sent_allocations();
+    if (heartbeat_.allocations) allocation_filter_.clear_sent_allocations();
     const bool is_stopping = stop_signal_.wait_for(0s) == std::future_status::ready;
     if (last_error_ != error.what() && !is_stopping) {
       logging::log_warning("the heartbeat failed, and is retried", {{"error", error.what()}});

@@ -89,7 +89,7 @@ class LoadRun:
         self.figures = {}
         self.violations = []
         self.records = {}  # Of the last phase, by volume name.
-        self.is_machine_quiet = True
+        self.is_machine_idle = True
 
     def create_volume(self, name, interface, size_bytes=3 * MIB, reservation_iops=0, **options):
         """Writes all of it, because a read of an unwritten block touches no device."""
@@ -212,10 +212,10 @@ class LoadRun:
         p99_seconds = max(check_load.get_worst_p99(self.pool_victim_records(interface))
                           for interface in INTERFACES)
         log_event(f"  {p99_seconds / BUDGET_SECONDS:8.3f}  the victims' p99 without aggressors")
-        self.is_machine_quiet = p99_seconds <= BUDGET_SECONDS
+        self.is_machine_idle = p99_seconds <= BUDGET_SECONDS
 
     def judge_victims(self, count_name, condition):
-        for interface in INTERFACES if self.is_machine_quiet else []:
+        for interface in INTERFACES if self.is_machine_idle else []:
             figure = check_load.check_latency(self.pool_victim_records(interface), BUDGET_SECONDS)
             self.judge(Promise.TAIL_LATENCY, count_name, f"{interface} {condition}", figure)
 

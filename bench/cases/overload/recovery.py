@@ -40,7 +40,7 @@ class Counter:
     times: list[float] = dataclasses.field(default_factory=list)
     block_counts: list[float] = dataclasses.field(default_factory=list)
 
-    def interpolate(self, moment: float) -> float:
+    def interpolate_count(self, moment: float) -> float:
         index = bisect.bisect(self.times, moment)
         if index in (0, len(self.times)):
             return self.block_counts[max(index - 1, 0)]
@@ -49,7 +49,7 @@ class Counter:
         return first + (last - first) * (moment - start) / (end - start)
 
     def count_blocks(self, start: float, end: float) -> float:
-        return self.interpolate(end) - self.interpolate(start)
+        return self.interpolate_count(end) - self.interpolate_count(start)
 
 
 @dataclasses.dataclass

@@ -7,7 +7,7 @@ namespace keel {
 // The unit of storage, checksums, encryption and reservations.
 inline constexpr std::uint32_t kBlockBytes = 4096;
 
-// A volume is dealt to its stripes in chunks. No data request to a shard exceeds one chunk.
+// A volume is assigned to its stripes in chunks. No data request to a shard exceeds one chunk.
 inline constexpr std::uint32_t kChunkBlockCount = 16;
 inline constexpr std::uint32_t kChunkBytes = kChunkBlockCount * kBlockBytes;
 

@@ -13,7 +13,7 @@ bool fits_tail(std::size_t write_count, std::uint32_t block_count, const Extent&
 }
 
 // Twice the volume's limit, because the member may not have heard of the latest deletions.
-bool has_room_for_snapshot(const store::MemberStore& store, const Extent& extent) {
+bool is_within_snapshot_limit(const store::MemberStore& store, const Extent& extent) {
   return extent.kind != ExtentKind::kSnapshot ||
          store.get_snapshot_count() < 2 * std::size_t{kSnapshotCountMax};
 }
@@ -51,7 +51,8 @@ Result Member::append(ViewId view_id, Sequence previous_sequence, Write write) {
   if (view_id != get_state().accepted_view_id || previous_sequence != get_last_sequence()) {
     return Result::kBehind;
   }
-  if (write.extent.sequence <= previous_sequence || !has_room_for_snapshot(store_, write.extent) ||
+  if (write.extent.sequence <= previous_sequence ||
+      !is_within_snapshot_limit(store_, write.extent) ||
       !fits_tail(store_.get_tail_size(), store_.get_tail_block_count(), write.extent)) {
     return Result::kInvalid;
   }
@@ -61,7 +62,7 @@ Result Member::append(ViewId view_id, Sequence previous_sequence, Write write) {
 Result Member::stage(ViewId view_id, Write write) {
   const Extent extent = write.extent;
   if (view_id == get_state().accepted_view_id || extent.sequence <= staging_.last_sequence ||
-      !has_room_for_snapshot(store_, extent) ||
+      !is_within_snapshot_limit(store_, extent) ||
       !fits_tail(staging_.write_count, staging_.block_count, extent)) {
     return Result::kInvalid;
   }

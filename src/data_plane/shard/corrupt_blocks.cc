@@ -88,7 +88,7 @@ void CorruptBlocks::add_lost_range(BlockRange range) {
   renew_loss_id();
 }
 
-void CorruptBlocks::forget_lost_range(const BlockRange& range) {
+void CorruptBlocks::erase_lost_range(const BlockRange& range) {
   const auto known = lost_ranges_.lower_bound(range.end_block);
   if (known == lost_ranges_.end() || known->second > range.first_block) return;
   const auto [end_block, first_block] = *known;
@@ -106,7 +106,7 @@ void CorruptBlocks::record_repair(const Extent& extent, Sequence layer) {
   }
 }
 
-void CorruptBlocks::forget_deleted_layers(const store::MemberStore& store) {
+void CorruptBlocks::erase_deleted_layers(const store::MemberStore& store) {
   absl::erase_if(entries_, [&](const auto& entry) {
     const Sequence layer = entry.first.second;
     return layer != kLiveLayer && store.select_snapshot(layer).sequence != layer;

@@ -41,8 +41,8 @@ class CorruptBlocks {
   void record_repair(const Extent& extent, Sequence layer);
   // After some lost blocks were repaired, the failure of the others is not yet final.
   void renew_loss_id() { loss_id_ = allocate_id(); }
-  void forget_lost_range(const BlockRange& range);
-  void forget_deleted_layers(const store::MemberStore& store);
+  void erase_lost_range(const BlockRange& range);
+  void erase_deleted_layers(const store::MemberStore& store);
 
  private:
   static constexpr std::size_t kEntryCountMax = 4096;

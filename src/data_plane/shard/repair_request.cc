@@ -27,7 +27,7 @@ void RepairRequest::select_blocks() {
   unrepaired_block_count_ = 0;
   if (!batch_.empty() || lost_range_) return start_layer(kLiveLayer);
 
-  corrupt_blocks.forget_deleted_layers(get_member().get_store());
+  corrupt_blocks.erase_deleted_layers(get_member().get_store());
   get_member().unwritten_ranges = std::move(unwritten_ranges_);
   set_result(Result::kOk);
 }
@@ -88,7 +88,7 @@ void RepairRequest::finish_layer() {
   const std::size_t index = store.find_layer_index(layer_);
   if (index > 0) return start_layer(store.describe_snapshot(index - 1).sequence);
   if (lost_range_ && unrepaired_block_count_ == 0) {
-    get_member().corrupt_blocks.forget_lost_range(*lost_range_);
+    get_member().corrupt_blocks.erase_lost_range(*lost_range_);
   }
   select_blocks();
 }

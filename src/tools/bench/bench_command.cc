@@ -169,7 +169,7 @@ void add_bench_command(CLI::App& app) {
       ->allow_extra_args(false);
   command
       .add_option("--clients", options.worker_client_count,
-                  "Deal each worker's volumes to this many clients, as on separate hosts")
+                  "Assign each worker's volumes to this many clients, as on separate hosts")
       ->excludes("--uri");
   command.add_option("--volume-set", options.volume_set,
                      "Keep the volumes under this name, and use those that an earlier run kept");

@@ -12,9 +12,9 @@
 
 namespace keel::bench {
 
-// Deals the volumes to whole clients, as if each were on a compute host of its own: an engine with
-// its connections to the shards, and a thread with its connection to the controller. The engines
-// share only the worker's event loop.
+// Assigns the volumes to whole clients, as if each were on a compute host of its own: an engine
+// with its connections to the shards, and a thread with its connection to the controller. The
+// engines share only the worker's event loop.
 class MultiClientTransport final : public Transport, private io::Poller {
  public:
   // Throws Error if a lease cannot be acquired.

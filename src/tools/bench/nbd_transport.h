@@ -11,9 +11,9 @@
 
 namespace keel::bench {
 
-// Connects to each volume with libnbd, and deals the volume's requests to its connections in turn.
-// Writes carry FUA, so that any server promises what Keel does. An NBD error completes a request
-// with kNoSpace, kInvalidArgument or kUnavailable.
+// Connects to each volume with libnbd, and assigns the volume's requests to its connections in
+// turn. Writes carry FUA, so that any server promises what Keel does. An NBD error completes a
+// request with kNoSpace, kInvalidArgument or kUnavailable.
 class NbdTransport final : public Transport {
  public:
   // Throws Error if an export is unreachable or too small.

@@ -121,10 +121,10 @@ Report Runner::execute_scenario() {
 }
 
 void Runner::create_volumes() {
-  WorkerDealer dealer{scenario_.get_worker_count(), options_.mixes_groups};
+  WorkerAssigner assigner{scenario_.get_worker_count(), options_.mixes_groups};
   for (VolumePlan& volume : plan_volumes(scenario_, part_)) {
     check_interruption();
-    const auto [worker_index, volume_index] = dealer.deal_volume(*volume.group);
+    const auto [worker_index, volume_index] = assigner.assign_volume(*volume.group);
     if (const std::uint32_t client_count = options_.worker_client_count;
         volume.group->is_assigned) {
       volume.host_name = client_count == 0 ? fmt::format("bench-{}", part_.index)

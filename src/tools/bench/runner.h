@@ -32,9 +32,9 @@ struct RunOptions {
 
   // Workers are pinned to these and spin, if there is one for each. Otherwise they block when idle.
   std::vector<unsigned> cpus;
-  // Deals all volumes to all workers, whatever their groups say.
+  // Assigns all volumes to all workers, whatever their groups say.
   bool mixes_groups = false;
-  // Deals each worker's volumes to this many native clients. With zero, all workers share one.
+  // Assigns each worker's volumes to this many native clients. With zero, all workers share one.
   std::uint32_t worker_client_count = 0;
   std::uint64_t random_seed = 0;
 

@@ -12,7 +12,7 @@
 namespace keel::bench {
 
 // Is the vhost-user front end and the guest of each volume, with one queue for each connection of
-// the scenario. It deals a volume's requests to its queues in turn. While it spins it disables
+// the scenario. It assigns a volume's requests to its queues in turn. While it spins it disables
 // interrupts, as a guest's polled queues do. The end of a connection throws Error from poll().
 class VhostTransport final : public Transport {
  public:

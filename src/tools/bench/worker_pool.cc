@@ -6,7 +6,7 @@
 
 namespace keel::bench {
 
-WorkerDealer::Position WorkerDealer::deal_volume(const Group& group) {
+WorkerAssigner::Position WorkerAssigner::assign_volume(const Group& group) {
   const std::vector<unsigned>& choices = group.worker_indexes;
   const std::size_t worker_index = mixes_groups_
                                        ? volume_count_++ % worker_volume_counts_.size()
@@ -18,9 +18,9 @@ WorkerPool::WorkerPool(std::span<const VolumePlan> volumes, const Options& optio
     : worker_volumes_(options.worker_count) {
   // Tags do not follow the run's seed, so that an earlier run's data never passes for this run's.
   RandomEngine tag_random{std::random_device{}()};
-  WorkerDealer dealer{options.worker_count, options.mixes_groups};
+  WorkerAssigner assigner{options.worker_count, options.mixes_groups};
   for (const VolumePlan& volume : volumes) {
-    const auto [worker_index, volume_index] = dealer.deal_volume(*volume.group);
+    const auto [worker_index, volume_index] = assigner.assign_volume(*volume.group);
     const std::uint32_t block_bytes = volume.group->get_block_bytes();
     assignments_.push_back(
         {.volume = &volume,

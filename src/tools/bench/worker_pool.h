@@ -14,19 +14,19 @@
 
 namespace keel::bench {
 
-// Deals the volumes of each group to that group's workers in turn.
-class WorkerDealer {
+// Assigns the volumes of each group to that group's workers in turn.
+class WorkerAssigner {
  public:
   struct Position {
     std::size_t worker_index = 0;
     std::size_t volume_index = 0;  // In the worker's transport.
   };
 
-  // With `mixes_groups`, it deals all volumes to all workers.
-  WorkerDealer(unsigned worker_count, bool mixes_groups)
+  // With `mixes_groups`, it assigns all volumes to all workers.
+  WorkerAssigner(unsigned worker_count, bool mixes_groups)
       : mixes_groups_(mixes_groups), worker_volume_counts_(worker_count) {}
 
-  Position deal_volume(const Group& group);
+  Position assign_volume(const Group& group);
 
  private:
   bool mixes_groups_;

@@ -17,7 +17,7 @@ using namespace controller;
 // Heartbeats and plans come only once in a step, which lengthens the reported durations a little.
 constexpr Duration kStepDuration = 1min;
 // Longer than the replacement_timeout.
-constexpr unsigned kQuietStepCount = 15;
+constexpr unsigned kIdleStepCount = 15;
 
 Spread compute_spread(const std::vector<double>& values) {
   const double mean = absl::c_accumulate(values, 0.0) / values.size();
@@ -65,13 +65,13 @@ bool Fleet::create_volumes(std::uint32_t volume_count) {
 CopySummary Fleet::run_until_settled(double written_fraction) {
   CopySummary summary;
   std::optional<TimePoint> start_time;
-  for (unsigned quiet_count = 0; quiet_count < kQuietStepCount; ++quiet_count) {
+  for (unsigned idle_step_count = 0; idle_step_count < kIdleStepCount; ++idle_step_count) {
     const TimePoint step_time = now_;
     send_heartbeats();
     plan_repairs();
     now_ = step_time + kStepDuration;
     if (!advance_copies(written_fraction, summary)) continue;
-    quiet_count = 0;
+    idle_step_count = 0;
     start_time = start_time.value_or(step_time);
     summary.duration = now_ - *start_time;
   }

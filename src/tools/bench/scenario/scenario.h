@@ -28,7 +28,7 @@ struct Group {
   std::string name;
   Role role = Role::kVictim;
   std::uint32_t volume_count = 1;
-  std::vector<unsigned> worker_indexes;  // The volumes are dealt to these in turn.
+  std::vector<unsigned> worker_indexes;  // The volumes are assigned to these in turn.
 
   // The volumes' sizes are distributed log-uniformly between these two.
   std::uint64_t size_bytes = 0;

@@ -37,7 +37,7 @@ struct VolumePlan {
 };
 
 // Returns the volumes of `part`, with the rates that their groups override as `qos`. The scenario's
-// volumes are dealt to the parts in turn.
+// volumes are assigned to the parts in turn.
 std::vector<VolumePlan> plan_volumes(const Scenario& scenario, const Part& part = {});
 
 // Throws Error with kInvalidArgument if the load contradicts the volume's role or reservation.
