@@ -196,6 +196,20 @@ def run_process(command: Sequence[str | Path], cpus: Sequence[int],
 
 
 @contextlib.contextmanager
+def prevent_cpu_halts(cpus: Sequence[int]) -> Iterator[None]:
+    """Spins on each of `cpus` whenever nothing else is runnable there.
+
+    A hypervisor can take 20 ms to resume a halted vCPU, which a blocking load generator would
+    report as latency. See journal/snapshot-control.md.
+    """
+    with contextlib.ExitStack() as stack:
+        for cpu in cpus:
+            stack.enter_context(
+                run_process(["chrt", "--idle", "0", "sh", "-c", "while :; do :; done"], [cpu]))
+        yield
+
+
+@contextlib.contextmanager
 def run_aggressor_agent(keel: Path, directory: Path, cpu_plan: CpuPlan) -> Iterator[Path]:
     """Yields the agent's control socket."""
     client_config = tomllib.loads((directory / "client.toml").read_text())
