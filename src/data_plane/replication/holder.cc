@@ -63,8 +63,7 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
 }
 
 void Holder::submit(StripeOperation& operation) {
-  for (const std::uint32_t slot : group_.get_pair().get_slots())
-    prefetch_object(group_.get_link(slot));
+  for (const std::uint32_t slot : {0, 1}) prefetch_object(group_.get_link(slot));
   if (operation.kind == StripeOperation::Kind::kWrite) {
     writes_.enqueue(operation);
   } else {
