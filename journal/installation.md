@@ -91,3 +91,20 @@ A reader who had not seen the code installed the hardened package in a fresh Deb
 | Taking the control role from a storage machine | Its directory kept `cluster.keys` and etcd's certificate, which the next installation copies. `cluster init` now refuses |
 | A new etcd member on an interface with several addresses | Its peers rejected it, because its connections came from another address |
 | Salvage under PostgreSQL | All rows were kept. The manual did not say to unmount first, and two messages printed a removed node as an empty name |
+
+## A second trial
+
+Another reader, a model that had not opened `src/`, followed the guide on nine loopback machines from `keel cluster init`, with TLS and `file` media.
+fio verified its writes without an error through a maintenance, a disk's addition, drain and replacement, new certificates, a key rotation and the
+replacement of a control machine. Tenants, snapshots, the backup scripts, a rollback, NBD over TLS, a handover to a standby, a host's release,
+Prometheus, a restore into an empty etcd, a salvage and the C example worked as written. So did the README's development cluster on two CPUs, in 3 s.
+This trial had no guest, and so did not repeat the packages, QEMU or the kernel's client.
+
+| What stopped or misled the reader | Change |
+|---|---|
+| The tenant's page begins a diagnosis with `keel top`, which refused a tenant's token | It now shows that tenant's volumes, with their totals alone |
+| `keel node activate --shard` directly after `keel node format` failed, because the shard was not online yet | The page waits for health first |
+| A refused deletion advised a forced attach, which a tenant cannot do | It names `keel host release` |
+| The help said that `keel controller` only runs a controller, although it has the backup commands | Corrected |
+
+The incremental backup of a 4 KiB change after a trim of 1,000 MiB of unwritten space took 0.2 s, and the full backup of 64 MiB 0.7 s.
