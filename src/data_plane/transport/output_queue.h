@@ -26,7 +26,6 @@ class OutputQueue {
   std::size_t get_unsent_bytes() const { return bytes_.size() - begin_ - datagram_bytes_; }
   std::uint64_t get_frame_count() const { return frame_count_; }
   std::uint64_t get_unsent_frame_count() const { return frame_count_ - sent_frame_count_; }
-  bool has_unacknowledged_datagrams() const { return datagram_bytes_ > 0; }
 
   struct Datagram {
     wire::DatagramHeader header;
