@@ -97,3 +97,26 @@ virtual time. No seed gives a wrong answer. Two make no progress:
 | Store refused data for lack of space | 5,800 | 559 |
 | Snapshot attached and read with a node down | 3,493 | 3,493 |
 | Another disk lost after a rebuild | 3,198 | 2,189 |
+
+## Commit d0944a3 against release 0.1.0
+
+`bench/main-job --scenario bench/scenarios/main-job.toml` in full, alternately on an idle 32-vCPU guest:
+
+| | Native API | 0.1.0, native | NBD | 0.1.0, NBD |
+|---|---|---|---|---|
+| Worst p99 beside the aggressors, µs | 243, 268, 281 | 297, 305, 276 | 297, 289, 293 | 436, 354, 367 |
+| The same through a node's kill | 272, 322, 253 | 309, 346, 305 | 313, 313, 342 | 643, 440, 440 |
+| kIOPS per storage core | 102, 96, 101 | 104, 112, 105 | 87, 81, 78 | 91, 95, 91 |
+| Thousands of blocks per storage core | 153, 140, 149 | 147, 162, 151 | 121, 111, 106 | 122, 115, 121 |
+
+The tail is 10 to 20% shorter. The aggressors get 4% fewer requests natively and 11% fewer through NBD, which is 1% and
+8% in bytes. [The refill's lead](core-scheduler.md#the-throughput-that-it-lost) trades one for the other.
+
+`bench/fan-in --case limit` shows no collapse beyond the budget. The queue grows until a client's requests share packets,
+which takes a few milliseconds. Worst p99 in ms:
+
+| kIOPS a core | 35 | 40 | 45 | 50 | 55 | 60 | 65 | 70 | 75 | 80 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| First run | 0.45 | 0.31 | 3.7 | 4.4 | 9.0 | 4.6 | 5.0 | 5.5 | 12 | 18 |
+| Second | 1.0 | 0.85 | 4.1 | 25 | 23 | 5.9 | 6.8 | 9.2 | 64 | 19 |
+| Third | 0.29 | 0.34 | 0.90 | 2.3 | 13 | 2.6 | 4.7 | 5.2 | 32 | 8.2 |
