@@ -53,7 +53,26 @@ writes as `snapshot create`.
 
 Together they lowered the median from 49.5 to 46.3 ms, in one pair of runs. Abseil's 28 libraries cost about 3 ms more, and stay shared as Debian prefers.
 
-## Decisions
+## The longest writes on reserved CPUs
+
+With the builds moved to the guest's other CPUs, the commands met their target, but one write in each run still missed 10 ms. Each figure is the maximum of 256, in ms:
+
+| Run of `bench/snapshots --case many` | Create: attached; detached | Write beside `create` | Beside `show` | Beside `delete` |
+|---|---|---|---|---|
+| 1 | 80; 99.96 | 16.1 | 5.2 | 0.9 |
+| 2, profiled, and a compiler had one of the control CPUs | 113; 116 | 35.6 | 7.2 | 9.1 |
+| 3, fio's CPU never halts | 76; 75 | 18.6 | 18.6 | 5.3 |
+| 4, the same, profiled | 75; 97 | 22.9 | 6.4 | 9.9 |
+
+The profiles (`perf record -e cpu-clock -F 2000 -k CLOCK_REALTIME`) have four writes above 10 ms:
+
+- In those of 35.6 and 22.9 ms, every profiled CPU lost a third to 60% of its samples, including those that ran a compiler or a shell loop. The whole guest stalled.
+- In those of 21.2 and 12.3 ms, fio's CPU had 2 samples and none, while the agent and all shards polled idly. The hypervisor had not resumed the halted vCPU.
+  The benchmark now spins there at idle priority. The guess that this would remove the miss was wrong, because the first kind remains.
+
+No sample shows a write that waits for a snapshot, and the longest write beside the median snapshot takes 0.55 ms. But each run's longest write overlapped a `create`, which
+takes only 40% of the time. So a snapshot may provoke the guest's stall, perhaps through the first touch of the memory by which `ram` media grow. That is untested; a run on bare metal would decide it.
+
 
 | Question | Choice | Rejected |
 |---|---|---|
