@@ -10,6 +10,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [Full results of release 0.1.0](results-0.1.0.md)
 - [The baseline](baseline.md)
 - [The distance to the roofline, and the targets that remain](roofline.md)
+- [Vitastor and Ceph, with 4 and 250 clients](peers.md)
 - [400 storage machines](fleet-run.md)
 - [Keeping a host's volumes on few stores](host-locality.md)
 - [Power loss and partitions on separate machines](power-loss.md)
