@@ -10,6 +10,7 @@ NODE_VOLUME_COUNT = 75
 NODE_IOPS = 15_000
 # The share of the volumes, and the reserved IOPS of each.
 TIERS = {"standard": (0.85, 250), "performance": (0.13, 2_000), "premium": (0.02, 8_000)}
+NODE_RESERVED_IOPS = NODE_VOLUME_COUNT * sum(share * iops for share, iops in TIERS.values())
 # 50 GB to 2 TB. The working set has a chunk on each of up to 32 stripes.
 THIN_VOLUME = {"size": "47GiB", "size_max": "1863GiB", "working_set": "2MiB", "assign": True}
 
@@ -25,12 +26,11 @@ def find_volume_skew(volume_count: int, mean_share: float) -> float:
 
 def make_tenants(node_count: int, workers: str) -> list[Json]:
     """At NODE_IOPS, the busiest volume of each tier offers its whole reservation."""
-    node_reserved_iops = NODE_VOLUME_COUNT * sum(share * iops for share, iops in TIERS.values())
     counts = {tier: round(share * NODE_VOLUME_COUNT * node_count)
               for tier, (share, _) in TIERS.items()}
     return [THIN_VOLUME | {"name": tier, "tier": tier, "count": count, "workers": workers,
                            "reservation_share": 1, "block_skew": 0.99,
-                           "volume_skew": find_volume_skew(count, NODE_IOPS / node_reserved_iops)}
+                           "volume_skew": find_volume_skew(count, NODE_IOPS / NODE_RESERVED_IOPS)}
             for tier, count in counts.items()]
 
 

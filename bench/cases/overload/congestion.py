@@ -52,6 +52,15 @@ def make_groups() -> list[Json]:
             for group in fleet_scenario.make_tenants(FLEET_SIZE, f"0-{WORKER_COUNT - 1}")]
 
 
+def make_even_groups() -> list[Json]:
+    """Skew would overload some links far below the peak. Unlike a victim, an aggressor drops its
+    unsent requests at the end of a phase, so an overload ends with its phase."""
+    share = fleet_scenario.NODE_IOPS / fleet_scenario.NODE_RESERVED_IOPS
+    return [group | {"role": "aggressor", "volume_skew": 0, "block_skew": 0, "assign": False,
+                     "reservation_share": share}
+            for group in make_groups()]
+
+
 def make_scenario(read_share: float) -> Json:
     make_phase = functools.partial(fleet_scenario.make_load_phase, read_share=read_share)
     faults = [{"at": "1s", "action": "isolate", "node": FAILED_NODE_NUMBER},
@@ -113,7 +122,7 @@ def run_twice_peak(arguments: argparse.Namespace, case: str, read_share: float) 
     phases = [make_phase("below-peak", 0.7 * peak_iops, 15, warm_up="8s"),
               make_phase("peak", peak_iops, 5), make_phase("twice-peak", 2 * peak_iops, 10),
               make_phase("afterwards", 0.7 * peak_iops, 5, warm_up="5s")]
-    if not (result := run_fleet(arguments, {"group": make_groups(), "phase": phases})):
+    if not (result := run_fleet(arguments, {"group": make_even_groups(), "phase": phases})):
         return [], {}
     report, samples = result
     before, peak, overload, afterwards = (phase["total"] for phase in report["phases"])
