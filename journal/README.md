@@ -61,6 +61,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [Meeting the failover targets](failover-targets.md)
 - [Avoiding a replica that is late](late-replicas.md)
 - [One health estimate for each shard](shard-health.md)
+- [False failovers, and the last milliseconds of a fault](false-failovers.md)
 - [When a slow member leaves the pair](slow-members.md)
 - [Accepting a store at start](store-acceptance.md)
 - [Salvaging a stripe from one replica](salvage.md)

@@ -60,7 +60,9 @@ bypass costs budget like the first. A limit of four returns was tried instead of
 On 8 separate machines with 150 clients, false failovers began where the network's p99 was 28 to 44 ms, and became rarer under more load, when the failure
 timeout had doubled. It is therefore at least 8 times the stall timeout, which adapts much earlier. That has not been measured on those machines.
 
-## What remains
+## What remained
+
+[A later entry](false-failovers.md) deals with these.
 
 - The write p99 of performance volumes beside the 5 ms stalls was 668 µs in one run, and 2,089 µs in a later one with the `PingBudget`. An allowance turns off the
   immediate bypass, which is the probable cause.
