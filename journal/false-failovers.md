@@ -59,7 +59,7 @@ Deferring it was therefore not built.
 
 `bench/slow-nodes --fan-in` on 32 vCPUs, one run at 70% and one at 30% reads in each column. Each cell has the longest
 read, the longest write (both in ms) and the worst 1 s p99 ÷ budget. The last column has all the changes, the generator's
-included, so it does not show what the last four changes of Keel gain by themselves. Their unit tests do.
+included, so it does not show what the last four changes of Keel gain by themselves.
 
 | Fault | Before | With the survey | All, on 18 client cores |
 |---|---|---|---|
@@ -80,10 +80,15 @@ The fourth took 3.2 ms, and its cause is unknown.
 
 Shards receive 0.994 to 1.000 packets for each read and each copy of a write. A build without the reply timeout and the
 round-trip samples completed 449,000, 580,000 and 269,000 IOPS, in turn with 544,000, 510,000 and 563,000 for the product.
-That host was too noisy to resolve 3%. In a profile of the same job, the functions of health, hedges and bypasses have PERF% of the samples.
+That host was too noisy to resolve 3%. In a profile of the same job, the functions of health, hedges and bypasses have under
+0.1% of the shards' samples, which limit that job, and 0.6 to 3.3% of each client core's.
 
 ## What remains
 
+- `bench/overload --case twice-peak` has no failover, but a p99 of 1.0 to 1.2 s at 70% of its links' rate, against 0.19 s at
+  their full rate. Its skewed load had hidden that behind a p99 of 8.5 s, so the load is now even. The trace shows a wave of
+  400 to 2,000 view changes about every 5 s, and a quiet interval with no request over 21 ms. The probable cause is that the
+  stall timeout halves in each quiet second, until it is below what the network needs. A slower decay was not tried.
 - The 2,000 clients of a storm share six cores, and their own p99 is 9 to 22 ms in the second of the kill.
 - Pings are answered at bulk priority, so a shard that conforming requests saturate looks stalled until its allowance arrives.
 - `ping_timeout` remains as an optional lower bound. None of these runs sets it.
