@@ -38,4 +38,4 @@ def test_measured_capacity_admits_a_premium_volume(start_cluster):
     cluster.attach_volume("orders")
     log = (cluster.directory / "agent/log").read_text()
     capacity_iops, = re.findall(r"measured the capacity of a core.*core_capacity_iops=(\d+)", log)
-    assert 20_000 <= int(capacity_iops) <= 45_000
+    assert 20_000 <= int(capacity_iops) <= 30_000

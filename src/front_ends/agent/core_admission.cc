@@ -20,8 +20,9 @@ constexpr std::uint64_t kNbdCostFactor = 2;
 constexpr int kOverheadFactor = 5;
 // A slower result comes from emulation or instrumentation.
 constexpr std::uint64_t kMeasuredIopsMin = 20'000;
-// Cache misses take as long on a faster CPU, and a virtual one may lose 40% of its speed later.
-constexpr std::uint64_t kMeasuredIopsMax = 45'000;
+// A core must drain a backlog, whose requests have left the cache. On a loaded host, it then served
+// as few as 31,000 a second. See journal/agent-admission.md.
+constexpr std::uint64_t kMeasuredIopsMax = 30'000;
 
 std::uint64_t get_booked_iops(std::uint64_t reservation_iops, Protocol protocol) {
   return reservation_iops * (protocol == Protocol::kNbd ? kNbdCostFactor : 1);
