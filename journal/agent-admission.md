@@ -76,3 +76,22 @@ fixed bookings, offering 0.95 of them in writes:
 An overloaded core does not recover by batching. It takes 13 to 20 µs a write, 60% of it in Keel's own functions with none above 5%, against 29% of 4 µs
 for one volume. The likely cause is cache misses, because it serves 128 volumes in turn; the guest has no performance counters. The calibration, which took 3.3 to
 5.7 µs on one machine, cannot see that. So the factor is now 5, and the result at most 45,000.
+
+## 45,000 was still too much
+
+On a guest whose other CPUs were compiling, two of five rounds of `--case booked` collapsed through vhost-user. The core completed 31,000 to 60,000
+requests a second, volumes got as little as 0.59 of their reservations, and the p99 was 0.2 to 1.1 s. In the other rounds, it served 108,000 to 199,000 reads,
+including the rival's. NBD, which books twice the reservation, never missed.
+
+An overbooked core has 70% of its samples in Keel, spread over the first accesses to each object. The likely reason that it stays behind is that up to 32,000
+waiting requests leave the cache too. Variants alternated every 30 ms in one agent, with 128 volumes that offered 160,000 IOPS:
+
+| Gain in completed requests | Reads | Writes |
+|---|---|---|
+| Prefetch the stripe's holder | | −5 to 4% |
+| Prefetch the links of its replicas | | −1 to 4% |
+| **Both**, which changes a single volume's rate by 0 to 2% | 10 to 12% | 0 to 13% |
+| Prefetch the volume's pipeline at submission; not kept, because it depends on the order of its fields | 0 to 5% | 4 to 7% |
+| Turns of 32 requests instead of 8 | 0 to 2% | 1% |
+
+None closes the gap, so a core now books at most 30,000, which is below the lowest rate that was seen with a backlog. It costs a third of what a core could book.

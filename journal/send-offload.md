@@ -46,3 +46,20 @@ first: an export's work is metered to decide whether it conforms, and parsing a 
 
 With two idle cores, the volume's core is the limit again: 40% Keel, with no function above 4%, 22% AES, 16% copies, 8% CRC32C and 7% kernel.
 Reads gain little, because `recv`, CRC32C and AES stay on that core.
+
+## A second series
+
+The variants alternated every 5 ms, with two idle cores. The unchanged code made 211,000 to 477,000 writes a second in different periods, on a guest whose
+other CPUs were busy. Each cell has two or three runs.
+
+| Attempt | Reads | Writes |
+|---|---|---|
+| No prefetch of a read's buffer | −4 to 4% | |
+| **Prefetch it with the reply, not with the request** | 8 and 10% in slow periods; −4% in a fast one | |
+| Prefetch the request's objects with the reply | −2 to 1% | 0 to 3% |
+| Prefetch the send buffer while frames are added | | −7 to −12% |
+| Issue steps of half the length | 0 to −4% | 3 to 8% in slow periods; 1 to 2% in fast ones |
+| Non-temporal prefetch of a write's data | | Within 1% |
+| Build a write's frames right after its encryption | | Within 1% |
+
+Sending from the ciphertext would remove both copies, which have 16 to 21% of the core. It needs an output queue of shared buffers, and was not built.

@@ -71,3 +71,21 @@ Through vhost-user with two agents, the p99 was 268 and 251 µs at 70% reads, an
 With `--mix` on one agent of four cores it was 432 to 528 µs, 2.0 to 3.0 times that alone, at 134,000 IOPS a storage core. The generator's own
 lateness rose from 9 µs to 72 to 109 µs there, because victims shared its three threads with the aggressors. The rest was not traced. The native API
 with the same workers had 371 µs and 97,000 IOPS a storage core, and vhost-user with two aggressor cores 78,000. Each is one run.
+
+## Victims and aggressors on one agent, on 10 CPUs
+
+Three nodes, three agent cores, 171 victims and five aggressors, on a guest whose other CPUs were busy. Its speed changed by a factor of 2 within seconds,
+so seven phases of 1 s with aggressors alternated with seven without, at 30% reads. The figures are medians, and the ranges cover the tiers and runs.
+
+| Victims | Aggressors | p99 ÷ alone through vhost-user | NBD | Library, separate cores |
+|---|---|---|---|---|
+| 4 KiB, with a p99 of 276 to 420 µs | The main job's | 1.34 to 1.60 | | |
+| Databases | The main job's | 1.20 to 1.60 | 1.11 to 1.41 | 1.11 to 1.58 |
+| | Trims of 32 stripes | 1.21 to 1.61 | 1.02 to 1.38 | 0.87 to 1.36 |
+| | Block status | | 1.17 to 1.39 | 0.83 to 1.51 |
+
+With trims, 39 to 53% of an agent core went to the search for overlaps, which compared each of a trim's 32 pieces with all 4,096 in flight. The lists
+are now per stripe. The search takes up to 15%, and the cores are no longer saturated. The victims' p50 fell by 15 to 18%, but it also fell by 8 to 11% alone, and the
+higher ratios of the table are from the run after the change. So the gain in the tail is not shown.
+
+The generator now skips the rings of idle queues, after polling had 42 to 59% of its samples. Its lateness stayed within the spread of 18 to 48 µs.
