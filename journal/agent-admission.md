@@ -95,3 +95,4 @@ waiting requests leave the cache too. Variants alternated every 30 ms in one age
 | Turns of 32 requests instead of 8 | 0 to 2% | 1% |
 
 None closes the gap, so a core now books at most 30,000, which is below the lowest rate that was seen with a backlog. It costs a third of what a core could book.
+Six further rounds through vhost-user met every reservation, with a p99 of 0.2 to 1.2 ms for well-behaved volumes.
