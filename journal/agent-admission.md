@@ -96,3 +96,5 @@ waiting requests leave the cache too. Variants alternated every 30 ms in one age
 
 None closes the gap, so a core now books at most 30,000, which is below the lowest rate that was seen with a backlog. It costs a third of what a core could book.
 Six further rounds through vhost-user met every reservation, with a p99 of 0.2 to 1.2 ms for well-behaved volumes.
+
+A `perf record` at 2,500 Hz was left running by mistake on the measured CPUs, so all figures of this section include its overhead.

@@ -63,3 +63,5 @@ other CPUs were busy. Each cell has two or three runs.
 | Build a write's frames right after its encryption | | Within 1% |
 
 Sending from the ciphertext would remove both copies, which have 16 to 21% of the core. It needs an output queue of shared buffers, and was not built.
+
+A `perf record` at 2,500 Hz was left running by mistake on the measured CPUs, so all figures of this section include its overhead.

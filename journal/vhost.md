@@ -89,3 +89,5 @@ are now per stripe. The search takes up to 15%, and the cores are no longer satu
 higher ratios of the table are from the run after the change. So the gain in the tail is not shown.
 
 The generator now skips the rings of idle queues, after polling had 42 to 59% of its samples. Its lateness stayed within the spread of 18 to 48 µs.
+
+A `perf record` at 2,500 Hz was left running by mistake on the measured CPUs, so all figures of this section include its overhead.
