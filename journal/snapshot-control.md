@@ -55,7 +55,7 @@ Together they lowered the median from 49.5 to 46.3 ms, in one pair of runs. Abse
 
 ## The longest writes on reserved CPUs
 
-With the builds moved to the guest's other CPUs, the commands met their target, but one write in each run still missed 10 ms. Each figure is the maximum of 256, in ms:
+With the builds moved to the guest's other CPUs, the medians met both targets, but most runs had a maximum that missed one. Each figure is the maximum of 256, in ms:
 
 | Run of `bench/snapshots --case many` | Create: attached; detached | Write beside `create` | Beside `show` | Beside `delete` |
 |---|---|---|---|---|
@@ -63,6 +63,12 @@ With the builds moved to the guest's other CPUs, the commands met their target, 
 | 2, profiled, and a compiler had one of the control CPUs | 113; 116 | 35.6 | 7.2 | 9.1 |
 | 3, fio's CPU never halts | 76; 75 | 18.6 | 18.6 | 5.3 |
 | 4, the same, profiled | 75; 97 | 22.9 | 6.4 | 9.9 |
+| 5, as 3 | 72; 69 | 9.3 | 16.9 | 9.3 |
+| 6, on an overloaded guest: the median `show` took 74 ms instead of 28, and `create` 124 | 314; 276 | 39.6 | 32.1 | 49.6 |
+| `--case large`, with 30 snapshots of 16 TiB, also overloaded | 337; 604 | 42.6 | 22.2 | 26.3 |
+| `--case large` again | 208; 63 | 3.8 | 3.1 | |
+
+The command of 208 ms, beside a median of 58, was not profiled, and its cause is unknown.
 
 The profiles (`perf record -e cpu-clock -F 2000 -k CLOCK_REALTIME`) have four writes above 10 ms:
 
@@ -70,7 +76,7 @@ The profiles (`perf record -e cpu-clock -F 2000 -k CLOCK_REALTIME`) have four wr
 - In those of 21.2 and 12.3 ms, fio's CPU had 2 samples and none, while the agent and all shards polled idly. The hypervisor had not resumed the halted vCPU.
   The benchmark now spins there at idle priority. The guess that this would remove the miss was wrong, because the first kind remains.
 
-No sample shows a write that waits for a snapshot, and the longest write beside the median snapshot takes 0.55 ms. But each run's longest write overlapped a `create`, which
+No sample shows a write that waits for a snapshot, and the longest write beside the median snapshot takes 0.55 ms. But in the first four runs the longest write overlapped a `create`, which
 takes only 40% of the time. So a snapshot may provoke the guest's stall, perhaps through the first touch of the memory by which `ram` media grow. That is untested; a run on bare metal would decide it.
 
 

@@ -75,7 +75,7 @@ Deleted layers use the garbage list of trims and deleted volumes, with its slice
 | 2.6 GiB | 292; 2,116 | 362; 1,538 | 300; 1,366 |
 
 Those ratios, and one of 1.86 in a later run, include the [wake-ups of fio's halted vCPU](snapshot-control.md#the-longest-writes-on-reserved-cpus). With that CPU spinning,
-the worst ratio of reads and writes was 1.01 for a snapshot and 1.06 for a volume, in two runs. The runs with and without it did not alternate.
+the worst ratio of reads and writes was 1.05 for a snapshot and 1.06 for a volume, in three runs. The runs with and without it did not alternate.
 
 The p99 is 0.96 to 1.24 times the idle one for a snapshot, and 0.64 to 1.38 times for a volume. The idle
 p99 itself varies more than that, so these runs neither show nor exclude an effect of 20%.
