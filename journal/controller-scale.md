@@ -84,3 +84,23 @@ which about 40 ms start the process and connect. The worst gap was `volume list 
 | Pages of 1,000 across tenants, with `all_tenants=true` (chosen) | 351 to 389 ms |
 
 Most of the rest is the client's JSON parser, and grows with the output.
+
+## Decoding and memory
+
+Three changes followed a profile of attaches, and were measured only together, on a busy guest:
+
+- Decoding took two thirds of the thread that follows etcd, and `malloc` 23% of the process. A record's document now
+  uses a buffer on the stack.
+- Each heartbeat of a controller scanned all volumes for their cluster keys, with the cache locked. The cache counts them.
+- A list was encoded as one document. Each element now has its own.
+
+| | Creations a second | Attaches a second | Report storm | Peak MiB |
+|---|---|---|---|---|
+| Before | 1,407 | 1,646 | 36 s | 2,142 |
+| After, two runs | 1,139; 1,395 | 1,868; 2,668 | 27 s; 19 s | 1,812; 2,124 |
+
+I took the replies for the cause of the 600 MiB that a storm adds, but the second run contradicts that. In the first, the
+storm also changed the leader, and 322 nodes counted as down. Neither cause is known.
+
+`bench/fleet` failed twice on ten shared CPUs, where the controller got 0.7 of one: the TLS handshakes of 2,000 clients
+timed out, and it began to replace members. Whether that needs a starved controller is untested.

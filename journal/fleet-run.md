@@ -183,3 +183,41 @@ Every stripe was clean 4 s after the last row.
 **Still open.** Two of the three nodes rejoined within 8 s of the partition's end. The third stayed at 11,000 packets a
 second, and about 750 stripes remained degraded until the load fell 50 s later. The budget's 4,000 pings a second suit a
 shard's CPU, but are a third of what that guest's link carries. False failovers, and so syncs, also remain at every load.
+
+## 400 nodes with host locality
+
+At 3a31de1, with unpinned shards, and otherwise the settings above. [Performance](../docs/performance.md#separate-machines)
+has the figures. Each is from one run. The placement, the failure detector and the client guests all changed since the
+run that completed 2.15 million IOPS, so their separate gains are unknown.
+
+**A guest's tunnel uses at most one CPU**, so many small client guests carry more than a few large ones. With 16 nodes:
+
+| Client guests | Clients | Offered; completed | p99 |
+|---|---|---|---|
+| 2 with 8 vCPUs | 80, with 15 volumes each as in the fleet | 160,000; 116,000 | 6.3 s; each client guest dropped 11,000 packets a second |
+| 2 with 8 vCPUs; pinned shards | 8 | 240,000; 231,000 | 2.2 s |
+| 5 with 3 vCPUs | 10 | 240,000; 236,000 | 1.1 s |
+
+The large run therefore had 194 clients, not the fleet's 2,000. The last row is its baseline. Only 500 guests were
+available, so it had the same client vCPUs for each node, but 22% fewer client tunnels. With 6 million IOPS offered, six
+parts did not finish, and the nodes counted 11,570 requests a second each. That is 88% of the baseline's counters, and
+78% of its clients' figure. `perf` on ten guests of each kind, in percent of all their vCPUs:
+
+| | Tunnel and kernel workers | Keel: kernel | Keel: user space | Idle |
+|---|---|---|---|---|
+| Storage | 30 | 11 | 9 | 48 |
+| Client, with two workers | 32 | 16 | 24 | 26 |
+
+The client guests were the limit: the tunnel's process took 0.9 CPUs on average, and each worker 0.7. Up to 64% of some
+guests' time was stolen. The echo probe failed in this run, so the network's round trip is known only for 16 nodes.
+
+| Phase, at 1.5 million IOPS | p99 of all, ms | Own p99 of 13,988 unaffected volumes: median; 99th percentile | Failovers |
+|---|---|---|---|
+| Alone | 296 | 32; 292 | 2,770 |
+| With aggressors | 186 | 31; 350 | 5 |
+| A node is down for 3 s | 1,569 | 32; 472 | 1,271 |
+| The leader is killed; a new one within 3.5 s | 575 | 29; 350 | 0 |
+| A rack is cut off for 8 s | 549 | 32; 426 | 25,495 |
+
+The restarted node's stripes were clean within 8 s. The rack's 36,458 degraded stripes fell to 15,435 after 15 s and to
+807 after 43 s, while the load quadrupled. The run ended there, so it does not show a complete recovery.
