@@ -89,3 +89,11 @@ Its own gain was within the noise of two runs each.
 
 Giving each batch 15 µs for each of its datagrams looked more principled, and was worse. In the last phase of
 `fan-in.toml`, the p99 was 4.0, 4.7 and 21 times the budget, against 1.5, 1.6 and 1.8.
+
+## Bursts beside bursts
+
+On an idle guest, the victims' p99 beside `joint-bursts` is 2.2 times that alone with the library, 4.3
+times through NBD and 6.6 times through vhost-user-blk (commit bbf58d7, one run; the ratio is that of the worst tier or
+volume). The busy guest had hidden this, because its noise raised the p99 alone too. So the comparison of the
+[stricter rules](#the-bursts-of-a-lower-tier) proves nothing, and needs a repeat on an idle machine. The cause has not
+been traced.
