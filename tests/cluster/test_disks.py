@@ -30,7 +30,7 @@ def disk(cluster):
 
 
 def run_documented_command(cluster, command_name):
-    arguments = re.search(f"^keel ({command_name} .*)", DOCUMENT, re.M)[1]
+    arguments, = set(re.findall(f"^keel ({command_name} .*?)(?: +#.*)?$", DOCUMENT, re.M))
     return cluster.run_keel(*(cluster.get_config_path("node-0") if word.endswith(".toml") else word
                               for word in shlex.split(arguments)))
 
