@@ -20,10 +20,9 @@ constexpr Duration kRetryDelayMin = 1s;
 constexpr Duration kRetryDelayMax = 1min;
 constexpr std::size_t kSurveyedMembersPerPoll = 8;
 
-void add_survey(shard::MemberSurvey survey, ShardReport& report) {
+void add_survey(const shard::MemberSurvey& survey, ShardReport& report) {
   api::StoreHeartbeat& heartbeat = report.heartbeat;
-  heartbeat.statistics.corrupt_member_ids = std::move(survey.corrupt_member_ids);
-  heartbeat.statistics.member_sizes = survey.sizes;
+  survey.fill_statistics(heartbeat.statistics);
   heartbeat.demand = shard::estimate_demand(survey.activities, survey.activity_interval);
   report.allocations.reserve(survey.replica_sizes.size());
   for (const auto& [member_id, allocated_bytes] : survey.replica_sizes)

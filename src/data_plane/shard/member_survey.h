@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/model/member_sizes.h"
+#include "common/model/shard_report.h"
 #include "data_plane/shard/reserved_demand.h"
 
 namespace keel::shard {
@@ -16,6 +17,11 @@ struct MemberSurvey {
     MemberId member_id{};
     std::uint64_t allocated_bytes = 0;
   };
+
+  void fill_statistics(ShardStatistics& statistics) const {
+    statistics.corrupt_member_ids = corrupt_member_ids;
+    statistics.member_sizes = sizes;
+  }
 
   MemberId next_member_id{};
   bool is_complete = false;

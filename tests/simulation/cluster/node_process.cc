@@ -124,8 +124,7 @@ void NodeProcess::send_heartbeat() {
   if (shard_) {
     shard::MemberSurvey survey;
     shard_->advance_survey(survey, SIZE_MAX);
-    heartbeat_.stores[0].statistics.corrupt_member_ids = survey.corrupt_member_ids;
-    heartbeat_.stores[0].statistics.member_sizes = survey.sizes;
+    survey.fill_statistics(heartbeat_.stores[0].statistics);
   }
   heartbeat_.inventories.clear();
   if (needs_inventory_)

@@ -34,8 +34,8 @@ struct Workload {
   double rate_iops = 0;
   // Postpones each arrival to the next multiple of it after Schedule::start, unless it is zero.
   Duration burst_interval{};
-  Duration
-      burst_jitter{};  // Each burst is later by a random time below it. At most burst_interval.
+  // Delays each burst by a random time below it. It is at most burst_interval.
+  Duration burst_jitter{};
   // The most requests in flight. Further arrivals wait, and the wait counts as latency.
   std::uint32_t depth = 1;
   std::uint32_t request_block_count = 1;
