@@ -23,7 +23,8 @@ keep the mean low. `bench/fan-in --case backlog`, with twice the peak offered:
 | Latency of the completed request | 15 ms | 66 | 127 to 136 |
 | Age of the volume's oldest request (chosen) | 10 ms | 27 | 58 |
 
-The goodput stayed above the closed loop's peak.
+In those runs, the goodput stayed above the closed loop's peak. Four later ones with 20 client cores had 0.90 to 1.12 times
+the peak, and a longest request of 62 to 74 ms.
 
 ## What remains
 

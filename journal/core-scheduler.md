@@ -97,3 +97,7 @@ times through NBD and 6.6 times through vhost-user-blk (commit bbf58d7, one run;
 volume). The busy guest had hidden this, because its noise raised the p99 alone too. So the comparison of the
 [stricter rules](#the-bursts-of-a-lower-tier) proves nothing, and needs a repeat on an idle machine. The cause has not
 been traced.
+
+The victims of `bench/isolation` first burst at the same instants, three on each client core. Their p99 then was 1.4 to
+2.2 ms alone, and 1.2 to 1.9 times that beside aggressors. They now have `burst_jitter`, which is an easier load. The main
+job keeps the simultaneous bursts.

@@ -75,3 +75,8 @@ three replies between two polls of its device, so it would gain a few percent at
 ## What remains
 
 - Reordering and duplicates have no latency figures on a real network.
+
+## A replayed probe
+
+A shard took a probe's source as the client's address, so a replayed probe redirected its datagrams until the client's next
+frame. The source now gets only the echo. Only a datagram with a higher frame count changes the address.

@@ -49,7 +49,8 @@ A fully booked cluster with a node down still missed its reservations. There, ne
 backlogged volume never has a second request due, so its turns stayed at one request. The first plan was to sell 150,000
 IOPS instead of 199,000. Instead, a reserved turn may now take 20 ms of its reservation in advance. With 249 backlogged
 clients, 30% reads and a node down, the lowest second rose from 0.61 to 1.01 times the reservation, and the throughput
-by 10 to 25% (single runs).
+by 10 to 25% (single runs). That did not hold with 20 client cores, where a request costs a shard more: four runs
+completed 162,000 to 206,000 of the 199,000 reserved IOPS, and their lowest seconds were 0.39 to 0.95.
 
 ## The last few percent
 

@@ -93,3 +93,8 @@ it has been replaced and silent for 10 minutes.
 The run now scrubs node 0 before those reads. Its faults, load and checks are unchanged, and it also shows that the
 scrubber finds every damaged page. A short `scrub_interval` from the start was rejected, because reads would then
 rarely meet the damage. The status had called the volume only degraded. It now says that reads wait for corrupt blocks.
+
+## An unexplained failure
+
+In one of two runs at 3f451e4, `take_over_during_faults` failed because `keel snapshot detach` found no socket of the agent.
+P1 to P6 held in both. Whether the agent or the check is at fault has not been examined.

@@ -105,6 +105,10 @@ over and died, and `keel host release` ended its lease. The stripe kept the stat
 it before the next attach. A release now marks the stripes as not clean, as a forced attach does, and a repair lease
 finds out.
 
+Seed 53,921 at 3f451e4, again the only failure in a million, is not fixed. After a restore, a clone never serves its first
+request: its holder repeats a view change in which the witness accepts and lists its blocks, and the replica only promises.
+The cause is unknown.
+
 ## A mutation that another bug had hidden
 
 At 830a384, `repair_trusts_stale_replica` passed its schedule, because the repair never asked the stale replica. That
