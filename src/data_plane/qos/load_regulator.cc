@@ -24,7 +24,7 @@ constexpr int kAveragedIntervalCount = 64;
 // the second. Such a run means that the load is probably far off, so it gets larger steps.
 constexpr unsigned kShortRunLength = 8;
 constexpr unsigned kLongRunLength = 500;
-constexpr double kUnusualRunGain = 4;
+constexpr double kOutlierRunGain = 4;
 
 constexpr Duration kActivityTimeout = 1s;
 
@@ -59,17 +59,17 @@ void LoadRegulator::record_loaded_sample(Duration latency, Duration target, Time
   sample_time_ = now;
 
   const double step = 1.0 * mean_sample_interval_ / kResponseTime;
-  const bool is_intolerable =
+  const bool exceeds_limit =
       can_meet_target(target) ? latency > target : latency > kBaselineFactor * peak_baseline_;
-  if (is_intolerable ||
+  if (exceeds_limit ||
       (load_ > 1 && latency > std::min<Latency>(kBaselineFactor * baseline_, target))) {
-    const double gain = timely_run_length_ < kShortRunLength ? kUnusualRunGain : 1;
-    load_ = std::max(load_ / (1 + gain * step), is_intolerable ? kLoadMin : 1);
+    const double gain = on_time_run_length_ < kShortRunLength ? kOutlierRunGain : 1;
+    load_ = std::max(load_ / (1 + gain * step), exceeds_limit ? kLoadMin : 1);
     late_sample_time_ = now;
-    timely_run_length_ = 0;
+    on_time_run_length_ = 0;
   } else {
-    timely_run_length_ = std::min(timely_run_length_ + 1, kLongRunLength);
-    const double gain = timely_run_length_ == kLongRunLength ? kUnusualRunGain : 1;
+    on_time_run_length_ = std::min(on_time_run_length_ + 1, kLongRunLength);
+    const double gain = on_time_run_length_ == kLongRunLength ? kOutlierRunGain : 1;
     load_ = std::min(load_ * (1 + gain * step * kLateFraction), load_max_);
   }
 }

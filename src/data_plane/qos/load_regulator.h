@@ -38,7 +38,7 @@ class LoadRegulator {
   TimePoint sample_time_;
   TimePoint late_sample_time_;
   Duration mean_sample_interval_ = 200us;
-  unsigned timely_run_length_ = 0;
+  unsigned on_time_run_length_ = 0;
 };
 
 }  // namespace keel::qos

@@ -43,7 +43,8 @@ bool is_overbooked(const Context& context, const StoreEntry& store, const Bookin
 }
 
 // Omits the members that carry so much demand that they could overload their destination.
-std::vector<SampledMember> sample_quiet_members(const Context& context, const StoreEntry& store) {
+std::vector<SampledMember> sample_low_demand_members(const Context& context,
+                                                     const StoreEntry& store) {
   const api::StoreHeartbeat& heartbeat = store.record.heartbeat;
   std::vector<SampledMember> members;
   // Identifiers are random, so neighbors in their order are a random sample.
@@ -251,7 +252,8 @@ void Rebalancer::relieve_overbookings(const Context& context, Stores stores, Mov
   for (const StoreEntry* source : stores) {
     Duration& overbooked_time = histories_[source->get_id()].overbooked_time;
     if (overbooked_time < policy.rebalance_delay || batch.is_full()) continue;
-    for (const auto& [member_id, demand, family_key] : sample_quiet_members(context, *source)) {
+    for (const auto& [member_id, demand, family_key] :
+         sample_low_demand_members(context, *source)) {
       const Booking& booking = batch.get_booking(*source);
       const bool is_needed =
           (booking.get_iops() > get_bookable_iops(context, *source) && demand.base_iops > 0) ||
@@ -285,7 +287,7 @@ void Rebalancer::fill_stores(const Context& context, Stores stores, const LoadSc
          !remaining_sources.empty() && !receivers.empty();) {
       std::erase_if(remaining_sources, [&](const StoreEntry* source) {
         return batch.is_full() ||
-               absl::c_none_of(sample_quiet_members(context, *source),
+               absl::c_none_of(sample_low_demand_members(context, *source),
                                [&](const SampledMember& member) {
                                  return try_fill_move(context, scale, batch, *source, member,
                                                       receivers, is_fallback);

@@ -24,7 +24,7 @@ constexpr std::size_t kVisitedVolumeCountMax = 1000;
 // answer the query about the destination in their heartbeats.
 constexpr Duration kHandoverTimeout = 3s;
 
-bool is_heard_by_shards(const Context& context, const VolumeRecord& volume, Duration timeout) {
+bool is_holder_active(const Context& context, const VolumeRecord& volume, Duration timeout) {
   const auto is_recent = [&](const HolderSilence& silence) {
     return silence.volume_id == volume.volume_id &&
            std::cmp_less(silence.silence_ms, timeout / 1ms);
@@ -50,7 +50,7 @@ std::optional<VolumeRecord> plan_return_to_source(const Context& context,
   VolumeRecord changed = volume;
   if (lease.holder_kind == HolderKind::kClient) {
     if (!std::exchange(changed.lease.is_report_requested, true)) return changed;
-    if (is_heard_by_shards(context, volume, kHandoverTimeout)) return std::nullopt;
+    if (is_holder_active(context, volume, kHandoverTimeout)) return std::nullopt;
   }
   end_attachment(changed, /*is_releasable=*/false);
   return changed;
@@ -189,7 +189,7 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
     cancel_moves(context, unmoved);
     if (!has_repair_work(context, unmoved))
       return volume.interim_allocation ? std::nullopt : std::optional{unmoved};
-    if (is_heard_by_shards(context, volume, context.policy.holder_timeout)) return std::nullopt;
+    if (is_holder_active(context, volume, context.policy.holder_timeout)) return std::nullopt;
   }
   start_lease(changed, HolderKind::kRepair, holder_);
   return changed;
