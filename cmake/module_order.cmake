@@ -4,7 +4,7 @@ set(modules
     common/base common/model common/io common/logging common/config common/reactor
     data_plane/qos data_plane/wire data_plane/store data_plane/transport data_plane/replication
     data_plane/shard data_plane/client data_plane/media
-    control_plane/security control_plane/http control_plane/metrics control_plane/api
+    control_plane/security control_plane/http control_plane/api control_plane/metrics
     control_plane/leases control_plane/controller
     node
     front_ends/nbd front_ends/vhost front_ends/library front_ends/agent

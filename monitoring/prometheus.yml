@@ -1,5 +1,5 @@
 # Prometheus's configuration for one cluster.
-# `keel cluster init` writes this file, and the two that it names.
+# `keel cluster init` writes this file, and the three that it names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -8,5 +8,7 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: keel
+    authorization:
+      credentials_file: metrics.token
     file_sd_configs:
       - files: [keel-targets.json]

@@ -8,7 +8,7 @@
 #include "common/logging/log.h"
 #include "control_plane/api/heartbeat.h"
 #include "control_plane/api/volume.h"
-#include "control_plane/metrics/metrics_server.h"
+#include "control_plane/metrics/metrics_config.h"
 #include "data_plane/media/backing_file.h"
 
 namespace keel::node {
@@ -146,7 +146,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   node.open_timeout = read_duration(root, "open_timeout", 1s, 24h, node.open_timeout);
   node.scrub_interval = read_duration(root, "scrub_interval", 1s, 8760h, node.scrub_interval);
   node.shards = read_shards(root);
-  node.metrics_listen = metrics::read_metrics_endpoint(root);
+  node.metrics_config = metrics::read_metrics_config(root);
   root.reject_unknown_keys();
   return node;
 }

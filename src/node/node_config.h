@@ -8,6 +8,7 @@
 
 #include "common/base/endpoint.h"
 #include "common/config/client_config.h"
+#include "control_plane/metrics/metrics_config.h"
 #include "data_plane/media/device_profile.h"
 #include "data_plane/shard/shard.h"
 
@@ -72,7 +73,7 @@ struct NodeConfig {
   Duration heartbeat_interval = 1s;
   Duration open_timeout = 1min;
   Duration scrub_interval = shard::ShardOptions{}.scrub_interval;
-  std::optional<Endpoint> metrics_listen;
+  std::optional<metrics::MetricsConfig> metrics_config;
   std::vector<ShardConfig> shards;
 };
 

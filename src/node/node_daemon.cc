@@ -67,7 +67,7 @@ NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failur
   state_->heartbeat.emplace(state_->config, state_->shards, background_cpus);
   state_->usage.emplace(state_->config, state_->shards, background_cpus);
   state_->metrics.emplace(
-      config.metrics_listen,
+      config.metrics_config,
       [state = state_.get()](metrics::MetricSet& metrics) {
         add_node_metrics(metrics, state->config.name, state->heartbeat->get_node_report());
       },

@@ -50,8 +50,10 @@ def wait_until(get_value, description):
     return value
 
 
-def read_url(url):
+def read_url(url, token_path=None):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    if token_path:
+        opener.addheaders = [("Authorization", f"Bearer {token_path.read_text().strip()}")]
     with opener.open(url, timeout=TIMEOUT_SECONDS) as response:
         return response.read().decode()
 

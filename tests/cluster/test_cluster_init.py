@@ -1,5 +1,6 @@
 """`keel cluster init`, with a loopback address for each machine."""
 
+import hashlib
 import json
 import random
 import re
@@ -8,6 +9,7 @@ import ssl
 import tempfile
 import time
 import tomllib
+import urllib.error
 from pathlib import Path
 
 import pytest
@@ -51,8 +53,12 @@ def test_configured_machines_form_a_cluster(tmp_path, start_process, exit_stack)
     disk = CheckedDisk(run_client("volume", "attach", "data", machine=f"{prefix}.1").strip())
     disk.fill_volume()
     targets = json.loads((tmp_path / "keel-targets.json").read_text())[0]["targets"]
-    assert ["keel_build_info" in read_url(f"http://{target}/metrics") for target in targets] == [
-        True] * 7
+    assert len(targets) == 7
+    for url in (f"http://{target}/metrics" for target in targets):
+        assert "keel_build_info" in read_url(url, tmp_path / "metrics.token")
+        for token_path in None, tmp_path / "admin.token":
+            with pytest.raises(urllib.error.HTTPError, match="401"):
+                read_url(url, token_path)
 
     processes[volume["stripes"][0]["members"][0]["node_name"]].send_signal(signal.SIGSTOP)
     start_time = time.monotonic()
@@ -116,6 +122,27 @@ def test_prometheus_accepts_the_written_files_and_their_edits_stay(tmp_path, ini
     rules_path.write_text("groups: []\n")
     assert "Kept ./alerts.yml" in initialize_directory()
     assert rules_path.read_text() == "groups: []\n"
+
+
+def test_deleted_metrics_token_is_replaced_in_every_daemon(tmp_path, initialize_directory):
+    initialize_directory()
+    old_token = (tmp_path / "metrics.token").read_text()
+    (tmp_path / "metrics.token").unlink()
+    assert initialize_directory().count("Changed metrics_token_sha256 in") == 4
+    token = (tmp_path / "metrics.token").read_text()
+    node = tomllib.loads((tmp_path / "192.0.2.2/node.toml").read_text())
+    assert token != old_token
+    assert node["metrics_token_sha256"] == hashlib.sha256(token.strip().encode()).hexdigest()
+
+
+def test_metrics_without_a_token_are_refused_except_on_loopback(tmp_path, initialize_directory):
+    initialize_directory()
+    path = tmp_path / "192.0.2.2/node.toml"
+    path.write_text(re.sub("metrics_token_sha256.*", "", path.read_text()))
+    result = run_keel("node", "run", "--check", "--config", path, expected_exit_code=1)
+    assert "needs metrics_token_sha256" in result.stderr
+    path.write_text(path.read_text().replace("192.0.2.2:7402", "127.0.0.1:7402"))
+    run_keel("node", "run", "--check", "--config", path)
 
 
 @pytest.mark.parametrize("file_name", ["tokens.toml", "cluster.keys"])

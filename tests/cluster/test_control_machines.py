@@ -9,7 +9,9 @@ from harness import read_url, wait_until
 
 def wait_for_metric(deployment, line):
     url = f"http://{deployment.get_address(1)}:7401/metrics"
-    wait_until(lambda: line in read_url(url).splitlines(), f"the controller exports {line}")
+    token_path = deployment.directory / "metrics.token"
+    wait_until(lambda: line in read_url(url, token_path).splitlines(),
+               f"the controller exports {line}")
 
 
 def wait_for_problem(deployment, text):

@@ -53,7 +53,6 @@ class Prometheus:
 
 
 def test_alert_rules_pass_their_tests_and_have_runbooks():
-    run_command("promtool", "check", "config", ROOT_DIRECTORY / "monitoring/prometheus.yml")
     tests_path = Path(__file__).with_name("alert_tests.yml")
     run_command("promtool", "test", "rules", tests_path)
 

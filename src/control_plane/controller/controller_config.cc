@@ -5,7 +5,7 @@
 #include "common/config/table.h"
 #include "control_plane/controller/controller_daemon.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
-#include "control_plane/metrics/metrics_server.h"
+#include "control_plane/metrics/metrics_config.h"
 #include "data_plane/wire/cluster_secret.h"
 #include "keel/status.h"
 
@@ -128,7 +128,7 @@ ControllerConfig load_controller_config(const std::filesystem::path& path) {
   if (!config.etcd_prefix.ends_with('/')) root.reject_value("etcd_prefix", "must end with a slash");
   config.compaction_interval =
       read_interval(root, "compaction_interval", config.compaction_interval);
-  config.metrics_listen = metrics::read_metrics_endpoint(root);
+  config.metrics_config = metrics::read_metrics_config(root);
   config.policy = read_policy(root);
   root.reject_unknown_keys();
   return config;

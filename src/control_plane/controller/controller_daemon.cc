@@ -68,7 +68,7 @@ struct ControllerDaemon::Components {
        .ca_file = config.tls.ca_file}};
   const std::string name = config.name.empty() ? get_default_name(server.get_url()) : config.name;
   metrics::MetricsServer metrics_server{
-      config.metrics_listen, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
+      config.metrics_config, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
   HeartbeatLoop heartbeat_loop{database, name};
   UsageWriter usage_writer{database, api.get_usage_queue()};
   LeaderLoop leader_loop{database, snapshot_events.get_leader_signal(), name,

@@ -9,6 +9,7 @@
 #include "common/base/endpoint.h"
 #include "control_plane/controller/database/etcd_client.h"
 #include "control_plane/controller/logic/state/policy.h"
+#include "control_plane/metrics/metrics_config.h"
 #include "data_plane/wire/capability.h"
 
 namespace keel::controller {
@@ -66,7 +67,7 @@ struct ControllerConfig {
   std::string etcd_prefix = "/keel/";
   // etcd keeps between one and two intervals of history.
   Duration compaction_interval = 1min;
-  std::optional<Endpoint> metrics_listen;
+  std::optional<metrics::MetricsConfig> metrics_config;
   Policy policy;
 };
 

@@ -7,6 +7,7 @@
 
 #include "common/logging/log.h"
 #include "common/reactor/socket_setup.h"
+#include "control_plane/api/access.h"
 #include "control_plane/http/pooled_server.h"
 
 namespace keel::metrics {
@@ -28,20 +29,26 @@ void add_process_metrics(MetricSet& metrics, std::time_t start_time) {
                     resident_page_count * getpagesize());
 }
 
-}  // namespace
-
-std::optional<Endpoint> read_metrics_endpoint(const config::Table& table) {
-  constexpr std::string_view kKey = "metrics_listen";
-  return table.has_key(kKey) ? std::optional{table.get_endpoint(kKey)} : std::nullopt;
+bool is_authorized(const http::Request& request, const MetricsConfig& config) {
+  const std::string token = api::parse_bearer_token(request.get_header("Authorization"));
+  return !config.token_hash || security::compute_sha256(token) == *config.token_hash;
 }
 
-MetricsServer::MetricsServer(const std::optional<Endpoint>& endpoint, Collector collect_metrics,
+}  // namespace
+
+MetricsServer::MetricsServer(const std::optional<MetricsConfig>& config, Collector collect_metrics,
                              const std::vector<unsigned>& cpus) {
-  if (!endpoint) return;
-  const auto handle_request = [collect_metrics = std::move(collect_metrics),
+  if (!config) return;
+  const auto handle_request = [config, collect_metrics = std::move(collect_metrics),
                                start_time = std::time(nullptr)](const http::Request& request) {
     if (request.method != "GET" || request.path != "/metrics")
       return http::Response{404, "this port serves only GET /metrics\n", "text/plain"};
+    if (!is_authorized(request, *config)) {
+      return http::Response{401,
+                            "send the bearer token whose hash is metrics_token_sha256\n",
+                            "text/plain",
+                            {{"WWW-Authenticate", "Bearer"}}};
+    }
     MetricSet metrics;
     add_process_metrics(metrics, start_time);
     collect_metrics(metrics);
@@ -54,9 +61,9 @@ MetricsServer::MetricsServer(const std::optional<Endpoint>& endpoint, Collector 
                  .established_connection_count_max = kConnectionCountMax,
                  .thread_name = "keel-metrics",
                  .cpus = cpus}};
-  server_ = std::make_unique<http::PooledServer>(reactor::open_tcp_listener(*endpoint), options,
-                                                 handle_request);
-  logging::log_info("serving metrics", {{"endpoint", to_string(*endpoint)}});
+  server_ = std::make_unique<http::PooledServer>(reactor::open_tcp_listener(config->endpoint),
+                                                 options, handle_request);
+  logging::log_info("serving metrics", {{"endpoint", to_string(config->endpoint)}});
 }
 
 MetricsServer::~MetricsServer() = default;

@@ -5,9 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "common/base/endpoint.h"
-#include "common/config/table.h"
 #include "control_plane/metrics/metric_set.h"
+#include "control_plane/metrics/metrics_config.h"
 
 namespace keel::http {
 class PooledServer;
@@ -15,18 +14,15 @@ class PooledServer;
 
 namespace keel::metrics {
 
-// Reads the key metrics_listen, which every daemon has.
-std::optional<Endpoint> read_metrics_endpoint(const config::Table& table);
-
 // Answers GET /metrics from construction to destruction.
 class MetricsServer {
  public:
   // Several of the server's threads may call it at once.
   using Collector = std::function<void(MetricSet&)>;
 
-  // Does nothing without an `endpoint`. Its threads run on `cpus`, or on the caller's if that is
+  // Does nothing without a `config`. Its threads run on `cpus`, or on the caller's if that is
   // empty. Throws Error if it cannot listen.
-  MetricsServer(const std::optional<Endpoint>& endpoint, Collector collect_metrics,
+  MetricsServer(const std::optional<MetricsConfig>& config, Collector collect_metrics,
                 const std::vector<unsigned>& cpus = {});
   ~MetricsServer();
 

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "common/config/table.h"
-#include "control_plane/metrics/metrics_server.h"
+#include "control_plane/metrics/metrics_config.h"
 #include "front_ends/agent/agent_daemon.h"
 
 namespace keel::agent {
@@ -33,7 +33,7 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   config.core_count = table.get_integer("core_count", 1, kCoreCountMax, config.core_count);
   if (table.has_key("core_capacity_iops"))
     config.core_capacity_iops = table.get_integer("core_capacity_iops", 1, kCoreCapacityIopsMax);
-  config.metrics_listen = metrics::read_metrics_endpoint(table);
+  config.metrics_config = metrics::read_metrics_config(table);
 
   check_length(table, "name", config.name, kAgentNameBytesMax);
   check_length(table, "socket_directory", config.socket_directory, kSocketDirectoryBytesMax);

@@ -22,7 +22,7 @@ struct AgentDaemon::Components {
   explicit Components(const AgentConfig& config)
       : manager(config),
         gateway(start_gateway(config, manager)),
-        metrics_server(config.metrics_listen,
+        metrics_server(config.metrics_config,
                        [this](metrics::MetricSet& metrics) {
                          add_agent_metrics(metrics, manager.sample_volumes());
                        }),

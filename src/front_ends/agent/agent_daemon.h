@@ -9,6 +9,7 @@
 
 #include "common/base/endpoint.h"
 #include "common/config/client_config.h"
+#include "control_plane/metrics/metrics_config.h"
 
 namespace keel::agent {
 
@@ -52,7 +53,7 @@ struct AgentConfig {
   // The reservations that admission books on one core. By default it is measured.
   std::optional<std::uint64_t> core_capacity_iops;
 
-  std::optional<Endpoint> metrics_listen;
+  std::optional<metrics::MetricsConfig> metrics_config;
 };
 
 // Throws Error with kInvalidArgument.

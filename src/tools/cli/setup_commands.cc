@@ -43,7 +43,7 @@ void initialize_cluster(const setup::ClusterFilesOptions& options, Format format
   fmt::print(
       "Wrote the files of {} machines. Install those in {} in /etc/keel on that machine.\n"
       "Administer the cluster with KEEL_CONFIG={}.\n"
-      "For alerts, give Prometheus {}, with alerts.yml and keel-targets.json.\n"
+      "For alerts, give Prometheus {}, with alerts.yml, keel-targets.json and metrics.token.\n"
       "Keep {} secret, and back it up: without its cluster.keys no volume can be read.\n",
       result.machine_directories.size(), (options.output_directory / "ADDRESS").string(),
       client_config.string(),

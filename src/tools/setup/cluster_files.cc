@@ -122,13 +122,15 @@ ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
 
   ClusterFilesResult result{.is_new_cluster = !fs::exists(root / kAuthorityFileName)};
   ConfigFiles files = generate_config_files(machines, settings);
+  const std::string metrics_token = load_or_generate_metrics_token(root);
+  add_metrics_token_hash(metrics_token, files);
   const std::vector<fs::path> paths =
       merge_existing_files(root, generate_config_files(machines, previous_settings), files, result);
   check_config_files(files);
 
   write_credentials(options, machines, result);
   for (const fs::path& path : paths) write_config_file(root / path, files.at(path));
-  result.kept_files = write_prometheus_files(root, files);
+  result.kept_files = write_prometheus_files(root, metrics_token, files);
   write_config_file(applied_path, settings.get_table());
   for (const auto& [path, table] : files)
     if (path.has_parent_path()) result.machine_directories.insert(root / path.parent_path());

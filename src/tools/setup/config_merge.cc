@@ -5,15 +5,17 @@
 #include <algorithm>
 #include <array>
 
+#include "control_plane/metrics/metrics_config.h"
 #include "keel/status.h"
 #include "tools/setup/settings.h"
 
 namespace keel::setup {
 namespace {
 
-// These follow the list of control machines, or name a file that only some machines receive.
+// These follow the list of control machines or a token's file, or name a file that only some
+// machines receive.
 constexpr auto kAlwaysGeneratedKeys = std::to_array<std::string_view>(
-    {"controllers", "etcd_urls", "initial-cluster", "cluster_secret_file"});
+    {"controllers", "etcd_urls", "initial-cluster", "cluster_secret_file", metrics::kTokenHashKey});
 
 // Returns a table with only `key`, or an empty one.
 toml::table select_key(const toml::table& table, std::string_view key) {

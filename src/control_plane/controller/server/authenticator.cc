@@ -1,20 +1,14 @@
 #include "control_plane/controller/server/authenticator.h"
 
-#include <openssl/crypto.h>
-
 #include "common/config/table.h"
+#include "control_plane/api/token_hash.h"
 
 namespace keel::controller {
 namespace {
 
 api::TokenInfo read_token(const config::Table& table) {
   api::TokenInfo token{table.get_string("name")};
-  std::size_t byte_count = 0;
-  if (OPENSSL_hexstr2buf_ex(token.sha256.data(), token.sha256.size(), &byte_count,
-                            table.get_string("sha256").c_str(), '\0') != 1 ||
-      byte_count != token.sha256.size()) {
-    table.reject_value("sha256", "expected 64 hexadecimal digits");
-  }
+  token.sha256 = api::read_token_hash(table, "sha256");
   if (table.has_key("node_name")) token.node_name = table.get_string("node_name");
   if (table.has_key("host_name")) token.host_name = table.get_string("host_name");
   const std::vector<std::string> roles = table.get_strings("roles");
