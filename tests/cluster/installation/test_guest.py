@@ -149,6 +149,16 @@ def test_units_are_valid_and_run_as_the_user_keel(guest):
         done""").split() == ["keel"] * 4
 
 
+def test_daemons_cannot_keep_data_in_a_temporary_directory(guest):
+    """systemd would delete a private one when the service stops."""
+    assert guest.run_script(f"""
+        for pid in $(systemctl show --value --property=MainPID {UNITS}); do
+          for directory in /tmp /var/tmp; do
+            touch /proc/$pid/root$directory/data 2> /dev/null && echo accepted || echo refused
+          done
+        done""").split() == ["refused"] * 8
+
+
 def test_upgrade_restarts_no_daemon(guest):
     list_pids = f"systemctl show --property=MainPID {UNITS}"
     expected_pids = guest.run_script(list_pids)
