@@ -1,7 +1,6 @@
 // An attachment outlives repairs and restores, and shares its lease with a standby.
 
 #include "control_plane/controller/logic/leases/attachments.h"
-#include "control_plane/controller/logic/restore/restore.h"
 #include "simulation/tests/script_fixture.h"
 
 namespace keel::simulation {
@@ -20,21 +19,8 @@ class AttachmentTest : public ScriptFixture {
     wait_until([&] { return get_lease().holder_kind == HolderKind::kNone; });
   }
 
-  void start_restore() {
-    cluster_.set_controller_available(false);
-    control_plane_.restore_backup(backup_);
-    cluster_.set_controller_available(true);
-    wait_until(
-        [&] { return describe_restore(control_plane_.get_state()).unreported_node_count == 0; });
-  }
-
-  void finish_restore() {
-    control_plane_.execute(controller::plan_restore_confirmation);
-    wait_until([&] { return !control_plane_.get_state().is_restoring(); });
-  }
-
   void restore_backup() {
-    start_restore();
+    start_restore(backup_);
     finish_restore();
   }
 
@@ -80,7 +66,7 @@ TEST_F(AttachmentTest, RestoreStopsAHolderOnceAMemberReportsALaterLease) {
   b_.forget_served_stores();
   b_.start();
   for (const HostId host : {kControllerHost, b_.get_host()}) heal(h1_.get_host(), host);
-  start_restore();
+  start_restore(backup_);
   cluster_.run_for(5s);
   partition(h1_.get_host(), kControllerHost);
   finish_restore();
@@ -101,7 +87,7 @@ TEST_F(AttachmentTest, IdleHolderHasARolledBackReplicaReplacedAfterARestore) {
   b_.replace_disk(image);
   b_.forget_served_stores();
   b_.start();
-  start_restore();
+  start_restore(backup_);
   cluster_.run_for(5s);
   finish_restore();
 

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "control_plane/controller/logic/restore/restore.h"
 #include "simulation/world/map_pages.h"
 
 namespace keel::simulation {
@@ -127,6 +128,21 @@ void ScriptFixture::isolate(const SimulatedNode& node) {
 
 void ScriptFixture::reconnect(const SimulatedNode& node) {
   for (const HostId host : cluster_.list_hosts()) heal(node.get_host(), host);
+}
+
+void ScriptFixture::start_restore(const ControlPlane::Backup& backup) {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  cluster_.set_controller_available(false);
+  control_plane.restore_backup(backup);
+  cluster_.set_controller_available(true);
+  wait_until(
+      [&] { return describe_restore(control_plane.get_state()).unreported_node_count == 0; });
+}
+
+void ScriptFixture::finish_restore() {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  control_plane.execute(controller::plan_restore_confirmation);
+  wait_until([&] { return !control_plane.get_state().is_restoring(); });
 }
 
 void ScriptFixture::corrupt_data_blocks(SimulatedNode& node) {

@@ -55,6 +55,10 @@ class ScriptFixture : public testing::Test {
   void isolate(const SimulatedNode& node);
   void reconnect(const SimulatedNode& node);
 
+  // Returns when every node has reported its members.
+  void start_restore(const ControlPlane::Backup& backup);
+  void finish_restore();
+
   static void corrupt_data_blocks(SimulatedNode& node);
   // The restart empties the cache, which would hide the corruption.
   void corrupt_map_and_restart(SimulatedNode& node);

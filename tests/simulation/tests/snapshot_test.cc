@@ -226,6 +226,38 @@ TEST_F(SnapshotScheduleTest, RebuiltCloneDoesNotShareABlockThatItsParentHasLost)
   EXPECT_EQ(read(clone, kX), x1_);
 }
 
+// B has heard of neither the clone nor the deletion, so after the loss of A it alone has the
+// clone's origin. A's new store has a rebuilt replica of the parent, and an empty candidate of the
+// clone.
+TEST_F(SnapshotScheduleTest, RestorePrefersAnUncreatedReplicaOfACloneToAnEmptyCandidate) {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  request_snapshot();
+  wait_for_snapshot();
+  wait_until([&] { return get_stripe().replicated_snapshot_id == SnapshotId{1}; });
+  partition(b_.get_host(), kControllerHost);
+  partition(b_.get_host(), h3_.get_host());
+  LeaseSession& holder = attach_clone();
+  TrackedVolume& clone = holder.get_volume();
+  const ControlPlane::Backup backup = control_plane.take_backup();
+  write(holder, kY);
+  delete_snapshot();
+  h3_.crash(CrashKind::kPowerLoss);
+
+  const StoreId lost_id = get_stripe().members[0].store_id;
+  a_.crash(CrashKind::kKill);
+  a_.wipe_disk();
+  a_.start();
+  wait_until([&] { return get_stripe().members[0].store_id != lost_id; });
+  cluster_.run_for(1s);
+  ASSERT_TRUE(cluster_.get_record(clone).stripes.front().candidate);
+
+  heal(b_.get_host(), kControllerHost);
+  heal(b_.get_host(), h3_.get_host());
+  start_restore(backup);
+  finish_restore();
+  EXPECT_EQ(read(attach_volume(clone), kX), x1_);
+}
+
 // The reader never has two of its first members, so it could not request a swap.
 TEST_F(SnapshotScheduleTest, SnapshotIsReadWithoutItsWitnessAfterAReplicaOfItsVolumeHasMoved) {
   request_snapshot();

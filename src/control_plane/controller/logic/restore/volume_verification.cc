@@ -23,6 +23,9 @@ MemberId get_member_id(const OrphanRecord* member) { return member->entry.record
 
 // The stripe's members existed at its grant_revision, so a store without a list that recent has not
 // deleted its member. If it has not reported it, it has yet to create it.
+//
+// Such a replica of a clone counts as having its origin: a clone starts beside two copies of its
+// snapshot, and a store forks the clone before it applies any later deletion.
 std::vector<OrphanRecord> list_uncreated_members(const ClusterState& state,
                                                  const StripeRecord& stripe) {
   std::vector<OrphanRecord> members;
@@ -32,7 +35,10 @@ std::vector<OrphanRecord> list_uncreated_members(const ClusterState& state,
     if (store.record.is_inventoried &&
         store.record.heartbeat.reconciled_revision < stripe.grant_revision &&
         state.get_key_revision(OrphanTable::get_key(record)) == Revision{}) {
-      members.push_back({member.store_id, {record}});
+      InventoryEntry entry{record};
+      if (!entry.is_witness())
+        entry.last_sequence = entry.state.settled_through = record.origin.sequence;
+      members.push_back({member.store_id, std::move(entry)});
     }
   }
   return members;
