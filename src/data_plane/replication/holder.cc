@@ -464,7 +464,7 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
   if (header.type == MessageType::kRead || header.type == MessageType::kList) {
     return reads_.handle_reply(link, frame);
   }
-  if (header.result == wire::Result::kNoSpace) writes_.record_refusal();
+  if (header.result == wire::Result::kNoSpace) writes_.record_refusal(link.slot, header);
   if (view_change_) {
     if (state_ == State::kViewChangeFailed) return true;
     if (!view_change_->handle_reply(link, frame)) return false;

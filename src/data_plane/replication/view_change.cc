@@ -36,7 +36,11 @@ bool ViewChange::stage_writes(MemberLink& link) {
     if (!link.channel.has_credit()) return false;
     const Write& write = member.is_replaying() ? (*member.missed_writes)[member.staged_write_count]
                                                : member.next_write++->write;
-    group_.send_write(link, {.type = MessageType::kStage, .priority = priority_}, write);
+    group_.send_write(link,
+                      {.type = MessageType::kStage,
+                       .request_id = to_integer(write.extent.sequence),
+                       .priority = priority_},
+                      write);
     ++member.staged_write_count;
   }
   return true;

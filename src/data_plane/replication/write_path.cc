@@ -133,19 +133,41 @@ bool WritePath::promote_trim() {
   return true;
 }
 
+// A member needs no space to stage a write of its tail, so it lacks one that it refuses, unless it
+// has settled it. A store that is not full is only waiting for its file to grow.
+void WritePath::record_refusal(std::uint32_t slot, const wire::FrameHeader& reply) {
+  has_refusal_ = true;
+  const Sequence sequence{reply.request_id};
+  if (reply.type == wire::MessageType::kStage && slot < wire::kMemberCount &&
+      (reply.flags & wire::kFlagFull) != 0 &&
+      sequence > std::max(reply.settled_through, reply.delta_base)) {
+    refused_sequences_[slot] = std::min(refused_sequences_[slot], sequence);
+  }
+}
+
+// One of any two members has each acknowledged write and all earlier ones.
+Sequence WritePath::find_unacknowledged_sequence() const {
+  auto sequences = refused_sequences_;
+  std::ranges::sort(sequences);
+  return sequences[1];
+}
+
 // A withdrawn write fails or is sequenced again only once both members have accepted the view,
-// after which no takeover adopts its old sequence. An adopted write may have been acknowledged, and
-// stays.
+// after which no takeover adopts its old sequence. An adopted write stays if it may have been
+// acknowledged.
 void WritePath::begin_view() {
   stored_through_ = {};
   if (!std::exchange(has_refusal_, false)) return;
-  while (!unsettled_.empty() &&
-         get_epoch(unsettled_.back().write.extent.sequence) == get_epoch(last_assigned_)) {
+  const Sequence unacknowledged_sequence = find_unacknowledged_sequence();
+  while (!unsettled_.empty()) {
     StripeOperation& operation = unsettled_.back();
+    const Sequence sequence = operation.write.extent.sequence;
+    const bool is_adopted = get_epoch(sequence) != get_epoch(last_assigned_);
+    if (is_adopted && sequence < unacknowledged_sequence) break;
     unsettled_.pop_back();
     --unsettled_write_count_;
     unsettled_block_count_ -= operation.write.extent.get_data_block_count();
-    queued_.push_front(operation);
+    is_adopted ? adopted_.pop_back() : queued_.push_front(operation);
   }
 }
 

@@ -37,8 +37,9 @@ class WritePath {
   // Forgets what the members have stored, because a new view replaces their tails.
   void begin_view();
   // A member has refused a write for lack of space. The next view then leaves out this holder's own
-  // unsettled writes, which return to the queue, so that they do not block reads and trims.
-  void record_refusal() { has_refusal_ = true; }
+  // unsettled writes, which return to the queue, so that they do not block reads and trims. It also
+  // leaves out the adopted writes that two full members lack.
+  void record_refusal(std::uint32_t slot, const wire::FrameHeader& reply);
   void record_stored(std::uint32_t slot, Sequence last_sequence);
   // Settles the writes that both members have stored. Requires an accepted view.
   void acknowledge_writes(MemberId reply_member_id, qos::Phase phase,
@@ -47,10 +48,14 @@ class WritePath {
   void clear();
 
  private:
+  static constexpr Sequence kNoRefusal{UINT64_MAX};
+
   struct AdoptedWrite final : StripeOperation {
     void on_completion(StatusCode /*code*/, qos::Phase /*phase*/) override { write.data = {}; }
   };
 
+  // Returns the lowest sequence that two members are known to lack, or kNoRefusal.
+  Sequence find_unacknowledged_sequence() const;
   bool has_window(const Extent& extent) const;
   // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
   bool handle_full_member(MemberLink& link);
@@ -66,6 +71,8 @@ class WritePath {
   std::uint32_t unsettled_write_count_ = 0;
   std::uint32_t unsettled_block_count_ = 0;
   bool has_refusal_ = false;
+  // By slot, the lowest sequence that the member lacks and has had no space to stage.
+  std::array<Sequence, wire::kMemberCount> refused_sequences_{kNoRefusal, kNoRefusal, kNoRefusal};
   Sequence last_assigned_;
   Sequence snapshots_through_{};  // No settled snapshot marker is above it.
   std::array<Sequence, wire::kSlotCount> stored_through_{};

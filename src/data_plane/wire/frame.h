@@ -29,7 +29,7 @@ enum class MessageType : std::uint8_t {
   kPromise,   // Returns the tail's extents, for a takeover.
   kReadTail,  // Returns the data of the tail's write whose sequence is request_id.
   kRenew,     // Only applies the header.
-  kStage,     // One unsettled write of the view that is being proposed.
+  kStage,     // One unsettled write of the proposed view. request_id is its sequence.
   kAccept,    // Replaces the tail with the staged writes and records the view.
   kAppend,
   kForward,  // A settled write, for a replica that is catching up.

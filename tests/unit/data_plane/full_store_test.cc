@@ -180,6 +180,67 @@ TEST(FullStoreTest, AReplicaThatIsFullOnlyBecauseOfItsStaleTailRejoins) {
   EXPECT_TRUE(is_filled(client.run(Operation::kRead, offset, kBlockBytes).bytes, 3));
 }
 
+// A holder crashes while replica 1 is away, and leaves a write in the witness's tail. A neighbor
+// then uses up the space of the replicas, so that they cannot stage all of a write that they lack.
+class AdoptedTailTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kWriteBytes = 8 * kChunkBytes;
+  static constexpr simulation::HostId kReplicaHost{0};
+
+  void leave_write_in_tail(bool is_acknowledged) {
+    {
+      TestClient client{cluster_, TestCluster::make_lease(1)};
+      client.run(Operation::kWrite, 0, kWriteBytes, 1);
+      cluster_.loop.run_for(40s);  // An idle holder has its members settle everything.
+      cluster_.kill_node(1);
+      client.run(Operation::kRead, 0, kBlockBytes);
+      cluster_.loop.run_for(1s);
+      if (!is_acknowledged) cluster_.network.block_link(kClientHost, kReplicaHost);
+      ASSERT_TRUE(client.submit(Operation::kWrite, 0, kWriteBytes, 2).is_ok());
+      cluster_.loop.run_for(5ms);
+      ASSERT_EQ(client.requests.back().code.has_value(), is_acknowledged);
+    }
+    cluster_.network.reset_connections(kReplicaHost, 1);
+    cluster_.network.unblock_link(kClientHost, kReplicaHost);
+    cluster_.start_node(1);
+    ASSERT_EQ(cluster_.get_node(wire::kWitnessSlot).store->list_members().at(0)->get_tail_size(),
+              8);
+
+    TestClient neighbor{cluster_, TestCluster::make_lease(1, {}, LeaseEpoch{1}, VolumeId{2})};
+    fill_store(neighbor);
+    for (std::uint64_t length = 4; length < 8; ++length)
+      trim_unwritten_space(cluster_, neighbor, length * kMiB);
+  }
+
+  TestClient take_over() {
+    return {
+        cluster_, TestCluster::make_lease(1, {}, LeaseEpoch{2}), {}, /*waits_until_clean=*/false};
+  }
+
+  TestCluster cluster_{16 * kMiB};
+};
+
+TEST_F(AdoptedTailTest, AWriteThatTwoFullMembersLackIsDropped) {
+  leave_write_in_tail(/*is_acknowledged=*/false);
+  TestClient client = take_over();
+  const TestRequest& read = client.run(Operation::kRead, kWriteBytes - kChunkBytes, kChunkBytes);
+  EXPECT_TRUE(is_filled(read.bytes, 1));
+}
+
+TEST_F(AdoptedTailTest, AWriteThatOneFullMemberLacksWaitsForTheThirdMember) {
+  cluster_.images[0].set_size_limit(64 * kMiB);
+  leave_write_in_tail(/*is_acknowledged=*/true);
+  cluster_.network.block_link(kClientHost, kReplicaHost);
+  TestClient client = take_over();
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kWriteBytes).is_ok());
+  cluster_.loop.run_for(5s);
+  EXPECT_FALSE(client.requests.back().code);
+
+  cluster_.network.unblock_link(kClientHost, kReplicaHost);
+  client.wait_for_requests();
+  EXPECT_TRUE(is_filled(client.requests.back().bytes, 2));
+}
+
 TEST(FullStoreTest, AReplicaWithSlowMediaRejoinsOnceTheWitnessIsFull) {
   TestCluster cluster;
   install_small_disk(cluster, wire::kWitnessSlot);

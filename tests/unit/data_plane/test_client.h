@@ -26,11 +26,11 @@ struct TestRequest final : Request {
   TimePoint completion_time;
 };
 
-// A client engine with one volume, which is clean when the constructor returns.
+// A client engine with one volume, which by default is clean when the constructor returns.
 class TestClient final : private client::VolumeObserver {
  public:
   TestClient(TestCluster& cluster, const wire::Lease& lease,
-             const client::VolumeOptions& options = {})
+             const client::VolumeOptions& options = {}, bool waits_until_clean = true)
       : cluster_(cluster),
         process_(cluster.loop),
         interface_(cluster.network, kClientHost),
@@ -38,7 +38,7 @@ class TestClient final : private client::VolumeObserver {
         volume_(engine_->attach(lease, options, *this)) {
     process_.add_poller(interface_);
     process_.add_poller(*engine_);
-    wait_until_clean();
+    if (waits_until_clean) wait_until_clean();
   }
 
   client::AttachedVolume& get_volume() { return *volume_; }
