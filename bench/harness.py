@@ -147,9 +147,10 @@ def enter_network_namespace() -> bool:
     return True
 
 
-def apply_node_settings(keel: Path, directory: Path, settings: Json) -> None:
-    """Restarts each node with `settings` merged in. Those under "shard" apply to each shard."""
-    for path in sorted(directory.glob("node-*/config.toml")):
+def apply_node_settings(keel: Path, directory: Path, settings: Json,
+                        node_pattern: str = "node-*") -> None:
+    """Restarts the nodes with `settings` merged in. Those under "shard" apply to each shard."""
+    for path in sorted(directory.glob(f"{node_pattern}/config.toml")):
         config = tomllib.loads(path.read_text())
         shards = [shard | settings.get("shard", {}) for shard in config["shard"]]
         path.write_text(format_toml(config | settings | {"shard": shards}))
@@ -251,6 +252,11 @@ def run_bench(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan,
             sys.exit(f"keel bench failed with exit code {bench.returncode}")
     report: Json = json.loads(report_path.read_text())
     return report
+
+
+def get_budget_ratio(phase: Json) -> float:
+    return max(float(phase[f"worst_{operation}_pool"]["budget_ratio"])
+               for operation in ("read", "write"))
 
 
 def print_log_tails(directory: Path) -> None:

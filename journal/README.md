@@ -63,6 +63,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [One health estimate for each shard](shard-health.md)
 - [False failovers, and the last milliseconds of a fault](false-failovers.md)
 - [When a slow member leaves the pair](slow-members.md)
+- [Moving members off a slow device](slow-devices.md)
 - [Accepting a store at start](store-acceptance.md)
 - [Salvaging a stripe from one replica](salvage.md)
 

@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} of {{ $labels.node }} completes no commit"
 
+      - alert: KeelDeviceSlow
+        expr: keel_shard_slow_device == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The device of shard {{ $labels.shard }} of {{ $labels.node }} has become slow"
+
       - alert: KeelShardNearlyFull
         expr: keel_shard_used_bytes / keel_shard_capacity_bytes > 0.9
         for: 5m

@@ -17,6 +17,9 @@ void add_load_metrics(MetricSet& metrics, const api::StoreHeartbeat& store, cons
                     labels);
   metrics.add_gauge("keel_shard_capacity_iops", "What admission may book.", store.capacity_iops,
                     labels);
+  metrics.add_gauge("keel_shard_slow_device",
+                    "1 while the device is several times slower than at its calibration.",
+                    store.has_slow_device, labels);
   metrics.add_gauge("keel_shard_reserved_demand_iops",
                     "The load that volumes offer within their reservations.",
                     store.demand.demand_iops, labels);

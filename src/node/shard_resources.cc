@@ -72,6 +72,7 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
   const std::uint64_t iops = node.capacity_iops.value_or(get_sustained_iops(model, disk_costs));
   return {.device_options = device_options,
           .cost_model = model,
+          .device_model = media::build_cost_model({}, layers, {}),
           .capacity_iops = std::max(iops, iops_min),
           .overcommitted_iops = std::max(iops, iops_min) - iops,
           .capacity_iops_min = node.capacity_iops.value_or(iops_min)};

@@ -22,6 +22,7 @@ struct ShardResources {
 
   media::DeviceOptions device_options;
   qos::CostModel cost_model;
+  qos::CostModel device_model{};         // As calibrated, and without the CPU.
   std::uint64_t capacity_iops = 0;       // What admission books against.
   std::uint64_t overcommitted_iops = 0;  // The part of it that comes from capacity_iops_min.
   std::uint64_t capacity_iops_min = 0;   // The configuration keeps the capacity at or above it.

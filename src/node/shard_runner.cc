@@ -136,7 +136,8 @@ void ShardRunner::open_store(Formatting formatting) {
                       path_, shard_index_));
     }
     resources_ = planner_.determine_resources(shard_index_);
-    device_ = open_device(reactor_, node_, resources_.device_options);
+    device_ = std::make_unique<media::MonitoredDevice>(
+        open_device(reactor_, node_, resources_.device_options), resources_.device_model);
   } catch (const std::exception& error) {
     return fail_shard(error.what());
   }
@@ -219,6 +220,11 @@ bool ShardRunner::advance_report() {
 
 void ShardRunner::send_report() {
   ShardReport report = build_report();
+  const bool is_slow = report.heartbeat.has_slow_device;
+  if (!std::exchange(has_logged_slow_device_, is_slow) && is_slow) {
+    logging::log_warning("the device is several times slower than at its calibration; check it",
+                         {{"path", path_}});
+  }
   if (shard_ != nullptr) add_survey(std::exchange(survey_, {}), report);
   if (store_ != nullptr && needs_inventory_)
     report.inventory = {store_->get_store_id(), shard::list_inventory(*store_)};
@@ -244,6 +250,7 @@ ShardReport ShardRunner::build_report() const {
                   .reconciled_revision = store_->get_reconciled_revision(),
                   .statistics = shard_ != nullptr ? shard_->get_statistics() : ShardStatistics{},
                   .overcommitted_iops = resources.overcommitted_iops,
+                  .has_slow_device = device_->is_slow(),
               },
           .is_serving = shard_ != nullptr,
           .recovery_budget = recovery_budget_};

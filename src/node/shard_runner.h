@@ -8,6 +8,7 @@
 
 #include "common/reactor/reactor.h"
 #include "control_plane/api/heartbeat.h"
+#include "data_plane/media/monitored_device.h"
 #include "data_plane/shard/shard.h"
 #include "node/shard_resources.h"
 
@@ -88,10 +89,11 @@ class ShardRunner final : public io::Poller {
   bool has_logged_missing_store_ = false;
 
   ShardResources resources_;
-  std::unique_ptr<io::Device> device_;
+  std::unique_ptr<media::MonitoredDevice> device_;
   std::unique_ptr<store::Store> store_;  // Null while the shard is offline.
   std::unique_ptr<shard::Shard> shard_;  // Null until the store is accepted.
   bool is_formatting_ = false;
+  bool has_logged_slow_device_ = false;
   bool needs_inventory_ = false;
   RecoveryBudget recovery_budget_;
   std::uint64_t next_generation_ = 0;

@@ -174,6 +174,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: keel_shard_slow_device{node="n", shard="0"}
+        values: 0x5 1x5
+    alert_rule_test:
+      - {alertname: KeelDeviceSlow, eval_time: 5m}
+      - alertname: KeelDeviceSlow
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "n", shard: "0"}
+            exp_annotations: {summary: The device of shard 0 of n has become slow}
+
+  - interval: 1m
+    input_series:
       - series: keel_shard_used_bytes{node="n", shard="0"}
         values: 89x10 91x10
       - series: keel_shard_capacity_bytes{node="n", shard="0"}

@@ -56,6 +56,20 @@ def test_reservation_that_fits_only_on_new_nodes_is_granted_there(start_cluster)
     disk.verify_volume()
 
 
+def test_stripes_leave_a_device_that_has_become_slow(start_cluster):
+    cluster = start_rebalancing_cluster(start_cluster, 4)
+    disk = create_filled_volume(cluster, size="1MiB", stripes=4)
+    cluster.reconfigure_process("node-0", last_lines='[profile]\nthrottle_delay = "0s"')
+
+    def has_left():
+        disk.verify_volume()
+        return all("node-0" not in cluster.get_stripe_nodes("data", index) for index in range(4))
+    wait_until(has_left, "node-0 has no members")
+    assert [line.split()[0] for line in cluster.run_keel("node", "list").stdout.splitlines()
+            if "slow device" in line] == ["node-0"]
+    disk.verify_volume()
+
+
 def write_chunk_until(stop_event, disk, offset):
     """Keeps a write to each block of one chunk in flight."""
     def start_write(block_offset):

@@ -33,6 +33,7 @@ struct StoreHeartbeat {
   ShardStatistics statistics;
   ReservedDemand demand;                 // Since the previous heartbeat.
   std::uint64_t overcommitted_iops = 0;  // The part of capacity_iops that the shard does not have.
+  bool has_slow_device = false;          // See media::MonitoredDevice.
 };
 
 struct StoreInventory {

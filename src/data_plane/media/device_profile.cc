@@ -6,6 +6,7 @@
 
 #include "common/base/assert.h"
 #include "common/base/object_pool.h"
+#include "data_plane/media/device_wrapper.h"
 #include "data_plane/media/request_queue.h"
 
 namespace keel::media {
@@ -58,22 +59,23 @@ class DeviceTimeline {
   std::optional<FlashArray> flash_;
 };
 
-class ProfiledDevice final : public io::Device {
+class ProfiledDevice final : public DeviceWrapper {
  public:
   ProfiledDevice(std::unique_ptr<io::Device> device, const DeviceProfile& profile)
-      : timeline_(profile), device_(std::move(device)) {}
+      : DeviceWrapper(std::move(device)), timeline_(profile) {}
+  ~ProfiledDevice() override { close_device(); }
 
   void submit(io::DeviceRequest& request) override {
     Proxy& proxy = proxies_.create(*this, request);
     unbooked_proxies_.push_back(&proxy);
-    device_->submit(proxy);
+    get_device().submit(proxy);
   }
 
   bool poll(TimePoint now) override {
     bool has_worked = !unbooked_proxies_.empty();
     for (Proxy* proxy : unbooked_proxies_) proxy->finish_time = timeline_.book_request(*proxy, now);
     unbooked_proxies_.clear();
-    has_worked |= device_->poll(now);
+    has_worked |= get_device().poll(now);
     for (unsigned count = 0; count < kPollCompletionCountMax && get_finish_time() <= now; ++count) {
       deliver_completion();
       has_worked = true;
@@ -83,14 +85,7 @@ class ProfiledDevice final : public io::Device {
 
   TimePoint get_next_deadline() const override {
     if (!unbooked_proxies_.empty()) return kImmediately;
-    return std::min(get_finish_time(), device_->get_next_deadline());
-  }
-
-  std::uint64_t get_size_bytes() const override { return device_->get_size_bytes(); }
-  std::uint64_t get_size_limit_bytes() const override { return device_->get_size_limit_bytes(); }
-  void request_size(std::uint64_t size_bytes) override { device_->request_size(size_bytes); }
-  void set_latency_sensitive(bool is_sensitive) override {
-    device_->set_latency_sensitive(is_sensitive);
+    return std::min(get_finish_time(), get_device().get_next_deadline());
   }
 
  private:
@@ -125,7 +120,6 @@ class ProfiledDevice final : public io::Device {
   ObjectPool<Proxy> proxies_;
   std::vector<Proxy*> unbooked_proxies_;  // submit() has no time, so the next poll books them.
   MinHeap<std::pair<TimePoint, Proxy*>> transferred_proxies_;
-  std::unique_ptr<io::Device> device_;  // Last, so that it is destroyed before the proxies.
 };
 
 }  // namespace

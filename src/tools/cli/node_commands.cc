@@ -26,6 +26,10 @@ std::string format_space(const api::StoreHeartbeat& store) {
                      config::format_size(store.capacity_bytes));
 }
 
+std::string format_slowness(const api::StoreInfo& store) {
+  return store.heartbeat.has_slow_device ? ", slow device" : "";
+}
+
 Row format_node(const NodeInfo& node) {
   api::StoreInfo total;
   for (const api::StoreInfo& store : node.stores) {
@@ -33,12 +37,14 @@ Row format_node(const NodeInfo& node) {
     total.witness_count += store.witness_count;
     total.booked_iops += store.booked_iops;
     total.heartbeat.capacity_iops += store.heartbeat.capacity_iops;
+    total.heartbeat.has_slow_device |= store.heartbeat.has_slow_device;
     total.heartbeat.used_bytes += store.heartbeat.used_bytes;
     total.heartbeat.capacity_bytes += store.heartbeat.capacity_bytes;
   }
   return {node.name,
           node.failure_domain,
-          fmt::format("{}, {}", node.is_up ? "up" : "down", to_string(node.state)),
+          fmt::format("{}, {}{}", node.is_up ? "up" : "down", to_string(node.state),
+                      format_slowness(total)),
           node.offline_shards.empty()
               ? format_count(node.stores.size())
               : fmt::format("{} of {}", node.stores.size(),
@@ -68,7 +74,8 @@ void print_shard_table(const NodeInfo& node) {
   for (const api::StoreInfo& store : node.stores) {
     rows_by_index[store.shard_index] = {
         to_string(store.heartbeat.endpoint), format_count(store.member_count),
-        format_space(store.heartbeat), store.is_draining ? "draining" : "online"};
+        format_space(store.heartbeat),
+        (store.is_draining ? "draining" : "online") + format_slowness(store)};
   }
   for (const api::OfflineShard& shard : node.offline_shards)
     rows_by_index[shard.shard_index] = {to_string(shard.endpoint), "-", "-",

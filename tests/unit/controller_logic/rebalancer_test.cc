@@ -127,6 +127,29 @@ TEST_F(RebalancerTest, NewNodeReceivesItsShareOnce) {
   EXPECT_EQ(run_cluster(11min), 0);
 }
 
+TEST_F(RebalancerTest, SlowDeviceLosesItsMembersAndGetsNoneUntilItRecovers) {
+  add_nodes(5);
+  for (int index = 0; index < 10; ++index) create_small_volume(std::to_string(index), 4);
+  const std::size_t member_count = get_store(0).members.size();
+  nodes[0].stores[0].has_slow_device = true;
+  EXPECT_EQ(run_cluster(policy.rebalance_delay - 1s), 0);
+  EXPECT_EQ(run_cluster(3min), member_count);
+  create_small_volume("new", 16);
+  EXPECT_EQ(run_cluster(11min), 0);
+  EXPECT_THAT(get_store(0).members, testing::IsEmpty());
+
+  nodes[0].stores[0].has_slow_device = false;
+  run_cluster(3min);
+  EXPECT_GE(get_store(0).members.size(), member_count * 3 / 4);
+}
+
+TEST_F(RebalancerTest, NothingLeavesSlowDevicesIfManyAreSlow) {
+  add_nodes(8);
+  for (int index = 0; index < 10; ++index) create_small_volume(std::to_string(index), 8);
+  for (int index = 0; index < 3; ++index) nodes[index].stores[0].has_slow_device = true;
+  EXPECT_EQ(run_cluster(3min), 0);
+}
+
 TEST_F(RebalancerTest, NothingMovesIfItIsDisabledOrRedundancyIsReduced) {
   add_nodes(3);
   create_small_volume("a", 12);

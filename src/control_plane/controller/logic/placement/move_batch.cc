@@ -41,7 +41,9 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
   VolumeRecord moved_volume = volume;
   const StoreEntry* destination = placer_.plan_move(
       moved_volume, key.stripe_index, key.slot,
-      [&](const StoreEntry& store) { return is_eligible(store) && !is_full(store); },
+      [&](const StoreEntry& store) {
+        return is_eligible(store) && !is_full(store) && !store.record.heartbeat.has_slow_device;
+      },
       may_exceed_iops);
   if (destination == nullptr) return nullptr;
   changed_volumes_.insert_or_assign(key.volume_id, std::move(moved_volume));

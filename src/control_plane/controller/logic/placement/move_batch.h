@@ -24,8 +24,8 @@ struct PlannedMove {
 
 using MoveTimes = std::map<SlotKey, PlannedMove>;
 
-// The moves of one transaction. It moves only members of intact stripes, and bounds the moves of
-// each store and its own work.
+// The moves of one transaction. It moves only members of intact stripes, never to a slow device,
+// and bounds the moves of each store and its own work.
 class MoveBatch {
  public:
   // Slots in `move_times` are not moved. The batch adds those that it moves.

@@ -75,7 +75,8 @@ struct Placer::Search {
     return std::count(excluded_domains.begin(), excluded_domains.end(), store.domain_id) > 0;
   }
 
-  // Lower is better: spread the volume, then balance the load, then the member counts.
+  // Lower is better: avoid a slow device, spread the volume, then balance the load, then the member
+  // counts.
   auto get_rank(const Target& target, const Policy& policy) const {
     const Booking& booking = target.get_booking();
     const api::StoreHeartbeat& capacity = target.store->record.heartbeat;
@@ -88,7 +89,7 @@ struct Placer::Search {
         get_marginal_cost(bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
                           capacity.capacity_bytes * policy.space_overcommit);
     return std::tuple{
-        std::ranges::count(member_stores, target.store),
+        capacity.has_slow_device, std::ranges::count(member_stores, target.store),
         std::ranges::count(member_domains, target.store->domain_id), cost,
         demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
   }

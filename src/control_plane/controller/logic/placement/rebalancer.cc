@@ -20,6 +20,9 @@ constexpr Duration kMoveIntervalMin = 10min;
 // The share of a store's delivered rate up to which its reservations hold in every second.
 constexpr double kSafeDemandShare = 0.8;
 
+// If more stores are slow, the cause is common to them, and the rest could not take their load.
+constexpr double kSlowStoreShareMax = 0.25;
+
 // A store starts to fill when all its loads are below this, and continues until they are even.
 constexpr double kUnderusedLoad = 0.8;
 // With this fraction of a member moved, its source must still be the fuller store. Any value above
@@ -154,9 +157,14 @@ Transaction Rebalancer::plan_moves(const Context& context) {
   const LoadScale scale{stores};
   observe_copies(context);
   for (const StoreEntry* store : stores) observe_store(context, *store, scale, elapsed);
+  const auto slow_count = std::ranges::count_if(
+      stores, [](const StoreEntry* store) { return store->record.heartbeat.has_slow_device; });
+  if (slow_count > kSlowStoreShareMax * stores.size())
+    for (const StoreEntry* store : stores) histories_[store->get_id()].slow_time = {};
   std::erase_if(stores, [&](const StoreEntry* store) { return !is_settled(context, *store); });
 
   MoveBatch batch{context, move_times_};
+  evacuate_slow_stores(context, stores, batch);
   relieve_overloads(context, stores, batch);
   relieve_overbookings(context, stores, batch);
   fill_stores(context, stores, scale, batch);
@@ -194,15 +202,38 @@ void Rebalancer::observe_store(const Context& context, const StoreEntry& store,
     time = std::clamp(is_holding ? time + elapsed : time - elapsed, Duration{}, delay);
   };
   StoreHistory& history = histories_[store.get_id()];
+  const bool is_slow = store.record.heartbeat.has_slow_device;
+  accumulate_time(history.slow_time, is_slow);
   accumulate_time(history.overloaded_time, is_overloaded(store));
   accumulate_time(history.overbooked_time, is_overbooked(context, store, store.booking));
   accumulate_time(history.underused_time,
-                  scale.get_highest_load(store, store.booking) < kUnderusedLoad);
+                  !is_slow && scale.get_highest_load(store, store.booking) < kUnderusedLoad);
   history.is_filling |= history.underused_time == delay;
 }
 
 bool Rebalancer::is_settled(const Context& context, const StoreEntry& store) const {
   return context.now - histories_.at(store.get_id()).copy_time >= kSettlingTime;
+}
+
+void Rebalancer::evacuate_slow_stores(const Context& context, Stores stores, MoveBatch& batch) {
+  const auto is_eligible = [&](const StoreEntry& store) {
+    return is_settled(context, store) && !is_overloaded(store);
+  };
+  for (const StoreEntry* source : stores) {
+    Duration& slow_time = histories_[source->get_id()].slow_time;
+    if (!source->record.heartbeat.has_slow_device || slow_time < context.policy.rebalance_delay ||
+        batch.is_full())
+      continue;
+    for (const MemberDemand& member : source->record.heartbeat.demand.busiest_members)
+      batch.move_member(*source, member.member_id, is_eligible);
+    // Witnesses have no load, so they go last.
+    std::vector<SampledMember> members = sample_low_demand_members(context, *source);
+    std::stable_partition(members.begin(), members.end(),
+                          [](const SampledMember& member) { return !member.demand.is_witness; });
+    for (const SampledMember& member : members)
+      batch.move_member(*source, member.member_id, is_eligible);
+    if (!batch.has_moved(*source)) slow_time = {};
+  }
 }
 
 void Rebalancer::relieve_overloads(const Context& context, Stores stores, MoveBatch& batch) {

@@ -23,6 +23,7 @@ class Rebalancer {
   struct StoreHistory {
     // Each duration rises while its condition holds, up to rebalance_delay, and falls while it does
     // not.
+    Duration slow_time{};
     Duration overloaded_time{};
     Duration overbooked_time{};
     Duration underused_time{};
@@ -35,6 +36,8 @@ class Rebalancer {
                      Duration elapsed);
   bool is_settled(const Context& context, const StoreEntry& store) const;
 
+  // Moves all members off slow devices, unless many are slow.
+  void evacuate_slow_stores(const Context& context, Stores stores, MoveBatch& batch);
   // Moves the busiest members to stores whose measured demand leaves capacity for them.
   void relieve_overloads(const Context& context, Stores stores, MoveBatch& batch);
   // Moves quiet members off stores that are booked above their capacity.
