@@ -284,8 +284,9 @@ void RequestPipeline::issue_slice() {
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
     piece.priority = priority;
-    if (!pending.is_conforming)
-      piece.slack_us = slack_.get_duration(context_.get_saturation_time()) / 1us;
+    piece.slack_us = pending.is_conforming
+                         ? overhead_us_
+                         : slack_.get_duration(context_.get_saturation_time()) / 1us;
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
@@ -334,6 +335,11 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   if (is_last_piece) {
     accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
     update_backlog_limit(pending);
+    if (pending.is_conforming && is_small(pending.request)) {
+      const RequestTimes& times = pending.timeline.times;
+      overhead_us_ = std::min<Duration::rep>(
+          (times.client_queue + times.network + times.shard_queue) / 1us, UINT16_MAX);
+    }
   }
   context_.pieces.destroy(piece);
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);

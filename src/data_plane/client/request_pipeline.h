@@ -96,6 +96,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::Priority tier_priority_{};
   BacklogLimit backlog_limit_;
   BatchingSlack slack_;
+  std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   CongestionWindow congestion_window_;
   bool is_scheduled_ = false;
   bool are_writes_blocked_ = false;

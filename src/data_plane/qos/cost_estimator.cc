@@ -9,8 +9,12 @@
 namespace keel::qos {
 namespace {
 
-// The device's share of a p99 budget.
+// The device's share of a p99 budget. It falls as clients report more overhead, and the lower bound
+// limits what such a report can take from the optional requests of others.
 constexpr int kBudgetPercent = 90;
+constexpr int kBudgetPercentMin = 50;
+constexpr double kOverheadFactor = 1.25;  // Of the mean, because the overhead has a tail too.
+constexpr int kAveragedOverheadCount = 256;
 constexpr Duration kPriorityLifetime = 1s;
 
 // Optional requests that take less than this fraction of the device's time do not affect its p99.
@@ -66,7 +70,7 @@ void CostEstimator::advance_time(TimePoint now) {
 void CostEstimator::start_interval() {
   const TimePoint start_time = now_ - now_.time_since_epoch() % kInterval;
   interval_end_ = start_time + kInterval;
-  for (LoadRegulator& regulator : regulators_) regulator.age_peak_baseline(kInterval);
+  for (LoadRegulator& regulator : regulators_) regulator.age_baselines(kInterval);
   update_load();
   update_sustained_load();
   if (start_time.time_since_epoch() % kProbePeriod == 0s && needs_probe()) {
@@ -83,15 +87,28 @@ void CostEstimator::finish_sample(Duration start_time, Priority priority, bool i
     regulator.record_baseline_sample(latency, get_target(), now_);
     baseline_sample_time_ = now_;
   } else if (!probe_start_) {
-    regulator.record_loaded_sample(latency, get_target(), now_);
+    regulator.record_loaded_sample(latency, get_target(), get_margin(), now_);
   }
   update_load();
 }
 
+void CostEstimator::record_overhead(Duration time, Priority priority) {
+  if (priority != priority_.get()) return;
+  mean_overhead_ += (std::min(time, get_budget()) - mean_overhead_) / kAveragedOverheadCount;
+}
+
 // The tightest tier sets the target for all samples, because the device serves them alike.
 Duration CostEstimator::get_target() const {
-  const Duration budget = static_cast<int>(priority_.get()) * 1us;
-  return std::max(budget * kBudgetPercent / 100, target_min_);
+  return std::max(get_budget() * kBudgetPercent / 100, target_min_);
+}
+
+// Returns the part of the target that the clients' overhead takes.
+Duration CostEstimator::get_margin() const {
+  const Duration device_share =
+      get_budget() - std::chrono::round<Duration>(kOverheadFactor * mean_overhead_);
+  return std::max(
+      get_target() - std::max({device_share, get_budget() * kBudgetPercentMin / 100, target_min_}),
+      Duration{});
 }
 
 // Pacing already shortens the queue of writes, so the bound falls more slowly than their rate.

@@ -26,6 +26,8 @@ class CostEstimator {
   // These bracket a small conforming request. The first returns the `start_time` of the second.
   Duration start_sample() { return clock_.start_timing(); }
   void finish_sample(Duration start_time, Priority priority, bool is_write);
+  // `time` is what a client's last small conforming request spent outside the device.
+  void record_overhead(Duration time, Priority priority);
 
   void record_optional_request(Duration cost);
   // Returns the learned cost of a write that has started, or zero if the model's is not too low.
@@ -52,7 +54,9 @@ class CostEstimator {
   bool needs_probe() const;
   bool has_samples() const;
   bool can_meet_target() const;
+  Duration get_budget() const { return static_cast<int>(priority_.get()) * 1us; }
   Duration get_target() const;
+  Duration get_margin() const;
   Duration get_media_write_cost(std::uint32_t block_count) const;
 
   const CostModel model_;
@@ -62,6 +66,7 @@ class CostEstimator {
   RecentPriority priority_;
   double load_ = 1;  // The lowest of the active regulators.
   double queue_scale_ = 1;
+  Duration mean_overhead_{};  // Of the tightest tier.
 
   PollClock clock_;
   TimePoint now_;

@@ -12,7 +12,13 @@ constexpr double kBaselineLateFraction = 0.01;
 constexpr double kBaselineStep = 0.05;
 // Optional requests may raise the p99 to this multiple of the baseline.
 constexpr double kBaselineFactor = 1.4;
+// The highest baseline decays with time, and with the samples that contradict it.
 constexpr Duration kPeakTimeConstant = 2min;
+constexpr int kPeakSampleCount = 3000;
+// The first requests of an aggressor conform, and raise the baseline just before it is needed. So
+// the lowest baseline rises only by this factor, in each interval with enough samples.
+constexpr double kLowestBaselineGrowth = 1.1;
+constexpr unsigned kBaselineSampleCountMin = 100;
 
 // A late sample lowers the load by the mean sample interval divided by this time, so the loop has
 // the same bandwidth at any rate of samples.
@@ -34,6 +40,8 @@ bool LoadRegulator::is_active(TimePoint now) const { return now < sample_time_ +
 
 void LoadRegulator::record_baseline_sample(Duration latency, Duration target, TimePoint now) {
   sample_time_ = now;
+  ++baseline_sample_count_;
+  peak_baseline_ -= (peak_baseline_ - baseline_) / kPeakSampleCount;
   update_baseline(latency, target);
 }
 
@@ -49,7 +57,8 @@ void LoadRegulator::update_baseline(Duration latency, Duration target) {
   if (!can_meet_target(target) && load_ < 1) load_ = std::min(load_ * growth * growth, 1.0);
 }
 
-void LoadRegulator::record_loaded_sample(Duration latency, Duration target, TimePoint now) {
+void LoadRegulator::record_loaded_sample(Duration latency, Duration target, Duration margin,
+                                         TimePoint now) {
   // Optional requests are not the cause of what is still late at the lowest load.
   if (load_ < 2 * kLoadMin) update_baseline(latency, target);
   // One stall of the device counts once. Timely samples are dropped alike, which avoids a bias.
@@ -60,9 +69,10 @@ void LoadRegulator::record_loaded_sample(Duration latency, Duration target, Time
 
   const double step = 1.0 * mean_sample_interval_ / kResponseTime;
   const bool exceeds_limit =
-      can_meet_target(target) ? latency > target : latency > kBaselineFactor * peak_baseline_;
+      latency > (can_meet_target(target) ? std::max<Latency>(target - margin, peak_baseline_)
+                                         : kBaselineFactor * peak_baseline_);
   if (exceeds_limit ||
-      (load_ > 1 && latency > std::min<Latency>(kBaselineFactor * baseline_, target))) {
+      (load_ > 1 && latency > std::min<Latency>(kBaselineFactor * lowest_baseline_, target))) {
     const double gain = on_time_run_length_ < kShortRunLength ? kOutlierRunGain : 1;
     load_ = std::max(load_ / (1 + gain * step), exceeds_limit ? kLoadMin : 1);
     late_sample_time_ = now;
@@ -74,8 +84,13 @@ void LoadRegulator::record_loaded_sample(Duration latency, Duration target, Time
   }
 }
 
-void LoadRegulator::age_peak_baseline(Duration elapsed) {
+void LoadRegulator::age_baselines(Duration elapsed) {
   peak_baseline_ -= (peak_baseline_ - baseline_) * (1.0 * elapsed / kPeakTimeConstant);
+  if (baseline_sample_count_ < kBaselineSampleCountMin) return;
+  baseline_sample_count_ = 0;
+  lowest_baseline_ = lowest_baseline_ == Latency{}
+                         ? baseline_
+                         : std::min(baseline_, kLowestBaselineGrowth * lowest_baseline_);
 }
 
 }  // namespace keel::qos

@@ -1,6 +1,7 @@
 #include "data_plane/shard/request.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace keel::shard {
 namespace {
@@ -31,6 +32,10 @@ wire::Result Request::check_member() const {
 bool Request::admit(bool is_valid, std::uint32_t credit) {
   if (!wire::is_pull(header_.type))
     get_member().volume->holder_request_time = get_context().timers.get_time();
+  if (header_.priority != qos::Priority::kBulk && header_.slack_us > 0) {
+    get_context().dispatcher.get_cost_estimator().record_overhead(
+        std::exchange(header_.slack_us, 0) * 1us, header_.priority);
+  }
   credit = std::max(credit, 1U);
   if (is_valid && get_context().members.take_credit(get_member(), credit)) {
     credit_ = credit;

@@ -126,6 +126,7 @@ struct FrameHeader {
     std::uint16_t credit_window;                    // Replies.
   };
   // How long a bulk frame may wait for others to share its packet. A reply repeats it.
+  // In a conforming request: what the volume's last small one spent outside the shard's media.
   std::uint16_t slack_us = 0;
   // The times are on the shard's clock. See replication/read_lease.h.
   union {

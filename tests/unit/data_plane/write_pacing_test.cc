@@ -70,6 +70,14 @@ TEST(WritePacingTest, ReadsOnFlashKeepTheirBudgetAndTheImportMostOfItsRateWhileT
   EXPECT_LT(iops_min, 70'000) << "the calibration finds about 97,000";
 }
 
+TEST(WritePacingTest, ReadsOnFlashKeepTheirBudgetWhenTheNetworkTakesAThirdOfIt) {
+  ImportScenario scenario(make_flash_profile(1h), kBudget);
+  scenario.cluster.network.set_options({.latency = {160us, 180us, 0}});
+  const ImportScenario::Result result = scenario.measure(1200ms, 1200ms);
+  EXPECT_LE(result.read_p99 / 1us, kBudget / 1us);
+  EXPECT_GT(result.import_bytes_per_second, 70e6);
+}
+
 TEST(WritePacingTest, ImportOnNvmeIsNotPaced) {
   const auto measure_rate = [](Duration victim_budget) {
     ImportScenario scenario(media::kNvmeProfile, victim_budget);

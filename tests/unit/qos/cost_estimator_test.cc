@@ -88,6 +88,19 @@ TEST_F(CostEstimatorTest, DeviceWithinTheBudgetKeepsItsModel) {
   EXPECT_EQ(estimator_->get_sustained_iops(), std::nullopt);
 }
 
+TEST_F(CostEstimatorTest, OverheadOfTheTightestTierTakesAtMostHalfOfItsBudget) {
+  get_latency_ = [this] { return std::chrono::round<Duration>(recent_load_ * 2ms); };
+  const auto measure_load = [this](Duration overhead, Priority priority) {
+    for (int count = 0; count < 2000; ++count) estimator_->record_overhead(overhead, priority);
+    run_for(5s);
+    return run_for(2s);
+  };
+  const double full_load = measure_load(0us, priority_) / 0.9;
+  EXPECT_NEAR(measure_load(400us, get_tier_priority(5ms)) / full_load, 0.9, 0.06);
+  EXPECT_NEAR(measure_load(240us, priority_) / full_load, 0.7, 0.06);
+  EXPECT_NEAR(measure_load(60ms, priority_) / full_load, 0.5, 0.06);
+}
+
 TEST_F(CostEstimatorTest, BudgetThatNoQueueCouldMeetDoesNotSlowTheImport) {
   get_latency_ = [this] { return recent_load_ > 0.1 ? 300us : 100us; };
   priority_ = Priority::kHighest;
