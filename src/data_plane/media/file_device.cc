@@ -52,9 +52,11 @@ class Ring : public io_uring {
     if (result < 0) {
       reactor::throw_system_error("create", "an io_uring (it needs Linux 5.19 or later)", -result);
     }
-    if (!worker_cpus.empty()) {
-      const cpu_set_t cpu_set = reactor::make_cpu_set(worker_cpus);
-      io_uring_register_iowq_aff(this, sizeof cpu_set, &cpu_set);
+    if (worker_cpus.empty()) return;
+    const cpu_set_t cpu_set = reactor::make_cpu_set(worker_cpus);
+    if (const int error = io_uring_register_iowq_aff(this, sizeof cpu_set, &cpu_set); error < 0) {
+      io_uring_queue_exit(this);
+      reactor::throw_system_error("set", "the CPU affinity of io_uring's worker threads", -error);
     }
   }
   Ring(const Ring&) = delete;
