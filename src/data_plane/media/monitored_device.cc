@@ -13,7 +13,7 @@ constexpr Duration kSampleInterval = 100ms;
 // A late sample adds one to the score. The device is slow from when that reaches its maximum, which
 // takes over 80% of late samples, until it is zero, which takes under 50%.
 constexpr int kLateScoreMax = 50;
-constexpr int kTimelyScoreDecrement = 4;
+constexpr int kOnTimeScoreDecrement = 4;
 
 }  // namespace
 
@@ -82,7 +82,7 @@ TimePoint MonitoredDevice::get_probe_time() const {
 }
 
 void MonitoredDevice::Sampler::on_completion(bool is_success) {
-  const int decrement = is_slow ? 1 : kTimelyScoreDecrement;
+  const int decrement = is_slow ? 1 : kOnTimeScoreDecrement;
   late_score = std::clamp(late_score + (is_late ? 1 : -decrement), 0, kLateScoreMax);
   is_slow = is_slow ? late_score > 0 : late_score == kLateScoreMax;
   is_late = false;

@@ -26,7 +26,7 @@ std::string format_space(const api::StoreHeartbeat& store) {
                      config::format_size(store.capacity_bytes));
 }
 
-std::string format_slowness(const api::StoreInfo& store) {
+std::string format_slow_device_suffix(const api::StoreInfo& store) {
   return store.heartbeat.has_slow_device ? ", slow device" : "";
 }
 
@@ -44,7 +44,7 @@ Row format_node(const NodeInfo& node) {
   return {node.name,
           node.failure_domain,
           fmt::format("{}, {}{}", node.is_up ? "up" : "down", to_string(node.state),
-                      format_slowness(total)),
+                      format_slow_device_suffix(total)),
           node.offline_shards.empty()
               ? format_count(node.stores.size())
               : fmt::format("{} of {}", node.stores.size(),
@@ -75,7 +75,7 @@ void print_shard_table(const NodeInfo& node) {
     rows_by_index[store.shard_index] = {
         to_string(store.heartbeat.endpoint), format_count(store.member_count),
         format_space(store.heartbeat),
-        (store.is_draining ? "draining" : "online") + format_slowness(store)};
+        (store.is_draining ? "draining" : "online") + format_slow_device_suffix(store)};
   }
   for (const api::OfflineShard& shard : node.offline_shards)
     rows_by_index[shard.shard_index] = {to_string(shard.endpoint), "-", "-",

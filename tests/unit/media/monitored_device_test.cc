@@ -87,7 +87,7 @@ TEST_F(MonitoredDeviceTest, ThrottledDeviceIsSlowUntilProbesShowItsRecovery) {
   EXPECT_EQ(device->get_next_deadline(), kNever);
 }
 
-TEST_F(MonitoredDeviceTest, SlowWritesCountBesideTimelyReads) {
+TEST_F(MonitoredDeviceTest, SlowWritesCountBesideOnTimeReads) {
   DeviceProfile degraded = kProfile;
   degraded.write_latency *= 50;
   open_device(kProfile, degraded);

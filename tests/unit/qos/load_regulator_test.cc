@@ -36,7 +36,7 @@ TEST_F(LoadRegulatorTest, HigherBaselineAllowsMoreLoadOnlyIfItLasts) {
   EXPECT_EQ(find_load(500us), kLoadMax);
 }
 
-TEST_F(LoadRegulatorTest, TimelyBaselineSamplesRestoreTheTargetWithinSeconds) {
+TEST_F(LoadRegulatorTest, OnTimeBaselineSamplesRestoreTheTargetWithinSeconds) {
   record_baseline(2 * kTarget, 1s);
   EXPECT_FALSE(regulator_.can_meet_target(kTarget));
   record_baseline(200us, 2s);
