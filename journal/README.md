@@ -27,6 +27,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [Selecting the weaker schedulers](weaker-policies.md)
 - [Isolation with real disks and a slow network](isolation-on-disks.md)
 - [Learning the cost of writes and the queue bound](write-cost.md)
+- [A neighbor's p99 on a real disk](disk-pacing.md)
 - [Where a volume's time goes](time-accounting.md)
 - [Metering for bills](metering.md)
 

@@ -106,4 +106,23 @@ fio alone, in seven alternating rounds, leaves little room: at 80% of the disk's
 p99 is 1.44 times that alone, and at the full rate 4 times.
 
 **A weakness.** After a noisy phase the baseline is too high until the next probe. The queue then grows to its maximum, limited
-only by the budget, and the p99 exceeds 1.5 times that of the quiet disk. Comparing with the lowest recent baseline is untried.
+only by the budget, and the p99 exceeds 1.5 times that of the quiet disk.
+[disk-pacing.md](disk-pacing.md) compares with the lowest recent baseline instead.
+
+## At the fleet's fan-in
+
+With 300 clients that behave like databases, the premium volumes' p99 is 0.75 ms without any import. Giving the device
+90% of the budget then misses it. In the remedy, holders report the *overhead* of their last request, its time in queues
+and in the network, and the device gets the budget less 1.25 times the mean. Three runs each:
+
+| | 300 clients: worst p99 ÷ budget | Imports, MiB/s: full; half | Few clients: p99 ÷ budget | Imports |
+|---|---|---|---|---|
+| 90% of the budget | 1.16 to 1.22 | 162 to 164; 42 to 44 | 0.82 to 0.92 | 138 to 142; 18 to 21 |
+| Less the overhead, 90% at most | 0.92 to 0.98 | 103 to 116; 22 to 28 | 0.87 to 0.94 | 142 to 147; 20 to 23 |
+| Less the overhead, 100% at most | 0.93 to 1.00 | 99 to 110; 23 to 24 | 0.91 to 1.00 | 155 to 156; 23 to 26 |
+
+The last row leaves no slack. Half the regulator's gain changed nothing. In another series beside a cluster with `file`
+media, the second row's imports got only 91 to 130 MiB/s with few clients; the cause was not traced.
+
+Admission followed: 83,000 reservable IOPS at first, and 15,000 to 50,000 after the halving. The `flash` profile's costs
+come from the same calibration as a disk's, on simulated time. Only those of `nvme` are computed from its parameters.
