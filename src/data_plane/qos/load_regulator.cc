@@ -61,16 +61,19 @@ void LoadRegulator::record_loaded_sample(Duration latency, Duration target, Dura
                                          TimePoint now) {
   // Optional requests are not the cause of what is still late at the lowest load.
   if (load_ < 2 * kLoadMin) update_baseline(latency, target);
-  // One stall of the device counts once. Timely samples are dropped alike, which avoids a bias.
+  // One stall of the device counts once. On-time samples are dropped alike, which avoids a bias.
   if (now - latency < late_sample_time_) return;
   const Duration interval = std::min(now - sample_time_, kSampleIntervalMax);
   mean_sample_interval_ += (interval - mean_sample_interval_) / kAveragedIntervalCount;
   sample_time_ = now;
 
   const double step = 1.0 * mean_sample_interval_ / kResponseTime;
-  const bool exceeds_limit =
-      latency > (can_meet_target(target) ? std::max<Latency>(target - margin, peak_baseline_)
-                                         : kBaselineFactor * peak_baseline_);
+  // Only the lowest baseline reduces the margin, because one stall raises the others.
+  const Latency limit =
+      can_meet_target(target)
+          ? std::clamp<Latency>(kBaselineFactor * lowest_baseline_, target - margin, target)
+          : kBaselineFactor * peak_baseline_;
+  const bool exceeds_limit = latency > limit;
   if (exceeds_limit ||
       (load_ > 1 && latency > std::min<Latency>(kBaselineFactor * lowest_baseline_, target))) {
     const double gain = on_time_run_length_ < kShortRunLength ? kOutlierRunGain : 1;
