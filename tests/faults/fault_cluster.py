@@ -3,12 +3,14 @@
 `keel dev start` waits for readiness, which a process cannot reach during some faults.
 """
 
+import collections
 import itertools
 import json
 import os
 import re
 import signal
 import subprocess
+import threading
 import time
 import tomllib
 from pathlib import Path
@@ -44,9 +46,15 @@ class Process:
         """Searches the log since the last start."""
         return text.encode() in (self.directory / "log").read_bytes()[self.log_offset:]
 
+    def describe_exit(self):
+        """Returns None unless the process has exited by itself."""
+        if not self.child or self.child.poll() is None:
+            return None
+        last_line = (self.directory / "log").read_text(errors="replace").splitlines()[-1:]
+        return f"{self} exited by itself with {self.child.returncode}, after logging {last_line}"
+
     def check_is_alive(self):
-        assert not self.child or self.child.poll() is None, (
-            f"{self} exited by itself with {self.child.returncode}; see {self.directory}/log")
+        assert not (description := self.describe_exit()), description
 
     def stop(self, signal_number=signal.SIGKILL):
         self.check_is_alive()
@@ -88,6 +96,8 @@ class FaultCluster(DevCluster):
         self.network = network
         self.group_ids = itertools.count(FIRST_GROUP_ID) if network else itertools.repeat(None)
         self.processes = []
+        # By volume name. Held from a change of an assignment until the attach that depends on it.
+        self.assignment_locks = collections.defaultdict(threading.Lock)
 
     def start(self, store_size, **options):
         """`store_size` is None for stores without a limit."""
@@ -179,10 +189,11 @@ class FaultCluster(DevCluster):
     def attach_volume(self, name, *flags, host=0):
         """Also attaches a snapshot. Repeats each command until it succeeds, and returns the URI."""
         volume_name, is_snapshot, _ = name.partition("@")
-        if self.has_assignments:
-            self.repeat_keel("volume", "assign", volume_name, HOST_NAMES[host])
-        return self.repeat_keel(
-            "snapshot" if is_snapshot else "volume", "attach", name, *flags, host=host).strip()
+        with self.assignment_locks[volume_name]:
+            if self.has_assignments:
+                self.repeat_keel("volume", "assign", volume_name, HOST_NAMES[host])
+            return self.repeat_keel(
+                "snapshot" if is_snapshot else "volume", "attach", name, *flags, host=host).strip()
 
     def list_uris(self, first_agent_uri):
         """Returns a volume's URI on each host."""

@@ -3,9 +3,11 @@
 import collections
 import contextlib
 import datetime
+import functools
 import itertools
 import json
 import random
+import re
 import shutil
 import signal
 import time
@@ -343,18 +345,28 @@ class Nemesis:
 
     def unassign_host(self):
         """The host without the lease may still export the volume, and tries to take it by force."""
-        def unassign_and_attach(volume):
-            host = 1 - volume.holder
-            self.repeat_keel("volume", "unassign", volume.name, HOST_NAMES[host])
-            uri = self.cluster.repeat_keel("volume", "attach", volume.name, "--force", host=host,
-                                           final_error="is not assigned")
+        def try_unassign_and_attach(volume, host):
+            with self.cluster.assignment_locks[volume.name]:
+                result = self.cluster.try_keel("volume", "unassign", volume.name, HOST_NAMES[host])
+                if result.returncode != 0:
+                    log_event("     cannot unassign", volume.name, "yet:", result.stderr.strip())
+                    if snapshot := re.search(r'"(\S+@\S+)" is attached on host', result.stderr):
+                        self.cluster.try_keel("snapshot", "detach", snapshot[1], host=host)
+                    return False
+                log_event("     unassigned", volume.name, f"(host {host})")
+                uri = self.cluster.repeat_keel("volume", "attach", volume.name, "--force",
+                                               host=host, final_error="is not assigned")
             with check_promise(Promise.ASSIGNMENTS):
                 assert not uri, f"{HOST_NAMES[host]} has attached {volume.name} after its unassign"
             self.counts["refused_attach_count"] += 1
+            return True
 
         for volume in self.choose_targets(self.volumes):
-            self.count_fault("unassign_host", volume.name, HOST_NAMES[1 - volume.holder])
-            self.commands.append(self.executor.submit(unassign_and_attach, volume))
+            host = 1 - volume.holder
+            self.count_fault("unassign_host", volume.name, HOST_NAMES[host])
+            self.commands.append(self.executor.submit(
+                wait_until, functools.partial(try_unassign_and_attach, volume, host),
+                f"{volume.name} is unassigned from {HOST_NAMES[host]}"))
 
     def change_rates(self):
         volume = self.generator.choice(self.volumes)

@@ -141,6 +141,9 @@ def run_faults(options):
     except Violation as violation:
         traceback.print_exc()
         print_cluster_state(cluster, volumes)
+        # A command may time out on a dead process before the next check of the processes.
+        violations += [Violation(Promise.RECOVERY, description).to_json()
+                       for process in cluster.processes if (description := process.describe_exit())]
         violations.append(violation.to_json())
     statistics, history_violations = finish_volumes(volumes)
     # A violation in a history also fails the next command to its recorder.
