@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "data_plane/qos/rate_tag.h"
+#include "data_plane/qos/rate_window.h"
 #include "data_plane/qos/settings.h"
 
 namespace keel::qos {
@@ -27,8 +28,9 @@ class ArrivalCurve {
 
   // Returns when the next request of that size conforms. Large requests do not delay small ones.
   TimePoint get_conforming_time(bool is_small) const {
-    const RateTag& tag = (is_small ? small_requests_ : all_requests_).tag;
-    return tag.has_rate() ? tag.get_time() : kNever;
+    const TokenBucket& bucket = is_small ? small_requests_ : all_requests_;
+    if (!bucket.tag.has_rate()) return kNever;
+    return std::max(bucket.tag.get_time(), bucket.window.get_excess_end());
   }
 
   // Charges `block_count` blocks of a request, and returns whether they conform.
@@ -49,16 +51,21 @@ class ArrivalCurve {
     void set_limits(double blocks_per_second, std::uint32_t burst_block_count) {
       tag.set_rate(blocks_per_second);
       burst_time = std::min(tag.get_duration(burst_block_count), kBurstTimeMax);
+      window.set_limit(static_cast<std::uint64_t>(blocks_per_second * ((burst_time + 1.0s) / 1s)));
     }
     // Returns whether the bucket held the blocks, apart from those of one small request.
     bool charge(std::uint32_t block_count, TimePoint now) {
       tag.charge(block_count, now - burst_time);
       const Duration debt = tag.get_time() - now;
       tag.cancel_debt_after(now + kDebtMax);
-      return tag.has_rate() && debt <= tag.get_duration(std::min(block_count, kSmallBlockCountMax));
+      window.record_units(block_count, now);
+      return tag.has_rate() && now >= window.get_excess_end() &&
+             debt <= tag.get_duration(std::min(block_count, kSmallBlockCountMax));
     }
 
     RateTag tag;
+    // The debt is bounded, so the bucket alone would refill between bursts of any size.
+    RateWindow window;
     Duration burst_time{};
   };
 

@@ -52,6 +52,18 @@ TEST(ArrivalCurveTest, BurstsOf64RequestsOf16KiBConformAtTheFullReservation) {
   }
 }
 
+TEST(ArrivalCurveTest, BurstsAboveTheReservationDoNotConformInPart) {
+  ArrivalCurve curve = make_curve({.reservation_iops = 1000});
+  for (TimePoint now = kStart; now < kStart + 5s; now += 100ms) {
+    const bool is_settled = now >= kStart + 1s;
+    EXPECT_TRUE(!is_settled || curve.get_conforming_time(true) > now);
+    int conforming_count = 0;
+    for (int index = 0; index < 250; ++index)
+      conforming_count += curve.record_request(1, true, now) ? 1 : 0;
+    EXPECT_TRUE(!is_settled || conforming_count == 0) << conforming_count;
+  }
+}
+
 TEST(ArrivalCurveTest, LargeRequestsLoseOnlyTheirOwnConformance) {
   ArrivalCurve curve = make_curve({.reservation_iops = 8000});
   for (int index = 0; index < 4; ++index) EXPECT_TRUE(curve.record_request(256, false, kStart));
