@@ -77,9 +77,12 @@ void Checkpointer::import_blocks(ImportOperation& operation) {
   request_checkpoint();
 }
 
-void Checkpointer::poll(TimePoint now) {
+void Checkpointer::start_timers(TimePoint now) {
   if (std::exchange(is_scheduled_, false)) idle_deadline_ = now + kCheckpointDelay;
   if (needs_timer()) garbage_deadline_ = now + kCheckpointDelay;
+}
+
+void Checkpointer::poll(TimePoint now) {
   if (!store_.runner.is_idle() || get_deadline() > now) return;
   // Lone writes take a log block each. See journal/lone-requests.md.
   const LogWriter& log = store_.log_writer;

@@ -23,6 +23,8 @@ class Checkpointer {
 
   // Returns when the next checkpoint is due, provided that none is running.
   TimePoint get_deadline() const;
+  // Turns the calls of schedule() and new garbage into deadlines. It must precede poll().
+  void start_timers(TimePoint now);
   // Starts a checkpoint if one is due and none is running.
   void poll(TimePoint now);
 

@@ -159,6 +159,7 @@ class DeviceStore final : public Store {
     if (has_worked) store_.runner.wake();
     if (has_failed()) return true;
 
+    if (is_open_) checkpointer_.start_timers(now);
     if (includes_background) has_worked |= poll_background(now);
     if (is_open_ && (is_resized || store_.allocator.has_new_demand())) {
       store_.allocator.grow_device();
