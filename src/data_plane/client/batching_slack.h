@@ -24,7 +24,7 @@ class BatchingSlack {
 
  private:
   static constexpr int kSampleCount = 32;
-  static constexpr int kQueueTimeDivisor = 8;
+  static constexpr int kQueueTimeDivisor = 4;
 
   Duration mean_queue_time_{};
 };

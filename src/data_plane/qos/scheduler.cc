@@ -20,8 +20,9 @@ constexpr Duration kScaledPauseMax = 50ms;
 // How far service outside a phase can postpone that phase. The bounds keep a false counter from
 // overflowing a tag, and past excess from starving a volume whose load moves. The first is below
 // the margin of one second, so the window in which the load moves still meets the reservation.
-// A large reservation gets less, and so keeps most of that margin for stalls.
-constexpr Duration kShiftedDebtMax = 40ms;
+// A large reservation gets less, and so keeps most of that margin for stalls. Together with
+// kTurnLeadMax, it also bounds the wait of a request on a saturated shard.
+constexpr Duration kShiftedDebtMax = 20ms;
 constexpr Duration kShiftedDebtMin = 5ms;
 constexpr std::uint64_t kShiftedDebtRequestCount = 64;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;

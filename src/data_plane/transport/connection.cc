@@ -22,6 +22,8 @@ constexpr std::uint64_t kStepFrameCount = 64;
 constexpr std::uint32_t kBatchFrameCountMax = 30;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kRepeatTimeout = 500us;
+// Output that has been due for longer than this waits for the core, and not for a batch.
+constexpr Duration kSendDelayMax = 2ms;
 
 // Other frames are rare, and failure detection and failover wait for them.
 bool is_batchable(MessageType type) {
@@ -80,7 +82,7 @@ void Connection::disconnect() {
 
 bool Connection::is_waiting_for_core() const {
   return receive_job_.is_linked() || (route_ && route_->get_port().has_backlog()) ||
-         (send_job_.is_linked() && scheduler_.get_time() - batch_.start_time > 2 * kSlackMax);
+         (send_job_.is_linked() && scheduler_.get_time() - batch_.slack_end > kSendDelayMax);
 }
 
 // ---- Input ----

@@ -30,7 +30,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
  public:
   // The largest payload that passes through the TCP stack as one packet, with room for IPv6.
   static constexpr std::size_t kPacketBytes = (64 << 10) - 128;
-  static constexpr Duration kSlackMax = 1ms;  // See wire::FrameHeader::slack_us.
+  static constexpr Duration kSlackMax = 4ms;  // See wire::FrameHeader::slack_us.
 
   // The connection stops receiving while more than `unsent_bytes_max` wait for the peer to read.
   Connection(ConnectionContext& context, std::size_t unsent_bytes_max);
