@@ -203,6 +203,9 @@ TEST_F(SnapshotScheduleTest, RebuiltCloneDoesNotShareABlockThatItsParentHasLost)
   delete_snapshot();
   cluster_.run_for(3s);
   corrupt_data_blocks(a_);
+  // Reads alternate between the replicas, and the repair needs B to be reachable.
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(read(clone, kX), x1_);
+  wait_until([&] { return context_.get_probe_count(Probe::kBlockRepaired) > 0; });
   for (const SimulatedNode* node : {&b_, &c_}) partition(h3_.get_host(), node->get_host());
   EXPECT_EQ(read(clone, kX), x1_);
   write(first_, kY);  // A relative without data would be no source of an import.
