@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 
@@ -82,9 +83,31 @@ TrackedVolume& Cluster::create_volume(api::CreateVolumeRequest request, Register
   return volume;
 }
 
+TrackedVolume& Cluster::draw_volume() {
+  return *std::next(volumes_.begin(), context_.random.draw_below(volumes_.size()));
+}
+
 TrackedVolume& Cluster::add_reader(const TrackedVolume& parent, std::string_view snapshot_name) {
-  return readers_.emplace_back(context_, fmt::format("{}@{}", parent.name, snapshot_name),
-                               parent.layout);
+  const std::string& name = control_plane_.get_state().get_current_volume(get_record(parent)).name;
+  return readers_.emplace_back(context_, fmt::format("{}@{}", name, snapshot_name), parent.layout);
+}
+
+TrackedVolume& Cluster::roll_back_volume(TrackedVolume& volume,
+                                         const controller::SnapshotRecord& snapshot) {
+  const api::RollbackRequest request{get_record(volume).volume_id, snapshot.volume_id,
+                                     snapshot.snapshot_id,
+                                     fmt::format("rollback{}", predecessors_.size())};
+  control_plane_.execute(
+      [&](const auto& logic) { return controller::plan_rollback(logic, request); });
+  const auto entry = std::ranges::find(volumes_, volume.name, &TrackedVolume::name);
+  TrackedVolume& successor = *volumes_.emplace(entry, context_, volume.name, volume.layout);
+  predecessors_.splice(predecessors_.end(), volumes_, entry);
+  volume.name = controller::format_predecessor_name(request.volume_id);
+  volume.on_acknowledgement = nullptr;
+  context_.trace("{}: rolled back to snapshot_id={}; it was {}", successor.name,
+                 to_integer(request.snapshot_id), volume.name);
+  context_.record_probe(Probe::kVolumeRolledBack, kControllerHost);
+  return successor;
 }
 
 void Cluster::update_volume(const TrackedVolume& volume, api::UpdateVolumeRequest request) {
@@ -103,6 +126,10 @@ void Cluster::update_volume(const TrackedVolume& volume, api::UpdateVolumeReques
 
 const controller::VolumeRecord& Cluster::get_record(const TrackedVolume& volume) const {
   return control_plane_.get_state().get_volume(volume.name);
+}
+
+const controller::VolumeRecord* Cluster::find_record(const TrackedVolume& volume) const {
+  return control_plane_.get_logic_context().find_volume(volume.name);
 }
 
 SimulatedNode& Cluster::get_store_node(StoreId store_id) {
@@ -189,7 +216,7 @@ void Cluster::plan_repairs() {
 
 void Cluster::hold_repair_leases(const std::vector<wire::Lease>& leases) {
   for (const auto& session : repair_client_.get_sessions()) {
-    const VolumeId volume_id = get_record(session->get_volume()).volume_id;
+    const VolumeId volume_id = session->find_attached_volume()->get_report().volume_id;
     const auto lease = std::ranges::find(leases, volume_id, &wire::Lease::volume_id);
     if (lease == leases.end() || lease->lease_epoch != session->get_epoch()) {
       session->start_detach(kRepairDetachTimeout);
@@ -200,7 +227,10 @@ void Cluster::hold_repair_leases(const std::vector<wire::Lease>& leases) {
       continue;
     }
     const std::string& name = control_plane_.get_state().find_volume(lease.volume_id)->name;
-    repair_client_.create_session(*std::ranges::find(volumes_, name, &TrackedVolume::name))
+    const bool is_predecessor = name == controller::format_predecessor_name(lease.volume_id);
+    repair_client_
+        .create_session(*std::ranges::find(is_predecessor ? predecessors_ : volumes_, name,
+                                           &TrackedVolume::name))
         .start_holding(lease);
   }
 }

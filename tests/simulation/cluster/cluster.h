@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <vector>
@@ -33,7 +34,10 @@ class Cluster {
   ControlPlane& get_control_plane() { return control_plane_; }
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   std::deque<SimulatedClient>& get_clients() { return clients_; }
-  std::deque<TrackedVolume>& get_volumes() { return volumes_; }
+  std::list<TrackedVolume>& get_volumes() { return volumes_; }
+  TrackedVolume& draw_volume();
+  // Includes the volumes that rollbacks have replaced.
+  std::size_t get_created_volume_count() const { return volumes_.size() + predecessors_.size(); }
   std::vector<HostId> list_hosts() const;
 
   // The size defaults to that of `layout`.
@@ -41,9 +45,14 @@ class Cluster {
   // Returns the volume through which a session attaches a snapshot. It has a record only while it
   // is attached, and get_volumes() omits it.
   TrackedVolume& add_reader(const TrackedVolume& parent, std::string_view snapshot_name);
+  // Returns the successor, which takes the name of `volume` and its position in get_volumes().
+  // `volume` keeps a record only while it has snapshots. Throws Error if the controller refuses.
+  TrackedVolume& roll_back_volume(TrackedVolume& volume,
+                                  const controller::SnapshotRecord& snapshot);
   // Does nothing if the controller refuses.
   void update_volume(const TrackedVolume& volume, api::UpdateVolumeRequest request);
   const controller::VolumeRecord& get_record(const TrackedVolume& volume) const;
+  const controller::VolumeRecord* find_record(const TrackedVolume& volume) const;
   // Returns the node that has or had `store_id`.
   SimulatedNode& get_store_node(StoreId store_id);
   // Returns the clients' sessions of `volume` that hold a lease, current or not.
@@ -69,7 +78,8 @@ class Cluster {
   Context& context_;
   const ClusterOptions options_;
   ControlPlane control_plane_;
-  std::deque<TrackedVolume> volumes_;
+  std::list<TrackedVolume> volumes_;
+  std::list<TrackedVolume> predecessors_;
   std::deque<TrackedVolume> readers_;
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedClient> clients_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
 
 namespace keel::simulation {
 namespace {
@@ -64,7 +65,10 @@ bool LeaseSession::is_holding() const {
 bool LeaseSession::is_current() const {
   if (!attached_ || !has_application_) return false;
   ControlPlane& control_plane = environment_.control_plane;
-  const controller::VolumeRecord& record = control_plane.get_state().get_volume(volume_.name);
+  const controller::VolumeRecord* const found_record =
+      control_plane.get_logic_context().find_volume(volume_.name);
+  if (found_record == nullptr) return false;  // A predecessor without snapshots.
+  const controller::VolumeRecord& record = *found_record;
   const std::optional<LeaseEpoch> attach_epoch = attached_->get_report().attach_epoch;
   return record.provenance == controller::Provenance::kVerified &&
          !control_plane.has_later_attach(record.volume_id, lease_epoch_) &&
@@ -76,6 +80,10 @@ bool LeaseSession::is_current() const {
 bool LeaseSession::may_be_fenced() const {
   const wire::LeaseReport report = attached_->get_report();
   ControlPlane& control_plane = environment_.control_plane;
+  // A predecessor is deleted with its last snapshot, also during its repair.
+  if (volume_.name == controller::format_predecessor_name(report.volume_id) &&
+      control_plane.get_state().find_volume(report.volume_id) == nullptr)
+    return true;
   if (!report.attach_epoch) return control_plane.is_superseded(report.volume_id, lease_epoch_);
   // A restore loses a standby, and an attach that has reached no member.
   const bool may_be_lost = control_plane.was_in_standby(report.volume_id, *report.attach_epoch) ||

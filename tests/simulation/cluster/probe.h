@@ -56,6 +56,7 @@ namespace keel::simulation {
   X(kShardDrained, "drain of a single shard started")                              \
   X(kHostUnassigned, "volume unassigned from a host")                              \
   X(kDatabaseRestored, "database restored from a backup")                          \
+  X(kVolumeRolledBack, "volume rolled back to a snapshot")                         \
   X(kVolumeGrown, "volume grown")                                                  \
   X(kIncreaseAfterMoves, "increase granted after moves")                           \
   X(kTransactionConflict, "control transaction conflicted")                        \

@@ -19,7 +19,7 @@ struct TrackedVolume {
   TrackedVolume(const TrackedVolume&) = delete;
   TrackedVolume& operator=(const TrackedVolume&) = delete;
 
-  const std::string name;
+  std::string name;  // A rollback renames the volume that it replaces.
   const RegisterLayout layout;
   HistoryChecker history;
   bool may_run_out_of_space = false;

@@ -173,9 +173,7 @@ SimulatedClient& FaultInjector::choose_client() {
                             &SimulatedClient::get_host);
 }
 
-TrackedVolume& FaultInjector::choose_volume() {
-  return choose_element(cluster_.get_volumes(), random_);
-}
+TrackedVolume& FaultInjector::choose_volume() { return cluster_.draw_volume(); }
 
 void FaultInjector::block_hosts(HostId host, const std::vector<HostId>& peers, Duration duration) {
   const int direction = random_.draw_from({-1, 0, 0, 0, 1});

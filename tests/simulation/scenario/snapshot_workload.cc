@@ -56,10 +56,11 @@ bool SnapshotWorkload::check_redundancy() {
 void SnapshotWorkload::run_action() {
   if (is_stopped_) return;
   update_snapshots();
-  const std::uint64_t choice = context_.random.draw_below(4);
+  const std::uint64_t choice = context_.random.draw_below(5);
   try {
     if (choice < 2 || snapshots_.empty()) return create_snapshot();
     TrackedSnapshot& snapshot = draw_snapshot();
+    if (choice == 4) return start_rollback(snapshot);
     choice == 2 ? clone_snapshot(snapshot) : delete_snapshot(snapshot);
   } catch (const Error& refusal) {
     context_.trace("{}", refusal.what());
@@ -71,8 +72,7 @@ SnapshotWorkload::TrackedSnapshot& SnapshotWorkload::draw_snapshot() {
 }
 
 void SnapshotWorkload::create_snapshot() {
-  std::deque<TrackedVolume>& volumes = cluster_.get_volumes();
-  TrackedVolume& volume = volumes[context_.random.draw_below(volumes.size())];
+  TrackedVolume& volume = cluster_.draw_volume();
   const std::string name = fmt::format("snapshot{}", request_count_++);
   cluster_.get_control_plane().execute([&](const auto& logic) {
     return controller::plan_snapshot_creation(logic, {volume.name, name, name}, 0);
@@ -91,12 +91,16 @@ void SnapshotWorkload::clone_snapshot(TrackedSnapshot& snapshot) {
       cluster_.get_volumes().size() == kVolumeCountMax || check_copies(snapshot) == 0) {
     return;
   }
-  const std::string origin =
-      fmt::format("{}@{}", snapshot.volume.name, find_record(snapshot)->name);
+  const std::string origin = controller::format_snapshot_name(
+      cluster_.get_control_plane().get_state(), *find_record(snapshot));
   TrackedVolume& clone =
       cluster_.create_volume({.reservation_iops = 0, .origin = origin}, snapshot.volume.layout);
   context_.trace("{}: is a clone of {}", clone.name, origin);
-  clone.history.start_from(snapshot.contents, cluster_.get_volumes().size() * 1'000'000);
+  start_clone(clone, snapshot);
+}
+
+void SnapshotWorkload::start_clone(TrackedVolume& clone, const TrackedSnapshot& snapshot) {
+  clone.history.start_from(snapshot.contents, cluster_.get_created_volume_count() * 1'000'000);
   on_clone_(clone);
 }
 
@@ -124,8 +128,9 @@ void SnapshotWorkload::update_snapshots() {
 
 const controller::SnapshotRecord* SnapshotWorkload::find_record(
     const TrackedSnapshot& snapshot) const {
-  const auto& records = cluster_.get_control_plane().get_state().get_snapshots(
-      cluster_.get_record(snapshot.volume).volume_id);
+  const controller::VolumeRecord* const volume = cluster_.find_record(snapshot.volume);
+  if (volume == nullptr) return nullptr;
+  const auto& records = cluster_.get_control_plane().get_state().get_snapshots(volume->volume_id);
   const auto entry = records.find(snapshot.snapshot_id);
   return entry == records.end() ? nullptr : &entry->second;
 }

@@ -8,8 +8,9 @@
 
 namespace keel::simulation {
 
-// Takes, clones and deletes snapshots at random. It reads each snapshot from recovered disks, and
-// checks that it is crash-consistent and never changes. A clone's history starts with its contents.
+// Takes, clones, rolls back to and deletes snapshots at random. It reads each snapshot from
+// recovered disks, and checks that it is crash-consistent and never changes. The history of a clone
+// or of a rolled-back volume starts with its contents.
 class SnapshotWorkload {
  public:
   SnapshotWorkload(Cluster& cluster, const Scenario& scenario, Workload& workload,
@@ -42,6 +43,10 @@ class SnapshotWorkload {
   TrackedSnapshot& draw_snapshot();
   void create_snapshot();
   void clone_snapshot(TrackedSnapshot& snapshot);
+  void start_clone(TrackedVolume& clone, const TrackedSnapshot& snapshot);
+  // These two are in rollback_workload.cc.
+  void start_rollback(const TrackedSnapshot& snapshot);
+  void try_rollback(const TrackedVolume& owner, SnapshotId snapshot_id, int attempt_count);
   void delete_snapshot(TrackedSnapshot& snapshot);
   // Checks the snapshots that have just completed, and forgets the deleted ones.
   void update_snapshots();

@@ -13,10 +13,7 @@ void Workload::start(Duration period) {
   }
 }
 
-void Workload::submit_burst() {
-  std::deque<TrackedVolume>& volumes = cluster_.get_volumes();
-  submit_burst(volumes[random_.draw_below(volumes.size())]);
-}
+void Workload::submit_burst() { submit_burst(cluster_.draw_volume()); }
 
 void Workload::submit_burst(const TrackedVolume& volume) {
   for (LeaseSession* session : cluster_.list_holders(volume)) {

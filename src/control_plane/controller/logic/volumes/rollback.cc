@@ -86,6 +86,10 @@ const VolumeRecord& get_rollback_volume(const Context& context,
   return context.state.get_current_volume(select_volume(context, "", request.snapshot_volume_id));
 }
 
+std::string format_predecessor_name(VolumeId volume_id) {
+  return "predecessor-" + api::format_volume_id(volume_id);
+}
+
 VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
                            const std::string& request_id) {
   VolumeRecord successor{.name = volume.name,
@@ -102,7 +106,7 @@ VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
                          .io = {.totals = std::exchange(volume.io.totals, {})},
                          .lineage = LineageRecord{volume.get_lineage_id(), request_id},
                          .host_names = std::exchange(volume.host_names, {})};
-  volume.name = "predecessor-" + api::format_volume_id(volume.volume_id);
+  volume.name = format_predecessor_name(volume.volume_id);
   volume.size_bytes = volume.get_granted_allocation().size_bytes;
   volume.interim_allocation.reset();
   volume.overrides.reservation_iops = volume.qos.reservation_iops = 0;

@@ -15,6 +15,7 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
 const VolumeRecord& get_rollback_volume(const Context& context,
                                         const api::RollbackRequest& request);
 
+std::string format_predecessor_name(VolumeId volume_id);
 // Turns `volume` into a predecessor, and returns its successor without an origin or stripes.
 VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
                            const std::string& request_id);
