@@ -75,11 +75,16 @@ std::string read_secret_file(const std::filesystem::path& path) {
 }
 
 void write_private_file(const std::filesystem::path& path, std::string_view contents) {
+  write_private_file(path, [contents](const PartWriter& write_part) { write_part(contents); });
+}
+
+void write_private_file(const std::filesystem::path& path,
+                        const std::function<void(const PartWriter&)>& write_parts) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = check_call(mkostemp(temporary_path.data(), O_CLOEXEC), "write", path);
   const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
   absl::Cleanup remove_file = [&temporary_path] { unlink(temporary_path.c_str()); };
-  write_and_sync(descriptor, path, contents);
+  write_parts(std::bind_front(write_and_sync, descriptor, path));
   check_call(rename(temporary_path.c_str(), path.c_str()), "replace", path);
   std::move(remove_file).Cancel();
   sync_directory(std::filesystem::absolute(path).parent_path());

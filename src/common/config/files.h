@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,11 @@ std::string read_secret_file(const std::filesystem::path& path);
 
 // Replaces the file atomically and durably. Only its owner may read it.
 void write_private_file(const std::filesystem::path& path, std::string_view contents);
+// The same for contents that `write_parts` passes to its argument. Each part is synced before the
+// next, so that a large file does not delay another program's sync behind all its pages.
+using PartWriter = std::function<void(std::string_view part)>;
+void write_private_file(const std::filesystem::path& path,
+                        const std::function<void(const PartWriter&)>& write_parts);
 
 // Appends durably to an existing file. After an error the file may end with a part of `contents`.
 void append_to_file(const std::filesystem::path& path, std::string_view contents);

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +19,16 @@ using Sha256 = std::array<std::uint8_t, 32>;
 std::string generate_random_hex(std::size_t byte_count = kSecretBytes);
 // Returns a bearer token. Its prefix lets secret scanners recognize it.
 std::string generate_token();
+
+class Sha256Hasher {
+ public:
+  Sha256Hasher();
+  void add_text(std::string_view text);
+  Sha256 finish_digest();
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_;
+};
 
 Sha256 compute_sha256(std::string_view text);
 std::string format_hex(std::span<const std::uint8_t> bytes);

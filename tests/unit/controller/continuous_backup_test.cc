@@ -33,6 +33,15 @@ TEST_F(ContinuousBackupTest, FileThatEndsAnywhereInAnIncrementHasOneRevision) {
   }
 }
 
+TEST_F(ContinuousBackupTest, FileOfSeveralPartsKeepsEveryKeyAndValue) {
+  Backup backup = base;
+  for (char index = 0; index < 12; ++index)
+    backup.records["tenants/\"\\\té" + std::to_string(index)] = std::string(1 << 20, index);
+  const std::uint64_t byte_count = save_backup_file(backup, path);
+  EXPECT_EQ(byte_count, file_size(path));
+  EXPECT_TRUE(load_backup_file(path).records == backup.records);
+}
+
 TEST_F(ContinuousBackupTest, DamageBeforeTheLastIncrementIsReported) {
   save_backup_file(base, path);
   append_backup_increment({Revision{2}, 0, {{"tenants/b", "2"}}}, path);

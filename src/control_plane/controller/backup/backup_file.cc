@@ -1,6 +1,7 @@
 #include "control_plane/controller/backup/backup_file.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -18,6 +19,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::uint32_t kBackupVersion = 1;
+constexpr std::size_t kPartBytes = 4 << 20;
 
 std::string compute_hash(std::string_view text) {
   return security::format_hex(security::compute_sha256(text));
@@ -27,15 +29,32 @@ std::string compute_hash(std::string_view text) {
   throw Error(StatusCode::kInvalidArgument, fmt::format("{} {}", path.native(), reason));
 }
 
-std::string encode_backup(const Backup& backup) {
-  Json encoded_records = Json::object();
-  for (const auto& [key, value] : backup.records) encoded_records[key] = absl::Base64Escape(value);
-  const std::string records = encoded_records.dump();
+// Passes the JSON object of the records to `write_part` in parts of about kPartBytes.
+void encode_records(const Backup& backup, const config::PartWriter& write_part) {
+  std::string part = "{";
+  const char* separator = "";
+  for (const auto& [key, value] : backup.records) {
+    absl::StrAppend(&part, std::exchange(separator, ","), Json(key).dump(), ":\"",
+                    absl::Base64Escape(value), "\"");
+    if (part.size() < kPartBytes) continue;
+    write_part(part);
+    part.clear();
+  }
+  write_part(part + "}");
+}
+
+// The records are encoded twice, because their hash precedes them, and the text of a fleet's
+// records would take hundreds of MiB.
+void encode_backup(const Backup& backup, const config::PartWriter& write_part) {
+  security::Sha256Hasher hasher;
+  encode_records(backup, std::bind_front(&security::Sha256Hasher::add_text, &hasher));
   const Json header{{"keel_backup_version", kBackupVersion},
                     {"revision", backup.revision},
                     {"time_us", backup.time_us},
-                    {"sha256", compute_hash(records)}};
-  return fmt::format("{}\n{}\n", header.dump(), records);
+                    {"sha256", security::format_hex(hasher.finish_digest())}};
+  write_part(header.dump() + "\n");
+  encode_records(backup, write_part);
+  write_part("\n");
 }
 
 // Reads the line after `header`. Returns nothing if either is damaged.
@@ -43,8 +62,11 @@ std::optional<Backup> read_backup(const Json& header, std::istream& file) {
   std::string line;
   std::getline(file, line);
   if (!header.contains("sha256") || header["sha256"] != compute_hash(line)) return std::nullopt;
-  Backup backup{header.at("revision"), header.at("time_us"), Json::parse(line)};
-  for (auto& [key, value] : backup.records) absl::Base64Unescape(std::string{value}, &value);
+  Backup backup{header.at("revision"), header.at("time_us")};
+  Json records = Json::parse(std::exchange(line, {}));
+  // Each value's text is freed once it is decoded.
+  for (auto& [key, value] : records.get_ref<Json::object_t&>())
+    absl::Base64Unescape(std::exchange(value, nullptr).get<std::string>(), &backup.records[key]);
   return backup;
 }
 
@@ -72,13 +94,14 @@ bool Backup::has_complete_cluster() const {
 }
 
 std::uint64_t save_backup_file(const Backup& backup, const std::filesystem::path& path) {
-  const std::string text = encode_backup(backup);
-  config::write_private_file(path, text);
-  return text.size();
+  config::write_private_file(
+      path, [&](const config::PartWriter& write_part) { encode_backup(backup, write_part); });
+  return std::filesystem::file_size(path);
 }
 
 std::uint64_t append_backup_increment(const Backup& increment, const std::filesystem::path& path) {
-  const std::string text = encode_backup(increment);
+  std::string text;
+  encode_backup(increment, [&](std::string_view part) { text += part; });
   config::append_to_file(path, text);
   return text.size();
 }
