@@ -1,21 +1,41 @@
 #include "data_plane/wire/capability.h"
 
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 
 #include "common/base/assert.h"
 
 namespace keel::wire {
 namespace {
 
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+MacContext create_hmac_context() {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> mac{
+      EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr), EVP_MAC_free};
+  KEEL_ASSERT(mac != nullptr);
+  MacContext context{EVP_MAC_CTX_new(mac.get()), EVP_MAC_CTX_free};
+  std::string digest_name = OSSL_DIGEST_NAME_SHA2_256;
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+      OSSL_PARAM_construct_end()};
+  KEEL_ASSERT(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
+  return context;
+}
+
 Digest compute_hmac(const Digest& key, Bytes message) {
+  // HMAC() would look up both algorithms under a global lock, which costs more than the hashing.
+  thread_local const MacContext context = create_hmac_context();
   Digest digest;
-  KEEL_ASSERT(HMAC(EVP_sha256(), key.data(), key.size(),
-                   reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                   digest.data(), nullptr) != nullptr);
+  KEEL_ASSERT(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
+              EVP_MAC_update(context.get(), reinterpret_cast<const unsigned char*>(message.data()),
+                             message.size()) == 1 &&
+              EVP_MAC_final(context.get(), digest.data(), nullptr, digest.size()) == 1);
   return digest;
 }
 
