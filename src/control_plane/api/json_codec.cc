@@ -14,29 +14,28 @@ void JsonPath::reject_value(std::string_view expectation) const {
               fmt::format("invalid JSON value at ${}: expected {}", text, expectation));
 }
 
-Json parse_json(std::string_view text) {
+JsonArena::Value parse_json(std::string_view text) {
   try {
-    return Json::parse(text);
+    return JsonArena::Value::parse(text);
   } catch (const Json::exception& error) {
     throw Error(StatusCode::kInvalidArgument, fmt::format("malformed JSON: {:.200}", error.what()));
   }
 }
 
-std::string read_hexadecimal(const std::string& text, const JsonPath& path,
-                             std::size_t byte_count) {
+std::string read_hexadecimal(std::string_view text, const JsonPath& path, std::size_t byte_count) {
   if (text.size() != 2 * byte_count || !std::all_of(text.begin(), text.end(), absl::ascii_isxdigit))
     path.reject_value(fmt::format("{} hexadecimal digits", 2 * byte_count));
-  return absl::HexStringToBytes(text);
+  return absl::HexStringToBytes({text.data(), text.size()});
 }
 
-std::uint64_t read_identifier(const std::string& text, const JsonPath& path) {
+std::uint64_t read_identifier(std::string_view text, const JsonPath& path) {
   std::uint64_t identifier = 0;
   for (const unsigned char byte : read_hexadecimal(text, path, sizeof(identifier)))
     identifier = identifier << 8 | byte;
   return identifier;
 }
 
-Endpoint read_endpoint(const std::string& text, const JsonPath& path) {
+Endpoint read_endpoint(std::string_view text, const JsonPath& path) {
   try {
     return text.empty() ? Endpoint{} : parse_endpoint(text);
   } catch (const Error&) {

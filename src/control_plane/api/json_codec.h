@@ -17,6 +17,7 @@
 #include "common/base/endpoint.h"
 #include "common/base/ids.h"
 #include "control_plane/api/json.h"
+#include "control_plane/api/json_arena.h"
 #include "control_plane/api/json_schema.h"
 
 // Derives a struct's JSON encoder, decoder and schema from one list of its fields. Unlike
@@ -71,10 +72,10 @@ struct JsonPath {
   [[noreturn]] void reject_value(std::string_view expectation) const;
 };
 
-Json parse_json(std::string_view text);
-std::string read_hexadecimal(const std::string& text, const JsonPath& path, std::size_t byte_count);
-std::uint64_t read_identifier(const std::string& text, const JsonPath& path);
-Endpoint read_endpoint(const std::string& text, const JsonPath& path);
+JsonArena::Value parse_json(std::string_view text);
+std::string read_hexadecimal(std::string_view text, const JsonPath& path, std::size_t byte_count);
+std::uint64_t read_identifier(std::string_view text, const JsonPath& path);
+Endpoint read_endpoint(std::string_view text, const JsonPath& path);
 
 std::uint64_t read_integer(const auto& json, const JsonPath& path, std::uint64_t maximum) {
   if (!json.is_number_unsigned() || json.template get<std::uint64_t>() > maximum)
@@ -82,9 +83,9 @@ std::uint64_t read_integer(const auto& json, const JsonPath& path, std::uint64_t
   return json.template get<std::uint64_t>();
 }
 
-const std::string& read_string(const auto& json, const JsonPath& path) {
+std::string_view read_string(const auto& json, const JsonPath& path) {
   if (!json.is_string()) path.reject_value("a string");
-  return json.template get_ref<const std::string&>();
+  return json.template get_ref<const JsonArena::String&>();
 }
 
 // Values that use all 64 bits are strings, because many JSON readers round numbers above 2^53.
@@ -110,7 +111,8 @@ concept ByteArray = Array<T> && std::same_as<typename T::value_type, std::uint8_
 enum class Layout : std::uint8_t { kNamed, kPositional };
 
 template <Layout kLayout = Layout::kNamed, typename T>
-Json write_value(const T& value) {
+JsonArena::Value write_value(const T& value) {
+  using Value = JsonArena::Value;
   if constexpr (std::is_integral_v<T> || std::same_as<T, std::string>) {
     return value;
   } else if constexpr (Identifier<T> && kLayout == Layout::kNamed) {
@@ -124,27 +126,28 @@ Json write_value(const T& value) {
   } else if constexpr (ByteArray<T>) {
     return absl::BytesToHexString({reinterpret_cast<const char*>(value.data()), value.size()});
   } else if constexpr (Vector<T> || Array<T>) {
-    Json array = Json::array();
+    Value::array_t array;
+    array.reserve(value.size());
     for (const auto& element : value) array.push_back(write_value<kLayout>(element));
     return array;
   } else if constexpr (Optional<T>) {
-    return value ? write_value<kLayout>(*value) : Json{};
+    return value ? write_value<kLayout>(*value) : Value{};
   } else if constexpr (kLayout == Layout::kPositional) {
     std::size_t field_count = 0;
     JsonFields<T>::visit(value, [&](const char*, const auto&) { ++field_count; });
-    Json::array_t array;
+    Value::array_t array;
     array.reserve(field_count);
     JsonFields<T>::visit(value, [&](const char*, const auto& field) {
       array.push_back(write_value<kLayout>(field));
     });
     return array;
   } else {
-    Json object = Json::object();
+    Value::object_t object;
     JsonFields<T>::visit(value, [&]<typename Field>(const char* key, const Field& field) {
       if constexpr (!Optional<Field>) {
-        object[key] = write_value(field);
+        object.emplace(key, write_value(field));
       } else if (field) {
-        object[key] = write_value(*field);
+        object.emplace(key, write_value(*field));
       }
     });
     return object;
@@ -272,13 +275,16 @@ std::string encode_json(const T& value, int indent) {
       return "[" + absl::StrJoin(value, ",", append_element) + "]";
     }
   }
-  return write_value(value).dump(indent, ' ', false, Json::error_handler_t::replace);
+  JsonArena arena;
+  return std::string{arena.store_value(write_value(value))
+                         .dump(indent, ' ', false, Json::error_handler_t::replace)};
 }
 
 template <typename T>
 T decode_json(std::string_view text) {
   T value{};
-  read_value(parse_json(text), {}, value);
+  JsonArena arena;
+  read_value(arena.store_value(parse_json(text)), {}, value);
   return value;
 }
 

@@ -4,7 +4,6 @@
 
 #include "common/base/geometry.h"
 #include "control_plane/api/json_fields.h"
-#include "control_plane/controller/database/record_document.h"
 #include "keel/status.h"
 
 namespace keel::api {
@@ -54,7 +53,7 @@ KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery, claim_id);
 namespace keel::controller {
 namespace {
 
-using api::Json;
+using api::JsonArena;
 using api::Layout;
 
 // A record is CBOR, with its fields stored by position. A release that adds fields appends them and
@@ -67,8 +66,9 @@ void require(bool condition, std::string_view reason) {
 
 template <typename T>
 T decode_envelope(const std::string& value) {
-  const RecordDocument document{value};
-  const auto& envelope = document.get_root();
+  JsonArena arena;
+  const JsonArena::Value& envelope = arena.store_value(
+      JsonArena::Value::from_cbor(value, /*strict=*/true, /*allow_exceptions=*/false));
   require(envelope.is_array() && envelope.size() == 2 && envelope[0].is_number(),
           "it has no format version");
   if (envelope[0] < 1 || envelope[0] > kFormatVersion) {
@@ -130,10 +130,11 @@ std::optional<std::string> encode_record(const Record& record) {
         if constexpr (std::same_as<T, std::monostate>) {
           return std::nullopt;
         } else {
-          Json envelope = Json::array({kFormatVersion});
+          JsonArena arena;
+          JsonArena::Value envelope = JsonArena::Value::array({kFormatVersion});
           envelope.push_back(api::write_value<Layout::kPositional>(value));
           std::string bytes;
-          Json::to_cbor(envelope, bytes);
+          JsonArena::Value::to_cbor(arena.store_value(std::move(envelope)), bytes);
           return bytes;
         }
       },
