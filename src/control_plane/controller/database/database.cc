@@ -79,8 +79,9 @@ Database::Database(const ControllerConfig& config, Observer on_writes)
       etcd_(config.etcd_urls, config.etcd_tls),
       head_reads_([this](std::monostate) { catch_up_with_head(); },
                   [](std::monostate, std::monostate) { return true; }),
-      commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
-      node_commits_(std::bind_front(&Database::commit_with_head, this), try_merge_writes),
+      commits_(std::bind_front(&Database::commit_pipelined, this), try_merge_writes),
+      cache_waits_([this](Revision revision) { wait_for_revision(revision); }, std::equal_to{}),
+      node_commits_(std::bind_front(&Database::commit_and_wait, this), try_merge_writes),
       follower_([this](const std::stop_token& stop) { follow_etcd(stop); }) {}
 
 Database::~Database() { cancel_calls(); }
@@ -235,16 +236,31 @@ bool Database::commit_transaction(const Transaction& transaction) {
   const bool is_contended = absl::c_any_of(transaction, [](const Write& write) {
     return write.key == kAdmissionKey || write.key == kLeaderKey;
   });
-  if (is_contended) return commit_with_head(std::move(writes));
-  const bool is_node_write = transaction.front().key.starts_with(kNodeKeyPrefix);
-  return (is_node_write ? node_commits_ : commits_).submit_input(std::move(writes));
+  if (is_contended) return commit_and_wait(std::move(writes));
+  if (transaction.front().key.starts_with(kNodeKeyPrefix))
+    return node_commits_.submit_input(std::move(writes));
+  const std::optional<Revision> revision = commits_.submit_input(std::move(writes));
+  if (revision) cache_waits_.submit_input(*revision);
+  return revision.has_value();
 }
 
-bool Database::commit_with_head(std::vector<EtcdWrite> writes) {
-  writes.push_back({head_key_, std::to_string(writes.size())});
-  const std::optional<Revision> revision = etcd_.commit_writes(writes);
+bool Database::commit_and_wait(std::vector<EtcdWrite> writes) {
+  const std::optional<Revision> revision = commit_with_head(std::move(writes));
   if (revision) wait_for_revision(*revision);
   return revision.has_value();
+}
+
+// etcd commits this batch while the cache decodes and applies the previous one.
+std::optional<Revision> Database::commit_pipelined(std::vector<EtcdWrite> writes) {
+  const std::optional<Revision> revision = commit_with_head(std::move(writes));
+  if (revision)
+    wait_for_revision(std::min(std::exchange(pipelined_revision_, *revision), *revision));
+  return revision;
+}
+
+std::optional<Revision> Database::commit_with_head(std::vector<EtcdWrite> writes) {
+  writes.push_back({head_key_, std::to_string(writes.size())});
+  return etcd_.commit_writes(writes);
 }
 
 Context Database::get_context() {

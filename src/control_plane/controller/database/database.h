@@ -89,7 +89,11 @@ class Database {
   void wait_for_revision(std::shared_lock<StateMutex>& lock, Revision revision, Duration timeout);
   // Both return false if a condition failed, and otherwise wait until the cache has the writes.
   bool commit_transaction(const Transaction& transaction);
-  bool commit_with_head(std::vector<EtcdWrite> writes);
+  bool commit_and_wait(std::vector<EtcdWrite> writes);
+  // Both return the revision, or nothing if a condition failed. The first waits until the cache has
+  // the writes of its previous call.
+  std::optional<Revision> commit_pipelined(std::vector<EtcdWrite> writes);
+  std::optional<Revision> commit_with_head(std::vector<EtcdWrite> writes);
   Context get_context();
 
   void follow_etcd(const std::stop_token& stop);
@@ -104,11 +108,13 @@ class Database {
   ContinuousBackup backup_;
   EtcdMonitor etcd_monitor_{config_.etcd_urls, config_.etcd_tls};
   EtcdClient etcd_;
-  // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. A batch
-  // also waits for the cache, so that few threads wait on state_changed_, and commits cannot outrun
-  // the watch. See journal/controller-overload.md.
+  // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. Batches
+  // also wait for the cache, so that few threads wait on state_changed_, and commits are at most
+  // two batches ahead of the watch. See journal/controller-overload.md.
   Batcher<std::monostate, void> head_reads_;
-  Batcher<std::vector<EtcdWrite>, bool> commits_;
+  Batcher<std::vector<EtcdWrite>, std::optional<Revision>> commits_;
+  Revision pipelined_revision_{};  // Used by the running batch of commits_ only.
+  Batcher<Revision, void> cache_waits_;
   // Heartbeats have their own batcher, because a node counts as down if its heartbeats wait behind
   // the reports of a failure.
   Batcher<std::vector<EtcdWrite>, bool> node_commits_;
