@@ -14,6 +14,7 @@ namespace {
 
 // The size of one heap of a thread's arena in glibc, which unmaps no heap with this much padding.
 constexpr int kArenaHeapBytes = 64 << 20;
+constexpr int kArenaCountMax = 16;
 constexpr int kRegionBytes = 12 << 20;
 // The regions together exceed the 64 MiB of data that a shard's credit admits.
 constexpr std::size_t kRegionCount = 8;
@@ -23,6 +24,8 @@ struct alignas(kBlockBytes) Region {
 };
 
 }  // namespace
+
+void limit_heap_arenas() { mallopt(M_ARENA_MAX, kArenaCountMax); }
 
 void prefault_heap() {
   mallopt(M_TOP_PAD, kArenaHeapBytes);

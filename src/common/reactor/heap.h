@@ -7,4 +7,8 @@ namespace keel::reactor {
 // other tenants of the core: see journal/priority-path.md.
 void prefault_heap();
 
+// Makes all threads that start later share a few malloc arenas. Each arena retains its peak size,
+// and by default a process has eight for each CPU: see journal/controller-scale.md.
+void limit_heap_arenas();
+
 }  // namespace keel::reactor

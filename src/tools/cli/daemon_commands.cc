@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "common/logging/log.h"
+#include "common/reactor/heap.h"
 #include "control_plane/controller/controller_daemon.h"
 #include "control_plane/controller/server/authenticator.h"
 #include "front_ends/agent/agent_daemon.h"
@@ -64,6 +65,7 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
     const Config config = load_config(arguments->config_file);
     if constexpr (std::is_same_v<Daemon, controller::ControllerDaemon>) {
       if (arguments->is_check_only) check_credential_files(config);
+      reactor::limit_heap_arenas();
     }
     if (arguments->is_check_only) return;
     const sigset_t signals = block_stop_signals();
