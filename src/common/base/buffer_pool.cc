@@ -17,10 +17,7 @@ Buffer BufferPool::allocate(std::uint32_t block_count) {
   const std::size_t size_class = get_size_class(block_count);
   auto& free_list = free_lists_[size_class];
   if (free_list.empty()) refill(size_class);
-  Buffer buffer;
-  buffer.pool_ = this;
-  buffer.data_ = free_list.back();
-  buffer.block_count_ = block_count;
+  Buffer buffer{*free_list.back(), block_count};
   free_list.pop_back();
   ASAN_UNPOISON_MEMORY_REGION(buffer.data_, buffer.get_bytes().size());
   return buffer;
@@ -38,8 +35,10 @@ void BufferPool::refill(std::size_t size_class) {
   if (used_slab_count_ == slabs_.size()) slabs_.push_back(std::make_unique_for_overwrite<Slab>());
   Slab& slab = *slabs_[used_slab_count_++];
   ASAN_POISON_MEMORY_REGION(&slab, sizeof(slab));
+  auto& free_list = free_lists_[size_class];
   for (std::size_t offset = 0; offset < kChunkBytes; offset += kBlockBytes << size_class) {
-    free_lists_[size_class].push_back(&slab.bytes[offset]);
+    allocations_.push_back({free_list, &slab.bytes[offset]});
+    free_list.push_back(&allocations_.back());
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -26,6 +27,10 @@ class Buffer {
   }
   ~Buffer();
 
+  // Returns another owner of the same blocks, which must not change afterwards. Other threads may
+  // read them, but only the pool's thread may create or destroy an owner.
+  Buffer share() const;
+
   std::uint32_t get_block_count() const { return block_count_; }
   MutableBytes get_bytes() const { return {data_, std::size_t{block_count_} * kBlockBytes}; }
   MutableBytes get_block(std::size_t index) const {
@@ -35,13 +40,24 @@ class Buffer {
  private:
   friend class BufferPool;
 
+  struct Allocation {
+    std::vector<Allocation*>& free_list;
+    std::byte* data;
+    std::uint32_t owner_count = 0;
+  };
+
+  Buffer(Allocation& allocation, std::uint32_t block_count)
+      : allocation_(&allocation), data_(allocation.data), block_count_(block_count) {
+    ++allocation.owner_count;
+  }
+
   void swap(Buffer& other) noexcept {
-    std::swap(pool_, other.pool_);
+    std::swap(allocation_, other.allocation_);
     std::swap(data_, other.data_);
     std::swap(block_count_, other.block_count_);
   }
 
-  BufferPool* pool_ = nullptr;
+  Allocation* allocation_ = nullptr;
   std::byte* data_ = nullptr;
   std::uint32_t block_count_ = 0;
 };
@@ -59,8 +75,6 @@ class BufferPool {
   Buffer copy(Bytes blocks);
 
  private:
-  friend class Buffer;
-
   struct alignas(kBlockBytes) Slab {
     std::array<std::byte, kChunkBytes> bytes;
   };
@@ -71,15 +85,20 @@ class BufferPool {
   void refill(std::size_t size_class);
 
   // free_lists_[size_class] holds buffers of 2^size_class blocks, most recently used last.
-  std::array<std::vector<std::byte*>, std::bit_width(kChunkBlockCount)> free_lists_;
+  std::array<std::vector<Buffer::Allocation*>, std::bit_width(kChunkBlockCount)> free_lists_;
+  std::deque<Buffer::Allocation> allocations_;
   std::vector<std::unique_ptr<Slab>> slabs_;
   std::size_t used_slab_count_ = 0;
 };
 
 inline Buffer::~Buffer() {
-  if (pool_ == nullptr) return;
+  if (allocation_ == nullptr || --allocation_->owner_count > 0) return;
   ASAN_POISON_MEMORY_REGION(data_, get_bytes().size());
-  pool_->free_lists_[BufferPool::get_size_class(block_count_)].push_back(data_);
+  allocation_->free_list.push_back(allocation_);
+}
+
+inline Buffer Buffer::share() const {
+  return allocation_ == nullptr ? Buffer{} : Buffer{*allocation_, block_count_};
 }
 
 }  // namespace keel

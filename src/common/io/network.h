@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
+#include "common/base/buffer_pool.h"
 #include "common/base/bytes.h"
 #include "common/base/endpoint.h"
 
@@ -28,9 +30,24 @@ struct TransferResult {
   bool is_closed = false;      // The stream ended, was reset, or never connected.
 };
 
+// A part of a stream's output.
+struct Segment {
+  Bytes bytes;
+  // If set, it owns `bytes`, so a socket that sends them later may share it instead of copying.
+  const Buffer* buffer = nullptr;
+};
+
+inline std::size_t count_bytes(std::span<const Segment> segments) {
+  std::size_t byte_count = 0;
+  for (const Segment& segment : segments) byte_count += segment.bytes.size();
+  return byte_count;
+}
+
 // A non-blocking byte stream. Destroying it closes it.
 class Socket {
  public:
+  static constexpr std::size_t kSegmentCountMax = 256;
+
   virtual ~Socket() = default;
 
   // Starts notifications. `observer` must outlive the socket.
@@ -40,6 +57,13 @@ class Socket {
 
   virtual TransferResult receive(MutableBytes destination) = 0;
   virtual TransferResult send(Bytes source) = 0;
+  // Equals one send() of the concatenation of at most kSegmentCountMax `segments`.
+  virtual TransferResult send_segments(std::span<const Segment> segments) {
+    std::vector<std::byte> bytes;
+    for (const Segment& segment : segments)
+      bytes.insert(bytes.end(), segment.bytes.begin(), segment.bytes.end());
+    return send(bytes);
+  }
 
   // Returns whether the peer is known to have closed both directions, whatever input is unread.
   virtual bool has_hung_up() const { return false; }

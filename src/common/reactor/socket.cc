@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <system_error>
 
 #include "common/base/assert.h"
@@ -21,6 +22,21 @@ constexpr Duration kAcceptErrorLogInterval = 1min;
 bool is_retryable(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
 }  // namespace
+
+io::TransferResult send_to_descriptor(int descriptor, std::span<const io::Segment> segments) {
+  std::array<iovec, io::Socket::kSegmentCountMax> vectors;
+  KEEL_ASSERT(segments.size() <= vectors.size());
+  msghdr message{.msg_iov = vectors.data()};
+  for (const io::Segment& segment : segments)
+    vectors[message.msg_iovlen++] = {const_cast<std::byte*>(segment.bytes.data()),
+                                     segment.bytes.size()};
+  // The kernel need not copy a header and a vector for send().
+  const ssize_t result =
+      segments.size() == 1 ? send(descriptor, vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL)
+                           : sendmsg(descriptor, &message, MSG_NOSIGNAL);
+  if (result < 0) return {.is_closed = !is_retryable(errno)};
+  return {.byte_count = static_cast<std::size_t>(result)};
+}
 
 StreamSocket::StreamSocket(Epoll& epoll, FileDescriptor descriptor)
     : epoll_(epoll),
@@ -52,16 +68,20 @@ io::TransferResult StreamSocket::receive(MutableBytes destination) {
 }
 
 io::TransferResult StreamSocket::send(Bytes source) {
+  const io::Segment segment{source};
+  return send_segments({&segment, 1});
+}
+
+io::TransferResult StreamSocket::send_segments(std::span<const io::Segment> segments) {
   if (has_failed_) return {.is_closed = true};
-  if (source.empty()) return {};
-  const ssize_t result = ::send(descriptor_.get(), source.data(), source.size(), MSG_NOSIGNAL);
-  if (result < 0 && !is_retryable(errno)) return {.is_closed = true};
-  const std::size_t byte_count = std::max<ssize_t>(result, 0);
-  if (byte_count < source.size()) {
+  const std::size_t size_bytes = io::count_bytes(segments);
+  if (size_bytes == 0) return {};
+  const io::TransferResult result = send_to_descriptor(descriptor_.get(), segments);
+  if (!result.is_closed && result.byte_count < size_bytes) {
     has_write_interest_ = true;
     update_events();
   }
-  return {.byte_count = byte_count};
+  return result;
 }
 
 bool StreamSocket::has_hung_up() const {

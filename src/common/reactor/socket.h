@@ -7,6 +7,9 @@
 
 namespace keel::reactor {
 
+// Makes the system call of Socket::send_segments on `descriptor`. Any thread may call it.
+io::TransferResult send_to_descriptor(int descriptor, std::span<const io::Segment> segments);
+
 // A connected or connecting TCP or Unix socket.
 class StreamSocket final : public io::Socket {
  public:
@@ -17,6 +20,7 @@ class StreamSocket final : public io::Socket {
   void set_read_interest(bool is_enabled) override;
   io::TransferResult receive(MutableBytes destination) override;
   io::TransferResult send(Bytes source) override;
+  io::TransferResult send_segments(std::span<const io::Segment> segments) override;
   bool has_hung_up() const override;
 
   // The socket may only be destroyed after this call.

@@ -156,7 +156,7 @@ wire::FrameHeader StripeGroup::complete_header(wire::FrameHeader header) const {
 }
 
 void StripeGroup::send_request(MemberLink& link, wire::FrameHeader header,
-                               std::initializer_list<Bytes> body, Bytes data) {
+                               std::initializer_list<Bytes> body, const Buffer& data) {
   link.channel.send(complete_header(header), body, data);
 }
 
@@ -168,7 +168,7 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const W
   send_request(
       link, header,
       {get_object_bytes(request), std::as_bytes(std::span{write.checksums.data(), block_count})},
-      write.data.get_bytes());
+      write.data);
 }
 
 void StripeGroup::send_renewal(MemberLink& link, std::uint8_t flags, qos::Priority priority) {

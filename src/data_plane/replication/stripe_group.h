@@ -105,7 +105,7 @@ class StripeGroup {
   // These functions fill in the view_id, settled_through, delta_base and counters of `header`.
   wire::FrameHeader complete_header(wire::FrameHeader header) const;
   void send_request(MemberLink& link, wire::FrameHeader header,
-                    std::initializer_list<Bytes> body = {}, Bytes data = {});
+                    std::initializer_list<Bytes> body = {}, const Buffer& data = {});
   void send_write(MemberLink& link, wire::FrameHeader header, const Write& write,
                   Sequence previous_sequence = {});
   // Does nothing if the link is not usable or is already renewing.

@@ -88,7 +88,8 @@ double Channel::get_congestion() const {
   return connection_ == nullptr ? 0 : connection_->get_congestion_detector().get_congestion();
 }
 
-void Channel::send(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data) {
+void Channel::send(wire::FrameHeader header, std::initializer_list<Bytes> body,
+                   const Buffer& data) {
   KEEL_ASSERT(is_open_);
   transmit(header, body, data);
 }
@@ -104,13 +105,14 @@ void Channel::send_open() {
   transmit({.type = wire::MessageType::kOpen}, {get_object_bytes(request)}, {});
 }
 
-void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data) {
+void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> body,
+                       const Buffer& data) {
   header.channel_id = id_;
   header.credit = std::max<std::uint8_t>(header.credit, 1);
   used_credit_ += header.credit;
   connection_->record_request(header.credit, prevents_drain(header.type));
   pool_.edit_request(header);
-  connection_->send(header, body, {&data, 1}, header.priority);
+  connection_->send_buffer(header, body, data);
   drain_blocker_count_ += prevents_drain(header.type);
   if (header.type == wire::MessageType::kRead || header.type == wire::MessageType::kAppend ||
       header.priority != qos::Priority::kBulk) {

@@ -64,7 +64,9 @@ class Channel : public ListNode<Channel> {
   bool has_credit() const { return is_open_ && used_credit_ < credit_window_ && !is_draining(); }
 
   // Requires is_open(). The caller checks has_credit() before a request that moves data.
-  void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {}, Bytes data = {});
+  // `data` must not change afterwards.
+  void send(wire::FrameHeader header, std::initializer_list<Bytes> body = {},
+            const Buffer& data = {});
 
  private:
   friend class ShardConnection;
@@ -73,7 +75,7 @@ class Channel : public ListNode<Channel> {
   struct Successor;
 
   void send_open();
-  void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, Bytes data);
+  void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, const Buffer& data);
   bool handle_reply(const wire::Frame& frame);
   void handle_disconnect();
   void reset();

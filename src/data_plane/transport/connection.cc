@@ -223,6 +223,17 @@ void Connection::send(const wire::FrameHeader& header, std::initializer_list<Byt
                       Segments data, Priority priority) {
   if (!socket_) return;
   output_.add_frame(header, body, data, received_frame_count_);
+  add_to_batch(header, priority);
+}
+
+void Connection::send_buffer(const wire::FrameHeader& header, std::initializer_list<Bytes> body,
+                             const Buffer& data) {
+  if (!socket_) return;
+  output_.add_buffer_frame(header, body, data, received_frame_count_);
+  add_to_batch(header, header.priority);
+}
+
+void Connection::add_to_batch(const wire::FrameHeader& header, Priority priority) {
   const TimePoint now = scheduler_.get_time();
   batch_.start_time = std::min(batch_.start_time, now);
   batch_.slack_end = std::min({batch_.slack_end, now + header.slack_us * 1us, now + kSlackMax});
@@ -272,12 +283,14 @@ Duration Connection::send_stream() {
   // Repeated datagrams come first, so the end of the due frames is counted from the end.
   const bool has_due_frames = batch_.due_bytes > 0;
   const std::size_t waiting_bytes = output_.get_unsent_bytes() - batch_.due_bytes;
-  const Bytes bytes = output_.peek_stream();
+  const std::size_t stream_bytes = output_.commit_stream();
   const std::size_t remainder =
-      has_due_frames || bytes.size() < kPacketBytes ? 0 : bytes.size() % kPacketBytes;
+      has_due_frames || stream_bytes < kPacketBytes ? 0 : stream_bytes % kPacketBytes;
   const std::size_t byte_count =
-      std::min(bytes.size() - remainder, scheduler_.get_step_scale() * kPacketBytes);
-  const io::TransferResult result = socket_->send(bytes.first(byte_count));
+      std::min({stream_bytes - remainder, scheduler_.get_step_scale() * kPacketBytes,
+                OutputQueue::kPeekBytesMax});
+  const auto segments = output_.peek_stream(byte_count);
+  const io::TransferResult result = socket_->send_segments({segments.data(), segments.size()});
   if (result.is_closed) {
     disconnect();
     return get_send_cost(0);

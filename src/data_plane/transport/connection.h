@@ -38,6 +38,9 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   // Copies the frame, and fills in its sizes and checksum. Drops it if there is no socket.
   void send(const wire::FrameHeader& header, std::initializer_list<Bytes> body = {},
             Segments data = {}, qos::Priority priority = qos::Priority::kBulk);
+  // Likewise, with the priority of `header`. It may share `data`, which must not change afterwards.
+  void send_buffer(const wire::FrameHeader& header, std::initializer_list<Bytes> body,
+                   const Buffer& data);
   // Input is read with the priority of the connection's most urgent recent request.
   void record_request_priority(qos::Priority priority);
   qos::Priority get_input_priority() const { return input_priority_.get(); }
@@ -100,6 +103,7 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   bool handle_frames(Bytes& input, std::uint64_t frame_count_max = UINT64_MAX);
   bool handle_frame(const wire::Frame& frame);
 
+  void add_to_batch(const wire::FrameHeader& header, qos::Priority priority);
   void schedule_output();
   Duration send_output();
   Duration send_stream();

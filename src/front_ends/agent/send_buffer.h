@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -27,8 +28,9 @@ class alignas(kCacheLineBytes) SendBuffer {
 
   // Only the owner may call the rest.
 
-  // Copies as much of `source` as fits, and returns its size.
-  std::size_t append(Bytes source);
+  // Takes as many bytes of `segments` as fit, and returns their number. It shares the buffers of
+  // those that have one, and copies the others.
+  std::size_t append(std::span<const io::Segment> segments);
   std::uint32_t get_sent_count() const { return sent_count_; }
   std::uint32_t get_packet_count() const { return added_count_ - sent_count_; }
   // A buffer is shared from its claim on. Afterwards, only the owner sends its packets.
@@ -38,15 +40,20 @@ class alignas(kCacheLineBytes) SendBuffer {
   // A core holds this mutex during each system call on the socket.
   std::mutex& get_mutex() { return mutex_; }
   // These three require the mutex. The first two require a packet.
-  Bytes peek_packet() const;
+  std::span<const io::Segment> peek_packet() const;
   void consume_bytes(std::size_t byte_count);
   // Drops any packets.
   void release();
 
  private:
   struct Packet {
-    std::size_t size_bytes;
-    alignas(kCacheLineBytes) std::array<std::byte, kPacketBytes> bytes;
+    // Enough for frames of one block each.
+    static constexpr std::size_t kSegmentCountMax = 2 * (kPacketBytes / kBlockBytes + 2);
+
+    boost::container::static_vector<io::Segment, kSegmentCountMax> segments;  // Unsent.
+    // Only the owner uses them. It releases them when it reuses the packet.
+    alignas(kCacheLineBytes) boost::container::static_vector<Buffer, kSegmentCountMax> buffers;
+    alignas(kCacheLineBytes) std::array<std::byte, kPacketBytes> copied_bytes;
   };
 
   std::atomic<bool> is_claimed_{false};
@@ -57,7 +64,6 @@ class alignas(kCacheLineBytes) SendBuffer {
       std::make_unique_for_overwrite<Packet[]>(kPacketCountMax);
 
   alignas(kCacheLineBytes) std::atomic<std::uint32_t> sent_count_{0};
-  std::size_t consumed_bytes_ = 0;  // Of the first packet.
   std::mutex mutex_;
 };
 

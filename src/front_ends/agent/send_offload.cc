@@ -40,7 +40,11 @@ class SendOffload::Socket final : public io::Socket, public ListNode<>, private 
     socket_->set_read_interest(is_enabled);
   }
   io::TransferResult receive(MutableBytes destination) override;
-  io::TransferResult send(Bytes source) override;
+  io::TransferResult send(Bytes source) override {
+    const io::Segment segment{source};
+    return send_segments({&segment, 1});
+  }
+  io::TransferResult send_segments(std::span<const io::Segment> segments) override;
 
   // Both require a buffer.
   void poll(TimePoint now);
@@ -80,17 +84,19 @@ io::TransferResult SendOffload::Socket::receive(MutableBytes destination) {
   return lock ? socket_->receive(destination) : io::TransferResult{};
 }
 
-io::TransferResult SendOffload::Socket::send(Bytes source) {
+io::TransferResult SendOffload::Socket::send_segments(std::span<const io::Segment> segments) {
   if (has_failed_) return {.is_closed = true};
+  const std::size_t size_bytes = io::count_bytes(segments);
+  if (size_bytes == 0) return {};
   if (buffer_ == nullptr) {
-    if (source.size() >= kOffloadBytesMin && offload_.may_offload())
+    if (size_bytes >= kOffloadBytesMin && offload_.may_offload())
       buffer_ = offload_.claim_buffer(descriptor_);
-    if (buffer_ == nullptr) return socket_->send(source);
+    if (buffer_ == nullptr) return socket_->send_segments(segments);
     progress_time_ = kNever;  // The next poll knows the time.
     offload_.buffered_sockets_.push_back(*this);
   }
-  const std::size_t byte_count = buffer_->is_shared() ? buffer_->append(source) : 0;
-  has_write_interest_ = byte_count < source.size();
+  const std::size_t byte_count = buffer_->is_shared() ? buffer_->append(segments) : 0;
+  has_write_interest_ = byte_count < size_bytes;
   return {.byte_count = byte_count};
 }
 
@@ -109,10 +115,10 @@ void SendOffload::Socket::poll(TimePoint now) {
 }
 
 void SendOffload::Socket::send_packet() {
-  const Bytes packet = buffer_->peek_packet();
-  const io::TransferResult result = socket_->send(packet);
+  const std::span<const io::Segment> packet = buffer_->peek_packet();
+  const io::TransferResult result = socket_->send_segments(packet);
   has_failed_ = result.is_closed;
-  is_full_ = result.byte_count < packet.size();
+  is_full_ = result.byte_count < io::count_bytes(packet);
   buffer_->consume_bytes(result.byte_count);
 }
 

@@ -20,6 +20,9 @@ class ForwardingSocket : public io::Socket, protected io::SocketObserver {
     return socket_->receive(destination);
   }
   io::TransferResult send(Bytes source) override { return socket_->send(source); }
+  io::TransferResult send_segments(std::span<const io::Segment> segments) override {
+    return socket_->send_segments(segments);
+  }
 
  protected:
   void on_readable() override { observer_->on_readable(); }

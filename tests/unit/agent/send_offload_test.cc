@@ -23,12 +23,19 @@ struct Peer final : io::SocketObserver {
 
   void send_until(std::size_t end_offset) {
     while (is_writable && sent_bytes < end_offset) {
-      std::vector<std::byte> bytes(std::min<std::size_t>(end_offset - sent_bytes, 300'000));
-      for (std::size_t index = 0; index < bytes.size(); ++index)
-        bytes[index] = get_byte(sent_bytes + index);
-      const std::size_t byte_count = socket->send(bytes).byte_count;
-      sent_bytes += byte_count;
-      is_writable = byte_count == bytes.size();
+      // Two of three segments may be shared, and the pool reuses the others' storage.
+      std::array<Buffer, 60> buffers;
+      std::vector<io::Segment> segments;
+      std::size_t offset = sent_bytes;
+      for (std::size_t index = 0; index < buffers.size() && offset < end_offset; ++index) {
+        buffers[index] = pool.allocate(3);
+        const MutableBytes bytes =
+            buffers[index].get_bytes().first(std::min(end_offset - offset, 1 + 200 * index));
+        for (std::byte& byte : bytes) byte = get_byte(offset++);
+        segments.push_back({bytes, index % 3 == 0 ? nullptr : &buffers[index]});
+      }
+      sent_bytes += socket->send_segments(segments).byte_count;
+      is_writable = sent_bytes == offset;
     }
   }
 
@@ -41,6 +48,7 @@ struct Peer final : io::SocketObserver {
       wrong_byte_count += byte != get_byte(received_bytes++);
   }
 
+  BufferPool pool;
   std::unique_ptr<io::Socket> socket;
   bool is_readable = false;
   bool is_writable = true;

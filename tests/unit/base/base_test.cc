@@ -52,6 +52,15 @@ TEST(BufferPoolTest, ReusesAnAlignedBufferOfTheSameSizeClass) {
   EXPECT_NE(pool.allocate(4).get_bytes().data(), first_address);
 }
 
+TEST(BufferPoolTest, ReusesASharedBufferOnlyAfterItsLastOwner) {
+  BufferPool pool;
+  Buffer second_owner = pool.allocate(1).share();
+  const std::byte* const address = second_owner.get_bytes().data();
+  EXPECT_NE(pool.allocate(1).get_bytes().data(), address);
+  second_owner = {};
+  EXPECT_EQ(pool.allocate(1).get_bytes().data(), address);
+}
+
 TEST(ObjectPoolTest, ReusesStorageForAFreshObject) {
   ObjectPool<std::vector<int>> pool;
   auto* first = &pool.create(3U);

@@ -16,16 +16,18 @@ class OutputQueueTest : public testing::Test {
   }
   std::uint32_t get_first_stream_index() {
     wire::FrameHeader header;
-    EXPECT_TRUE(wire::BodyReader{queue_.peek_stream()}.read(header));
+    EXPECT_TRUE(
+        wire::BodyReader{queue_.peek_stream(queue_.commit_stream()).front().bytes}.read(header));
     return header.frame_index;
   }
 
+  BufferPool pool_;
   OutputQueue queue_;
 };
 
 TEST_F(OutputQueueTest, DatagramThatOvertakesTheStreamSaysWhereTheStreamEnds) {
   add_frames(2);
-  queue_.consume_stream(queue_.peek_stream().size());
+  queue_.consume_stream(queue_.commit_stream());
   add_frames(1);
   ASSERT_TRUE(queue_.fits_datagram());
   const wire::DatagramHeader header = queue_.take_datagram().header;
@@ -64,11 +66,57 @@ TEST_F(OutputQueueTest, StreamResumesAtTheFirstUnacknowledgedFrameAfterALongBurs
 TEST_F(OutputQueueTest, AcknowledgmentOfAnUnsentFrameIsRejectedOrHarmless) {
   add_frames(1);
   EXPECT_FALSE(queue_.record_acknowledgment(1));
-  queue_.peek_stream();
+  queue_.commit_stream();
   queue_.consume_stream(1);
   EXPECT_TRUE(queue_.record_acknowledgment(1));
   EXPECT_FALSE(queue_.fits_datagram());
   EXPECT_EQ(queue_.get_unsent_bytes(), kHeaderBytes - 1);
+}
+
+// Removes at most `byte_count_max` bytes from the stream of `queue`, and returns them.
+std::vector<std::byte> take_stream(OutputQueue& queue, std::size_t byte_count_max) {
+  std::vector<std::byte> bytes;
+  for (const io::Segment& segment :
+       queue.peek_stream(std::min(queue.commit_stream(), byte_count_max)))
+    bytes.insert(bytes.end(), segment.bytes.begin(), segment.bytes.end());
+  queue.consume_stream(bytes.size());
+  return bytes;
+}
+
+TEST_F(OutputQueueTest, OnlyDataThatNoDatagramCanCarryIsShared) {
+  const Buffer small = pool_.allocate(1), large = pool_.allocate(kChunkBlockCount);
+  queue_.add_buffer_frame({}, {}, small, 0);
+  ASSERT_TRUE(queue_.fits_datagram());
+  queue_.take_datagram();
+  queue_.add_buffer_frame({}, {}, large, 0);
+  EXPECT_FALSE(queue_.fits_datagram());
+  const auto segments = queue_.peek_stream(queue_.commit_stream());
+  ASSERT_EQ(segments.size(), 2);
+  EXPECT_EQ(segments[0].bytes.size(), 2 * kHeaderBytes + kBlockBytes);
+  EXPECT_EQ(segments[1].bytes.data(), large.get_bytes().data());
+}
+
+TEST_F(OutputQueueTest, SharedDataOutlivesItsOwnerAndGivesTheSameStreamAsCopies) {
+  OutputQueue copying_queue;
+  for (const std::size_t step_bytes : {std::size_t{61}, kHeaderBytes, std::size_t{kBlockBytes},
+                                       kHeaderBytes + kBlockBytes, OutputQueue::kPeekBytesMax}) {
+    for (std::uint32_t index = 0; index < 200; ++index) {
+      const Buffer data = index % 7 == 0 ? Buffer{} : pool_.allocate(index % 11 == 0 ? 5 : 1);
+      std::ranges::generate(data.get_bytes(), [count = index]() mutable {
+        return static_cast<std::byte>(++count % 251);
+      });
+      const Bytes blocks = data.get_bytes();
+      queue_.add_buffer_frame({}, {}, data, 0);
+      copying_queue.add_frame({}, {}, {&blocks, 1}, 0);
+      if (index < 150) continue;
+      ASSERT_EQ(take_stream(queue_, step_bytes), take_stream(copying_queue, step_bytes));
+    }
+    while (copying_queue.get_unsent_bytes() > 0) {
+      ASSERT_EQ(queue_.get_unsent_bytes(), copying_queue.get_unsent_bytes());
+      ASSERT_EQ(take_stream(queue_, step_bytes), take_stream(copying_queue, step_bytes));
+    }
+    EXPECT_EQ(queue_.get_unsent_bytes(), 0);
+  }
 }
 
 }  // namespace
