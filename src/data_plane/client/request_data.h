@@ -16,18 +16,16 @@ inline MutableBytes get_request_data(const Request& request, std::uint64_t offse
   return request.get_data(offset_bytes - request.offset_bytes);
 }
 
-// Starts to load up to one block of a read's or write's data, which usually is in the cache of the
-// application's CPU, so that the cipher need not wait for it.
-#ifdef __x86_64__
-[[gnu::target("prfchw")]]
-#endif
-inline void
-prefetch_request_data(const Request& request, std::uint64_t offset_bytes) {
+// Starts to load a block of a read's or write's data, which usually is in the cache of the
+// application's CPU. A prefetch stalls once the CPU's 16 or so fill buffers are taken, so the rest
+// of the block is left to the hardware, which continues while the cipher runs. See
+// journal/vhost.md.
+inline void prefetch_request_data(const Request& request, std::uint64_t offset_bytes) {
+  constexpr std::size_t kPrefetchBytesMax = 16 * kCacheLineBytes;
   const Bytes data = get_request_data(request, offset_bytes);
-  const std::size_t byte_count = std::min<std::size_t>(data.size(), kBlockBytes);
+  const std::size_t byte_count = std::min(data.size(), kPrefetchBytesMax);
   for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
-    request.operation == Operation::kRead ? __builtin_prefetch(&data[offset], /*rw=*/1)
-                                          : __builtin_prefetch(&data[offset]);
+    __builtin_prefetch(&data[offset], /*rw=*/0, /*locality=*/2);
     asm volatile("");  // GCC 12 removes a loop that only prefetches.
   }
 }
