@@ -232,6 +232,7 @@ void Runner::run_phase(const Phase& phase) {
   PhaseReport report = summarize_phase(phase, results, report_.find_phase(phase.baseline));
   report.recovery = recovery;
   report.health_wait = health_wait;
+  report.start_time = schedule.measurement_start;
   report.faults = std::move(faults);
   report_.phases.push_back(std::move(report));
 }

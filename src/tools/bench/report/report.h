@@ -108,6 +108,7 @@ struct RecoveryReport {
 struct PhaseReport {
   Phase phase;
   Duration health_wait{};
+  TimePoint start_time;  // Of the measurement. It is zero in a report that is merged from parts.
   std::vector<FaultReport> faults;
   std::optional<RecoveryReport> recovery;
   // From the first fault to the completion of each request that was in flight then.

@@ -97,6 +97,7 @@ Json encode(const GroupReport& group) {
 
 Json encode(const PhaseReport& report) {
   return {{"name", report.phase.name},
+          {"start_boot_seconds", get_seconds(report.start_time.time_since_epoch())},
           {"duration_seconds", get_seconds(report.phase.duration)},
           {"read_share", report.phase.read_share},
           {"health_wait_seconds", get_seconds(report.health_wait)},
