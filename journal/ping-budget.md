@@ -41,3 +41,32 @@ A shard that is both overloaded and then silent is avoided up to three allowance
 
 Beside a node that stops for 5 ms in every 100 ms, the performance tier's write p99 rose from 0.67 to 2.1 ms with the
 budget (one run each), probably because an allowance turns off the immediate bypass.
+
+## A link that is slower than the core
+
+`bench/overload --case twice-peak` had a p99 of 1 to 5 s at 70% of its links' 5,000 packets a second. Counters in the
+clients showed a wave about every 5 s. It starts with a pause of 10 ms or more. A connection with 30 requests a second
+then sends about five pings, three probes and a hedge in each gap between two replies, which is several times its load.
+The link's queue fills within 0.1 s, and 30% of spare rate drains it in seconds. The link delivers at most 2,500 pings a
+second, so the budget of 4,000 never applied.
+
+Single runs on 10 vCPUs of a 2.8 GHz Xeon, where 20 nodes and 60 clients wait for each other's CPUs.
+
+| Variant | p99 at 70%, ms |
+|---|---|
+| Before | 4,798 |
+| No ping before 1 s, as a lower bound | 63 |
+| A core raises its stall timeout when its pings exceed one in 16 requests | 1,317. Each wave ends sooner, but one saturated link does not raise it |
+| The shard's budget is one ping in 16 requests, with a half-life of 250 ms, and the *recent delay* below | 459 |
+| That budget with a half-life of 4 s | 271 |
+| The same with the recent delay | 146 |
+| A half-life of 4 s only after the maximum allowance, and 300 more pings a second | 426; with the recent delay 242 |
+| **The same, counting only connections that ping within 16 requests of their last ping** | 396 |
+
+- **Counting every ping was wrong.** A shard behind a one-way partition gets pings and no requests. Its allowance reached
+  128 ms and decayed slowly, and the next fault cost a write 260 ms instead of 10.
+- **The recent delay** (`experiments/recent-delay.patch`) is the shorter of a connection's last two reply times, as a lower
+  bound of its timeouts. It helps because Karn's rule discards most samples while pings use the stream. But two
+  stalls in a row delayed a hedge by 10 ms, and at 30% loss the longest write rose from 146 to 1,889 ms. Rejected.
+- **What remains** is the first 0.1 s of a wave. Even one ping from each of 60 clients is 24 ms of that link, and the
+  allowance waits in the same queue.

@@ -49,7 +49,7 @@ void ClientConnection::on_disconnect() {
 bool ClientConnection::on_frame(const wire::Frame& frame) {
   switch (frame.header.type) {
     case MessageType::kPing:
-      context_.get_ping_budget(*this).record_ping(context_.timers.get_time());
+      context_.get_ping_budget(*this).record_ping(ping_sender_, context_.timers.get_time());
       context_.throttle_monitor.record_ping(context_.timers.get_time());
       default_session_->send_reply(
           frame.header, Result::kOk,
@@ -62,6 +62,11 @@ bool ClientConnection::on_frame(const wire::Frame& frame) {
       close_session(frame.header.channel_id);
       return true;
     default:
+      if (frame.header.priority == qos::Priority::kBulk) {
+        ping_sender_ = {};  // Bulk connections also ping to measure congestion.
+      } else {
+        context_.get_ping_budget(*this).record_conforming_request(ping_sender_);
+      }
       const auto entry = sessions_.find(frame.header.channel_id);
       return router_.route(entry == sessions_.end() ? *default_session_ : *entry->second, frame);
   }

@@ -49,6 +49,7 @@ class ClientConnection final : public transport::Connection {
   const SessionPointer default_session_;
   std::list<Handshake> handshakes_;
   Timer authentication_timer_;
+  PingBudget::Sender ping_sender_;
 };
 
 }  // namespace keel::shard

@@ -10,12 +10,21 @@ class PingBudgetTest : public testing::Test {
   void receive_pings(int ping_count, Duration interval) {
     for (int index = 0; index < ping_count; ++index) {
       pause(interval);
-      budget_.record_ping(now_);
+      budget_.record_ping(sender_, now_);
+    }
+  }
+  // Each of `silence_count` silences has three pings, and follows `request_count` requests.
+  void receive_silences(int silence_count, int request_count, Duration ping_interval) {
+    for (; silence_count > 0; --silence_count) {
+      for (int index = 0; index < request_count; ++index)
+        budget_.record_conforming_request(sender_);
+      receive_pings(3, ping_interval);
     }
   }
   void pause(Duration duration) { budget_.record_poll(duration, now_ += duration); }
 
   PingBudget budget_;
+  PingBudget::Sender sender_;
   TimePoint now_{100s};
 };
 
@@ -31,6 +40,32 @@ TEST_F(PingBudgetTest, AllowanceGrowsDuringAStormAndDecaysAfterIt) {
   EXPECT_LE(budget_.get_allowance(), 16ms);
   pause(2s);
   EXPECT_EQ(budget_.get_allowance(), 0ms);
+}
+
+TEST_F(PingBudgetTest, FrequentSilencesExceedTheBudgetFarBelowTheRateOfTheCore) {
+  receive_silences(1000, /*request_count=*/20, 1ms);
+  EXPECT_EQ(budget_.get_allowance(), 0ms);
+  receive_silences(100, /*request_count=*/3, 1ms);
+  EXPECT_GE(budget_.get_allowance(), 32ms);
+}
+
+TEST_F(PingBudgetTest, PingsOfOneLongOutageCauseNoAllowance) {
+  receive_silences(10, /*request_count=*/100, 1ms);
+  receive_pings(3000, 500us);
+  EXPECT_EQ(budget_.get_allowance(), 0ms);
+}
+
+TEST_F(PingBudgetTest, AllowanceOfASaturatedLinkDecaysSlowlyUntilAMinuteWithoutExcess) {
+  const auto get_allowance_after = [this](int silence_count, Duration delay) {
+    receive_silences(silence_count, /*request_count=*/3, 1ms);
+    pause(delay);
+    return budget_.get_allowance();
+  };
+  EXPECT_EQ(get_allowance_after(200, 9s), 32ms);
+  pause(40s);
+  EXPECT_GE(get_allowance_after(50, 2s), 8ms);
+  pause(1min);
+  EXPECT_EQ(get_allowance_after(50, 2s), 0ms);
 }
 
 TEST_F(PingBudgetTest, PingsThatAStallOfTheShardCausedAreFree) {
