@@ -53,6 +53,8 @@ std::optional<Message> Device::execute_message(Message& message) {
       return stop_queue(message.get_object<vhost_vring_state>().index);
 
     case MessageType::kSetOwner:
+    case MessageType::kResetOwner:
+    case MessageType::kSetLogEvent:
     case MessageType::kSetProtocolFeatures:
     case MessageType::kSetQueueError:
       break;

@@ -10,14 +10,16 @@ void Queue::set_kick_event(reactor::FileDescriptor event) {
   kick_watch_.reset();
   kick_event_ = std::move(event);
   kick_watch_ = poller_.watch_edges(kick_event_.get(), *this);
+  // The queue is starting, and its last interrupt may have been lost in a crash of the agent.
+  send_interrupt();
 }
 
 void Queue::set_call_event(reactor::FileDescriptor event) {
   if (event.is_valid() && fcntl(event.get(), F_SETFL, O_NONBLOCK) != 0)
     reactor::throw_system_error("set up", "a queue's call event");
   call_event_ = std::move(event);
-  // The last interrupt may have gone to the previous event, or been lost in a crash of the agent.
-  send_interrupt();
+  // The last interrupt may have gone to the previous event. A stopped queue must send none.
+  if (ring) send_interrupt();
 }
 
 void Queue::wake() {

@@ -1,5 +1,6 @@
 // Crashes, migration, growth, and the messages of a front end.
 
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
@@ -131,6 +132,27 @@ TEST_F(SessionTest, QueueStopsOnlyAfterItsRequestsArePublished) {
   call(make_message(MessageType::kSetQueueKick, std::uint64_t{0})
            .with_descriptor(get_queue().get_kick_event()));
   EXPECT_EQ(wait_for(late_write), StatusCode::kOk);
+}
+
+TEST_F(SessionTest, StoppedQueueSendsNoInterruptUntilItStarts) {
+  const auto take_interrupt = [this] {
+    eventfd_t count = 0;
+    return eventfd_read(get_queue().get_call_event().get(), &count) == 0;
+  };
+  call(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
+  take_interrupt();
+  call(make_message(MessageType::kSetQueueCall, std::uint64_t{0})
+           .with_descriptor(get_queue().get_call_event()));
+  EXPECT_FALSE(take_interrupt());
+  call(make_message(MessageType::kSetQueueKick, std::uint64_t{0})
+           .with_descriptor(get_queue().get_kick_event()));
+  EXPECT_TRUE(take_interrupt());
+}
+
+TEST_F(SessionTest, DeprecatedAndOptionalMessagesAreIgnored) {
+  call(Message{MessageType::kResetOwner});
+  call(Message{MessageType::kSetLogEvent}.with_descriptor(get_queue().get_call_event()));
+  EXPECT_EQ(wait_for(submit(Operation::kRead, 0, 512)), StatusCode::kOk);
 }
 
 TEST_F(SessionTest, DirtyLogHasEveryPageThatTheDeviceChanged) {
