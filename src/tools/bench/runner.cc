@@ -94,7 +94,8 @@ class Runner {
 };
 
 Report Runner::execute_scenario() {
-  if (options_.part) part_writer_.emplace(options_.part_path, scenario_, part_);
+  if (options_.part) part_writer_.emplace(options_.part_path);
+  if (options_.part && !options_.reads_start_time) part_writer_->write_header(scenario_, part_);
   report_.interface_name = kInterfaceNames.at(static_cast<std::size_t>(options_.interface));
   report_.random_seed = options_.random_seed;
   report_.storage_core_count = backend_.count_storage_cores();
@@ -205,7 +206,7 @@ void Runner::read_start_time() {
   std::string line;
   std::getline(std::cin, line);
   part_.start_time = parse_start_time(line);
-  part_writer_.emplace(options_.part_path, scenario_, part_);  // Its header has the start time.
+  part_writer_->write_header(scenario_, part_);
 }
 
 void Runner::run_phase(const Phase& phase) {

@@ -38,7 +38,8 @@ class PartFileTest : public testing::Test {
     for (std::uint32_t index = 0; index < kPartCount; ++index) {
       const Part part{.index = index, .count = kPartCount};
       plans.push_back(plan_volumes(scenario, part));
-      writers.emplace_back(paths.emplace_back(directory / std::to_string(index)), scenario, part);
+      writers.emplace_back(paths.emplace_back(directory / std::to_string(index)))
+          .write_header(scenario, part);
     }
     const Report totals{.interface_name = "native", .volume_count = 7, .checked_block_count = 100};
     for (const Phase& phase : scenario.phases) {
@@ -120,8 +121,9 @@ TEST_F(PartFileTest, TruncatedPartLimitsReportToItsPhases) {
 }
 
 TEST_F(PartFileTest, ErrorOfOnePartIsReported) {
-  PartWriter{paths[2], scenario, {.index = 2, .count = kPartCount}}.write_end(
-      {.error_count = 4, .first_error = "stale block"});
+  PartWriter writer{paths[2]};
+  writer.write_header(scenario, {.index = 2, .count = kPartCount});
+  writer.write_end({.error_count = 4, .first_error = "stale block"});
   const Report report = merge_parts(scenario, paths).report;
   EXPECT_EQ(report.error_count, 4);
   EXPECT_EQ(report.first_error, "stale block");
@@ -135,7 +137,7 @@ TEST_F(PartFileTest, RejectsMissingAndDuplicateParts) {
 }
 
 TEST_F(PartFileTest, RejectsOtherRunsAndScenarios) {
-  PartWriter{paths[2], scenario, {2, kPartCount, std::chrono::sys_seconds{1s}}}.write_end({});
+  PartWriter{paths[2]}.write_header(scenario, {2, kPartCount, std::chrono::sys_seconds{1s}});
   expect_rejection("has another --start-at than");
   ++scenario.checksum;
   expect_rejection("is from another scenario");

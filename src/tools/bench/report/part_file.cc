@@ -143,9 +143,12 @@ std::optional<PhaseReport> merge_phase(const Scenario& scenario, const Phase& ph
 
 }  // namespace
 
-PartWriter::PartWriter(const std::filesystem::path& path, const Scenario& scenario,
-                       const Part& part)
+PartWriter::PartWriter(const std::filesystem::path& path)
     : path_(path), file_(path, std::ios::binary) {
+  flush_file();
+}
+
+void PartWriter::write_header(const Scenario& scenario, const Part& part) {
   write_record({{"format", kFormat},
                 {"scenario_checksum", scenario.checksum},
                 {"index", part.index},
@@ -171,7 +174,11 @@ void PartWriter::write_end(const Report& report) {
 }
 
 void PartWriter::write_record(const Json& record) {
-  if (file_) Json::to_cbor(record, file_);
+  Json::to_cbor(record, file_);
+  flush_file();
+}
+
+void PartWriter::flush_file() {
   if (file_.flush()) return;
   throw Error(StatusCode::kInternal, fmt::format("cannot write {}: {}", path_.string(),
                                                  std::generic_category().message(errno)));

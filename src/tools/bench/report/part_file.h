@@ -16,14 +16,17 @@ namespace keel::bench {
 // Every method throws Error if the file cannot be written.
 class PartWriter {
  public:
-  PartWriter(const std::filesystem::path& path, const Scenario& scenario, const Part& part);
+  explicit PartWriter(const std::filesystem::path& path);
 
+  // It must be the first record, and `part` must have its start time.
+  void write_header(const Scenario& scenario, const Part& part);
   // `report` supplies the setup and the counters so far.
   void write_phase(const Report& report, std::span<const VolumeResult> results);
   void write_end(const Report& report);
 
  private:
   void write_record(const nlohmann::json& record);
+  void flush_file();
 
   std::filesystem::path path_;
   std::ofstream file_;
