@@ -35,7 +35,6 @@ it without waiting. That is deliberate: see [the writes of a dead NBD client](de
 | Caveat in the manual | Why the default stays |
 |---|---|
 | A tenant without a quota can book every free reservation | It takes nothing from existing volumes, and no number suits every cluster |
-| Metrics name tenants and volumes, without authentication | Without metrics no alert fires. Tenants must not reach that network, whose frames are unsigned too |
 | Frames between hosts and shards are not signed | This remains a real limit, which the README states |
 | `ram` media lose data at a reboot | The default is `file`, which refuses tmpfs |
 | The kernel's NBD client fails after a restart of the agent | That is an error, not lost data, and the documented unit reconnects |
@@ -47,3 +46,24 @@ it without waiting. That is deliberate: see [the writes of a dead NBD client](de
 116 variants of the node's, controller's and agent's files, the settings, the list of machines and a token were read. 92 gave the clean file's result;
 for the daemons, that is the verdict of `--check`. 23 were refused with their cause: bare CR line ends, a Markdown fence, a no-break space after a key,
 an empty path, a missing key or an empty file. An empty settings file gives the defaults. None was misread.
+
+## A second pass
+
+Another model read what the first had only sampled: the vhost-user back end, NBD over TLS, the client's request path, the media, the HTTP server and
+client, the backups, the reactor and the units of systemd. It read vhost-user beside QEMU's `docs/interop/vhost-user.rst`, and the rest from knowledge.
+It found nothing that gives a wrong block.
+
+| Finding | Change |
+|---|---|
+| `keel cluster init` served metrics, which name tenants and volumes, to anybody. The first pass had accepted that | A scrape needs a token, except on loopback. Daemons have only its hash, so a compute host cannot read another's metrics. Copying the token to each machine was simpler, but would have allowed that |
+| With `PrivateTmp`, a store or etcd's data in `/tmp` or `/var/tmp` worked until the service stopped, and systemd then deleted it | The services cannot open those directories |
+| A suspended vhost-user device must not notify the guest, but a new call event always got an interrupt | A stopped queue sends it when it starts |
+| `RESET_OWNER` should be ignored, and `SET_LOG_FD` is optional. Both closed the connection | Ignored |
+| A kick without a descriptor asks for polling, which would let a front end occupy a core | None: it closes the connection |
+| The used length of a failed read includes the bytes that were not written | None: they are the guest's own, and the status is the last byte |
+| On 2 CPUs, the quickstart printed `MISSED p99` in every phase without a reason | It says why |
+| The README's example needs `qemu-io`, which only `scripts/test` installed | The quickstart installs it |
+| `keel bench --start-at=-` opened its file twice | It writes the header once it has the time |
+
+No run of six lines stands twice. 74 more variants of the node's file, the settings,
+the list of machines and the metrics token were read: 56 gave the clean file's result, 17 were refused with their cause, and empty settings gave the defaults.
