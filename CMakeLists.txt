@@ -4,6 +4,7 @@ project(keel VERSION 0.1.0 LANGUAGES C CXX)
 include(cmake/build_options.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/module_order.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 keel_add_subdirectories(src)

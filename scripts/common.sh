@@ -10,6 +10,8 @@ sanitizers=${KEEL_SANITIZERS:-}
 build_directory=build${sanitizers:+-${sanitizers//,/-}}
 # Lets scripts/build-package reuse objects that were compiled in another directory.
 export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+# Without this, ccache skips the files that use precompiled headers.
+[[ -z $sanitizers ]] || export CCACHE_SLOPPINESS=pch_defines,time_macros
 
 # Prints the job count. A compiler or clang-tidy process takes up to 1.5 GiB.
 get_job_count() {

@@ -13,7 +13,7 @@
 #include "common/reactor/file_descriptor.h"
 
 // glibc's other name for clone. ThreadSanitizer intercepts that one, and treats it as a fork.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+// NOLINTNEXTLINE(clang-diagnostic-reserved-identifier,readability-identifier-naming)
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
 
 namespace keel::node {
