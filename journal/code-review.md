@@ -50,7 +50,7 @@ an empty path, a missing key or an empty file. An empty settings file gives the 
 ## A second pass
 
 Another model read what the first had only sampled: the vhost-user back end, NBD over TLS, the client's request path, the media, the HTTP server and
-client, the backups, the reactor and the units of systemd. It read vhost-user beside QEMU's `docs/interop/vhost-user.rst`, and the rest from knowledge.
+client, the backups, the reactor and the units of systemd. It read vhost-user beside QEMU's specification, and the rest from knowledge.
 It found nothing that gives a wrong block.
 
 | Finding | Change |

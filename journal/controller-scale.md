@@ -99,6 +99,10 @@ Three changes followed a profile of attaches, and were measured only together, o
 | Before | 1,407 | 1,646 | 36 s | 2,142 |
 | After, two runs | 1,139; 1,395 | 1,868; 2,668 | 27 s; 19 s | 1,812; 2,124 |
 
+The buffer was later measured alone. One thread decoded a volume of 8 stripes (896 bytes) 90,000 times into a cache of 30,000 records,
+on a busy Xeon at 2.8 GHz. Three alternating runs took 36.2, 19.0 and 19.5 µs of CPU time a record with the buffer, and 50.4, 31.8 and
+31.7 µs with `nlohmann::json`.
+
 I took the replies for the cause of the 600 MiB that a storm adds, but the second run contradicts that. In the first, the
 storm also changed the leader, and 322 nodes counted as down. Neither cause is known.
 
