@@ -61,6 +61,7 @@ It found nothing that gives a wrong block.
 | `RESET_OWNER` should be ignored, and `SET_LOG_FD` is optional. Both closed the connection | Ignored |
 | A kick without a descriptor asks for polling, which would let a front end occupy a core | None: it closes the connection |
 | The used length of a failed read includes the bytes that were not written | None: they are the guest's own, and the status is the last byte |
+| The HMAC context of each thread was freed before the destructor of a static `Volume`, whose detach may still open a channel | Each call copies one that is never freed: 1.0 µs, against 0.66 µs before and 1.7 to 2.3 µs with `HMAC()` |
 | On 2 CPUs, the quickstart printed `MISSED p99` in every phase without a reason | It says why |
 | The README's example needs `qemu-io`, which only `scripts/test` installed | The quickstart installs it |
 | `keel bench --start-at=-` opened its file twice | It writes the header once it has the time |

@@ -24,15 +24,19 @@ MacContext create_hmac_context() {
   const std::array parameters{
       OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
       OSSL_PARAM_construct_end()};
-  KEEL_ASSERT(context && EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
+  const Digest key{};
+  KEEL_ASSERT(context &&
+              EVP_MAC_init(context.get(), key.data(), key.size(), parameters.data()) == 1);
   return context;
 }
 
 Digest compute_hmac(const Digest& key, Bytes message) {
   // HMAC() would look up both algorithms under a global lock, which costs more than the hashing.
-  thread_local const MacContext context = create_hmac_context();
+  // The prototype is never freed, because a static Volume signs during the exit of the process.
+  static const EVP_MAC_CTX* const prototype = create_hmac_context().release();
+  const MacContext context{EVP_MAC_CTX_dup(prototype), EVP_MAC_CTX_free};
   Digest digest;
-  KEEL_ASSERT(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
+  KEEL_ASSERT(context && EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
               EVP_MAC_update(context.get(), reinterpret_cast<const unsigned char*>(message.data()),
                              message.size()) == 1 &&
               EVP_MAC_final(context.get(), digest.data(), nullptr, digest.size()) == 1);
