@@ -125,12 +125,12 @@ void Channel::classify_request(const wire::FrameHeader& header) {
   const bool is_conforming = header.priority != qos::Priority::kBulk;
   connection_->record_request_priority(header.priority);
   if (is_conforming) {
-    connection_->record_priority_request(volume_id);
+    connection_->record_priority_request(volume_id, header.priority);
   } else {
     connection_->record_bulk_request(header.credit);
   }
   const TrafficClass next_class = classifier_.record_request(
-      is_conforming, header.credit, connection_->has_priority_neighbor(volume_id),
+      header.priority, header.credit, connection_->get_neighbor_traffic(volume_id),
       pool_.get_timers().get_time());
   if (next_class == traffic_class_) return cancel_move();
   if (!successor_) successor_ = std::make_unique<Successor>(*this);

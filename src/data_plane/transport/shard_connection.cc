@@ -11,9 +11,6 @@ constexpr Duration kLinger = 2s;
 // A shard that is avoided for its backlog may send no more replies, so the report expires.
 constexpr Duration kBacklogLifetime = 10ms;
 
-// Bulk channels leave a connection for this long after its last conforming request.
-constexpr Duration kPriorityRequestLifetime = 500ms;
-
 // A probe is a ping of a slow shard that owes no reply. All its clients together send one in this
 // interval, or the probes would keep it slow. See journal/congestion.md.
 constexpr Duration kSharedProbeInterval = 4ms;
@@ -92,17 +89,20 @@ void ShardConnection::record_bulk_request(std::uint32_t block_count) {
     send_ping();
 }
 
-void ShardConnection::record_priority_request(VolumeId volume_id) {
+void ShardConnection::record_priority_request(VolumeId volume_id, qos::Priority priority) {
   priority_volume_id_ = volume_id;
   priority_request_time_ = pool_.get_timers().get_time();
+  tightest_tier_.record(priority, priority_request_time_);
   start_round_trip();
   estimator_.expect_prompt_reply(priority_request_time_);
   update_timers();
 }
 
-bool ShardConnection::has_priority_neighbor(VolumeId volume_id) const {
-  return volume_id != priority_volume_id_ &&
-         pool_.get_timers().get_time() < priority_request_time_ + kPriorityRequestLifetime;
+NeighborTraffic ShardConnection::get_neighbor_traffic(VolumeId volume_id) const {
+  const bool is_recent =
+      pool_.get_timers().get_time() < priority_request_time_ + kPriorityRequestLifetime;
+  return {.has_conforming_requests = is_recent && volume_id != priority_volume_id_,
+          .tightest_tier = tightest_tier_.get()};
 }
 
 void ShardConnection::on_datagram_sent() {

@@ -40,11 +40,13 @@ class ShardConnection final : public Connection {
   void record_request(std::uint32_t credit, std::uint32_t background_credit);
   void record_reply(std::uint32_t credit, std::uint32_t background_credit);
   void record_bulk_request(std::uint32_t block_count);
-  void record_priority_request(VolumeId volume_id);
-  // Whether a recent priority request was the last one, and came from another volume.
-  bool has_priority_neighbor(VolumeId volume_id) const;
+  void record_priority_request(VolumeId volume_id, qos::Priority priority);
+  NeighborTraffic get_neighbor_traffic(VolumeId volume_id) const;
 
  private:
+  // Less urgent channels leave a connection for this long after its last conforming request.
+  static constexpr Duration kPriorityRequestLifetime = 500ms;
+
   void on_receive(Input input) override;
   void on_datagram_sent() override;
   void on_probe_echo() override { estimator_.record_echo(); }
@@ -71,6 +73,7 @@ class ShardConnection final : public Connection {
   std::uint64_t background_credit_ = 0;
   VolumeId priority_volume_id_{};
   TimePoint priority_request_time_;
+  qos::RecentPriority tightest_tier_{kPriorityRequestLifetime};
 
   bool is_established_ = false;
   bool has_reported_version_ = false;

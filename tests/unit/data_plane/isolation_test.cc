@@ -31,9 +31,11 @@ class IsolationTest : public testing::Test, private client::VolumeObserver {
     process_.add_poller(*engine_);
   }
 
-  void attach_volumes(const qos::Settings& victim_settings) {
+  // The aggressor's p99 budget exceeds the victim's by `extra_budget`.
+  void attach_volumes(const qos::Settings& victim_settings, Duration extra_budget = {}) {
     wire::Lease lease = TestCluster::make_lease(1, {.reservation_iops = 250});
     wire::StripeGrant& grant = lease.stripes.front();
+    grant.p99_budget_us += extra_budget / 1us;
     lease.volume_id = grant.capability.volume_id = VolumeId{2};
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
       grant.capability.members[slot].member_id = MemberId{100 + slot};
@@ -111,6 +113,20 @@ TEST_F(IsolationTest, BulkVolumeMovesToASecondConnectionAndBackWithoutFailoverOr
     cluster_.loop.run_for(200ms);
   }
   EXPECT_EQ(count_connections(), 1);
+  EXPECT_EQ(aggressor_->get_statistics().failover_count, 0);
+}
+
+TEST_F(IsolationTest, LowerTierMovesToItsOwnConnectionOnlyBesideATighterOne) {
+  attach_volumes({.reservation_iops = 8000}, /*extra_budget=*/4ms);
+  cluster_.loop.run_for(1s);
+  for (const int expected_count : {1, 2}) {
+    for (int fill = 1; fill <= 10; ++fill)
+      wait_for(submit(*aggressor_, Operation::kWrite, kBlockBytes, fill));
+    EXPECT_EQ(wait_for(submit(*aggressor_, Operation::kRead, kBlockBytes)).bytes.front(),
+              std::byte{10});
+    EXPECT_EQ(count_connections(), expected_count);
+    wait_for(submit(*victim_, Operation::kWrite, kBlockBytes));
+  }
   EXPECT_EQ(aggressor_->get_statistics().failover_count, 0);
 }
 
