@@ -44,6 +44,13 @@ function(keel_add_test name)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS ${name})
 endfunction()
 
+# The same for a program that starts no thread, in which ThreadSanitizer could find nothing.
+function(keel_add_single_threaded_test name)
+  if(NOT KEEL_SANITIZERS STREQUAL thread)
+    keel_add_test(${name} ${ARGN})
+  endif()
+endfunction()
+
 # Defines the libFuzzer program <name>_fuzzer from the .cc files of the current directory. The
 # remaining arguments are the targets that it depends on. Without KEEL_FUZZ it only has compile
 # commands, for the linters.

@@ -1,1 +1,1 @@
-keel_add_test(fleet keel_fleet_model)
+keel_add_single_threaded_test(fleet keel_fleet_model)

@@ -1,2 +1,2 @@
-keel_add_test(simulation keel_simulation_scenario)
+keel_add_single_threaded_test(simulation keel_simulation_scenario)
 set_property(DIRECTORY PROPERTY LABELS simulation)

@@ -1,1 +1,1 @@
-keel_add_test(controller_logic keel_controller_logic)
+keel_add_single_threaded_test(controller_logic keel_controller_logic)

@@ -1,1 +1,1 @@
-keel_add_test(qos keel_qos)
+keel_add_single_threaded_test(qos keel_qos)

@@ -1,1 +1,1 @@
-keel_add_test(store keel_store keel_simulation_world)
+keel_add_single_threaded_test(store keel_store keel_simulation_world)
