@@ -129,6 +129,20 @@ TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
   }
 }
 
+// The rebalancer would otherwise move members to the slower stores.
+TEST_F(LogicTest, StoresAreBookedInProportionToTheirCapacities) {
+  policy.space_overcommit = std::numeric_limits<double>::infinity();
+  add_nodes(8);
+  for (const std::size_t index : {0, 1}) nodes[index].stores[0].capacity_iops /= 2;
+  advance_time(1s);
+  for (int index = 0; index < 280; ++index) create_small_volume(std::to_string(index));
+  for (const StoreId store_id : state.get_store_ids()) {
+    const StoreEntry& store = state.get_store(store_id);
+    const double expected_count = store.record.heartbeat.capacity_iops * 80 / 200'000.0;
+    EXPECT_NEAR(store.booking.get_replica_count(), expected_count, 2) << store.node_name;
+  }
+}
+
 TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
   set_node_state(3, api::NodeState::kDraining);
   create_volume({.name = "a", .size_bytes = kGiB, .tier = "premium", .stripe_count = 1});

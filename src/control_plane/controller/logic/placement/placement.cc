@@ -17,10 +17,23 @@ namespace {
 constexpr std::size_t kSmallClusterStoreCount = 128;
 constexpr std::size_t kSampleStoreCount = 8;
 
-// Returns how much adding `amount` raises the square of a resource's utilization. Minimizing the
-// sum over IOPS and bytes balances both, and weights each by how much of it the member needs.
-double get_marginal_cost(std::uint64_t booked, std::uint64_t amount, double capacity) {
-  return (2.0 * booked + amount) * amount / (capacity * capacity);
+struct Resource {
+  std::uint64_t booked = 0;
+  std::uint64_t amount = 0;  // What the member adds.
+  double capacity = 0;
+};
+
+// Returns the mean utilization of the resources with half of the member, weighted by the share of
+// each that the member needs. Choosing the lowest balances both in proportion to the capacities, as
+// the rebalancer does. See journal/host-locality.md.
+double get_weighted_utilization(std::initializer_list<Resource> resources) {
+  double utilization_sum = 0;
+  double weight_sum = 0;
+  for (const auto& [booked, amount, capacity] : resources) {
+    utilization_sum += (booked + amount / 2.0) * amount / (capacity * capacity);
+    weight_sum += amount / capacity;
+  }
+  return weight_sum > 0 ? utilization_sum / weight_sum : 0;
 }
 
 // The first replica of a new stripe is chosen before the domain of the second is known.
@@ -84,10 +97,10 @@ struct Placer::Search {
         demand.is_witness ? booking.get_failover_iops(demand) : booking.get_base_iops();
     const std::uint64_t bytes =
         demand.is_witness ? booking.get_witness_bytes(demand) : booking.get_replica_bytes();
-    const double cost =
-        get_marginal_cost(iops, demand.base_iops, capacity.capacity_iops) +
-        get_marginal_cost(bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
-                          capacity.capacity_bytes * policy.space_overcommit);
+    const double cost = get_weighted_utilization(
+        {{iops, demand.base_iops, static_cast<double>(capacity.capacity_iops)},
+         {bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
+          capacity.capacity_bytes * policy.space_overcommit}});
     return std::tuple{
         capacity.has_slow_device, std::ranges::count(member_stores, target.store),
         std::ranges::count(member_domains, target.store->domain_id), cost,
