@@ -24,6 +24,9 @@ constexpr std::size_t kEstablishedConnectionCountMax = 16384;
 constexpr std::size_t kCacheThreadCountMax = 4;
 // and of one whose tasks wait for etcd, where concurrent tasks share their round trips.
 constexpr std::size_t kEtcdThreadCountMax = 64;
+// The routes with a cost share a pool. A request keeps its thread while its batch of up to 100
+// forms, commits and reaches the cache, and Database overlaps these three stages.
+constexpr std::size_t kSharedThreadCountMax = 300;
 // The attempt_timeout of ControlClient. A request that was queued for longer has been abandoned.
 constexpr Duration kQueueTimeout = 3s;
 
@@ -106,7 +109,7 @@ class HttpServer::Dispatcher {
 
   void add_routes(const std::vector<Route>& routes) {
     constexpr std::array kMethodNames{"GET", "POST", "DELETE"};
-    const auto shared_workers = std::make_shared<http::WorkerPool>(CallerLimiter::kTotalCost);
+    const auto shared_workers = std::make_shared<http::WorkerPool>(kSharedThreadCountMax);
     for (const Route& route : routes) {
       const std::size_t thread_count_max =
           route.method == Route::Method::kGet ? kCacheThreadCountMax : kEtcdThreadCountMax;
