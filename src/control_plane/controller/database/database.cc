@@ -6,6 +6,7 @@
 
 #include "common/base/assert.h"
 #include "common/logging/log.h"
+#include "control_plane/controller/database/batch_queue.h"
 #include "control_plane/controller/database/record_codec.h"
 #include "keel/status.h"
 
@@ -25,6 +26,8 @@ constexpr Duration kReadLagMax = 1s;
 // After this long, the controller that has claimed admission is taken to have failed.
 constexpr Duration kAdmissionClaimTimeout = 300ms;
 constexpr Duration kReconnectDelay = 50ms;
+// Decoded revisions that wait for the lock. Each has at most one batch.
+constexpr std::size_t kQueuedRevisionCountMax = 64;
 // A batch stays below etcd's limits of 128 operations and 1.5 MiB.
 constexpr std::size_t kBatchWriteCountMax = 100;
 constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
@@ -277,10 +280,16 @@ void Database::follow_etcd(const std::stop_token& stop) {
     std::string error_message;
     try {
       if (needs_snapshot_) load_snapshot();
-      // Only this thread changes the revision.
-      const auto end =
-          etcd_.watch_range(config_.etcd_prefix, end_key_, get_successor(state_.get_revision()),
-                            std::bind_front(&Database::apply_revision, this));
+      BatchQueue<DecodedRevision> queue{kQueuedRevisionCountMax,
+                                        std::bind_front(&Database::apply_revisions, this)};
+      const auto on_revision = [&](std::span<const EtcdEntry> entries) {
+        std::optional<DecodedRevision> decoded = decode_revision(entries);
+        if (decoded) queue.push_item(std::move(*decoded));
+        return decoded.has_value();
+      };
+      // Only this thread and its queue change the revision.
+      const auto end = etcd_.watch_range(config_.etcd_prefix, end_key_,
+                                         get_successor(state_.get_revision()), on_revision);
       if (end == EtcdClient::WatchEnd::kRejected) needs_snapshot_ = true;
     } catch (const Error& error) {
       needs_snapshot_ = true;
@@ -331,37 +340,45 @@ void Database::load_snapshot() {
   state_changed_.notify_all();
 }
 
-bool Database::apply_revision(std::span<const EtcdEntry> entries) {
+std::optional<Database::DecodedRevision> Database::decode_revision(
+    std::span<const EtcdEntry> entries) {
   const EtcdEntry& head = entries.back();
   if (needs_snapshot_ || head.key != head_key_ || head.version != head_version_ + 1 ||
       head.value != std::to_string(entries.size() - 1)) {
     logging::log_warning("a revision does not continue the cache, which is reloaded",
                          {{"revision", head.revision}});
-    return false;
+    return std::nullopt;
   }
-  Transaction writes;
+  DecodedRevision decoded{head.revision};
   Backup increment{head.revision};
-  std::map<std::string, std::optional<std::string>> heartbeats;
   for (const EtcdEntry& entry : entries.first(entries.size() - 1)) {
     const std::string key = entry.key.substr(config_.etcd_prefix.size());
     if (key.starts_with(kControllerKeyPrefix)) {
-      heartbeats[key] = entry.value;
+      decoded.heartbeats[key] = entry.value;
       continue;
     }
-    writes.push_back({.key = key, .record = decode_record(key, entry.value)});
+    decoded.writes.push_back({.key = key, .record = decode_record(key, entry.value)});
     increment.records[key] = entry.value.value_or("");
   }
   backup_.add_increment(increment);
   head_version_ = head.version;
+  return decoded;
+}
+
+// Each acquisition of the lock waits for the slowest reader. With one for each revision, a busy
+// controller would fall ever further behind the commits of the others.
+void Database::apply_revisions(const std::vector<DecodedRevision>& revisions) {
   {
     const std::unique_lock lock(mutex_);
-    state_.apply_writes(head.revision, writes, BootClock::now());
-    for (const auto& [key, value] : heartbeats)
-      controllers_.apply_heartbeat(key, value, head.revision, BootClock::now());
+    for (const auto& [revision, writes, heartbeats] : revisions) {
+      state_.apply_writes(revision, writes, BootClock::now());
+      for (const auto& [key, value] : heartbeats)
+        controllers_.apply_heartbeat(key, value, revision, BootClock::now());
+    }
   }
   state_changed_.notify_all();
-  if (on_writes_) on_writes_(writes);
-  return true;
+  if (!on_writes_) return;
+  for (const DecodedRevision& decoded : revisions) on_writes_(decoded.writes);
 }
 
 }  // namespace keel::controller

@@ -78,6 +78,12 @@ class Database {
   void cancel_calls();
 
  private:
+  struct DecodedRevision {
+    Revision revision{};
+    Transaction writes;
+    std::map<std::string, std::optional<std::string>> heartbeats;  // Those of controllers.
+  };
+
   // Requires a cache that includes every transaction from before the request.
   void run_plan(const Planner& plan, const Reader& read, TimePoint deadline);
   // Returns the write that claims admission, once the previous claim has ended or timed out.
@@ -98,7 +104,9 @@ class Database {
 
   void follow_etcd(const std::stop_token& stop);
   void load_snapshot();
-  bool apply_revision(std::span<const EtcdEntry> entries);
+  // Returns nothing if the revision does not continue the cache.
+  std::optional<DecodedRevision> decode_revision(std::span<const EtcdEntry> entries);
+  void apply_revisions(const std::vector<DecodedRevision>& revisions);
 
   const ControllerConfig& config_;
   const Observer on_writes_;
