@@ -59,6 +59,7 @@ With that in nearly every run, 21,161 restores pass after these fixes.
 | A new witness was created only after its store's inventory, joined the pair, and was then declared missing | A claimed member is missing only if its store has applied a list at least as recent as the grant. An earlier attempt kept it as an orphan, which saved the data and left the stripe unavailable |
 | A volume whose nodes had not yet created its members looked deleted. `bench/operations restore` had shown that too | The same rule, with the backup's revision |
 | Of a new clone's two empty replicas, the one that could not fork its snapshot was chosen | A tie goes to the one beside the parent's best replica |
+| In seed 53,921 that tie went to an empty candidate, whose parent had been rebuilt after the snapshot's deletion | A replica that its store has yet to create counts as having the clone's origin |
 | The lost database had applied a swap without answering. The restore dropped the candidate, which was by then the member, and one lost disk made the stripe unavailable | A claim keeps a candidate whose swap was requested, and it is swapped in if it exists |
 | A disk that was rolled back just before the restore was accepted, because its newer generation was lost with etcd. Once in 20,000 restores, a holder in mid-takeover paired it with a stale replica and **read old data** | A restarted node serves only after the verification, and a claim from a holder that is still attaching saves the key but ends the lease. The store then stays in use as a stale member, so the simulator expects its replacement only if it fell back to before the backup |
 | With a rollback just before many restores, 1 seed in 20,000 left a stripe unavailable. The store reported its members and was refused afterwards. Its replica was still preferred to the intact witness | Among members that are equally current, one whose store still exists comes first |

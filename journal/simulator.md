@@ -105,9 +105,22 @@ over and died, and `keel host release` ended its lease. The stripe kept the stat
 it before the next attach. A release now marks the stripes as not clean, as a forced attach does, and a repair lease
 finds out.
 
-Seed 53,921 at 3f451e4, again the only failure in a million, is not fixed. After a restore, a clone never serves its first
-request: its holder repeats a view change in which the witness accepts and lists its blocks, and the replica only promises.
-The cause is unknown.
+Seed 53,921 at 3f451e4, again the only failure in a million, left a clone unavailable after a
+[restore](backup-and-restore.md). One replica's store had heard of neither the clone nor the deletion of its snapshot. The
+other was lost, and had an empty candidate. Both looked empty, and both were beside a replica of the parent, so the restore
+chose the first: the candidate, whose parent had been rebuilt without the snapshot. An uncreated replica now counts as
+having its origin. Comparing the parents' snapshots was rejected, because a parent that is verified first has no inventory
+left.
+
+Seed 2,219,000 at 8f43084 stopped on small stores. Seven scattered writes in flight needed more map pages than the reserve
+had, the replica refused the last, and the holder was replaced before it could withdraw that write. Its successors adopted
+it from the witness, and neither replica could stage it. The design had listed this as a limit.
+
+| Option | Why not, or why |
+|---|---|
+| Let the run add space, as it does when it knows that the reserve is too small | The volume would still refuse the trims that free space |
+| A takeover adopts only what two of three promises have | It needs the third promise at that moment, and loses a write after an unnoticed rollback even with free space |
+| **Drop the write once two full members have refused to stage it** | Staging needs space only for a write that the member lacks, and one of any two members has each acknowledged write |
 
 ## A mutation that another bug had hidden
 
