@@ -324,6 +324,7 @@ void FaultInjector::force_partitioned_takeover() {
 }
 
 void FaultInjector::take_over_across_partition(TrackedVolume& volume, HostId old_host) {
+  if (cluster_.find_record(volume) == nullptr) return;  // A rollback has deleted it meanwhile.
   const controller::StripeRecord& stripe = cluster_.get_record(volume).stripes.front();
   const HostId node =
       cluster_.get_store_node(stripe.members[random_.draw_below(2)].store_id).get_host();
