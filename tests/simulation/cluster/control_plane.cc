@@ -121,8 +121,9 @@ void ControlPlane::restore_backup(const Backup& backup) {
   context_.record_probe(Probe::kDatabaseRestored, kControllerHost);
   assignments_.record_restore();
   const Revision base_revision = get_successor(state_.get_revision());
-  records_ = {{std::string{controller::kRestoreKey},
-               controller::RestoreRecord{base_revision, api::RestorePhase::kCollecting}}};
+  records_ = {
+      {std::string{controller::kRestoreKey},
+       controller::RestoreRecord{base_revision, api::RestorePhase::kCollecting, backup.revision}}};
   for (const auto& [key, record] : backup.records) {
     controller::Record restored = controller::prepare_restored_record(record, backup.revision);
     if (!std::holds_alternative<std::monostate>(restored)) records_[key] = std::move(restored);

@@ -31,8 +31,9 @@ class RestoreTest : public PlannerTest {
     };
     for (const auto& [name, node] : backup_.get_nodes()) load(state.make_write(node.record));
     for (const auto& [name, volume] : backup_.get_volumes()) load(state.make_write(*volume));
-    state.load_record(std::string{kRestoreKey}, kBaseRevision,
-                      RestoreRecord{kBaseRevision, api::RestorePhase::kCollecting});
+    state.load_record(
+        std::string{kRestoreKey}, kBaseRevision,
+        RestoreRecord{kBaseRevision, api::RestorePhase::kCollecting, backup_.get_revision()});
     state.finish_snapshot(get_successor(kBaseRevision), now);
     for (api::Heartbeat& node : nodes) {
       node.stores[0].reconciled_revision = Revision{500};
@@ -308,6 +309,24 @@ TEST_F(RestoreTest, AlteredOrSupersededClaimIsRefused) {
   send_claim(superseded_lease);
   finish_restore();
   EXPECT_TRUE(send_report(make_clean_report(superseded_lease, 1)).is_fenced);
+}
+
+TEST_F(RestoreTest, ClaimRecoversOnlyAVolumeThatIsNewerThanTheBackup) {
+  const wire::Lease former_lease = attach_volume();
+  detach_volume(make_clean_report(reach_epoch(), 1));
+  execute_plan(
+      [&](const Context& context) { return plan_delete(context, former_lease.volume_id); });
+  take_backup();
+  create_small_volume("b");
+  const wire::Lease new_lease = attach_volume("b");
+
+  restore_backup();
+  send_claim(former_lease);
+  send_claim(new_lease);
+  finish_restore();
+  EXPECT_EQ(state.find_volume(former_lease.volume_id), nullptr);
+  EXPECT_TRUE(send_report(make_clean_report(former_lease, 1)).is_fenced);
+  EXPECT_NE(state.find_volume(new_lease.volume_id), nullptr);
 }
 
 TEST_F(RestoreTest, SnapshotsComeFromTheNewestMembersAndNoIdIsIssuedTwice) {

@@ -140,9 +140,9 @@ BackupSummary restore_backup(const ControllerConfig& config, const std::filesyst
   std::vector<EtcdWrite> writes;
   writes.reserve(records.size());
   for (const auto& [key, record] : records) writes.push_back({key, encode_record(record)});
-  store.write_restore_record({base_revision, api::RestorePhase::kWriting});
+  store.write_restore_record({base_revision, api::RestorePhase::kWriting, backup.revision});
   store.write_records(std::move(writes));
-  store.write_restore_record({base_revision, api::RestorePhase::kCollecting});
+  store.write_restore_record({base_revision, api::RestorePhase::kCollecting, backup.revision});
   return summarize_backup(backup);
 }
 

@@ -43,7 +43,7 @@ KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids);
 KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);
 KEEL_JSON_FIELDS(controller::TokenRecord, info, is_revoked);
 KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
-KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase);
+KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase, backup_revision);
 KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
 KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery, claim_id);

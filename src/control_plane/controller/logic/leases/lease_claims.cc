@@ -151,9 +151,12 @@ Transaction plan_claims(const Context& context, std::span<const api::HolderRepor
         !volume_ids.insert(claim->volume_id).second)
       continue;
     validate_claim(context, *claim);
-    if (claim->stripes.front().capability.is_read_only)
-      continue;  // The reader of a snapshot is fenced.
+    const wire::Capability& capability = claim->stripes.front().capability;
+    if (capability.is_read_only) continue;  // The reader of a snapshot is fenced.
     const VolumeRecord* volume = state.find_volume(claim->volume_id);
+    // So is a former holder of a volume that was deleted or rolled back before the backup.
+    if (volume == nullptr && capability.issued_revision <= state.get_restore().backup_revision)
+      continue;
     if (volume == nullptr) return plan_volume_recovery(context, report);
     transaction.push_back(state.make_write(apply_claim(context, report, *volume)));
     if (transaction.size() == kTransactionVolumeCountMax) break;

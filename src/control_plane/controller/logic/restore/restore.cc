@@ -42,7 +42,9 @@ std::vector<std::string> list_unreported_nodes(const ClusterState& state) {
 }
 
 Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
-  return {state.make_write(kRestoreKey, RestoreRecord{state.get_restore().base_revision, phase})};
+  RestoreRecord restore = state.get_restore();
+  restore.phase = phase;
+  return {state.make_write(kRestoreKey, restore)};
 }
 
 }  // namespace

@@ -352,6 +352,7 @@ struct RestoreRecord {
   // Is added to etcd's revisions. It is above every revision from before the restore.
   Revision base_revision{};
   api::RestorePhase phase = api::RestorePhase::kFinished;
+  std::optional<Revision> backup_revision{};  // Release 0.1.0 did not record it.
 };
 
 // A member that a store has reported since a restore, and that no verified volume has.
