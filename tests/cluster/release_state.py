@@ -113,7 +113,7 @@ def populate_cluster(cluster):
 
     sparse = create_volume("acme/sparse ü", "--size=64GiB", "--stripes=4", "--weight=7")
     sparse.change_blocks(64)
-    cluster.run_keel("volume", "detach", "sparse ü", "--tenant=acme")
+    cluster.run_keel("volume", "detach", "sparse ü", "--tenant=acme", "--force")
 
     orders = create_volume("default/orders", "--size=2MiB", "--stripes=4", "--tier=performance")
     orders.write_blocks(range(0, MIB // 2, BLOCK_BYTES))
@@ -124,6 +124,15 @@ def populate_cluster(cluster):
     clone = VolumeWriter(cluster, digests, "default/clone", origin_blocks)
     clone.change_blocks()
     clone.take_snapshot("first")
+
+    rolled_back = create_volume("default/rolled-back", "--size=1MiB", "--host=agent")
+    rolled_back.change_blocks()
+    first_blocks = rolled_back.take_snapshot("first")
+    rolled_back.take_snapshot("second")
+    run_on_export(cluster, "detach", "default/rolled-back", "--force")
+    cluster.run_keel("volume", "rollback", "rolled-back@first")
+    VolumeWriter(cluster, digests, "default/rolled-back", first_blocks).change_blocks()
+    run_on_export(cluster, "detach", "default/rolled-back", "--force")
 
     # The restart loads a second cluster key.
     cluster.run_dev("down")
@@ -149,12 +158,13 @@ def populate_cluster(cluster):
     cluster.run_dev("kill", cluster.get_stripe_nodes("degraded")[0])
     for writer in orders, clone, degraded:
         writer.change_blocks()
-    cluster.run_keel("volume", "detach", "degraded")
+    cluster.run_keel("volume", "detach", "degraded", "--force")
     assert cluster.query_json("volume", "show", "degraded")["health"] == "degraded"
     records = list_records(cluster)
     for name in reversed(cluster.get_processes()):
         cluster.run_dev("kill", name)
     return {"digests": digests, "records": records, "tokens": tokens,
+            "host_names": {"rolled-back": ["agent"]},
             "attached_over_tcp": "default/orders",
             "attached": ["default/orders", "default/orders@tuesday", "default/clone"]}
 

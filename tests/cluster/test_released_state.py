@@ -57,6 +57,8 @@ def verify_exports(cluster, digests):
 
 def verify_records(cluster, manifest):
     assert list_records(cluster) == manifest["records"]
+    for name, host_names in manifest.get("host_names", {}).items():
+        assert cluster.query_json("volume", "show", name)["host_names"] == host_names
     admin_token = tomllib.loads(cluster.config_path.read_text())["token"]
     config_path = cluster.directory.parent / "tenant.toml"
     for name, exit_code, expected_text in ("valid", 0, "sparse ü"), ("revoked", 1, "revoked"):
