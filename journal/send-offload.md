@@ -62,6 +62,56 @@ other CPUs were busy. Each cell has two or three runs.
 | Non-temporal prefetch of a write's data | | Within 1% |
 | Build a write's frames right after its encryption | | Within 1% |
 
-Sending from the ciphertext would remove both copies, which have 16 to 21% of the core. It needs an output queue of shared buffers, and was not built.
+Sending from the ciphertext would remove both copies, which have 16 to 21% of the core. It needs an output queue of shared buffers, and was [built later](#sending-from-the-ciphertext).
 
 A `perf record` at 2,500 Hz was left running by mistake on the measured CPUs, so all figures of this section include its overhead.
+
+## Sending from the ciphertext
+
+The rest is from a 2.8 GHz Xeon guest whose other CPUs were busy. Unchanged code made 125,000 to 295,000 writes a second on one core.
+
+With two idle cores, `memmove` had 30% of the volume's core for 4 KiB writes and 54% for 1 MiB. Each block went into two output queues, and from there
+into two packets, whose cache lines the sending cores had last read. Now a `Buffer` can have several owners. A frame that no datagram can carry refers to
+the ciphertext, and `sendmsg` gathers it, on the volume's core or an idle one. The count of owners is not atomic, because only the volume's core changes it.
+Two alternating runs:
+
+| | Before | After |
+|---|---|---|
+| 1 MiB writes with two idle cores, GB/s | 1.02, 1.33 | 2.07, 2.09 |
+| 4 KiB writes with two idle cores, kIOPS | 216, 254 | 235, 331 |
+| The same on one core | 184, 125 | 133, 190 |
+| `memmove` in those three profiles | 54%, 30%, 5% | Under 5%, 2%, 1% |
+
+## Less prefetching
+
+The prefetch of the next block then had 10 to 21% of the samples: 64 prefetches of lines that another CPU has modified wait for the fill buffers. The variants
+alternated every 5 ms in one agent. The cells are gains over that code, from two series.
+
+| Variant | 4 KiB writes, one core | With idle cores | 1 MiB writes | 4 KiB reads |
+|---|---|---|---|---|
+| All 64 lines, into L2 | −1% | 2% | −1% | |
+| Every other line | −2% | 2% | −1% | |
+| **The first 16 lines, into L2** | 3 to 4% | 2 to 4% | 0 to 7% | 6% |
+| The first 8 lines | 5% | 6% | 6% | 8% |
+| All lines, in three parts around the cipher | 3% | 6% | 3% | |
+| 16 lines, and 8 of the ciphertext's buffer for writing | 8% | 9% | 7% | |
+| 64 lines, and all of that buffer | −3% | −3% | −2% | |
+| None | 2% | 3% | 2% | |
+
+16 lines are a compromise, because the EPYC gained from whole blocks and was not at hand.
+
+## What remains
+
+On one core, a 4 KiB write is 40 to 52% kernel, 32 to 38% Keel, 10% AES and 4% CRC32C. The largest function, with 13 to 19%, is the kernel's zeroing of each
+socket page (`init_on_alloc`), which is where the cache lines return from the shard's CPU. `experiments/send_paths.cc` needs 0.58 µs for each copy, so the two
+replicas alone take a third of the 3.3 µs that `qemu-storage-daemon` needs for its one copy to tmpfs. With idle cores, the volume's core is 52% Keel, with no
+function above 5%, 25% AES, 9% kernel and 6% CRC32C.
+
+| Attempt | Result |
+|---|---|
+| `vmsplice` and `splice` from the ciphertext, on one core | −3% for 4 KiB writes, whose headers and blocks are too many fragments; 30 to 58% for 1 MiB. Not kept: the kernel may read a page after a disconnect has freed its buffer, and idle cores already reach the target |
+| `MSG_ZEROCOPY` | 0.88 against 0.58 µs a block, because loopback copies it |
+| Issue steps of 160 µs instead of 80, on one core | 4 to 7% for 4 KiB; 10 to 34% for 1 MiB. Not kept: the first conforming request after a pause waits for one, and the EPYC gained from shorter steps |
+| Issue steps of 40 µs | Within 2% |
+| `-O3 -flto` for the 37 files of the request path | 246, 269 and 286 against 235, 244 and 356 kIOPS. Keel's samples ÷ those of AES fell from 2.07 to 1.9, which is 4% of the core |
+| Idle cores encrypt too | Not built. It would free about 40% of the core for writes, but reads are as slow as writes now, and would gain nothing |

@@ -91,3 +91,34 @@ higher ratios of the table are from the run after the change. So the gain in the
 The generator now skips the rings of idle queues, after polling had 42 to 59% of its samples. Its lateness stayed within the spread of 18 to 48 µs.
 
 A `perf record` at 2,500 Hz was left running by mistake on the measured CPUs, so all figures of this section include its overhead.
+
+## Where the main job's tail arises
+
+These runs are from a 2.8 GHz Xeon guest, with phases of 4 s. The cells are the p50 and p99 in µs of the worst pool at 70% reads.
+
+| | Reads alone | Beside aggressors | Writes alone | Beside aggressors |
+|---|---|---|---|---|
+| Library | 108, 187 | 142, 255 | 50, 136 | 107, 228 |
+| | 104, 173 | 151, 272 | 49, 130 | 114, 259 |
+| Two agents | 117, 218 | 142, 264 | 59, 175 | 108, 232 |
+| | 107, 181 | 169, 313 | 53, 140 | 136, 276 |
+| One agent | 111, 177 | 204, 367 | 58, 127 | 167, 362 |
+
+So the shards alone use up the factor of 1.5, and a shared agent adds 50 µs to the median and 100 µs to the p99. A request waits there twice for the end of a bulk step: in
+the ring, and in the socket with its reply. A histogram of the steps had 70% of their time in steps of 10 to 40 µs, and up to a third in steps of 40 to 80.
+
+Shorter steps were tried with four nodes, three agent cores, 28,000 conforming IOPS and five aggressors. The variants alternated in phases of 1 s, and the cells are medians of five:
+
+| Bulk steps of the agent | kIOPS | MB/s | Premium p50 | p99 | Standard p99 |
+|---|---|---|---|---|---|
+| No aggressors | 28 | 116 | 114 | 183 | 220 |
+| **Unchanged**, in two series | 419, 383 | 2,200, 1,858 | 173, 177 | 334, 350 | 367, 416 |
+| Half of the bytes, frames and slices | 383 | 1,933 | 159 | 367 | 375 |
+| A quarter | 311 | 1,557 | 151 | 338 | 354 |
+| No bulk step after another job of the same poll | 391 | 1,891 | 169 | 334 | 379 |
+| That, and half | 356 | 1,782 | 157 | 301 | 342 |
+
+None comes near 1.5, and each gain costs more throughput than the other target allows. Separate cores for uncapped volumes would equal two agents, but the victims' reservations
+of 190,000 IOPS book more cores than the benchmark's agent has, so no placement leaves one free.
+
+The aggressors had four client cores with the library and three through an agent, where the storage cores then completed 87 to 92% of the library's IOPS. They now have four in both.
