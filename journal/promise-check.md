@@ -94,7 +94,41 @@ The run now scrubs node 0 before those reads. Its faults, load and checks are un
 scrubber finds every damaged page. A short `scrub_interval` from the start was rejected, because reads would then
 rarely meet the damage. The status had called the volume only degraded. It now says that reads wait for corrupt blocks.
 
-## An unexplained failure
+## Two runs that failed without their logs
 
-In one of two runs at 3f451e4, `take_over_during_faults` failed because `keel snapshot detach` found no socket of the agent.
-P1 to P6 held in both. Whether the agent or the check is at fault has not been examined.
+**`random_ram`: a snapshot's attach was refused as not assigned.** The check was wrong. The snapshot workload assigned a
+volume and then repeated only the attach, so an `unassign_host` between the two made it fail for 180 s. With a pause of
+1.5 s between them, a 100 s run of `unassign_during_faults` failed with the same message, and the corrected check completed
+its episodes. A lock now covers each change of an assignment and the attach that depends on it. It also prevents the
+opposite race, in which the workload's assign lets the forced attach of an unassigned host succeed.
+
+The unassign had a second flaw: it was refused until the workload happened to detach its snapshots on that host, which took
+up to 95 s of the 180 s timeout. It now detaches the snapshot that the refusal names, so it also overlaps the faults more
+often. No assertion or timeout changed, and the change had a separate review.
+
+**`take_over_during_faults`: `keel snapshot detach` found no socket of the agent.** The cause is unknown, and it has not
+recurred.
+
+| Attempt | Result |
+|---|---|
+| The episode with the seeds 111, 211 and 311, and in three complete runs | Passed |
+| The episode for 45 minutes, with an agent's stop as the most frequent fault: about 300 stops, 70% by SIGTERM | Passed. The longest stop took 11 s, with all controllers paused |
+| 189 stops and starts in 2 minutes, under six loops of attach, read and detach | No crash, and no failed start |
+| Reading the agent's start and stop | An attach that races with a stop can delay it by 60 s, but not by 180 s |
+
+That command fails only after 180 s, and each episode checks that every process runs. So the agent was absent from the last
+episode on, or the whole machine stalled while it was stopped. An exit at that time would have been reported only as this
+timeout. A failed run now also names each process that has exited, with the last line of its log.
+
+## Runs after these changes
+
+On a shared Intel Xeon with 32 vCPUs and a load average of 55 to 150, with `--only faults` and `--only load` apart:
+
+| Seed | Faults | Load |
+|---|---|---|
+| 11 | All kept | P6 violated during the rebuild, at 1.03 and 1.12 budgets; P3 to P5 kept |
+| 12 | All kept | All kept |
+| 13 | All kept | Not run |
+
+With seed 11, 854 of the 906 late requests were in six seconds in which the recorders themselves submitted requests more
+than 10 ms late. The check tests only at its start whether the machine is idle.

@@ -122,6 +122,17 @@ it from the witness, and neither replica could stage it. The design had listed t
 | A takeover adopts only what two of three promises have | It needs the third promise at that moment, and loses a write after an unnoticed rollback even with free space |
 | **Drop the write once two full members have refused to stage it** | Staging needs space only for a write that the member lacks, and one of any two members has each acknowledged write |
 
+## Searching with biased scenarios
+
+A million seeds contain few restores of clones with a lost disk. A temporary build therefore drew a restore or an absent
+node in every run, with many snapshot actions and disk faults. Directly after rollbacks were added, and had passed 30,000
+ordinary seeds, it found two failures:
+
+| Failure | Frequency | Fix |
+|---|---|---|
+| A former holder's claim [revived a deleted volume](backup-and-restore.md) | 6 in about 56,000 restores | The claim must be newer than the backup |
+| The simulator's delayed takeover used a volume that a rollback had deleted | 1 in 30,000 | It skips that takeover |
+
 ## A mutation that another bug had hidden
 
 At 830a384, `repair_trusts_stale_replica` passed its schedule, because the repair never asked the stale replica. That
