@@ -22,6 +22,8 @@ class FaultInjector {
   void start();
   // Ends all temporary faults.
   void stop();
+  // A drain waits for their capacity. A rollback or a restore keeps them beyond the fault's end.
+  void release_high_reservations();
 
  private:
   using Fault = void (FaultInjector::*)();

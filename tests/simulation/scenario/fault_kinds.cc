@@ -8,6 +8,9 @@
 namespace keel::simulation {
 namespace {
 
+// Two volumes with this reservation cannot share a store.
+constexpr std::uint64_t kHighReservationIops = 110'000;
+
 CrashKind draw_crash_kind(Random& random) {
   return random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss});
 }
@@ -237,10 +240,10 @@ void FaultInjector::move_member() {
       {logic.state.make_write(std::move(volume)), logic.state.make_admission_write()}, [] {});
 }
 
-// Two volumes with the highest reservation cannot share a store.
 void FaultInjector::change_rates() {
   for (const TrackedVolume& volume : cluster_.get_volumes()) {
-    const std::uint64_t reservation_iops = random_.draw_from({0, 300, 110'000, 110'000});
+    const std::uint64_t reservation_iops =
+        random_.draw_from<std::uint64_t>({0, 300, kHighReservationIops, kHighReservationIops});
     cluster_.update_volume(volume,
                            {.reservation_iops = reservation_iops,
                             .limit_iops = reservation_iops + random_.draw_from({3000, 1'000'000}),
@@ -248,6 +251,13 @@ void FaultInjector::change_rates() {
                             .weight = random_.draw_from({1, 1000})});
     // A drain waits for capacity.
     schedule_undo([this, &volume] { cluster_.update_volume(volume, {.reservation_iops = 0}); });
+  }
+}
+
+void FaultInjector::release_high_reservations() {
+  for (const TrackedVolume& volume : cluster_.get_volumes()) {
+    if (cluster_.get_record(volume).qos.reservation_iops == kHighReservationIops)
+      cluster_.update_volume(volume, {.reservation_iops = 0});
   }
 }
 

@@ -130,6 +130,7 @@ class Run {
     // Only a holder knows of a resize since the backup.
     for (const TrackedVolume& volume : cluster_.get_volumes())
       cluster_.update_volume(volume, {.size_bytes = volume.layout.get_volume_bytes()});
+    fault_injector_.release_high_reservations();
     return true;
   }
 
