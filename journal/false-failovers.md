@@ -83,12 +83,37 @@ round-trip samples completed 449,000, 580,000 and 269,000 IOPS, in turn with 544
 That host was too noisy to resolve 3%. In a profile of the same job, the functions of health, hedges and bypasses have under
 0.1% of the shards' samples, which limit that job, and 0.6 to 3.3% of each client core's.
 
+A later build switched the silence timers, the round-trip samples, hedges and bypasses off in every other phase of one run,
+so that both sides share the host's noise. Each run had 16 pairs of 0.7 s of the fan-in job at 70% reads, on 12 vCPUs of a
+2.8 GHz Xeon.
+
+| Run | With detection, kIOPS | Without | Mean ratio of a pair, and its standard error |
+|---|---|---|---|
+| 1 | 388 | 373 | 1.049 ± 0.030 |
+| 2 | 294 | 295 | 1.000 ± 0.026 |
+| 3 | 305 | 305 | 0.999 ± 0.013 |
+
+## Reads over 3 ms
+
+On that Xeon, with 13 client cores, a build printed the times of every conforming read over 2.5 ms in five outages. A
+real-time thread on each polling CPU recorded the machine's stalls, which `bench/slow-nodes` now always does.
+
+| Reads over 2.5 ms | Time | Cause |
+|---|---|---|
+| 1, of 2.9 ms | 1 ms after a pause began | It waited for a view change |
+| 4, of 3.6 to 5.3 ms | 1.5 to 2.9 s after the node's return | No connection was late, so the client's own thread had not run. Two coincide with a recorded stall |
+
+The longest reads of three outages, 3.9, 5.4 and 10 ms, are not among these: they waited before the library got them. The
+generator was late by 3.4, 5.2 and 9.6 ms in those phases, and the machine stalled for 1.8, 4.9 and 7.2 ms. The monitor
+measures a stall up to 1 ms too short, and does not see another ordinary thread that takes a polling CPU.
+
 ## What remains
 
 - `bench/overload --case twice-peak` has no failover, but a p99 of 1.0 to 1.2 s at 70% of its links' rate, against 0.19 s at
   their full rate. Its skewed load had hidden that behind a p99 of 8.5 s, so the load is now even. The trace shows a wave of
   400 to 2,000 view changes about every 5 s, and a quiet interval with no request over 21 ms. The probable cause is that the
-  stall timeout halves in each quiet second, until it is below what the network needs. A slower decay was not tried.
+  stall timeout halves in each quiet second, until it is below what the network needs.
+  [The cause was a storm of pings](ping-budget.md#a-link-that-is-slower-than-the-core).
 - The 2,000 clients of a storm share six cores, and their own p99 is 9 to 22 ms in the second of the kill.
 - Pings are answered at bulk priority, so a shard that conforming requests saturate looks stalled until its allowance arrives.
 - `ping_timeout` remains as an optional lower bound. None of these runs sets it.
