@@ -41,3 +41,9 @@ Each cell has the read p99 in µs and the total in MiB/s, over three runs. The t
 - **Lazy commits** let optional writes wait until all earlier groups are durable. They gained nothing beyond the noise.
 - **Free runs** (`experiments/free-runs.patch`) keep small writes out of wholly free bitmap words. They lower D's p99 beside
   imports by a third, but cost a quarter of the throughput at 30% reads. Rejected.
+
+## On a disk that builds use
+
+`bench/media --cases file --rounds 3` with B, on a 2.8 GHz Xeon guest, gave read ratios of 0.21 to 0.50 at 0.74, 0.84 and
+0.52 of the disk's rate. The ratios mean nothing: other programs put the p99 alone at 3 to 8 ms, and fio's own ratio was
+0.8 to 18.

@@ -107,6 +107,20 @@ The longest reads of three outages, 3.9, 5.4 and 10 ms, are not among these: the
 generator was late by 3.4, 5.2 and 9.6 ms in those phases, and the machine stalled for 1.8, 4.9 and 7.2 ms. The monitor
 measures a stall up to 1 ms too short, and does not see another ordinary thread that takes a polling CPU.
 
+Further runs on that guest, while other programs used it. Each cell has the longest read and write, the machine's longest
+stall and the generator's longest lateness (all in ms), and the worst 1 s p99 ÷ budget.
+
+| Fault | 3 client cores, 70% reads | 13 cores, 70% | 13 cores, 30% |
+|---|---|---|---|
+| None | 4.1; 4.0; 2.1; 2.7; 0.47 | 18; 18; 6.8; 17; 1.3 | 44; 45; 8.5; 38; 5.4 |
+| Pause of 0.3 s | 3.3; 5.1; 3.5; 0.3; 1.3 | 8.1; 8.3; 2.1; 1.9; 0.83 | 48; 50; 7.8; 37; 4.6 |
+| Pause of 2 s | 8.8; 11; 1.5; 2.5; 3.1 | 1.9; 11; 3.6; 0.3; 0.64 | 22; 30; 6.4; 20; 1.8 |
+| Kill | 7.6; 8.9; 0; 0.7; 0.61 | 3.4; 6.8; 1.8; 2.3; 0.50 | 29; 28; 8.2; 27; 2.8 |
+| Input cut | 5.4; 4.7; 1.9; 1.1; 0.67 | 8.0; 7.9; 1.9; 2.1; 1.3 | 3.7; 25; 4.1; 4.2; 0.59 |
+| Output cut | 3.6; 10; 2.8; 0.5; 0.90 | 4.4; 4.5; 3.7; 4.1; 0.59 | 6.4; 11; 3.8; 4.8; 1.0 |
+| 5 ms stalls | 4.4; 8.8; 6.2; 0.9; 0.74 | 4.1; 8.7; 7.3; 2.4; 1.3 | 7.2; 7.5; 5.7; 6.5; 0.90 |
+| Slow device | 3.1; 5.2; 9.8; 0.2; 1.1 | 3.3; 5.1; 4.5; 1.6; 1.0 | 5.0; 5.9; 4.4; 4.5; 1.2 |
+
 ## What remains
 
 - `bench/overload --case twice-peak` has no failover, but a p99 of 1.0 to 1.2 s at 70% of its links' rate, against 0.19 s at

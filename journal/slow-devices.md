@@ -36,3 +36,6 @@ a second, which also show its recovery.
 **Not covered.** A device that is already slow at its calibration is taken as it is, and sells a lower capacity. A
 block device is calibrated at each start, so a restart clears the state. The stores here are small: emptying a real one
 takes as long as a drain.
+
+One run on a busy 2.8 GHz Xeon guest had 0.67, 3.4, 0.95, 3.2 and 0.32 of the budget in those five phases, at 495, 378, 246,
+342 and 430 kIOPS. The generator was late by up to 2 ms at its p99.9, so the run does not show how much of that the moves cause.

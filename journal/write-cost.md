@@ -126,3 +126,8 @@ media, the second row's imports got only 91 to 130 MiB/s with few clients; the c
 
 Admission followed: 83,000 reservable IOPS at first, and 15,000 to 50,000 after the halving. The `flash` profile's costs
 come from the same calibration as a disk's, on simulated time. Only those of `nvme` are computed from its parameters.
+
+The margin was first bounded by the highest baseline. In a unit test, one collapse of the load raised that to 740 µs for
+minutes, which removed the margin. The lowest baseline now bounds it. After that change, one run on a busy Xeon guest had
+0.90 to 0.95 of the budget with few clients, at 145 and 21 MiB/s. With 300 clients it had 1.9 alone and 1.1 to 3.3 beside
+imports of 82 and 19 MiB/s, while the generator was up to 12 ms late at its p99.9.
