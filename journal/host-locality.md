@@ -40,3 +40,13 @@ to 400.
   decided a store's load, and its bytes were 0.89 to 1.12 of the mean. With 96 members they are 0.95 to 1.06.
 - In a young cluster, the rebalancer spread the first hosts over all empty stores, one member each. A store now takes a
   further host only if that host's usual share would even the loads.
+
+## Stores of unequal capacity
+
+In `bench/fleet`, the rebalancer moved 1,304 members to five of 400 stores in the four minutes after the volumes were
+created, so idle volumes held 251 connections. The placer minimized the sum of the squared utilizations, which books a
+store in proportion to the square of its capacity. The rebalancer evens the utilizations, and fills a store below 0.8 of
+the mean. Every simulation had had equal stores, but real ones are calibrated.
+
+In a unit test, a store of half the capacity got 22 replicas instead of 40. The placer now divides the marginal cost by the
+member's share of the store, which leaves the order of equal stores unchanged.

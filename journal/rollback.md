@@ -36,3 +36,18 @@ Freeing them earlier needs a holder that trims the whole volume, which was not b
 
 The last case needs no more than the identifiers, because a clone has its parent's key. A replay never deletes the
 predecessor: the backup may lack snapshots that it has.
+
+## In the simulator
+
+One in five snapshot actions is a rollback, to a snapshot of the volume or of a predecessor. Its first attempt finds the
+volume attached, and must be refused. The checker's volume follows the record and not the name, so former holders keep
+their history and keep running. The successor's history starts with the snapshot's contents.
+
+273 of 2,000 seeds roll a volume back, and 30,000 passed. Seven of the first 1,500 failed through the checker: a
+predecessor may be deleted during its repair, which rightly fences the repair.
+
+| Mutation | First seed that detects it |
+|---|---|
+| An attached volume is rolled back | 1 |
+| The latest snapshot is taken instead of the target | 1 |
+| The snapshot may be on one replica only | 3,257 |
