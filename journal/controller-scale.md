@@ -108,3 +108,35 @@ storm also changed the leader, and 322 nodes counted as down. Neither cause is k
 
 `bench/fleet` failed twice on ten shared CPUs, where the controller got 0.7 of one: the TLS handshakes of 2,000 clients
 timed out, and it began to replace members. Whether that needs a starved controller is untested.
+
+## Memory, attaches and the lagging cache
+
+Each row adds to the previous one, and is a run of `bench/control-plane --case fleet` on 10 vCPUs of a Xeon guest that was
+also compiling. Changes in one row were not measured apart.
+
+| Version | Attaches a second | Peak MiB | Storm: s; nodes down |
+|---|---|---|---|
+| Before | 1,787 | 2,142 | 28; 0 |
+| The backup is written in parts; one HMAC context for a thread; JSON in an arena. Two runs | 2,018; 1,968 | 1,690; 1,693 | 29, 28; 0 |
+| 16 malloc arenas; a commit overlaps the cache's work on the previous one | 2,092 | 1,087 | 23; 0 |
+| 300 threads for requests instead of 128 | 2,546 | 1,096 | 26; **523**, and a new leader |
+| All waiting revisions are applied under one lock. Three samples, the first two with 2 of 32 CPUs stolen | 1,705; 1,822; 2,175 | 1,145 | 31, 22, 19; 0 |
+
+- **The peak was the backup, and not the replies.** A rewrite held the records' text four times. It now encodes them twice,
+  for the hash and for the file, and syncs every 4 MiB.
+- **The other 600 MiB were malloc arenas.** The controller that served the creations had 216 threads and 1,424 MiB, and its
+  peers 25 threads and 812 MiB.
+- **Cheaper requests gained little,** because a third of the CPUs were then idle. Overlapping the commits alone gained little
+  too: 128 threads cannot fill a second batch of 100.
+- **The nodes that counted as down** had a new leader beside them both times. A follower takes over only if it is up to
+  date, so the leader lagged, and not etcd. It has the longest readers, and each revision waited for the slowest of them.
+  That is an inference: the failure came once in five storms, and no log of it was kept. The load also exaggerates it,
+  because a thread sends the heartbeats of ten nodes in turn.
+
+## 400 nodes on one machine
+
+The attaches of `bench/fleet` had no defect of their own. With ten CPUs the controller and etcd get two, which were 93%
+busy at about 330 attaches a second: etcd 28%, TLS handshakes 14%, and signing 8%. Calibration and polling
+were not the cause, since the nodes' CPUs were 80% idle before the attaches. With the changes above and five of 22 CPUs,
+30,000 attaches took 31 and 45 s in two runs. The first found
+[a fault of the placer](host-locality.md#stores-of-unequal-capacity), and had a p99 of 1.3 ms and 0.68% for an idle node.

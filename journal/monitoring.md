@@ -68,3 +68,17 @@ has a mean of 32 KiB, so a database could miss its budget for every small reques
 | The member with the most time in all round trips | Under skew that is the busiest member, however healthy |
 | A histogram for each member | Up to 96 histograms for each volume, updated by every request |
 | Sum only the round trips above the budget, by the member that replied last (chosen) | A healthy volume pays one comparison for each request. The report names one member with its share, so a cause that all members have in common shows as a small share |
+
+## The cost to the main job
+
+`bench/feature-cost --rounds 4` on 10 vCPUs of a busy Xeon guest. Each figure is the worse read share of one run.
+
+| Case | kIOPS: lowest; median; highest | Worst p99 ÷ budget: lowest; median; highest |
+|---|---|---|
+| Plain | 300; 303; 322 | 0.42; 0.49; 16 |
+| Every daemon is scraped each second | 271; 307; 373 | 0.29; 3.1; 21 |
+| Every volume has a snapshot | 270; 316; 339 | 0.34; 1.6; 18 |
+
+The throughput shows no cost. The p99 cannot resolve 5% on this guest: every case has runs in which all tiers stall for 15
+to 40 ms. Encryption and capabilities cannot be turned off, so every figure includes them, and TLS and tokens are not on
+the I/O path. A first version kept a second set of volumes for the snapshots, which admission refused.
