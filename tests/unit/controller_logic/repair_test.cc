@@ -154,6 +154,25 @@ TEST_F(RepairTest, DrainEmptiesANodeWhichCanThenBeRemoved) {
   EXPECT_TRUE(get_status().is_healthy);
 }
 
+// The only free node has room for the replica or for the witness, but not for both bookings.
+TEST_F(RepairTest, DrainCancelsAWaitingMoveThatHasBookedItsOnlyTarget) {
+  add_nodes(4);
+  create_volume({.name = "a",
+                 .size_bytes = 1 << 20,
+                 .reservation_iops = nodes[0].stores[0].capacity_iops * 11 / 20,
+                 .limit_iops = 10'000'000,
+                 .limit_bytes_per_second = std::uint64_t{1} << 36,
+                 .stripe_count = 1});
+  VolumeRecord volume = state.get_volume("a");
+  const Context context = get_context();
+  ASSERT_NE(Placer(context).plan_move(volume, 0, 1, [](const auto&) { return true; }), nullptr);
+  ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
+
+  const StoreId drained_id = get_stripe().members[wire::kWitnessSlot].store_id;
+  set_node_state(get_node_index(drained_id), NodeState::kDraining);
+  repair_until([&] { return get_stripe().members[wire::kWitnessSlot].store_id != drained_id; });
+}
+
 TEST_F(RepairTest, RemovalOfADownNodeReplacesItsMembersAtOnce) {
   add_nodes(4);
   create_small_volume("a", 4);

@@ -94,6 +94,16 @@ void cancel_candidate(StripeRecord& stripe) {
   stripe.raise_membership_version();
 }
 
+// The moves of the other members wait for a drain of `slot`, so their bookings must not block it.
+std::optional<StripeRecord> cancel_other_moves(StripeRecord stripe, std::uint32_t slot) {
+  bool is_changed = false;
+  for (Member& member : stripe.members) {
+    if (&member != &stripe.members[slot])
+      is_changed |= std::exchange(member.destination, std::nullopt).has_value();
+  }
+  return is_changed ? std::optional{std::move(stripe)} : std::nullopt;
+}
+
 // Returns the changed stripe, if it can start a replacement or must give up a move.
 std::optional<StripeRecord> start_replacement(const Context& context, const VolumeRecord& volume,
                                               std::size_t stripe_index, Placer& placer) {
@@ -111,6 +121,8 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
   } else {
     store_id = placer.place_replacement(volume, stripe_index, *slot, urgency == Urgency::kLoss);
   }
+  if (!store_id && urgency == Urgency::kDrain && !volume.interim_allocation)
+    return cancel_other_moves(std::move(stripe), *slot);
   if (!store_id) return std::nullopt;
   if (member.destination) member.destination = store_id;
   add_candidate(context, stripe, *slot, *store_id);
