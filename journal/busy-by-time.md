@@ -24,7 +24,8 @@ keep the mean low. `bench/fan-in --case backlog`, with twice the peak offered:
 | Age of the volume's oldest request (chosen) | 10 ms | 27 | 58 |
 
 In those runs, the goodput stayed above the closed loop's peak. Four later ones with 20 client cores had 0.90 to 1.12 times
-the peak, and a longest request of 62 to 74 ms.
+the peak, and a longest request of 62 to 74 ms. [A smaller debt of the shifted tag](lone-requests.md#longer-turns) made
+that 46 to 51 ms.
 
 ## What remains
 

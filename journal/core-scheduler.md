@@ -24,6 +24,11 @@ recent requests gave a worse p99.
 - Requests are charged even when they do not conform. Otherwise an aggressor would always have a reservation's worth
   of urgent requests.
 - The debt is at most 30 ms, which the 3% margin repays in one second. 200 ms would take several seconds.
+- The bounded debt let a volume at five times its reservation, in bursts every 100 ms, send 70 conforming requests in
+  each burst. So a `RateWindow` also counts the last second, which is how "well-behaved" is defined. A fixed window was
+  rejected on paper: three bursts in ten would still conform in part. Beside `bursts` of `bench/isolation` on shared
+  cores, three alternating runs on an idle guest, the worst p99 ÷ that alone fell from 18 to 20 to 1.6 to 2.0 with the
+  library, and from 23 to 36 to 1.3 to 1.6 through vhost-user-blk. The aggressors' throughput did not change.
 - A request must fit the remaining burst. Otherwise one token admits 1 MiB of urgent work.
 
 ## The throughput that it lost
@@ -92,11 +97,30 @@ Giving each batch 15 µs for each of its datagrams looked more principled, and w
 
 ## Bursts beside bursts
 
-On an idle guest, the victims' p99 beside `joint-bursts` is 2.2 times that alone with the library, 4.3
-times through NBD and 6.6 times through vhost-user-blk (commit bbf58d7, one run; the ratio is that of the worst tier or
-volume). The busy guest had hidden this, because its noise raised the p99 alone too. So the comparison of the
-[stricter rules](#the-bursts-of-a-lower-tier) proves nothing, and needs a repeat on an idle machine. The cause has not
-been traced.
+On an idle guest, the victims' p99 beside `joint-bursts` was 2.2 times that alone with the library, 4.3 times through NBD
+and 6.6 times through vhost-user-blk. A busy guest had hidden this, because its noise raised the p99 alone too. Splitting
+the figure by tier showed two causes.
+
+On separate client cores, the ratio was that of the standard victims, which are the bursts' equals. The target is for
+tighter tiers, so the benchmark now holds standard victims only to their budget in this case.
+
+On shared cores, every tier waited 2 to 3 ms. All conforming requests of a core shared one connection to each shard, and
+the shard read it with the priority of its most urgent recent request. So 4 MB of standard writes were premium work, in
+FIFO order. A lower tier now moves to a connection of its own when a tighter one uses the default connection. A host with
+one tier keeps one connection. The p99 in µs with the library on a busy guest, one run each:
+
+| | Premium | Performance | Standard |
+|---|---|---|---|
+| Alone | 1,155 to 1,401 | 432 to 553 | 432 to 537 |
+| One connection | 2,572 | 2,212 | 2,572 |
+| **A connection for each tier (chosen)** | 1,483; 1,155 | 946; 643 | 4,080; 2,638 |
+| The same, and a lower tier's step only after 80 µs | 1,044 | 700 | 3,064 |
+| The same as chosen, and 8 frames a step (alone: 741, 305, 338) | 799 | 465 | 2,671 |
+| Both, and the longer device bound for the performance tier | 954 | 528 | 5,079 |
+
+The stricter rules move delay to the standard tier, whose budget is 5 ms, so none was kept. On an idle guest, the ratio fell
+from 6.9 to 7.5 to 2.0 with the library, and from 6.0 to 8.8 to 1.9 through vhost-user-blk. On separate cores it is 1.09,
+so the rest arises on the shared client core or agent, which encrypts the bursts between the victims' requests.
 
 The victims of `bench/isolation` first burst at the same instants, three on each client core. Their p99 then was 1.4 to
 2.2 ms alone, and 1.2 to 1.9 times that beside aggressors. They now have `burst_jitter`, which is an easier load. The main

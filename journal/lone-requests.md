@@ -52,6 +52,24 @@ clients, 30% reads and a node down, the lowest second rose from 0.61 to 1.01 tim
 by 10 to 25% (single runs). That did not hold with 20 client cores, where a request costs a shard more: four runs
 completed 162,000 to 206,000 of the 199,000 reserved IOPS, and their lowest seconds were 0.39 to 0.95.
 
+A trace of one shard in that phase showed 40,000 requests in 40,000 datagrams every half second, although each waited for
+13 ms in the scheduler. A client sent one request to a shard every few milliseconds, and its slack ended after 1 ms. The
+longest waits, 45 to 60 ms, were the debt of a shifted tag plus a turn taken in advance. Single runs on a busy guest, with
+six client cores:
+
+| Slack ÷ queue time, and its bound | Debt | Turn | Lowest second ÷ reservation at 70%; 30% reads | Longest request, ms |
+|---|---|---|---|---|
+| 1/8, 1 ms | 40 ms | 8 | 1.16; 1.03 | 58; 64 |
+| 1/8, 4 ms | 40 ms | 8 | 1.28; 1.18 | 60; 57 |
+| 1/2, 10 ms | 40 ms | 8 | 1.11; 1.01 | 89; 56 |
+| 1/8, 1 ms | 40 ms | 4 | 1.17; 1.04 | 109; 72 |
+| 1/8, 1 ms | 20 ms | 8 | 1.14; 1.04 | 43; 41 |
+| **1/4, 4 ms (chosen)** | **20 ms** | 8 | 1.59; 1.28 | 44; 42 |
+
+On an idle guest with 20 client cores, three alternating runs, the lowest second with a node down rose from 0.50 to 0.81
+to 0.78 to 1.04, and the longest accepted request fell from 65 to 70 ms to 49 to 51. The main job did not change. With a
+node down a write still takes 11 µs, in a flat profile of cache misses: the backlog of 8 MB does not fit the L2 cache.
+
 ## The last few percent
 
 After those changes, a lone request takes 13 to 14 µs, and a bare UDP server 6.4 µs on the same guest. Runs in sequence
@@ -66,6 +84,7 @@ differ by more than any of the following gains, so both variants ran interleaved
 | A second socket for sending | −2% | No: replies would come from another port |
 | `sendmmsg` | −1.7% | No: it needs a second output queue |
 | Polls that are three times as long | −3% | No: a conforming request waits for one |
+| No background step to restart the checkpoint timer | One poll less for every 3 to 10 requests; the time was not measured apart | Yes |
 | Link-time optimization | −6% of the user time, so −2.5% | No: each link takes 80 s |
 
 All of them together would give about 11 µs. The target of 75,000 IOPS with every p99 in budget needs about 9 µs, of which
@@ -76,5 +95,7 @@ show.
 
 1. A lone write still takes a whole log block. Under load, about three share one.
 2. Near saturation, replies wait for up to 9 ms in their send jobs, and the pings that this causes are answered first.
+   A trace by the millisecond shows no stall behind it: the scheduler's queue is empty, and all 300 connections have a
+   reply waiting. A client sends a shard 200 requests a second, so replies share packets only once they have waited 5 ms.
 3. A shard measures its capacity at its start. On a guest whose other CPUs ran compilers, the same cores were about 35%
    slower, and a fully booked cluster missed both its budgets and its reservations.
