@@ -126,7 +126,7 @@ it from the witness, and neither replica could stage it. The design had listed t
 
 A million seeds contain few restores of clones with a lost disk. A temporary build therefore drew a restore or an absent
 node in every run, with many snapshot actions and disk faults. Directly after rollbacks were added, and had passed 30,000
-ordinary seeds, it found four failures:
+ordinary seeds, it found five failures:
 
 | Failure | Frequency | Fix |
 |---|---|---|
@@ -134,6 +134,7 @@ ordinary seeds, it found four failures:
 | The simulator's delayed takeover used a volume that a rollback had deleted | 1 in 30,000 | It skips that takeover |
 | A drain never finished, because a rollback or a restore had kept a fault's high reservations beyond its end | 2 in about 80,000 restores | The simulator lowers them again. A drain rightly waits for capacity |
 | A drain never finished, because a move of the same stripe had booked its only target and waited for the drain | 1 in about 40,000, and only while such a reservation lasted | A drain that finds no target cancels the stripe's other moves, unless an increase waits for them |
+| A restore revived a predecessor that was deleted after the backup. A witness and a cancelled candidate remained of it, so its rebuild began again every second, and another volume stayed degraded | 1 in about 200,000 restores | The run deletes it again, as the guide says. The repair planner still does not give up such a rebuild |
 
 ## A mutation that another bug had hidden
 
