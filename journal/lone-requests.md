@@ -91,6 +91,23 @@ All of them together would give about 11 µs. The target of 75,000 IOPS with eve
 the kernel takes 7. So the next large step is to bypass the kernel's UDP stack, with AF_XDP or DPDK, which loopback cannot
 show.
 
+## Eight nodes with deep queues
+
+`bench/rates --cases uniform weights --interfaces native --read-percents 30 --duration 3s` on an idle 32-vCPU guest, three
+alternating runs:
+
+| | Release 0.1.0 | With the core scheduler and datagrams |
+|---|---|---|
+| Reserved kIOPS | 490 to 498 | 399 |
+| Lowest second ÷ reservation with a node down | 1.10, 0.71, 0.78 | 1.21, 0.72, 1.47 |
+| Largest error of a weighted share, without victims | 9, 3, 15% | 16, 37, 16% |
+| With victims | 21, 15, 11% | 15, 22, 31% |
+| kIOPS without victims | 820 to 1,030 | 889 to 941 |
+
+So the missed seconds are not new, and the shares have become less exact. Neither has been traced. Eight nodes with
+`--slowdown 4` keep every reservation, and four at full speed keep the shares within 10%, with the longer slack or without
+it, apart from one run of four. That points at saturated cores, and not at the tags.
+
 ## What remains
 
 1. A lone write still takes a whole log block. Under load, about three share one.
