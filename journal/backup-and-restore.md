@@ -70,7 +70,8 @@ With that in nearly every run, 21,161 restores pass after these fixes.
 | In seed 160,428 a new witness was swapped in as soon as its channel had opened. Its creation was not yet durable, and its node was killed. The member list would have created it again, but the backup did not name it, so one lost disk left one member | The holder requests the swap only once the witness has confirmed a promise. The first guess, two lost disks and so a case for a salvage, was wrong: the first loss had been repaired |
 | In seed 275,352 at bd3fca2, a forced attach reached two members, its holder died, and one of the two was rolled back. The old holder claimed its lease, and learned of its end only after that member had begun to serve. It **read old data** | A holder is suspended during the restore, as soon as any inventory has a promise of a later lease |
 | With a restore in every run, 2 of 30,000 revived a volume that a rollback had deleted *before* the backup. A former holder had not heard of its end, claimed it, and got a new lease | The restore records the backup's revision, and ignores a claim of an unknown volume whose grant is no newer |
-| In seed 9,384 there, the checker compared the replicas 1 ms after an idle holder's report, before that holder had reopened a rolled-back member | The run waits 5 s after a restore with a lost disk. The comparison is unchanged. Continued at fe8776c, that seed marks the member as lost 5 ms later, and has replaced it after 0.3 s. A schedule shows the same without any request |
+| In seed 16,303 at f75ef1d, a holder that was attaching at its claim took over and wrote after the inventories, 2 ms before it was suspended. A former witness looked as current as its own, was chosen, and **acknowledged writes were lost** | The members come from the latest claim, even if its lease ends. Otherwise a tie goes to the highest promise |
+| In seed 9,384 at bd3fca2, the checker compared the replicas 1 ms after an idle holder's report, before that holder had reopened a rolled-back member | The run waits 5 s after a restore with a lost disk. The comparison is unchanged. Continued at fe8776c, that seed marks the member as lost 5 ms later, and has replaced it after 0.3 s. A schedule shows the same without any request |
 
 A directed test on real processes found what the simulator had missed: an acknowledged snapshot was **deleted** if its marker was still in
 the tail of the surviving replica, because inventories listed only settled snapshots. They now list markers too, and one counts if a takeover

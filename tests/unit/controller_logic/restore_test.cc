@@ -329,6 +329,20 @@ TEST_F(RestoreTest, ClaimRecoversOnlyAVolumeThatIsNewerThanTheBackup) {
   EXPECT_NE(state.find_volume(new_lease.volume_id), nullptr);
 }
 
+// The holder may write to any two of its members after their inventories.
+TEST_F(RestoreTest, FormerMemberIsNotChosenOverThoseOfAHolderThatWasAttaching) {
+  wire::Lease lease = reach_epoch();
+  lease.is_takeover = true;
+  const std::vector<std::size_t> claimed_nodes = list_member_nodes();
+  restore_backup();
+  add_members_of(lease);
+  for (std::size_t node_index = 0; node_index < nodes.size(); ++node_index)
+    if (std::ranges::count(claimed_nodes, node_index) == 0) add_member(node_index, kWitness, 2, 1);
+  send_claim(lease);
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), testing::UnorderedElementsAreArray(claimed_nodes));
+}
+
 TEST_F(RestoreTest, SnapshotsComeFromTheNewestMembersAndNoIdIsIssuedTwice) {
   restore_backup();
   const auto add_snapshot = [&](std::size_t node_index, std::uint32_t number) {

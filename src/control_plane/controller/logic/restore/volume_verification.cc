@@ -96,7 +96,8 @@ const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphan
   return std::ranges::max(found, {}, [&](const OrphanRecord* member) {
     const InventoryEntry& entry = member->entry;
     return std::tuple{has_store(state, member) && entry.last_sequence >= settled_through,
-                      entry.state.accepted_view_id, entry.last_sequence, !entry.is_witness()};
+                      entry.state.accepted_view_id, entry.last_sequence, !entry.is_witness(),
+                      entry.state.promised_view_id};
   });
 }
 
@@ -204,6 +205,10 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   const ClusterState& state = context.state;
   VolumeRecord volume = restored;
   const bool is_claimed = verify_lease(context, volume);
+  // A holder that was attaching at its claim may have written since the inventories. Any two of its
+  // members have those writes, but a former member that looks equally current does not.
+  const bool has_latest_claim =
+      restored.provenance == Provenance::kClaim && volume.lease.epoch == restored.lease.epoch;
   std::vector<Orphans> stripe_members;
   std::deque<OrphanRecord> uncreated_members;
   for (StripeRecord& stripe : volume.stripes) {
@@ -214,8 +219,8 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     std::erase_if(found,
                   [&](const OrphanRecord* member) { return is_rolled_back(stripe, member); });
     resolve_swap(found, stripe);
-    stripe_members.push_back(is_claimed ? list_claimed_members(found, stripe)
-                                        : choose_members(state, found));
+    if (has_latest_claim) found = list_claimed_members(std::move(found), stripe);
+    stripe_members.push_back(is_claimed ? found : choose_members(state, found));
   }
   // Until all members have reported, a complete snapshot may seem incomplete. Nodes keep those
   // above last_snapshot_id.
