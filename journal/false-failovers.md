@@ -121,6 +121,23 @@ stall and the generator's longest lateness (all in ms), and the worst 1 s p99 ÷
 | 5 ms stalls | 4.4; 8.8; 6.2; 0.9; 0.74 | 4.1; 8.7; 7.3; 2.4; 1.3 | 7.2; 7.5; 5.7; 6.5; 0.90 |
 | Slow device | 3.1; 5.2; 9.8; 0.2; 1.1 | 3.3; 5.1; 4.5; 1.6; 1.0 | 5.0; 5.9; 4.4; 4.5; 1.2 |
 
+The runs with 13 cores were repeated under `nice -n -20`, so that other programs rarely took a polling CPU.
+
+| Fault | 70% reads | 30% |
+|---|---|---|
+| None | 2.2; 1.5; 8.0; 1.2; 0.37 | 27; 29; 3.5; 25; 3.3 |
+| Pause of 0.3 s | 3.5; 7.7; 5.1; 2.1; 0.69 | 36; 37; 9.3; 36; 3.2 |
+| Pause of 2 s | 2.8; 7.4; 4.2; 0.3; 0.62 | 35; 36; 8.3; 23; 1.1 |
+| Kill | 3.2; 8.8; 5.4; 0.9; 0.87 | 15; 16; 4.9; 11; 2.2 |
+| Input cut | 6.3; 6.1; 5.5; 5.9; 0.59 | 11; 13; 6.2; 12; 0.80 |
+| Output cut | 5.1; 5.6; 6.9; 4.7; 0.56 | 4.2; 8.3; 5.4; 3.8; 0.59 |
+| 5 ms stalls | 3.8; 5.9; 0; 0.2; 0.56 | 9.1; 9.3; 4.9; 5.9; 2.7 |
+| Slow device | 1.4; 2.0; 2.5; 0.5; 0.77 | 5.8; 6.3; 4.6; 5.3; 0.97 |
+
+At 30% reads, the generator's threads are late by 25 to 38 ms in the first phases of both runs, even without aggressors or
+a fault, and the lateness then fades. The monitor sees no such stall, so those threads probably block or compute. This was
+not traced.
+
 ## What remains
 
 - `bench/overload --case twice-peak` has no failover, but a p99 of 1.0 to 1.2 s at 70% of its links' rate, against 0.19 s at

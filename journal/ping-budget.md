@@ -61,7 +61,7 @@ Single runs on 10 vCPUs of a 2.8 GHz Xeon, where 20 nodes and 60 clients wait fo
 | That budget with a half-life of 4 s | 271 |
 | The same with the recent delay | 146 |
 | A half-life of 4 s only after the maximum allowance, and 300 more pings a second | 426; with the recent delay 242 |
-| **The same, counting only connections that ping within 16 requests of their last ping** | 396 |
+| **The same, counting only connections that ping within 16 requests of their last ping** | 396 and 225 |
 
 - **Counting every ping was wrong.** A shard behind a one-way partition gets pings and no requests. Its allowance reached
   128 ms and decayed slowly, and the next fault cost a write 260 ms instead of 10.
