@@ -121,6 +121,7 @@ also compiling. Changes in one row were not measured apart.
 | 16 malloc arenas; a commit overlaps the cache's work on the previous one | 2,092 | 1,087 | 23; 0 |
 | 300 threads for requests instead of 128 | 2,546 | 1,096 | 26; **523**, and a new leader |
 | All waiting revisions are applied under one lock. Three samples, the first two with 2 of 32 CPUs stolen | 1,705; 1,822; 2,175 | 1,145 | 31, 22, 19; 0 |
+| The same, two runs on a quieter guest | 2,823; 2,680 | 1,101; 1,129 | 20, 22; 0 |
 
 - **The peak was the backup, and not the replies.** A rewrite held the records' text four times. It now encodes them twice,
   for the hash and for the file, and syncs every 4 MiB.

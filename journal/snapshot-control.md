@@ -79,6 +79,18 @@ The profiles (`perf record -e cpu-clock -F 2000 -k CLOCK_REALTIME`) have four wr
 No sample shows a write that waits for a snapshot, and the longest write beside the median snapshot takes 0.55 ms. But in the first four runs the longest write overlapped a `create`, which
 takes only 40% of the time. So a snapshot may provoke the guest's stall, perhaps through the first touch of the memory by which `ram` media grow. That is untested; a run on bare metal would decide it.
 
+Three later runs on a Xeon guest had no change of the snapshot's path but cheaper signing and JSON. Maxima in ms, for 1 GiB,
+16 TiB and 256 snapshots of 64 GiB:
+
+| Run | Median `show` | Create, attached | Detached | Write beside `create` | Beside `show` |
+|---|---|---|---|---|---|
+| Load average about 100 | 90; 49; 36 | 220; 230; 85 | 291; 163; 78 | 62; 20; 7.1 | 23; 14; 11 |
+| Quieter | 34; 33; 33 | 53; 66; 60 | 63; 77; 77 | 1.7; 4.6; 4.7 | 1.6; 1.4; 3.8 |
+| Quieter | 36; 35; 35 | 64; 75; 72 | 72; 73; 107 | 2.0; 3.4; 4.2 | 1.2; 2.4; 3.2 |
+
+The misses of the first follow the read-only `show`, and not the volume's size. The command of 107 ms was not traced. In a
+profile of `show`, the kernel has 32% of 22 ms of CPU time, libcrypto 27% and the loader 24%, so no single change would
+shorten it much.
 
 | Question | Choice | Rejected |
 |---|---|---|
