@@ -82,6 +82,8 @@ Two alternating runs:
 | The same on one core | 184, 125 | 133, 190 |
 | `memmove` in those three profiles | 54%, 30%, 5% | Under 5%, 2%, 1% |
 
+With both variants alternating every 5 ms in one agent, 4 KiB writes gain 27 to 33% with idle cores, and −3 to 7% on one core.
+
 ## Less prefetching
 
 The prefetch of the next block then had 10 to 21% of the samples: 64 prefetches of lines that another CPU has modified wait for the fill buffers. The variants
@@ -112,6 +114,7 @@ function above 5%, 25% AES, 9% kernel and 6% CRC32C.
 | `vmsplice` and `splice` from the ciphertext, on one core | −3% for 4 KiB writes, whose headers and blocks are too many fragments; 30 to 58% for 1 MiB. Not kept: the kernel may read a page after a disconnect has freed its buffer, and idle cores already reach the target |
 | `MSG_ZEROCOPY` | 0.88 against 0.58 µs a block, because loopback copies it |
 | Issue steps of 160 µs instead of 80, on one core | 4 to 7% for 4 KiB; 10 to 34% for 1 MiB. Not kept: the first conforming request after a pause waits for one, and the EPYC gained from shorter steps |
+| `prefetchw` of the first 8 lines of the ciphertext's buffer | 2 to 3% in two more series. Not kept, as it needs a function attribute for one architecture |
 | Issue steps of 40 µs | Within 2% |
 | `-O3 -flto` for the 37 files of the request path | 246, 269 and 286 against 235, 244 and 356 kIOPS. Keel's samples ÷ those of AES fell from 2.07 to 1.9, which is 4% of the core |
 | Idle cores encrypt too | Not built. It would free about 40% of the core for writes, but reads are as slow as writes now, and would gain nothing |

@@ -122,3 +122,15 @@ None comes near 1.5, and each gain costs more throughput than the other target a
 of 190,000 IOPS book more cores than the benchmark's agent has, so no placement leaves one free.
 
 The aggressors had four client cores with the library and three through an agent, where the storage cores then completed 87 to 92% of the library's IOPS. They now have four in both.
+
+Four later rounds with phases of 3 s fell into a period in which the host stalled: the p99 *without* aggressors reached 7.7 ms, and the generator's own lateness 0.9 ms. The cells are
+the top number in µs, its ratio to that alone, and kIOPS a storage core.
+
+| Round | Library | Two agents | One agent | NBD |
+|---|---|---|---|---|
+| 1 | 317, 1.62, 64 | 627, 3.38, 67 | 897, 1.86, 66 | 11,993, 11.9, 63 |
+| 2 | 276, 0.63, 73 | 897, 0.64, 63 | 610, 2.18, 60 | 375, 1.38, 62 |
+| 3 | 293, 1.58, 69 | 317, 1.62, 65 | 1,171, 5.13, 73 | 342, 1.57, 65 |
+| 4 | 3,588, 2.32, 72 | 1,401, 1.52, 59 | 1,368, 0.85, 55 | 1,122, 2.33, 52 |
+
+The library had completed 94,000 an hour before, which looked like a regression. But that older binary made 81,000 and 62,000 before and after round 4.
