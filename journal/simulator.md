@@ -122,6 +122,10 @@ it from the witness, and neither replica could stage it. The design had listed t
 | A takeover adopts only what two of three promises have | It needs the third promise at that moment, and loses a write after an unnoticed rollback even with free space |
 | **Drop the write once two full members have refused to stage it** | Staging needs space only for a write that the member lacks, and one of any two members has each acknowledged write |
 
+Seed 774,678 at e755d7d stayed degraded on a small store. A stale replica's tail of 20 scattered writes left no writable
+block, and its sync needed one. A member with a tail may now merge into half of the trims' reserve. The tail stays until the
+sync ends, as before. A larger sync in that state still waits for space, or for trims that make it smaller.
+
 ## Searching with biased scenarios
 
 A million seeds contain few restores of clones with a lost disk. A temporary build therefore drew a restore or an absent

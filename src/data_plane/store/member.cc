@@ -69,6 +69,14 @@ bool Member::has_space_for(const Write& write) const {
   return write.data.get_block_count() <= usage.writable_block_count;
 }
 
+// A stale tail may occupy all writable space, and only the end of the sync frees it. That sync
+// leaves half of the reserve to trims.
+bool Member::can_use_trim_reserve(const Write& write) const {
+  const StoreUsage usage = context_.allocator.get_usage();
+  return tail_block_count_ > 0 && usage.trim_block_count >= write.data.get_block_count() +
+                                                                usage.trim_reserve_block_count / 2;
+}
+
 void Member::read(ReadOperation& operation) {
   context_.reader.read(select_map(operation), operation);
 }
@@ -186,7 +194,8 @@ void Member::log_and_apply(RecordType type, std::uint64_t value) {
 }
 
 bool Member::store_write(RecordType type, Write write, Sequence layer) {
-  if (!has_space_for(write)) return false;
+  if (!has_space_for(write) && !(type == RecordType::kMerge && can_use_trim_reserve(write)))
+    return false;
   apply_write(type, log_write(type, write, layer), layer);
   return true;
 }

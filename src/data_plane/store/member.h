@@ -100,6 +100,7 @@ class Member final : public MemberStore {
   Sequence get_dropped_through() const;
   bool is_in_tail(Sequence sequence) const;
   bool has_space_for(const Write& write) const;
+  bool can_use_trim_reserve(const Write& write) const;
 
   void log_and_apply(RecordType type, std::uint64_t value);
   bool store_write(RecordType type, Write write, Sequence layer = kLiveLayer);

@@ -119,6 +119,7 @@ class MemberStore {
   virtual void accept_view(ViewId view_id) = 0;
 
   // Sets each block of `write` whose present sequence is lower. It never changes settled_through.
+  // While the tail has data, it may use half of the reserve for trims.
   [[nodiscard]] virtual bool merge(Write write) = 0;
   // Like merge(), but also replaces a block of equal sequence, whose copy here is corrupt. Does
   // nothing if `write` is newer than the selected layer. Other layers may keep the corrupt copy.

@@ -259,8 +259,13 @@ class ModelRun {
 
   // Returns whether the store accepted the write, which must follow from its usage.
   template <typename Method>
-  bool submit(MemberStore& member, Method method, const ReferenceWrite& write) {
-    const std::uint64_t free_count = get_store().get_usage().writable_block_count;
+  bool submit(MemberStore& member, Method method, const ReferenceWrite& write,
+              bool is_merge = false) {
+    const StoreUsage usage = get_store().get_usage();
+    std::uint64_t free_count = usage.writable_block_count;
+    const std::uint64_t kept_count = usage.trim_reserve_block_count / 2;
+    if (is_merge && member.get_tail_block_count() > 0 && usage.trim_block_count > kept_count)
+      free_count = std::max(free_count, usage.trim_block_count - kept_count);
     Write store_write = driver_.make_write(write.extent, write.content_seed);
     store_write.is_verified = random_.draw_chance(0.5);
     const bool is_accepted = std::invoke(method, member, std::move(store_write));
@@ -288,7 +293,7 @@ class ModelRun {
     const auto merge = [=](MemberStore& target, Write copy) {
       return is_repair ? target.repair(std::move(copy), layer) : target.merge(std::move(copy));
     };
-    if (!submit(member, merge, write)) return;
+    if (!submit(member, merge, write, !is_repair)) return;
     record(id, [=](ReferenceMember& reference) { reference.merge(write, is_repair, layer); });
   }
 

@@ -135,6 +135,26 @@ TEST_F(StoreTest, FullStoreTakesPromisesAndTrimsAndRecoversSpace) {
   EXPECT_GE(fill_store(), block_count_min);
 }
 
+TEST_F(StoreTest, SyncOfAStoreThatItsTailHasFilledUsesHalfOfTheTrimReserve) {
+  open({kMebibyte, kMebibyte});
+  const auto make_write = [&](std::uint64_t block) {
+    return driver_->make_write(make_data_extent(++sequence_, block, 1));
+  };
+  for (std::uint64_t block = 0; get_member().append(make_write(block)); ++block) driver_->commit();
+  ASSERT_EQ(get_store().get_usage().writable_block_count, 0);
+
+  std::uint64_t merged_count = 0;
+  while (get_member().merge(make_write(merged_count))) ++merged_count;
+  EXPECT_GT(merged_count, 0);
+  EXPECT_LE(merged_count, get_store().get_usage().trim_reserve_block_count / 2 + 1);
+  EXPECT_TRUE(get_member().merge({make_trim_extent(++sequence_, 100, 100)}));
+
+  get_member().advance(Sequence{sequence_});
+  checkpoint_and_reopen();
+  EXPECT_EQ(get_member().get_allocated_block_count(), merged_count);
+  EXPECT_TRUE(write(0));
+}
+
 TEST_F(StoreTest, ScatteredTrimsCannotFailAFullStore) {
   open({0, 4 * kMebibyte});
   fill_store();
