@@ -82,3 +82,4 @@ has a mean of 32 KiB, so a database could miss its budget for every small reques
 The throughput shows no cost. The p99 cannot resolve 5% on this guest: every case has runs in which all tiers stall for 15
 to 40 ms. Encryption and capabilities cannot be turned off, so every figure includes them, and TLS and tokens are not on
 the I/O path. A first version kept a second set of volumes for the snapshots, which admission refused.
+A second run of five rounds was stopped after seven minutes, in its last round, and has no figures.
