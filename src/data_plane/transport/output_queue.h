@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/deque.hpp>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
+#include <deque>
 #include <initializer_list>
 #include <vector>
 
@@ -84,7 +84,7 @@ class OutputQueue {
   std::vector<std::byte> bytes_;
   std::size_t begin_ = 0;
   std::uint64_t erased_bytes_ = 0;
-  boost::container::deque<SharedData> shared_data_;  // Never of a datagram.
+  std::deque<SharedData> shared_data_;  // Never of a datagram.
   std::size_t shared_bytes_ = 0;
   std::size_t stream_bytes_ = 0;
   std::size_t datagram_bytes_ = 0;
