@@ -5,7 +5,7 @@ import json
 import socket
 import subprocess
 
-from guest import KERNEL_ARGUMENTS, Guest, bootstrap_image
+from guest import ACCELERATOR, KERNEL_ARGUMENTS, Guest, bootstrap_image
 from harness import KEEL_BINARY, wait_until
 
 IMAGE_DIRECTORY = KEEL_BINARY.parents[1] / "database-guest"
@@ -60,7 +60,7 @@ def run_virtual_machine(socket_paths, console_path, *qemu_arguments):
     init_script = ("mkdir -m 1777 /dev/shm; modprobe virtio_console; "
                    "while true; do qemu-ga --path /dev/vport*p1; done")
     command = [
-        "qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", MEMORY_SIZE,
+        "qemu-system-x86_64", "-accel", ACCELERATOR, "-smp", "2", "-m", MEMORY_SIZE,
         "-object", f"memory-backend-memfd,id=memory,size={MEMORY_SIZE},share=on",
         "-machine", "memory-backend=memory", "-nodefaults", "-display", "none", "-no-reboot",
         "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initrd.img",

@@ -16,6 +16,9 @@ REPOSITORY = Path(__file__).parents[3]
 PACKAGE_DIRECTORY = REPOSITORY / "build-package"
 IMAGE_DIRECTORY = KEEL_BINARY.parents[1] / "guest"
 IMAGE_SIZE = "2G"
+# Emulation also works where KVM is absent, or cannot run Debian's kernel. With a thread for each
+# vCPU, the kernel can hang while it patches its own code: see journal/installation.md.
+ACCELERATOR = "tcg,thread=single"
 # With zstd, the initial RAM disk takes less time to create and to unpack.
 TOOL_PACKAGES = ("dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db, nbd-client, "
                  "qemu-guest-agent, qemu-utils, systemd-sysv, udev, zstd")
@@ -91,9 +94,8 @@ class Guest:
 def run_guest(root_socket_path, image_paths, console_path):
     """Boots from the NBD export at `root_socket_path`. The images are /dev/vdb and so on."""
     host_socket, qemu_socket = socket.socketpair()
-    # Emulation also works where KVM is absent, or cannot run Debian's kernel.
     command = [
-        "qemu-system-x86_64", "-accel", "tcg", "-smp", "4", "-m", "2G",
+        "qemu-system-x86_64", "-accel", ACCELERATOR, "-smp", "4", "-m", "2G",
         "-nodefaults", "-display", "none", "-no-reboot",
         "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initrd.img",
         "-append", f"{KERNEL_ARGUMENTS} systemd.mask=etcd.service "

@@ -15,7 +15,7 @@ import pytest
 
 from database_guest import (
     IMAGE_DIRECTORY, build_image, format_kernel_arguments, run_virtual_machine)
-from guest import IMAGE_SIZE, REPOSITORY
+from guest import ACCELERATOR, IMAGE_SIZE, REPOSITORY
 from harness import KEEL_BINARY, MIB, run_command, wait_until
 
 sys.path.append(str(REPOSITORY / "bench"))
@@ -242,7 +242,7 @@ def test_qemu_boots_with_the_documented_commands(cluster, tmp_path):
     for protocol, script in zip(["vhost", "nbd"], scripts, strict=True):
         # The image has no boot loader.
         options = shlex.join([
-            "-accel", "tcg", "-nodefaults", "-display", "none", "-no-reboot",
+            "-accel", ACCELERATOR, "-nodefaults", "-display", "none", "-no-reboot",
             "-kernel", f"{IMAGE_DIRECTORY}/vmlinuz", "-initrd", f"{IMAGE_DIRECTORY}/initrd.img",
             "-append", format_marking_kernel_arguments(protocol)])
         run_command("bash", "-euc", script.replace("-accel kvm", options), cwd=tmp_path,
