@@ -48,7 +48,8 @@ constexpr Duration kViewChangeCredit = 4s;
 constexpr Duration kTurnTimeRange = 1us;
 
 // The cost that a flow below its weighted share may use ahead of backlogged flows. Without it, each
-// of its Poisson bursts would be spread over several rounds of all of them.
+// of its Poisson bursts would be spread over several rounds of all of them. The maximum bounds the
+// service by which a backlogged flow is postponed.
 constexpr Duration kCreditPerWeight = 640us;
 constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
 
@@ -185,12 +186,10 @@ ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
   shifted_run_length_ = 0;
   while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
   if (weight_heap_.is_empty()) return nullptr;
-  if (is_before(virtual_time_, weight_heap_.get_first_tag())) {
-    virtual_time_ = weight_heap_.get_first_tag();
-  }
-  // A longer turn uses the same credit as a flow that was idle.
-  const std::uint64_t tag_max = virtual_time_ + get_weight_credit(weight_heap_.get_first());
-  return dispatch_first_request(select_flow(weight_heap_, tag_max), Phase::kWeight, now);
+  const std::uint64_t tag = weight_heap_.get_first_tag();
+  const std::uint64_t credit = get_weight_credit(weight_heap_.get_first());
+  virtual_time_ = std::max(virtual_time_, tag - credit, is_before);
+  return dispatch_first_request(select_flow(weight_heap_, tag + credit), Phase::kWeight, now);
 }
 
 Priority Scheduler::get_first_priority(TimePoint now) const {
@@ -297,7 +296,7 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   schedule_flow(flow, turn_time_, now);
   check_base_shares(now);
   // Service that nobody competed for leaves no debt.
-  if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_ + get_weight_credit(flow);
+  if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_;
   return &request;
 }
 
@@ -365,14 +364,14 @@ void Scheduler::schedule_by_weight(Flow& flow) {
   weight_heap_.set_tag(flow, flow.weight_tag_);
 }
 
-// Advances the weight tag by `cost`, and then keeps it between the flow's credit before the virtual
-// time and a bounded number of requests of `request_cost` after it.
+// Advances the weight tag by `cost`, and then keeps it between the virtual time and a bounded
+// number of requests of `request_cost` beyond the flow's credit.
 void Scheduler::add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const {
   const Duration cost_max = kWeightDebtRequestCountMax * request_cost;
   const std::uint64_t tag =
       flow.weight_tag_ + std::min(cost, cost_max).count() * flow.weight_scale_;
-  flow.weight_tag_ = std::clamp(tag, virtual_time_ - get_weight_credit(flow),
-                                virtual_time_ + cost_max.count() * flow.weight_scale_, is_before);
+  const std::uint64_t lead_max = get_weight_credit(flow) + cost_max.count() * flow.weight_scale_;
+  flow.weight_tag_ = std::clamp(tag, virtual_time_, virtual_time_ + lead_max, is_before);
 }
 
 }  // namespace keel::qos

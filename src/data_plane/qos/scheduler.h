@@ -181,7 +181,9 @@ class Scheduler {
   TagHeap<Flow, &Flow::weight_position_> weight_heap_;
   TagHeap<Flow, &Flow::limited_position_> limited_heap_;
 
-  std::uint64_t virtual_time_ = 0;  // The highest weight tag dispatched in Phase::kWeight.
+  // The highest weight tag dispatched in Phase::kWeight, less the credit of its flow. Every idle
+  // flow resumes at this tag, so none starts behind a lighter one. See journal/weights.md.
+  std::uint64_t virtual_time_ = 0;
   std::uint64_t backlog_block_count_ = 0;
   TimePoint turn_time_;                   // Of the last dispatch.
   std::uint32_t shifted_run_length_ = 0;  // Since the last turn of Phase::kWeight.

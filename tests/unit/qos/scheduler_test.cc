@@ -277,6 +277,27 @@ TEST_F(SchedulerTest, IdleFlowEarnsBoundedWeightCredit) {
   EXPECT_NEAR(block_counts[&late], block_counts[&early] + 640us / 5us, 2);
 }
 
+TEST_F(SchedulerTest, FlowsThatResumeTogetherShareByWeightAtOnce) {
+  Flow& light = add_flow({.settings = {.weight = 4}});
+  Flow& heavy = add_flow({.settings = {.weight = 16}});
+  add_backlogged_flow({});
+  serve_backlog(100ms);
+  for (Flow* flow : {&light, &light, &heavy, &heavy}) enqueue_request(*flow);
+  auto block_counts = serve_backlog(2ms);
+  EXPECT_NEAR(block_counts[&light], 80, 2);
+  EXPECT_NEAR(block_counts[&heavy], 320, 2);
+}
+
+TEST_F(SchedulerTest, CreditPostponesABackloggedHeavyFlowOnlyBriefly) {
+  Flow& late = add_flow({.settings = {.weight = 1000}});
+  const Flow& early = add_backlogged_flow({.settings = {.weight = 1000}});
+  serve_backlog(1s);
+  enqueue_request(late);
+  enqueue_request(late);
+  auto block_counts = serve_backlog(10ms);
+  EXPECT_NEAR(block_counts[&late], block_counts[&early] + 2560us / 5us, 2);
+}
+
 TEST_F(SchedulerTest, WeightsSurviveWrappingOfVirtualTime) {
   Flow& light = add_flow({.settings = {.weight = 1}});
   Flow& heavy = add_flow({.settings = {.weight = 2}});
