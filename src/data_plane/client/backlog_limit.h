@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "common/base/time.h"
+#include "data_plane/qos/rate_tag.h"
 
 namespace keel::client {
 
@@ -14,28 +16,47 @@ class BacklogLimit {
   // Leaves room for the estimate's error below the 50 ms that an accepted request may wait.
   static constexpr Duration kLatencyTarget = 10ms;
 
-  double get_block_count() const { return kLatencyTarget / time_per_block_; }
+  void set_reservation(std::uint64_t iops) { accepted_tag_.set_rate(kReservationMargin * iops); }
+
+  // A volume that offers more than its reservation still has that much accepted, at any latency.
+  bool is_exceeded(std::uint64_t backlog_block_count, TimePoint now) const {
+    return backlog_block_count * time_per_block_ > kLatencyTarget &&
+           (!accepted_tag_.has_rate() || accepted_tag_.get_time() > now);
+  }
+  void record_acceptance(std::uint32_t block_count, TimePoint now) {
+    if (accepted_tag_.get_time() <= now + kLatencyTarget)
+      accepted_tag_.charge(block_count, now - kLatencyTarget);
+  }
 
   // `backlog_block_count` includes the request itself. `latency` is that age, without the volume's
   // own caps.
-  void record_completion(std::uint64_t backlog_block_count, Duration latency) {
+  void record_completion(std::uint64_t backlog_block_count, Duration latency, TimePoint now) {
     // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
     const double gain = std::min(4.0 / backlog_block_count, kGainMax);
     mean_block_count_ += gain * (backlog_block_count - mean_block_count_);
     mean_latency_ += gain * (latency - mean_latency_);
     // A latency far below the target is mostly not queueing, and says little about the rate.
     const bool is_queueing = mean_latency_ > kLatencyTarget / 4;
-    time_per_block_ = is_queueing ? mean_latency_ / mean_block_count_ : kTimePerBlockMin;
+    const Time estimate = is_queueing ? mean_latency_ / mean_block_count_ : kTimePerBlockMin;
+    const double growth = 1 + (now - std::exchange(completion_time_, now)) / Time{kGrowthTime};
+    time_per_block_ = std::max(estimate, time_per_block_ / growth);
   }
 
  private:
   using Time = std::chrono::duration<double, std::nano>;
 
+  // Below qos::kReservationMargin, so that the shards also work off a backlog.
+  static constexpr double kReservationMargin = 1.03;
   static constexpr double kGainMax = 0.25;
+  // The time constant of the limit's growth. A drained volume has credit at its shards, so its next
+  // requests are prompt, and say nothing about a longer burst.
+  static constexpr Duration kGrowthTime = 5 * kLatencyTarget;
   static constexpr Time kTimePerBlockMin = 1us;  // The rate of a client core.
 
+  qos::RateTag accepted_tag_;
   double mean_block_count_ = 1;
   Time mean_latency_{};
+  TimePoint completion_time_;
   Time time_per_block_ = kTimePerBlockMin;
 };
 

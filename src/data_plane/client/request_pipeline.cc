@@ -108,6 +108,7 @@ RequestPipeline::~RequestPipeline() {
 
 void RequestPipeline::set_settings(const qos::Settings& settings) {
   arrival_curve_.set_settings(settings);
+  backlog_limit_.set_reservation(settings.reservation_iops);
   for (qos::CapGate* gate : {&submission_gate_, &completion_gate_}) {
     gate->set_settings(options_.skips_pacing ? qos::Settings{} : settings);
   }
@@ -156,7 +157,9 @@ Status RequestPipeline::submit(Request& request) {
     pending.allocation_map = std::make_unique<AllocationMap>(pending.base_snapshot != nullptr);
   }
   queued_.push_back(pending);
-  pending.backlog_block_count = backlog_block_count_ += count_blocks(layout, request);
+  const std::uint32_t request_block_count = count_blocks(layout, request);
+  pending.backlog_block_count = backlog_block_count_ += request_block_count;
+  backlog_limit_.record_acceptance(request_block_count, context_.core.get_time());
   ++request_count_;
   ++queued_request_count_;
   queued_bytes_ += get_transfer_bytes(request);
@@ -185,8 +188,9 @@ bool RequestPipeline::is_valid(const Request& request) const {
 
 // Returns whether `request` does not conform, and would wait too long for others than its own caps.
 bool RequestPipeline::is_overloaded(const Request& request) const {
-  return options_.bounds_latency && backlog_block_count_ > backlog_limit_.get_block_count() &&
-         arrival_curve_.get_conforming_time(is_small(request)) > context_.core.get_time();
+  const TimePoint now = context_.core.get_time();
+  return options_.bounds_latency && backlog_limit_.is_exceeded(backlog_block_count_, now) &&
+         arrival_curve_.get_conforming_time(is_small(request)) > now;
 }
 
 Status RequestPipeline::check_backlog(const Request& request) const {
@@ -321,7 +325,8 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
   const RequestTimeline& oldest = (are_writes_blocked_ ? completed : issued_.front()).timeline;
   const Duration age = context_.timers.get_time() - oldest.arrival_time - oldest.times.own_cap;
   backlog_limit_.record_completion(completed.backlog_block_count,
-                                   age - completed.timeline.times.failover);
+                                   age - completed.timeline.times.failover,
+                                   context_.timers.get_time());
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "data_plane/client/backlog_limit.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -61,6 +62,40 @@ TEST(BusyTest, VolumeWithinItsReservationIsSpared) {
   const Outcome outcome = offer_writes({.reservation_iops = 60'000}, /*bounds_latency=*/true);
   EXPECT_GT(outcome.longest_latency / 1ms, 100);
   EXPECT_EQ(outcome.busy_count, 0);
+}
+
+TEST(BusyTest, VolumeAboveItsReservationStillGetsItAtAHighLatency) {
+  TestCluster cluster;
+  TestClient client{
+      cluster, TestCluster::make_lease(1, {.reservation_iops = 250}), {.bounds_latency = true}};
+  for (std::uint32_t index = 0; index < 3; ++index)
+    cluster.get_node(index).device.set_options({.latency = {.minimum = 15ms, .maximum = 15ms}});
+  std::uint64_t block_index = 0;
+  for (int second = 0; second < 4; ++second) {
+    const std::uint64_t previous_count = client.get_volume().get_statistics().request_count;
+    for (int index = 0; index < 1000; ++index) {
+      std::ignore = client.submit(Operation::kWrite, block_index++ * kBlockBytes, kBlockBytes);
+      cluster.loop.run_for(1ms);
+    }
+    EXPECT_GE(client.get_volume().get_statistics().request_count - previous_count, 250) << second;
+  }
+  client.wait_for_requests();
+  EXPECT_GT(client.get_volume().get_statistics().busy_count, 0);
+}
+
+TEST(BusyTest, LimitReturnsGraduallyAfterABacklogHasDrained) {
+  client::BacklogLimit limit;
+  TimePoint now;
+  const auto complete_requests = [&](std::uint64_t backlog, Duration latency, Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += 100us)
+      limit.record_completion(backlog, latency, now);
+  };
+  complete_requests(20, 10ms, 100ms);
+  complete_requests(1, 100us, 10ms);
+  EXPECT_FALSE(limit.is_exceeded(20, now));
+  EXPECT_TRUE(limit.is_exceeded(40, now));
+  complete_requests(1, 100us, 300ms);
+  EXPECT_FALSE(limit.is_exceeded(4096, now));
 }
 
 }  // namespace
