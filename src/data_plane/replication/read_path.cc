@@ -78,6 +78,8 @@ bool ReadPath::start_next() {
   in_flight_[request_id].operation = &operation;
   operation.send_time = group_.get_time();
   send_read(*replica, request_id);
+  // The holder must bypass a silent replica, whose next event would be kUnreachable.
+  if (replica->get_health() == Health::kSilent) group_.schedule_step(group_.get_time());
   return true;
 }
 

@@ -29,6 +29,23 @@ TEST(FailoverTest, APausedNodeStallsAWriteForLessThan100MsAndAPausedClientEvicts
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 1);
 }
 
+// For some `read_count`, the last read goes to the silent replica, because the other has no credit.
+TEST(FailoverTest, NoReadOfABurstWaitsForAReplicaThatIsAlreadySilent) {
+  for (std::uint64_t read_count = 1; read_count <= 20; ++read_count) {
+    TestCluster cluster;
+    TestClient client{cluster, TestCluster::make_lease(2)};
+    cluster.get_node(1).process.set_paused(true);  // A replica of both stripes.
+    client.run(Operation::kWrite, kChunkBytes, kBlockBytes, 1);
+    cluster.loop.run_for(200ms);
+
+    const TimePoint start_time = cluster.loop.get_time();
+    for (std::uint64_t index = 0; index < read_count; ++index)
+      ASSERT_TRUE(client.submit(Operation::kRead, 2 * index * kChunkBytes, kChunkBytes).is_ok());
+    client.wait_for_requests();
+    EXPECT_LT((cluster.loop.get_time() - start_time) / 1ms, 100) << "read_count=" << read_count;
+  }
+}
+
 // Pauses `process` for 35 of every 45 ms, which is less than the ping timeout, while writes arrive.
 void throttle_process(TestCluster& cluster, TestClient& client, simulation::Process& process,
                       Duration duration) {
