@@ -132,3 +132,86 @@ On a shared Intel Xeon with 32 vCPUs and a load average of 55 to 150, with `--on
 
 With seed 11, 854 of the 906 late requests were in six seconds in which the recorders themselves submitted requests more
 than 10 ms late. The check tests only at its start whether the machine is idle.
+
+## On several machines
+
+**Problem.** The [earlier runs on separate machines](power-loss.md) had one compute host, so no takeover, and neither
+lost nor reordered packets. Their scripts were not kept.
+
+**Result.** At 7e5b9fc, none of 915,688 requests had a wrong answer. One read waited 3.1 s for a node that was cut off.
+
+| Option for two hosts | Why not, or why |
+|---|---|
+| One recorder on a third machine, over NBD with TLS | An exact order, but TCP exports do not order requests that the network delays, and that machine cannot lose power |
+| Merge two histories by their clocks | The clocks may differ by tens of milliseconds, and an attach can take less |
+| **Merge them with an offset from heartbeats** | Exact to 0.6 ms. With one attach moved 0.13 s earlier, the checker reports a stale write |
+
+A cut-off holder's connections soon fill with waiting writes, so it would send no read that could be stale. Each volume
+therefore also has a client that only reads. The outage has clients of its own for the same reason.
+
+Six virtual machines had one core each (AMD EPYC, Linux 7.3): four with a blocking `file` shard, three of those also with
+etcd and a controller, and two compute hosts. Only paths and the stores' size differed from the defaults of
+`keel cluster init`. The network is a tunnel on the same cores, with a round trip of 1 to 2 ms, and one machine lost 20%
+of its CPU time to other guests. The times describe this set-up, not real hardware.
+
+| | Seed 901, MTU 1,500, 260 s | Seed 902, MTU 9,000, 150 s |
+|---|---|---|
+| Power losses of one storage machine; of these, back with an empty disk | 3; 1 | 4; 1 |
+| Of three or four storage machines; of one or both hosts; of all six | 1; 1; 3 | 1; 1; 3 |
+| Partitions; of these, one-way | 6; 3 | 3; 0. One outlasted `holder_timeout` during a rebuild |
+| Pauses; kills or pauses of the leader alone | 2; 2 | 1; 0 |
+| Packets lost, duplicated, reordered | 2%, 10%, 10% for 42 s | 5%, 30%, 30% for 32 s |
+| Disks capped at 1,500 IOPS | | 30 s |
+| Acknowledged writes; reads | 183,778; 222,246 | 100,522; 120,867 |
+| Forced attaches; of these, with the holder cut off, paused or without power | 100; 13 | 35; 5 |
+| Refused writes of a previous holder | 77,921 | 30,569 |
+| Writes that waited while one node ran alone | 363 | |
+| Snapshots; later reads of them or their clones | 57; 107 | 25; 43 |
+| Final reads of every volume, each without another node | 1 | 4 |
+
+No daemon exited by itself, and both runs ended healthy. Only the two deleted stores were formatted.
+
+### A read that waited for 3.1 s
+
+The checkers passed both runs. A table of each volume's longest request in every 2 s showed one that no fault explained:
+with one node cut off, 31 of 32 reads of 256 KiB took up to 0.2 s, and the last took 3.1 s.
+
+A read goes to a silent replica if the other has no credit. The holder bypasses that replica once a read waits for it,
+but checked for one only before it started new reads, and a reply wakes it only while requests are queued. So if the last
+reads of a burst went there, they waited until the replica was unreachable. Any further request to the stripe ends the
+wait, which is why steady load never showed it.
+
+| Option | Why not, or why |
+|---|---|
+| Never send a read to a silent replica | Avoids a view change, but a read that only that replica can serve would then start no bypass. Not built |
+| **Run the holder again after such a read** | The same bypass as if another request had followed |
+
+`NoReadOfABurstWaitsForAReplicaThatIsAlreadySilent` took 2.8 s of simulated time with 9 or 10 reads, and passed with each
+other count up to 20. Of 24,000 random bursts with a node paused, 116 took over 150 ms, and up to 2.95 s. Now the longest
+takes 53 ms.
+
+Otherwise, the longest request of a volume that stayed on its host took 71 to 158 ms during the failure of one node,
+and 87 ms without a fault. With the lost and reordered packets, it took 1.0 s at MTU 1,500 and 0.4 s at 9,000. That was
+not traced.
+
+### P3 to P6
+
+These are ratios to the bounds, at MTU 1,500 and without injected faults. Four standard volumes on one host were the
+victims, and two premium volumes on the other the aggressors.
+
+| Check | Ratio | Verdict |
+|---|---|---|
+| Highest second ÷ 1.05 caps, with 8 stripes: 3,000 IOPS, 500 IOPS, 4 MiB/s | 0.967 to 0.971 | Kept |
+| Reservation ÷ lowest second, beside the aggressors | 0.45 to 0.55 | Kept, but only 15% of the cluster was booked |
+| Busy replies, and the longest accepted request, at twice a cap | 0.72 | Kept |
+| p99 ÷ 5 ms: alone; beside the aggressors | 2.6; 5.5 | Unchecked |
+
+The victims miss their budget on the idle cluster, so this network cannot show P6. The aggressors did double their p99,
+from 13 to 28 ms. `keel volume explain` put 76% of the worst second's latency in the network, and 1% in the shards' queues.
+When the victims were backlogged too, five volumes failed over once, from the machine that was short of CPU time.
+
+### Left out
+
+- The power loss keeps direct writes, as [before](power-loss.md#what-this-can-and-cannot-show). It also keeps the boot
+  identifier and the clocks, so a restarted agent skips the 2 s wait that follows a real reboot.
+- Rates during faults, the recovery budget, the agent's memory, live migration and vhost-user-blk.
