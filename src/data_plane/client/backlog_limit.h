@@ -18,10 +18,11 @@ class BacklogLimit {
 
   void set_reservation(std::uint64_t iops) { accepted_tag_.set_rate(kReservationMargin * iops); }
 
-  // A volume that offers more than its reservation still has that much accepted, at any latency.
+  // A volume that offers more than its reservation still has that much accepted.
   bool is_exceeded(std::uint64_t backlog_block_count, TimePoint now) const {
-    return backlog_block_count * time_per_block_ > kLatencyTarget &&
-           (!accepted_tag_.has_rate() || accepted_tag_.get_time() > now);
+    const bool is_reserved = accepted_tag_.has_rate() && accepted_tag_.get_time() <= now &&
+                             accepted_tag_.get_duration(backlog_block_count) < kReservedLatencyMax;
+    return !is_reserved && backlog_block_count * time_per_block_ > kLatencyTarget;
   }
   void record_acceptance(std::uint32_t block_count, TimePoint now) {
     if (accepted_tag_.get_time() <= now + kLatencyTarget)
@@ -47,6 +48,8 @@ class BacklogLimit {
 
   // Below qos::kReservationMargin, so that the shards also work off a backlog.
   static constexpr double kReservationMargin = 1.03;
+  // A longer backlog at the reserved rate shows that the shards cannot serve that rate.
+  static constexpr Duration kReservedLatencyMax = 3 * kLatencyTarget;
   static constexpr double kGainMax = 0.25;
   // The time constant of the limit's growth. A drained volume has credit at its shards, so its next
   // requests are prompt, and say nothing about a longer burst.
