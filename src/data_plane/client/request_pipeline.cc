@@ -290,7 +290,7 @@ void RequestPipeline::issue_slice() {
     piece.priority = priority;
     piece.slack_us = pending.is_conforming
                          ? overhead_us_
-                         : slack_.get_duration(context_.get_saturation_time()) / 1us;
+                         : slack_.get_duration(stripe_index, context_.get_saturation_time()) / 1us;
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
@@ -312,7 +312,7 @@ void RequestPipeline::on_piece_sent() {
 }
 
 void RequestPipeline::record_reply(const Piece& piece) {
-  slack_.record_queue_time(piece.shard_times.queue_us * 1us);
+  slack_.record_queue_time(piece.get_stripe_index(), piece.shard_times.queue_us * 1us);
   congestion_window_.record_completion({.block_count = piece.get_transfer_block_count(),
                                         .send_time = piece.send_time,
                                         .congestion = piece.get_holder().get_congestion()},
@@ -334,7 +334,7 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   overlaps_.remove(piece);
   if (!pending.is_conforming && piece.send_time != kNever) record_reply(piece);
   active_block_count_ -= piece.get_transfer_block_count();
-  if (active_block_count_ == 0) slack_ = {};
+  if (active_block_count_ == 0) slack_.record_idle_volume();
   const bool is_last_piece =
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
   if (is_last_piece) {

@@ -95,7 +95,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::ArrivalCurve arrival_curve_;
   qos::Priority tier_priority_{};
   BacklogLimit backlog_limit_;
-  BatchingSlack slack_;
+  BatchingSlack slack_{layout.stripe_count};
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   CongestionWindow congestion_window_;
   bool is_scheduled_ = false;
