@@ -20,7 +20,12 @@ class PingBudget {
     bool pings_frequently = false;
   };
 
-  Duration get_allowance() const { return allowance_; }
+  // The pings of thousands of clients delay the very replies that would grant an allowance. So they
+  // have one in advance: the time that the shard needs to answer a ping of each further connection.
+  Duration get_allowance(std::uint64_t connection_count = 0) const {
+    const auto excess_count = static_cast<Duration::rep>(connection_count) - kPromptConnectionCount;
+    return std::clamp(excess_count * kPingCost, allowance_, kAllowanceMax);
+  }
 
   // The shard has not run for `pause`. The pings that have arrived during a stall were justified.
   void record_poll(Duration pause, TimePoint now) {
@@ -70,7 +75,10 @@ class PingBudget {
     TimePoint debt_end_;
   };
 
-  // A ping takes about 7 µs, so pings get 3% of the core.
+  static constexpr Duration kPingCost = 7us;
+  // A shard answers this many pings before their clients repeat them over TCP, 4 ms later.
+  static constexpr Duration::rep kPromptConnectionCount = 4ms / kPingCost;
+  // Pings get 3% of the core.
   static constexpr Duration kCorePingInterval = 250us;
   // The shard does not know its link's packet rate, but its requests are a lower bound on that. So
   // they add to a base rate, which covers the probes that the clients of a slow shard share.

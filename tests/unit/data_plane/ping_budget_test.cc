@@ -91,5 +91,12 @@ TEST_F(PingBudgetTest, AllowanceGrowsIfTheShardPausesBeforeEachBatchOfPings) {
   EXPECT_GE(budget_.get_allowance(), 8ms);
 }
 
+TEST(PingBudgetAllowanceTest, OnlyThousandsOfClientsHaveAnAllowanceBeforeTheirFirstPing) {
+  const shard::PingBudget budget;
+  EXPECT_EQ(budget.get_allowance(300), 0ms);
+  EXPECT_EQ(budget.get_allowance(2000) / 1ms, 10);
+  EXPECT_EQ(budget.get_allowance(1'000'000), 128ms);
+}
+
 }  // namespace
 }  // namespace keel::shard
