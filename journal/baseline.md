@@ -14,3 +14,10 @@ differs in how connections that mix victims and aggressors are batched (`batchin
 | Second | NBD | 293 / 436 | 1.7 / 2.2 | 95k / 89k |
 
 Two guests of the same size differ by more than most changes do, so only ratios from one machine count.
+
+Commit 1ce63a6 ran alternately with it on a guest of a loaded host, with `--scenario bench/scenarios/main-job.toml`:
+
+| | Worst p99 ÷ budget | ÷ alone | kIOPS per storage core | Longest stall, ms |
+|---|---|---|---|---|
+| Baseline | 0.77, 0.76, 0.91 | 2.7, 3.6, 3.5 | 68, 72, 71 | 2.7, 2.7, 4.3 |
+| 1ce63a6 | 0.61, 0.30, 0.59 | 1.44, 1.33, 1.44 | 46, 87, 70 | 7.8, 2.4, 9.7 |

@@ -168,3 +168,20 @@ A client core that also serves priority requests made 48,000 receive calls a sec
 against 15,000 with FIFO. It now lets replies collect for 200 µs while it has requests to issue: 207 to
 222 kIOPS. Always issuing first gave 272 to 311 in another series, but would move the backlog from the
 core's scheduler into its sockets, where weights do not apply.
+
+## Slack for each stripe
+
+With eight nodes, a saturated shard still had under four requests in a packet. Its queue took 4 ms, but the slack followed a
+volume's mean over all shards, and was 0.2 ms. Runs differed by 20%, so the variants alternated every second within one run of
+`bench/rates --cases uniform`. kIOPS of the large reservations, as means of 13 seconds:
+
+| Slack | First run | Second run |
+|---|---|---|
+| A quarter of the volume's queue time | 495 | 566 |
+| Three quarters of it | 516 | |
+| At least a quarter of the stripe's queue time | 496 | |
+| Half of it | 538 | 593 |
+| Three quarters | | 615 |
+| **All of it** | | 627 |
+
+With 300 clients at depth 8, it saves 10% of the packets and gains 1%.

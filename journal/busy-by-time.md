@@ -27,6 +27,27 @@ In those runs, the goodput stayed above the closed loop's peak. Four later ones 
 the peak, and a longest request of 62 to 74 ms. [A smaller debt of the shifted tag](lone-requests.md#longer-turns) made
 that 46 to 51 ms.
 
+## Volumes of different weights
+
+Those runs had equal volumes. In `bench/rates --cases weights`, accepted requests of weight 1 waited for 0.8 s. A volume whose
+backlog had drained saw prompt replies, so its limit returned at once. It then sent thousands of requests, and waited while it
+repaid them. The limit now grows with a time constant. Single runs, with [the corrected credit](weights.md#in-the-credit-of-heavy-flows):
+
+| Time constant | Longest accepted request, ms | Largest error of a weighted share |
+|---|---|---|
+| None | 707, 728 | 17, 14% |
+| 25 ms | 56, 56 | 7, 23% |
+| 100 ms | 40, 50 | 31, 30% |
+
+50 ms was chosen. Short backlogs cost accuracy, because weights act only while a volume waits at the shard.
+
+## A volume that retries
+
+Refused requests count as offered load, so a volume that retries never conforms. Once its requests took over 10 ms, its limit
+fell to one request, whatever it had reserved: 124 of 250 IOPS in `busy_test.cc`. Its reservation is now accepted in any case.
+Without a bound, that made requests wait for 268 ms on shards that could not serve their reservations. So it ends at a
+backlog of 30 ms of the reservation.
+
 ## What remains
 
 Volumes within their reservation are spared. So if the shards have become [slower than admission assumed](lone-requests.md#what-remains),

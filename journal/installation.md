@@ -108,3 +108,9 @@ This trial had no guest, and so did not repeat the packages, QEMU or the kernel'
 | The help said that `keel controller` only runs a controller, although it has the backup commands | Corrected |
 
 The incremental backup of a 4 KiB change after a trim of 1,000 MiB of unwritten space took 0.2 s, and the full backup of 64 MiB 0.7 s.
+
+## A guest that hung
+
+With a load average of 60, one guest spun on all four vCPUs for 13 minutes, before it had read its disk. Its last message was
+`sched_clock: Marking stable`, after which the kernel patches its own code. The likely cause is a race between QEMU 7.2's vCPU
+threads in translating that code. The guests now share one thread among their vCPUs, and their tests take 11 minutes.

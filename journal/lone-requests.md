@@ -104,9 +104,14 @@ alternating runs:
 | With victims | 21, 15, 11% | 15, 22, 31% |
 | kIOPS without victims | 820 to 1,030 | 889 to 941 |
 
-So the missed seconds are not new, and the shares have become less exact. Neither has been traced. Eight nodes with
-`--slowdown 4` keep every reservation, and four at full speed keep the shares within 10%, with the longer slack or without
-it, apart from one run of four. That points at saturated cores, and not at the tags.
+So the missed seconds are not new. The shares had [a fault in the tags](weights.md#in-the-credit-of-heavy-flows), although I
+had suspected saturated cores.
+
+A trace of a missed second showed one shard with 78,000 requests a second, all in the base phase or conforming, while six
+others served 170,000 to 210,000. Its profile had the same shape as theirs, and even its CRC32C of a block took twice as long.
+So that vCPU was slow, presumably through the host's other guests. Episodes of 100 to 500 ms, in which one shard needs 18 µs
+for a lone request, also decide the p99 of `bench/fan-in` on such a host. [A longer slack](batching.md#slack-for-each-stripe)
+gains 10% there, which is not always enough.
 
 ## What remains
 

@@ -105,3 +105,14 @@ nothing: 14.5 and 13.4, at a p99 of 17 and 558 ms.
 
 Keel's lead at 70% reads is about six with deep queues, and about three when each request arrives alone.
 The second is closer to the main job.
+
+## Commit 1ce63a6, on a guest of a loaded host
+
+| Ratio to Vitastor | Runs 1, 2 and 3 |
+|---|---|
+| Four clients: reads | 5.4, 6.2, 5.4 |
+| 70% reads | 6.1, 7.0, 5.8 |
+| Writes | 5.9, **4.6**, 6.3 |
+| 250 clients at depth 1, on 16 cores | 3.2, 3.2, 3.7 |
+
+More client cores did not raise the last ratio, so my guess that they limit Keel was probably wrong.

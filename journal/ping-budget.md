@@ -70,3 +70,25 @@ Single runs on 10 vCPUs of a 2.8 GHz Xeon, where 20 nodes and 60 clients wait fo
   stalls in a row delayed a hedge by 10 ms, and at 30% loss the longest write rose from 146 to 1,889 ms. Rejected.
 - **What remains** is the first 0.1 s of a wave. Even one ping from each of 60 clients is 24 ms of that link, and the
   allowance waits in the same queue.
+
+## Two thousand clients
+
+On a slow guest, `bench/overload --case storm` had seconds in which the premium neighbors' p99 was 13 to 189 ms. One shard then
+received up to 50,000 pings a second for about 0.7 s, and sent as few as 145 datagrams in 200 ms. Each late request causes
+about eight pings and four probes, which cost several times as much as the request. The allowance that would stop them is in
+the replies that wait behind them.
+
+I tried to give the replies more time: answering pings first, counting a lower tier's turn in time instead of steps, and a
+pause after each full batch of datagrams. They alternated within one run, with a stop of 25 ms every 2 s. Two of them seemed
+to remove the storms, but one of those turned out to change nothing in the code. The unchanged variant had always had each
+node's first stop, and the allowance that remains from a storm prevents the next. In another order, no variant helped.
+
+So a shard now grants an allowance in advance: 7 µs for each connection beyond 571, or 10 ms with 2,000. Such a shard's stall is
+noticed later by twice that. The worst p99 of a second in ms, on that guest:
+
+| | Premium neighbors | The clients |
+|---|---|---|
+| Before: one run at 70% reads; three at 30% | 30; 25, 189, 164 | 264; 39, 294, 411 |
+| After: one at each | 6.4; 33 | 60; 37 |
+
+These are few runs, and the rest of the neighbors' delay has not been traced.

@@ -210,6 +210,13 @@ The victims miss their budget on the idle cluster, so this network cannot show P
 from 13 to 28 ms. `keel volume explain` put 76% of the worst second's latency in the network, and 1% in the shards' queues.
 When the victims were backlogged too, five volumes failed over once, from the machine that was short of CPU time.
 
+### The run after the fix
+
+Seed 903 repeated the first plan at 1ce63a6: 183,404 writes, 222,245 reads, 94 forced attaches and 46 snapshots, without a
+violation. The caps were at 0.97 to 0.98, the reservations at 0.51 to 0.62, and the busy replies at 0.42. The p99 was 2.7 budgets
+alone and 6.4 beside the aggressors. The longest read with one node cut off took 0.85 s. That is shorter than the stall above,
+but longer than the 0.3 s of the other scans, and was not traced.
+
 ### Left out
 
 - The power loss keeps direct writes, as [before](power-loss.md#what-this-can-and-cannot-show). It also keeps the boot

@@ -31,3 +31,24 @@ early one is wasted, so the threshold is 4,096 updates, or a sixteenth of the us
 If only some client cores are saturated, shares are exact within each and differ between them: 5,800, 11,700,
 23,300 and 93,000 IOPS on the core that also served the victims, against 9,500 to 136,000 on another. No
 shard can correct that. [reservable-iops.md](reservable-iops.md) made such a core faster.
+
+## In the credit of heavy flows
+
+With eight nodes, the error later grew to 15 to 72%. The first guess was that the bottleneck moves between shards, which
+releases the light volumes' backlogs. It does move. But with [short backlogs](busy-by-time.md#volumes-of-different-weights),
+weights 1, 2 and 4 got 96, 180 and 347 kIOPS, and weight 16 only 62.
+
+An idle flow resumed at the virtual time less its own credit. That credit is capped at 2.56 ms of service, so in virtual
+time a flow of weight 16 had a quarter of a lighter one's, and waited until all of those had used up the difference. Of two
+flows that resumed together, weight 4 got 388 requests and weight 16 got 12. Every premium volume has that weight.
+
+The virtual time now trails each served flow by *that* flow's credit, and every idle flow resumes there. The cap still bounds
+how long a backlogged flow is postponed. Single runs at 30% reads:
+
+| | Largest error without victims; with them |
+|---|---|
+| Before | 24; 74% |
+| **One tag for resuming** | 17; 14% |
+| The same without `busy` | 3; 20% |
+
+The rest is probably the moving bottleneck: a shard that the heavy volumes have left serves the light ones, and keeps no debt.
