@@ -39,7 +39,7 @@ repaid them. The limit now grows with a time constant. Single runs, with [the co
 | 25 ms | 56, 56 | 7, 23% |
 | 100 ms | 40, 50 | 31, 30% |
 
-50 ms was chosen. Short backlogs cost accuracy, because weights act only while a volume waits at the shard.
+50 ms was chosen between them; its own longest request was not compared. Short backlogs cost accuracy, because weights act only while a volume waits at the shard.
 
 ## A volume that retries
 

@@ -138,7 +138,7 @@ ordinary seeds, it found five failures:
 | The simulator's delayed takeover used a volume that a rollback had deleted | 1 in 30,000 | It skips that takeover |
 | A drain never finished, because a rollback or a restore had kept a fault's high reservations beyond its end | 2 in about 80,000 restores | The simulator lowers them again. A drain rightly waits for capacity |
 | A drain never finished, because a move of the same stripe had booked its only target and waited for the drain | 1 in about 40,000, and only while such a reservation lasted | A drain that finds no target cancels the stripe's other moves, unless an increase waits for them |
-| A restore revived a predecessor that was deleted after the backup. A witness and a cancelled candidate remained of it, so its rebuild began again every second, and another volume stayed degraded | 1 in about 200,000 restores | The run deletes it again, as the guide says. The repair planner still does not give up such a rebuild |
+| A restore revived a predecessor that was deleted after the backup. A witness and a cancelled candidate remained of it, so its rebuild began again every second, and another volume stayed degraded | 1 in about 200,000 restores | None: the repair planner does not give up such a rebuild. Deleting the volume again in the run only hid this, and was reverted. The million seeds at e00a7aa ran with that deletion |
 
 ## A mutation that another bug had hidden
 

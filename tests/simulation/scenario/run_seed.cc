@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "control_plane/controller/logic/restore/restore.h"
-#include "control_plane/controller/logic/volumes/volumes.h"
 #include "simulation/cluster/booking_checker.h"
 #include "simulation/scenario/fault_injector.h"
 #include "simulation/scenario/progress_checker.h"
@@ -101,17 +100,6 @@ class Run {
     }
   }
 
-  std::vector<VolumeId> list_volumes_deleted_since_backup() {
-    std::vector<VolumeId> volume_ids;
-    for (const auto& [key, record] : backup_.records) {
-      const auto* const volume = std::get_if<controller::VolumeRecord>(&record);
-      if (volume != nullptr &&
-          cluster_.get_control_plane().get_state().find_volume(volume->volume_id) == nullptr)
-        volume_ids.push_back(volume->volume_id);
-    }
-    return volume_ids;
-  }
-
   // The backup is from before the faults, and the cluster has only begun to recover from them.
   bool restore_database() {
     Random& random = context_.random;
@@ -123,7 +111,6 @@ class Run {
     if (is_disk_lost) node.start();
     for (SimulatedClient& client : cluster_.get_clients())
       if (random.draw_chance(0.5)) client.crash(CrashKind::kPowerLoss);
-    const std::vector<VolumeId> deleted_ids = list_volumes_deleted_since_backup();
     cluster_.set_controller_available(false);
     control_plane.restore_backup(backup_);
     disk_faults_.accept_rollbacks_after(backup_);
@@ -144,16 +131,6 @@ class Run {
     for (const TrackedVolume& volume : cluster_.get_volumes())
       cluster_.update_volume(volume, {.size_bytes = volume.layout.get_volume_bytes()});
     fault_injector_.release_high_reservations();
-    // As the guide says. The repair of such a volume never ends, and may delay that of others.
-    for (const VolumeId volume_id : deleted_ids) {
-      try {
-        control_plane.execute([&](const controller::Context& logic) {
-          return controller::plan_delete(logic, volume_id, /*deletes_snapshots=*/true);
-        });
-      } catch (const Error& refusal) {
-        context_.trace("{}", refusal.what());
-      }
-    }
     return true;
   }
 
