@@ -28,7 +28,8 @@ KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
                  stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
                  pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
-                 standby_holder, host_names, predecessors, successor, stripes);
+                 standby_holder, host_names, predecessors, successor, stripes, standby_attach_epoch,
+                 source_holder);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, size_bytes, reservation_iops,
@@ -37,7 +38,7 @@ KEEL_JSON_FIELDS(MeteredVolumePage, volumes, next_start_after);
 KEEL_JSON_FIELDS(MeteredTenant, name, volume_count, size_bytes, reservation_iops, allocated_bytes,
                  io);
 
-KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots);
+KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots, predecessor);
 KEEL_JSON_FIELDS(SalvageRequest, volume_id);
 
 KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id, volume_id);

@@ -17,6 +17,8 @@ struct LostStripe {
   // The last report of a holder had that replica out of service, so it lacks the writes since.
   bool is_stale = false;
   std::vector<std::string> doubtful_snapshots;  // The snapshots that a stale replica may lack.
+  // Set if the stripe is that of a predecessor, which keeps snapshots from before a rollback.
+  std::optional<std::string> predecessor;
 };
 
 struct SalvageRequest {

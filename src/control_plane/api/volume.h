@@ -161,8 +161,10 @@ struct VolumeInfo {
   std::vector<std::string> host_names;        // The hosts that it is assigned to.
   // The names of the unlisted volumes that keep its snapshots from before its rollbacks.
   std::vector<std::string> predecessors;
-  std::optional<std::string> successor;  // Of such a volume.
-  std::vector<StripeInfo> stripes;       // Empty in a VolumePage.
+  std::optional<std::string> successor;            // Of such a volume.
+  std::vector<StripeInfo> stripes;                 // Empty in a VolumePage.
+  std::optional<LeaseEpoch> standby_attach_epoch;  // The attach_epoch of standby_holder.
+  std::optional<std::string> source_holder;        // Of a live migration: holder or standby_holder.
 };
 
 // The volumes that a listing covers.

@@ -18,7 +18,9 @@ KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_versio
                  is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
                  replicated_snapshot_id, member_progress, ancestors, allocated_bytes);
 KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
-KEEL_JSON_FIELDS(controller::LineageRecord, lineage_id, rollback_request_id, is_predecessor);
+KEEL_JSON_FIELDS(controller::SnapshotRange, volume_id, last_snapshot_id);
+KEEL_JSON_FIELDS(controller::LineageRecord, lineage_id, rollback_request_id, is_predecessor,
+                 base_ranges);
 KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, last_lease_epoch,
                  has_requests);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
@@ -31,7 +33,7 @@ KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
-                 is_snapshot_pending, io, lineage, host_names);
+                 is_snapshot_pending, io, lineage, host_names, is_deleting);
 KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
                  creation_time_ms, size_bytes, stripes);

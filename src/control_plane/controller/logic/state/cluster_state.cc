@@ -39,7 +39,7 @@ std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revis
 
 bool is_unsettled(const VolumeRecord& volume) {
   return volume.lease.holder_kind == HolderKind::kRepair || volume.is_reader ||
-         volume.is_snapshot_pending ||
+         volume.is_snapshot_pending || volume.lease.needs_fencing() ||
          std::any_of(volume.stripes.begin(), volume.stripes.end(), [](const StripeRecord& stripe) {
            return !stripe.is_clean || stripe.candidate || stripe.has_destination();
          });
@@ -441,7 +441,7 @@ void ClusterState::index_usage(const VolumeRecord& volume, bool is_added) {
   if (volume.is_predecessor()) return;
 
   adjust_counter(volume_totals_.volume_count, 1, is_added);
-  adjust_counter(volume_totals_.attached_count, volume.lease.holder_kind == HolderKind::kClient,
+  adjust_counter(volume_totals_.attached_count, !volume.lease.get_attachment_holder().empty(),
                  is_added);
   adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
   adjust_counter(usage.volume_count, 1, is_added);

@@ -127,8 +127,8 @@ class ClusterState {
   // Throws Error with kNotFound.
   const VolumeRecord& get_volume(std::string_view name,
                                  std::string_view tenant = api::kDefaultTenant) const;
-  // Readers, and volumes that are held for repair, have a pending snapshot, or have a stripe that
-  // is not clean or is being changed.
+  // Readers, and volumes that are held for repair, need fencing, have a pending snapshot, or have a
+  // stripe that is not clean or is being changed.
   const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
   const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
   // Volumes with a member for which is_unconfirmed holds.

@@ -137,6 +137,8 @@ struct LeaseRecord {
     if (holder_kind == HolderKind::kClient) return holder;
     return has_attachment_ended ? std::string_view{} : former_holder;
   }
+  // Returns whether a previous holder may still be served, and no client's lease will fence it.
+  bool needs_fencing() const { return is_takeover && holder_kind != HolderKind::kClient; }
   LeaseEpoch get_last_epoch() const { return std::max(epoch, epoch_floor); }
 };
 
@@ -170,11 +172,20 @@ struct IoAccount {
   LeaseEpoch dropped_epoch{};             // The highest attach_epoch that has left `attachments`.
 };
 
+// The snapshots of one record of a lineage, up to last_snapshot_id.
+struct SnapshotRange {
+  VolumeId volume_id{};
+  SnapshotId last_snapshot_id{};
+};
+
 // Joins the records that a volume has had through its rollbacks. See rollback.h.
 struct LineageRecord {
   VolumeId lineage_id{};  // The volume_id before the first rollback.
   std::string rollback_request_id;
   bool is_predecessor = false;
+  // The predecessors' snapshots from which the record descends. If it is empty, only `origin`
+  // tells.
+  std::vector<SnapshotRange> base_ranges{};
 };
 
 struct VolumeRecord {
@@ -203,6 +214,7 @@ struct VolumeRecord {
   IoAccount io;
   std::optional<LineageRecord> lineage;
   std::vector<std::string> host_names;  // See assignments.h.
+  bool is_deleting = false;             // A deletion of several transactions has started.
 
   bool is_assigned_to(std::string_view host_name) const {
     return std::ranges::count(host_names, host_name) > 0;
