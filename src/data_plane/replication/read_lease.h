@@ -10,7 +10,8 @@
 // lease before it writes. So if two members of any one stripe had made no such promise at some
 // time, no later holder writes until one read lease after that time. The holder and the replica
 // that serves a read both check this, each on its own clock, because the clock of a paused virtual
-// machine stops. See journal/read-lease.md.
+// machine stops. A read that was submitted before that time needs no clock. See
+// journal/read-lease.md.
 
 namespace keel::replication {
 

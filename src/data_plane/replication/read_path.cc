@@ -65,7 +65,11 @@ bool ReadPath::start_next() {
   if (queued_.empty()) return false;
   renew_ended_lease();
   MemberLink* const replica = choose_replica(queued_.front());
-  if (replica == nullptr) return false;
+  if (replica == nullptr) {
+    if (shares_clock(group_.get_link(0)) || shares_clock(group_.get_link(1)))
+      confirm_epoch(queued_.front());
+    return false;
+  }
   if (lease_.claim_early_renewal(group_.get_time())) renew_lease_early(*replica);
 
   StripeOperation& operation = take_front(queued_);
@@ -97,8 +101,10 @@ void ReadPath::hedge_late_reads() {
   MemberLink& replica = group_.get_link(is_first_late ? 1 : 0);
   for (std::uint32_t request_id = 0; request_id < in_flight_.size(); ++request_id) {
     const auto& [operation, unanswered_slots] = in_flight_[request_id];
-    if (operation != nullptr && operation->is_conforming() && !unanswered_slots[replica.slot] &&
-        can_serve(replica, *operation) && budget_.take_messages(1)) {
+    if (operation == nullptr || !operation->is_conforming() || unanswered_slots[replica.slot])
+      continue;
+    if (shares_clock(replica)) confirm_epoch(*operation);
+    if (can_serve(replica, *operation) && budget_.take_messages(1)) {
       ++hedge_count_;
       send_read(replica, request_id);
     }
@@ -118,7 +124,7 @@ void ReadPath::send_read(MemberLink& replica, std::uint32_t request_id) {
                            .request_id = request_id,
                            .priority = operation.priority,
                            .slack_us = operation.slack_us,
-                           .lease_end_ns = get_lease_end_ns(replica).value_or(0)};
+                           .lease_end_ns = get_read_deadline_ns(replica, operation).value_or(0)};
   if (operation.kind == StripeOperation::Kind::kList) {
     header.type = wire::MessageType::kList;
     group_.send_request(replica, header, {get_object_bytes(make_list_request(operation))});
@@ -128,6 +134,32 @@ void ReadPath::send_read(MemberLink& replica, std::uint32_t request_id) {
     header.credit = operation.kind == StripeOperation::Kind::kRead ? range.block_count : 0;
     group_.send_request(replica, header,
                         {get_object_bytes(wire::ReadRequest{range.first_block, header.credit})});
+  }
+}
+
+std::optional<std::uint64_t> ReadPath::get_read_deadline_ns(
+    const MemberLink& replica, const StripeOperation& operation) const {
+  // No later holder had written when the read was submitted, however late the replica gets it.
+  if (lease_.get_start_time() > operation.enqueue_time_) return UINT64_MAX;
+  return shares_clock(replica) ? std::nullopt : get_lease_end_ns(replica);
+}
+
+bool ReadPath::shares_clock(const MemberLink& replica) const {
+  if (!replica.channel.is_local() || group_.get_grant().capability.is_read_only != 0) return false;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    if (slot != replica.slot && group_.get_link(slot).channel.is_local()) return false;
+  return true;
+}
+
+void ReadPath::confirm_epoch(const StripeOperation& operation) {
+  if (lease_.get_start_time() > operation.enqueue_time_) return;
+  // Only a later time proves that the renewal follows the submission.
+  if (group_.get_time() <= operation.enqueue_time_)
+    return group_.schedule_step(operation.enqueue_time_ + 1ns);
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    MemberLink& link = group_.get_link(slot);
+    if (link.renewal_time <= operation.enqueue_time_)
+      group_.send_renewal(link, /*flags=*/0, operation.priority);
   }
 }
 
@@ -175,7 +207,7 @@ void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
   return group_.get_pair().contains(replica.slot) && replica.is_current &&
          (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 && replica.channel.has_credit() &&
-         get_lease_end_ns(replica);
+         get_read_deadline_ns(replica, operation);
 }
 
 // Equal replicas alternate.

@@ -18,6 +18,7 @@ class ReadPath {
       : group_(group), repair_(repair), lease_(lease), budget_(budget) {}
 
   void enqueue(StripeOperation& operation) {
+    operation.enqueue_time_ = group_.get_time();
     queued_.push_back(operation);
     barrier_count_ += operation.is_barrier ? 1 : 0;
   }
@@ -60,6 +61,14 @@ class ReadPath {
   std::optional<std::uint64_t> get_lease_end_ns(const MemberLink& replica) const {
     return replica.shard_clock.get_lease_end_ns(lease_, group_.get_time());
   }
+  // Returns the time on the clock of `replica` until which it may answer `operation`.
+  std::optional<std::uint64_t> get_read_deadline_ns(const MemberLink& replica,
+                                                    const StripeOperation& operation) const;
+  // Whether one paused machine can stop the clocks of the holder and of `replica`, and still leave
+  // two members to a later holder.
+  bool shares_clock(const MemberLink& replica) const;
+  // Asks the members whether this holder is still the latest, so that `operation` needs no lease.
+  void confirm_epoch(const StripeOperation& operation);
   void renew_ended_lease();
   void renew_lease_early(const MemberLink& read_replica);
   MemberLink* choose_replica(const StripeOperation& operation);

@@ -54,6 +54,7 @@ class StripeOperation : public ListNode<StripeOperation> {
  private:
   friend class ReadPath;
 
+  TimePoint enqueue_time_;
   std::uint8_t corrupt_slot_mask_ = 0;
   std::array<wire::CorruptionId, 2> corruption_ids_{};  // Each replica reported this last.
   std::optional<BlockRepair::RoundNumber> repair_round_;

@@ -15,11 +15,12 @@
 
 namespace keel::wire {
 
-inline constexpr std::uint64_t kProtocolVersion = 2;
+inline constexpr std::uint64_t kProtocolVersion = 3;
 
 // kHello. Every protocol version keeps the layout of its header and of protocol_version.
 struct Hello {
   Challenge challenge{};
+  std::array<char, 40> boot_id{};  // See io::BootId.
 };
 
 struct PingReply {

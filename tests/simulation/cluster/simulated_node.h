@@ -60,6 +60,7 @@ class SimulatedNode final : private NodeProcess::Observer {
   // These last until the next call or crash.
   void set_unmounted(bool is_unmounted);
   void set_paused(bool is_paused);
+  void pause_with_clock() { process_->get_process().pause_with_clock(); }
   void set_device_hung(bool is_hung);
   void set_device_options(const DeviceOptions& options);
 

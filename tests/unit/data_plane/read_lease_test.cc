@@ -50,5 +50,16 @@ TEST(ReadLeaseTest, AReadAfterTheLeaseHasEndedDoesNotWaitForTheOtherReplica) {
   EXPECT_LT(shortest_latency, 2ms);
 }
 
+TEST(ReadLeaseTest, AReadCompletesWhenTwoRoundTripsExceedTheLease) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, kBlockBytes);
+  cluster.network.set_options({.latency = {.minimum = 800ms, .maximum = 800ms}});
+  cluster.loop.run_for(5s);
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+  cluster.loop.run_for(20s);
+  EXPECT_EQ(client.requests.back().code, StatusCode::kOk);
+}
+
 }  // namespace
 }  // namespace keel::data_plane_test

@@ -1,0 +1,63 @@
+// A hypervisor can stop the clocks of a holder and of a replica together.
+
+#include "simulation/tests/script_fixture.h"
+
+namespace keel::simulation {
+namespace {
+
+class SharedClockTest : public ScriptFixture {
+ protected:
+  SharedClockTest() : ScriptFixture({.reservation_iops = 1000}) {}
+
+  LeaseSession& attach_beside_replica() {
+    context_.network.share_machine(h1_.get_host(), a_.get_host());
+    return attach(h1_);
+  }
+
+  // H1 and A pause and are cut off, while H2 takes over and overwrites x. Then H1 reads x.
+  void read_after_joint_pause(LeaseSession& first) {
+    write(first, kX);
+    read(first, kX);
+    for (const HostId host : cluster_.list_hosts()) {
+      if (host == h1_.get_host() || host == a_.get_host()) continue;
+      partition(host, h1_.get_host());
+      partition(host, a_.get_host());
+    }
+    h1_.pause_with_clock();
+    a_.pause_with_clock();
+    write(attach(h2_), kX);
+    a_.set_paused(false);
+    h1_.set_paused(false);
+    // Equal replicas alternate.
+    const PendingOutcome first_read = start_request(first, Operation::kRead, kX);
+    const PendingOutcome second_read = start_request(first, Operation::kRead, kX);
+    cluster_.run_for(1s);
+    EXPECT_FALSE(first_read->has_value() || second_read->has_value());
+  }
+};
+
+TEST_F(SharedClockTest, HolderReadsNoOldDataFromAReplicaOnItsPausedMachine) {
+  read_after_joint_pause(attach_beside_replica());
+}
+
+TEST_F(SharedClockTest, ReplicaOnTheHoldersMachineServesWhileTheOtherStallsOrIsDown) {
+  LeaseSession& holder = attach_beside_replica();
+  const ContentId x1 = write(holder, kX);
+  for (int count = 0; count < 100; ++count) {
+    read(holder, kX);
+    cluster_.run_for(2ms);
+  }
+  const auto expect_prompt_read = [&] {
+    const TimePoint start_time = context_.loop.get_time();
+    EXPECT_EQ(read(holder, kX), x1);
+    EXPECT_LT(context_.loop.get_time() - start_time, 10ms);
+  };
+  b_.set_paused(true);
+  expect_prompt_read();
+  b_.crash(CrashKind::kKill);
+  cluster_.run_for(1s);
+  expect_prompt_read();
+}
+
+}  // namespace
+}  // namespace keel::simulation
