@@ -1,6 +1,7 @@
 // A hypervisor can stop the clocks of a holder and of a replica together.
 
 #include "simulation/tests/script_fixture.h"
+#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 class SharedClockTest : public ScriptFixture {
  protected:
   SharedClockTest() : ScriptFixture({.reservation_iops = 1000}) {}
+
+  void TearDown() override {
+    if (!IsSkipped()) ScriptFixture::TearDown();
+  }
 
   LeaseSession& attach_beside_replica() {
     context_.network.share_machine(h1_.get_host(), a_.get_host());
@@ -38,6 +43,10 @@ class SharedClockTest : public ScriptFixture {
 
 TEST_F(SharedClockTest, HolderReadsNoOldDataFromAReplicaOnItsPausedMachine) {
   read_after_joint_pause(attach_beside_replica());
+}
+
+TEST_F(SharedClockTest, HolderReadsNoOldDataWhenTwoMachinesPauseTogether) {
+  test::expect_known_issue([&] { read_after_joint_pause(attach(h1_)); });
 }
 
 TEST_F(SharedClockTest, ReplicaOnTheHoldersMachineServesWhileTheOtherStallsOrIsDown) {
