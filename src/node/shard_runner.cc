@@ -15,7 +15,8 @@ namespace {
 using api::OfflineCause;
 
 constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
-// The delay before a failed device is opened again doubles with each failure.
+// The delay before a failed device is opened again doubles with each failure, until the store has
+// stayed open for kRetryDelayMax.
 constexpr Duration kRetryDelayMin = 1s;
 constexpr Duration kRetryDelayMax = 1min;
 constexpr std::size_t kSurveyedMembersPerPoll = 8;
@@ -60,12 +61,8 @@ void ShardRunner::request_report(std::promise<ShardReport> promise) {
 
 void ShardRunner::apply_offline_reply(const api::HeartbeatReply& reply) {
   if (!offline_) return;
-  if (offline_->cause == OfflineCause::kQuarantined && reply.may_format_quarantined) {
-    logging::log_warning(
-        "formatting the quarantined store; its members are rebuilt from other nodes",
-        {{"path", path_}});
-    return open_store(Formatting::kIfPresent);
-  }
+  if (offline_->cause == OfflineCause::kQuarantined && reply.may_format_quarantined)
+    return open_store(Formatting::kIfQuarantined);
   if (offline_->cause != OfflineCause::kBlank) return;
   if (reply.may_format_blank) return open_store(Formatting::kIfBlank);
   if (!std::exchange(has_logged_missing_store_, true))
@@ -103,12 +100,21 @@ bool ShardRunner::poll(TimePoint now) {
   const bool has_worked = shard_ != nullptr ? shard_->poll(now) : store_->poll(now);
   const store::StoreStatus status = store_->get_status();
   if (status == store::StoreStatus::kOpening) return has_worked;
+  if (formatting_ == Formatting::kIfQuarantined && describe_store() == quarantined_store_) {
+    logging::log_warning(
+        "formatting the quarantined store; its members are rebuilt from other nodes",
+        {{"path", path_}});
+    close_store();
+    open_store(Formatting::kIfPresent);
+    return true;
+  }
   if (status == store::StoreStatus::kReady) {
-    is_formatting_ = false;
+    formatting_ = Formatting::kNever;
+    if (now > retry_time_ + kRetryDelayMax) retry_delay_ = {};
     device_->set_latency_sensitive(shard_ != nullptr && shard_->is_protecting());
     return advance_report() || has_worked;
   }
-  if (status == store::StoreStatus::kDamaged && !is_formatting_) {
+  if (status == store::StoreStatus::kDamaged && formatting_ != Formatting::kIfPresent) {
     quarantine_store("it is damaged: " + store_->get_error());
     return true;
   }
@@ -125,7 +131,7 @@ TimePoint ShardRunner::get_next_deadline() const {
 }
 
 void ShardRunner::open_store(Formatting formatting) {
-  is_formatting_ = formatting == Formatting::kIfPresent;
+  formatting_ = formatting;
   try {
     if (!has_store(node_, path_) && formatting != Formatting::kIfBlank) {
       retry_time_ = kImmediately;
@@ -141,8 +147,10 @@ void ShardRunner::open_store(Formatting formatting) {
   } catch (const std::exception& error) {
     return fail_shard(error.what());
   }
-  store_ = store::open_store(*device_, buffer_pool_, make_store_options(node_, is_formatting_));
+  store_ = store::open_store(*device_, buffer_pool_,
+                             make_store_options(node_, formatting == Formatting::kIfPresent));
   offline_.reset();
+  retry_time_ = BootClock::now();
   has_logged_missing_store_ = false;
   reactor_.add_poller(*device_);
   reactor_.add_poller(*this);
@@ -168,6 +176,12 @@ void ShardRunner::set_offline(OfflineCause cause, std::string reason) {
   if (report_promise_) send_report();
 }
 
+std::string ShardRunner::describe_store() const {
+  if (store_->get_status() != store::StoreStatus::kReady) return store_->get_error();
+  return fmt::format("store_id={} generation={}", to_integer(store_->get_store_id()),
+                     store_->get_generation());
+}
+
 void ShardRunner::quarantine_store(std::string_view reason) {
   logging::log_error(
       "the store is quarantined: it stays unchanged until the controller confirms that other nodes "
@@ -175,6 +189,7 @@ void ShardRunner::quarantine_store(std::string_view reason) {
       "first 1 MiB, and run `keel node format`",
       {{"path", path_}, {"reason", reason}});
   retry_time_ = kNever;
+  quarantined_store_ = describe_store();
   set_offline(OfflineCause::kQuarantined,
               fmt::format("the store at {} is quarantined, because {}", path_, reason));
 }

@@ -28,8 +28,7 @@ struct ShardReport {
 // the controller has accepted it. A shard without an open store is offline:
 //
 // - A blank one writes nothing to its path until the controller confirms that it is new, and opens
-// a
-//   store that appears there.
+//   a store that appears there.
 // - A quarantined one keeps its store unchanged, because that may hold the last copy of some data.
 // - A failed one opens its device again after a delay.
 //
@@ -62,11 +61,14 @@ class ShardRunner final : public io::Poller {
   TimePoint get_next_deadline() const override;
 
  private:
-  enum class Formatting : std::uint8_t { kNever, kIfBlank, kIfPresent };
+  // kIfQuarantined opens the store first, because an operator may have put another at the path.
+  enum class Formatting : std::uint8_t { kNever, kIfBlank, kIfQuarantined, kIfPresent };
 
   void open_store(Formatting formatting);
   void close_store();
   void set_offline(api::OfflineCause cause, std::string reason);
+  // Returns a text that distinguishes the store from other stores, and from its other images.
+  std::string describe_store() const;
   void quarantine_store(std::string_view reason);
   void fail_shard(std::string_view reason);
   void start_serving(const api::StoreDirective& directive);
@@ -84,15 +86,16 @@ class ShardRunner final : public io::Poller {
   BufferPool buffer_pool_;
 
   std::optional<api::OfflineShard> offline_;
-  TimePoint retry_time_;  // When an offline shard next tries to open its store.
+  std::string quarantined_store_;  // The result of describe_store() at the last quarantine.
+  TimePoint retry_time_;  // When an offline shard next tries to open its store, or else last did.
   Duration retry_delay_{};
   bool has_logged_missing_store_ = false;
 
   ShardResources resources_;
   std::unique_ptr<media::MonitoredDevice> device_;
-  std::unique_ptr<store::Store> store_;  // Null while the shard is offline.
-  std::unique_ptr<shard::Shard> shard_;  // Null until the store is accepted.
-  bool is_formatting_ = false;
+  std::unique_ptr<store::Store> store_;         // Null while the shard is offline.
+  std::unique_ptr<shard::Shard> shard_;         // Null until the store is accepted.
+  Formatting formatting_ = Formatting::kNever;  // That of the opening in progress.
   bool has_logged_slow_device_ = false;
   bool needs_inventory_ = false;
   RecoveryBudget recovery_budget_;

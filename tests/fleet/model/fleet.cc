@@ -134,6 +134,7 @@ void Fleet::send_heartbeats() {
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
     if (stopped_node_indexes_.contains(index)) continue;
     ++nodes_[index].heartbeat_number;
+    for (api::StoreHeartbeat& store : nodes_[index].stores) ++store.generation;
     commit_transaction(plan_heartbeat(get_context(), nodes_[index]));
   }
 }

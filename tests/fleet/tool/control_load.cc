@@ -160,9 +160,11 @@ class ControlLoad {
       ++node.heartbeat_number;
       try {
         const api::HeartbeatReply reply = node_client_.send_heartbeat(node);
-        for (std::size_t index = 0; index < node.stores.size(); ++index)
+        for (std::size_t index = 0; index < node.stores.size(); ++index) {
+          ++node.stores[index].generation;
           if (const auto& members = reply.stores[index].members)
             node.stores[index].reconciled_revision = members->revision;
+        }
       } catch (const Error&) {
         // As on a real node, the next heartbeat repeats it.
       }

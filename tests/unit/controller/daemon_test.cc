@@ -51,6 +51,7 @@ class DaemonTest : public testing::Test {
   void send_heartbeats() {
     for (api::Heartbeat& heartbeat : nodes) {
       ++heartbeat.heartbeat_number;
+      ++heartbeat.stores[0].generation;
       get_client().send_heartbeat(heartbeat);
     }
   }
@@ -188,7 +189,7 @@ TEST_F(DaemonTest, ConcurrentWritesAreAllRecorded) {
   std::uint64_t generation_sum = 0;
   for (const api::NodeInfo& node : start_controller().list_nodes())
     generation_sum += node.stores.at(0).heartbeat.generation;
-  EXPECT_EQ(generation_sum, 4 + 20 * kHeartbeatCount);
+  EXPECT_EQ(generation_sum, 4 * nodes[0].stores[0].generation + 20 * kHeartbeatCount);
 }
 
 TEST_F(DaemonTest, LeasesAndGenerationsSurviveARestartOfEverything) {

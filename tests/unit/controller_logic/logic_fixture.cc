@@ -27,6 +27,11 @@ api::HeartbeatReply LogicTest::send_heartbeat(std::size_t node_index) {
   return build_heartbeat_reply(get_context(), heartbeat);
 }
 
+api::HeartbeatReply LogicTest::send_new_report(std::size_t node_index) {
+  for (api::StoreHeartbeat& store : nodes.at(node_index).stores) ++store.generation;
+  return send_heartbeat(node_index);
+}
+
 void LogicTest::restart_node(std::size_t node_index) {
   ++nodes.at(node_index).instance_id;
   nodes[node_index].heartbeat_number = 0;
@@ -43,7 +48,8 @@ void LogicTest::advance_time(Duration duration) {
   for (const TimePoint end = now + duration; now < end;) {
     now = std::min(end, now + 1s);
     for (std::size_t index = 0; index < nodes.size(); ++index)
-      if (!silent_nodes.contains(index)) send_heartbeat(index);
+      if (!silent_nodes.contains(index))
+        hung_nodes.contains(index) ? send_heartbeat(index) : send_new_report(index);
   }
 }
 

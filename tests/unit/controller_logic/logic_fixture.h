@@ -31,6 +31,8 @@ class LogicTest : public testing::Test {
 
   void add_nodes(unsigned node_count);
   api::HeartbeatReply send_heartbeat(std::size_t node_index);
+  // Sends a heartbeat with a higher generation of each store, as a node with working devices does.
+  api::HeartbeatReply send_new_report(std::size_t node_index);
   void restart_node(std::size_t node_index);
   void wipe_node(std::size_t node_index);
   // Lets time pass in steps of at most 1 s, each with a heartbeat of every node that is not silent.
@@ -67,6 +69,7 @@ class LogicTest : public testing::Test {
   std::mt19937_64 random{1};
   std::vector<api::Heartbeat> nodes;
   std::set<std::size_t> silent_nodes;
+  std::set<std::size_t> hung_nodes;  // Their heartbeats repeat the last reports of their stores.
 };
 
 }  // namespace keel::controller

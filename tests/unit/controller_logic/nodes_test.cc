@@ -156,10 +156,68 @@ TEST_F(LogicTest, NewClusterIsHealthyAndAdmitsVolumesOnceThreeNodesHaveStores) {
 TEST_F(NodesTest, QuarantinedStoreIsFormattedOnlyAfterHeartbeatsOfBothOtherMembers) {
   quarantine_store(0);
   EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
-  send_heartbeat(1);
+  send_new_report(1);
   EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
-  send_heartbeat(2);
+  send_new_report(2);
   EXPECT_TRUE(send_heartbeat(0).may_format_quarantined);
+}
+
+TEST_F(NodesTest, CommandForADeadNodePermitsNoFormat) {
+  add_nodes(1);
+  silent_nodes = {1};
+  quarantine_store(0);
+  for (const NodeState node_state : {NodeState::kDraining, NodeState::kRemoved}) {
+    set_node_state(1, node_state);
+    EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+    advance_time(policy.node_timeout);
+    EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+  }
+}
+
+TEST_F(NodesTest, HungStorePermitsNoFormat) {
+  hung_nodes = {1};
+  quarantine_store(0);
+  advance_time(2s);
+  EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+  send_new_report(1);
+  EXPECT_TRUE(send_heartbeat(0).may_format_quarantined);
+}
+
+TEST_F(NodesTest, StoreThatWentDownAfterTheQuarantinePermitsNoFormat) {
+  quarantine_store(0);
+  send_new_report(1);
+  silent_nodes = {1};
+  advance_time(policy.node_timeout);
+  EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+}
+
+TEST_F(NodesTest, MemberWithCorruptBlocksPermitsNoFormat) {
+  api::StoreHeartbeat& store = nodes[1].stores[0];
+  store.statistics.corrupt_member_ids = {state.get_store(store.store_id).members.begin()->first};
+  quarantine_store(0);
+  advance_time(2s);
+  EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
+}
+
+TEST_F(NodesTest, HungStoreIsAProblemAndPreventsTheMaintenanceOfOtherNodes) {
+  hung_nodes = {0};
+  advance_time(policy.node_timeout);
+  EXPECT_THAT(get_status().problems,
+              testing::ElementsAre("shard 0 of node \"node-0\" is hung; check its device",
+                                   "volume \"a\" is degraded"));
+  EXPECT_ERROR(set_node_state(1, NodeState::kMaintenance), kConflict, "is down or lost");
+  send_new_report(0);
+  EXPECT_TRUE(get_status().is_healthy);
+}
+
+TEST_F(NodesTest, FormatOfAnAddedShardDoesNotPermitThatOfAMissingOne) {
+  api::StoreHeartbeat added = get_store();
+  set_offline(0, OfflineCause::kBlank);
+  added.store_id = StoreId{100};
+  added.endpoint.port += 100;
+  nodes[0].stores = {added};
+  EXPECT_FALSE(send_heartbeat(0).may_format_blank);
+  EXPECT_FALSE(send_new_report(0).may_format_blank);
 }
 
 TEST_F(NodesTest, TwoQuarantinedStoresOfAStripeAreKeptUntilItsVolumeIsDeleted) {

@@ -75,6 +75,17 @@ TEST_F(RepairTest, SilentNodeIsReplacedAfterTheTimeoutUnlessItReturns) {
   EXPECT_FALSE(get_stripe().candidate);
 }
 
+TEST_F(RepairTest, CandidateLeavesAHungStore) {
+  add_nodes(5);
+  create_small_volume("a");
+  set_node_state(get_slot_node(0), api::NodeState::kDraining);
+  run_planner();
+  const StoreId hung_id = get_stripe().candidate.value().member.store_id;
+  hung_nodes = {get_node_index(hung_id)};
+  run_planner(policy.holder_timeout + 1s);
+  EXPECT_NE(get_stripe().candidate.value().member.store_id, hung_id);
+}
+
 TEST_F(RepairTest, ControlPlaneOutageReplacesNothingAndFencesNobody) {
   add_nodes(4);
   attach_degraded_volume();

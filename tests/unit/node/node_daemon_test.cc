@@ -202,6 +202,25 @@ TEST_F(NodeDaemonTest, DamagedStoreIsKeptUntilTheControllerReleasesIt) {
   expect_quarantine(original);
 }
 
+TEST_F(NodeDaemonTest, StoreThatHasReplacedAQuarantinedOneIsNotFormatted) {
+  start_node();
+  const StoreHeartbeat original = wait_until_serving();
+  node.reset();
+  const std::filesystem::path image_path = ram_directory.get_path() / "image";
+  copy_file(store_path, image_path);
+  std::fstream{store_path} << std::string(2 * kBlockBytes, 'x');  // Both superblocks.
+  controller.update_state([](auto& state) { state.may_format_quarantined = false; });
+  start_node();
+  wait_for_heartbeat([](const api::Heartbeat& heartbeat) {
+    return heartbeat.stores.empty() &&
+           heartbeat.offline_shards.at(0).cause == api::OfflineCause::kQuarantined;
+  });
+
+  rename(image_path, store_path);
+  controller.update_state([](auto& state) { state.may_format_quarantined = true; });
+  EXPECT_EQ(wait_until_serving().store_id, original.store_id);
+}
+
 TEST_F(NodeDaemonTest, ForeignFileIsLeftUnchanged) {
   const std::string contents(1 << 20, 'x');
   std::ofstream{store_path} << contents;

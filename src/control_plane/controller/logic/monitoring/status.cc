@@ -69,6 +69,17 @@ void add_shard_problems(const ClusterState& state, const NodeRecord& node, Clust
   }
 }
 
+// The node must be up.
+void add_silent_stores(const Context& context, const NodeRecord& node, ClusterStatus& status) {
+  for (const StoreRecord& record : node.stores) {
+    const StoreEntry& store = context.state.get_store(record.heartbeat.store_id);
+    if (context.is_up(store)) continue;
+    add_problem(status, fmt::format("shard {} of node \"{}\" {}", record.shard_index, node.name,
+                                    context.is_down(store) ? "is hung; check its device"
+                                                           : "has sent no new report yet"));
+  }
+}
+
 void add_full_stores(const NodeRecord& node, ClusterStatus& status) {
   for (const StoreRecord& store : node.stores) {
     const api::StoreHeartbeat& heartbeat = store.heartbeat;
@@ -98,6 +109,7 @@ void count_nodes(const Context& context, ClusterStatus& status) {
     add_shard_problems(context.state, node.record, status);
     if (context.is_up(node)) {
       ++status.up_node_count;
+      add_silent_stores(context, node.record, status);
     } else {
       add_problem(status,
                   fmt::format("node \"{}\" {}", name,

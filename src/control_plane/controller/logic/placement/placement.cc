@@ -48,7 +48,11 @@ Demand get_first_replica_demand(const VolumeRecord& volume, const StoreEntry& se
 void require_known_capacity(const Context& context) {
   for (const auto& [name, node] : context.state.get_nodes()) {
     if (node.record.state != api::NodeState::kActive || context.is_down(node)) continue;
-    if (!context.is_up(node)) {
+    const auto is_awaited = [&](const StoreRecord& record) {
+      const StoreEntry& store = context.state.get_store(record.heartbeat.store_id);
+      return !context.is_up(store) && !context.is_down(store);
+    };
+    if (!context.is_up(node) || std::ranges::any_of(node.record.stores, is_awaited)) {
       throw Error(StatusCode::kUnavailable,
                   fmt::format("the controller is waiting for a heartbeat of node \"{}\"", name));
     }

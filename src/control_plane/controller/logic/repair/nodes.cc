@@ -220,11 +220,15 @@ std::vector<StoreRecord> build_store_records(const ClusterState& state,
 
 // A blank shard is a new one only while the node has as many stores as ever. Otherwise its disk may
 // be unmounted, and a new store would hide that. Paths and indexes may change, so it counts stores.
-void record_offline_shards(const NodeEntry* previous, const Heartbeat& heartbeat,
+// A new store does not account for a missing one, unless no shard is left that could have that one.
+void record_offline_shards(const ClusterState& state, const Heartbeat& heartbeat,
                            NodeRecord& record) {
-  std::uint64_t expected_count = 0;
+  std::uint64_t expected_count = absl::c_count_if(heartbeat.stores, [&](const auto& store) {
+    return find_reported_store(state, store.store_id) == nullptr;
+  });
+  const NodeEntry* previous = state.find_node(heartbeat.node_name);
   if (previous != nullptr && previous->record.state != NodeState::kRemoved) {
-    expected_count =
+    expected_count +=
         std::max(previous->record.expected_store_count, previous->record.stores.size());
   }
   const std::uint64_t store_count = heartbeat.stores.size();
@@ -324,13 +328,21 @@ api::StoreDirective build_directive(const Context& context, const StoreHeartbeat
   return directive;
 }
 
+bool may_have_corrupt_blocks(const StoreEntry& store, MemberId member_id) {
+  const std::vector<MemberId>& corrupt_ids = store.record.heartbeat.statistics.corrupt_member_ids;
+  return corrupt_ids.size() == api::kCorruptMemberCountMax ||
+         absl::c_linear_search(corrupt_ids, member_id);
+}
+
 // Any two members of a stripe have all its acknowledged writes. Their heartbeats must be newer than
 // the loss of `former`, because what damaged it, such as a power loss, may have damaged them too.
-bool is_redundant(const ClusterState& state, const StoreEntry& former) {
+bool is_redundant(const Context& context, const StoreEntry& former) {
+  const ClusterState& state = context.state;
   const auto is_intact = [&](const Member& member) {
     const StoreEntry& store = state.get_store(member.store_id);
-    return !member.is_lost && store.is_current &&
-           get_node_revision(state, store.node_name) > former.record.grant_revision;
+    return context.is_live(member) && store.node_state != NodeState::kRemoved &&
+           store.heartbeat_revision > former.record.grant_revision &&
+           !may_have_corrupt_blocks(store, member.member_id);
   };
   return absl::c_all_of(former.members, [&](const auto& entry) {
     const MemberRecord& member = entry.second;
@@ -341,14 +353,16 @@ bool is_redundant(const ClusterState& state, const StoreEntry& former) {
 
 // A damaged store may have lost its id, so all former stores of the node must be redundant. If
 // there is none, the store may belong to another cluster.
-bool may_format_quarantined(const ClusterState& state, const Heartbeat& heartbeat) {
+bool may_format_quarantined(const Context& context, const Heartbeat& heartbeat) {
+  const ClusterState& state = context.state;
   if (!has_offline_shard(state, heartbeat, OfflineCause::kQuarantined)) return false;
   // After a restore, the quarantined store may hold any member that was not found.
   const StoreEntry* missing = state.find_store(kMissingStoreId);
-  if (state.is_restoring() || (missing != nullptr && !is_redundant(state, *missing))) return false;
+  if (state.is_restoring() || (missing != nullptr && !is_redundant(context, *missing)))
+    return false;
   const auto& former_stores = state.get_node(heartbeat.node_name).record.former_stores;
   return !former_stores.empty() && absl::c_all_of(former_stores, [&](const StoreRecord& record) {
-    return is_redundant(state, state.get_store(record.heartbeat.store_id));
+    return is_redundant(context, state.get_store(record.heartbeat.store_id));
   });
 }
 
@@ -385,11 +399,10 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
                     .instance_id = heartbeat.instance_id,
                     .heartbeat_number = heartbeat.heartbeat_number,
                     .stores = build_store_records(state, heartbeat)};
-  const NodeEntry* node = state.find_node(record.name);
-  record_offline_shards(node, heartbeat, record);
+  record_offline_shards(state, heartbeat, record);
 
   Transaction transaction;
-  if (node != nullptr) {
+  if (const NodeEntry* node = state.find_node(record.name)) {
     record.state = check_known_node(context, *node, heartbeat);
     record.former_stores = get_former_stores(state, node->record, heartbeat);
     if (record.instance_id == node->record.instance_id)
@@ -405,7 +418,7 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
 
 api::HeartbeatReply build_heartbeat_reply(const Context& context, const Heartbeat& heartbeat) {
   api::HeartbeatReply reply{
-      .may_format_quarantined = may_format_quarantined(context.state, heartbeat),
+      .may_format_quarantined = may_format_quarantined(context, heartbeat),
       .may_format_blank = has_offline_shard(context.state, heartbeat, OfflineCause::kBlank)};
   const wire::NodeKey node_key = wire::derive_node_key(context.cluster_secret, heartbeat.node_name);
   for (const StoreHeartbeat& store : heartbeat.stores) {

@@ -301,17 +301,23 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
 void ClusterState::apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now) {
   NodeEntry& node = nodes_[record.name];
   resolve_revision(record.start_revision, revision);
-  if (now && record.instance_id != node.record.instance_id) node.start_time = *now;
+  const bool is_restarted = record.instance_id != node.record.instance_id;
+  if (now && is_restarted) node.start_time = *now;
   if (record.state != node.record.state) node.state_time = now;
-  if (record.instance_id != node.record.instance_id ||
-      record.heartbeat_number != node.record.heartbeat_number) {
+  if (is_restarted || record.heartbeat_number != node.record.heartbeat_number)
     node.heartbeat_time = now;
-  }
   for (auto* stores : {&record.stores, &record.former_stores}) {
     for (StoreRecord& store_record : *stores) {
       resolve_revision(store_record.grant_revision, revision);
       StoreEntry& store = get_or_create_store(store_record.heartbeat.store_id);
       update_sync_rate(store, store_record.heartbeat.statistics);
+      // The store has just been opened, or has made the generation of the last reply durable.
+      const bool is_working = is_restarted || !store.is_current ||
+                              store_record.heartbeat.generation > store.record.heartbeat.generation;
+      if (now && stores == &record.stores && is_working) {
+        store.heartbeat_revision = revision;
+        store.heartbeat_time = now;
+      }
       store.record = store_record;
       store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
       store.node_name = record.name;
@@ -325,7 +331,6 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       if (std::exchange(store.start_revision, record.start_revision) != record.start_revision)
         index_node_start(store);
       store.start_time = node.start_time;
-      store.heartbeat_time = node.heartbeat_time;
     }
   }
   node.record = std::move(record);

@@ -30,9 +30,12 @@ struct StoreEntry {
   std::uint32_t shard_index = 0;
   bool is_current = false;  // The node's latest heartbeat lists the store.
 
-  // The node's start_revision, and the local times at which it and the last heartbeat were applied.
+  // The node's start_revision, and the local time at which it was applied.
   Revision start_revision{};
   TimePoint start_time;
+  // The same for the last heartbeat that showed the store to work, if one was applied since the
+  // snapshot. A node repeats the last report of a hung store, which shows nothing.
+  Revision heartbeat_revision{};
   std::optional<TimePoint> heartbeat_time;
 
   absl::btree_map<MemberId, MemberRecord> members;  // These records lack known_revision.

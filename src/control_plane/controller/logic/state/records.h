@@ -317,7 +317,7 @@ struct NodeRecord {
   // device was merely not mounted, and its generation is then checked as usual.
   std::vector<StoreRecord> former_stores;
   std::vector<api::OfflineShard> offline_shards;
-  // The most stores that the node has had at once, but no more than it has shards.
+  // The number of stores that the node has had, but no more than it has shards.
   std::uint64_t expected_store_count = 0;
 };
 

@@ -40,7 +40,8 @@ Ancestors list_ancestors(const VolumeRecord& parent, const StripeRecord& parent_
 void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot) {
   const VolumeRecord& volume = *state.find_volume(snapshot.volume_id);
   const auto is_lost = [&](const Member& member) {
-    return member.is_lost || !state.get_store(member.store_id).is_current;
+    const StoreEntry& store = state.get_store(member.store_id);
+    return member.is_lost || !store.is_current || store.node_state == api::NodeState::kRemoved;
   };
   for (const StripeRecord& stripe : volume.stripes) {
     if (stripe.replicated_snapshot_id < snapshot.snapshot_id || is_lost(stripe.members[0]) ||
