@@ -47,7 +47,7 @@ struct VolumeOptions {
 };
 
 enum class VolumeState : std::uint8_t {
-  kStandby,    // The other host of a live migration has the lease. A request asks for it.
+  kStandby,    // The other host of a live migration has the lease. submit() asks for it.
   kAttaching,  // Requests wait for a lease, or until the previous holder is fenced on every stripe.
   kAttached,
   kDetaching,
@@ -80,7 +80,8 @@ class AttachedVolume {
   virtual ~AttachedVolume() = default;
 
   // Returns kOk if request.on_completion will be called, and otherwise kBusy, kInvalidArgument,
-  // kFenced or kDetached. Requests wait without a timeout while a stripe is unavailable.
+  // kFenced or kDetached. Requests wait without a timeout while a stripe is unavailable. From
+  // standby until the next takeover has completed, it returns kBusy for any request.
   virtual Status submit(Request& request) = 0;
 
   // Refuses new requests and completes the accepted ones. Those still incomplete after `timeout`

@@ -10,6 +10,14 @@ namespace {
 // The flush only spares the next holder some work, so a detach does not wait long for it.
 constexpr Duration kFlushTimeout = 1s;
 constexpr auto kHandoverRetryDelay = 1ms;
+// A host that cannot take over returns the lease to the other one after this time, and then leaves
+// it there for kLeaseRequestDelay.
+constexpr Duration kTakeoverTimeout = 3s;
+constexpr Duration kLeaseRequestDelay = 10s;
+// After its takeover, a host keeps the lease until a refused request is repeated, and accepts
+// requests for kAdmissionTime. Otherwise two busy hosts would only exchange the lease.
+constexpr Duration kRetryTimeout = 100ms;
+constexpr Duration kAdmissionTime = 2ms;
 
 }  // namespace
 
@@ -59,6 +67,9 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
 void LeasedVolume::stop_lease(bool is_standby) {
   for (Holder& holder : holders_) holder.stop();
   suspension_ = {holder_name_, is_standby};
+  is_awaiting_takeover_ |= is_standby;
+  if (is_standby) has_refused_request_ = false;
+  if (is_awaiting_takeover_) handover_time_ = kNever;
   if (state_ != VolumeState::kDetaching)
     state_ = is_standby ? VolumeState::kStandby : VolumeState::kAttaching;
 }
@@ -81,11 +92,14 @@ void LeasedVolume::resume(const wire::Lease& lease) {
 Status LeasedVolume::submit(Request& request) {
   if (is_fenced_) return {StatusCode::kFenced};
   if (state_ == VolumeState::kDetaching || is_stopped()) return {StatusCode::kDetached};
-  if (state_ == VolumeState::kStandby) {
-    on_stripe_change();
-  } else if (is_handover_requested_) {
+  if (is_awaiting_takeover_) {
+    const bool is_delayed = context_.timers.get_time() < lease_request_time_;
+    if (!is_delayed && !std::exchange(has_refused_request_, true)) on_stripe_change();
     return {StatusCode::kBusy, kHandoverRetryDelay};
   }
+  if (is_handover_requested_ && handover_time_ == kImmediately)
+    return {StatusCode::kBusy, kHandoverRetryDelay};
+  if (std::exchange(has_refused_request_, false)) on_stripe_change();
   return pipeline_.submit(request);
 }
 
@@ -162,7 +176,7 @@ void LeasedVolume::advance_state() {
   if (is_fenced_) {
     stop(VolumeState::kFenced, StatusCode::kFenced);
   } else if (suspension_) {
-    suspension_->has_requests = suspension_->is_standby && !pipeline_.is_idle();
+    suspension_->has_requests = state_ == VolumeState::kStandby && has_refused_request_;
   } else {
     step_lease();
   }
@@ -194,9 +208,25 @@ void LeasedVolume::step_lease() {
   if (exclusive_time_ > now) context_.timers.schedule(timer_, exclusive_time_);
   if (state_ == VolumeState::kAttaching) {
     pipeline_.discard_bursts();  // Some stripes serve before the last one has taken over.
-    if (std::ranges::all_of(holders_, &Holder::has_taken_over)) state_ = VolumeState::kAttached;
+    if (std::ranges::all_of(holders_, &Holder::has_taken_over)) {
+      state_ = VolumeState::kAttached;
+      if (std::exchange(is_awaiting_takeover_, false)) handover_time_ = kNever;
+      lease_request_time_ = kImmediately;
+    }
   }
+  step_handover();
+}
+
+void LeasedVolume::step_handover() {
+  const TimePoint now = context_.timers.get_time();
+  const Duration timeout = is_awaiting_takeover_  ? kTakeoverTimeout
+                           : has_refused_request_ ? kRetryTimeout
+                                                  : kAdmissionTime;
+  handover_time_ = std::min(handover_time_, now + timeout);
+  if (now < handover_time_) return context_.timers.schedule(timer_, handover_time_);
+  handover_time_ = kImmediately;
   if (!is_handover_requested_) return;
+  if (is_awaiting_takeover_) lease_request_time_ = now + kLeaseRequestDelay;
   pipeline_.is_idle() ? stop_lease(/*is_standby=*/true) : pipeline_.set_idle_timer(timer_);
 }
 

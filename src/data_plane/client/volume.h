@@ -40,6 +40,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void advance_state();
   void check_fencing();
   void step_lease();
+  void step_handover();
   void continue_detach();
   void stop(VolumeState state, StatusCode code);
   // Returns whether the report changed.
@@ -58,6 +59,12 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeState notified_state_ = VolumeState::kAttaching;
   bool is_fenced_ = false;
   bool is_handover_requested_ = false;
+  // From standby until the next takeover has completed. The other host may still write then, so a
+  // request stays with its client, and ends with it.
+  bool is_awaiting_takeover_ = false;
+  bool has_refused_request_ = false;        // In that time, and none was accepted since.
+  TimePoint handover_time_ = kImmediately;  // The earliest. kNever until step_handover sets it.
+  TimePoint lease_request_time_ = kImmediately;  // The earliest.
   std::optional<wire::Suspension> suspension_;
   replication::HolderCounters earlier_counters_;  // Under the attachment's earlier leases.
   TimePoint exclusive_time_ = kNever;             // From then on, no previous holder reads.

@@ -1,5 +1,10 @@
 #include "front_ends/agent/attachment.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
 namespace keel::agent {
 
 Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& record,
@@ -11,23 +16,37 @@ Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& 
   });
 }
 
-void Attachment::save_name(const StateStore& state_store, const std::string& volume_name) {
-  record_.volume_name = volume_name;
+void Attachment::set_name(const std::string& volume_name) {
+  record_.former_names.insert(std::exchange(record_.volume_name, volume_name));
   core_.run_function([&] {
     if (volume_) volume_->set_name(volume_name);
   });
-  state_store.save_record(record_);
 }
 
-void Attachment::save_size(const StateStore& state_store) {
-  record_.size_bytes = size_bytes_;
-  state_store.save_record(record_);
+void Attachment::update_record(const AttachmentRecord& record) {
+  record_.lease_epoch = record.lease_epoch;
+  record_.size_bytes = std::max(record_.size_bytes, record.size_bytes);
+  record_.reservation_iops = record.reservation_iops;
+  record_.base_snapshot_names = record.base_snapshot_names;
+  record_.lock_id = record.lock_id;
+}
+
+void Attachment::save_record(const StateStore& state_store) {
+  record_.size_bytes = std::max<std::uint64_t>(record_.size_bytes, size_bytes_);
+  // Also after a failure, or a full state directory would refuse all new connections.
+  const absl::Cleanup release_handshakes = [this] {
+    core_.run_function([this] {
+      if (volume_) volume_->set_recorded_size(record_.size_bytes);
+    });
+  };
   recorded_size_bytes_ = record_.size_bytes;
+  has_unsaved_record_ = true;
+  state_store.save_record(record_);
+  has_unsaved_record_ = false;
 }
 
 void Attachment::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
   needs_lease_ = false;
-  record_.lease_epoch = lease.lease_epoch;
   core_.run_function([&] {
     if (volume_) volume_->hold_lease(lease_manager, lease);
   });

@@ -23,11 +23,14 @@ class Attachment {
   const AttachmentRecord& get_record() const { return record_; }
   VolumeId get_volume_id() const { return record_.volume_id; }
   VolumeId get_lineage_id() const { return record_.lineage_id; }
-  void set_lock_id(const std::string& lock_id) { record_.lock_id = lock_id; }
-  void save_name(const StateStore& state_store, const std::string& volume_name);
-  // Returns whether the volume has grown beyond the size in the record.
-  bool has_grown() const { return size_bytes_ != recorded_size_bytes_; }
-  void save_size(const StateStore& state_store);
+  void set_name(const std::string& volume_name);
+  // Takes the fields that depend on the lease.
+  void update_record(const AttachmentRecord& record);
+  // Returns whether the volume has grown since the last call of save_record.
+  bool has_grown() const { return size_bytes_ > recorded_size_bytes_; }
+  // Returns whether that call has failed.
+  bool has_unsaved_record() const { return has_unsaved_record_; }
+  void save_record(const StateStore& state_store);
 
   // Whether neither hold_lease, fence nor close has been called.
   bool needs_lease() const { return needs_lease_; }
@@ -50,6 +53,7 @@ class Attachment {
   AttachmentRecord record_;
   std::atomic<std::uint64_t> size_bytes_{record_.size_bytes};
   std::atomic<std::uint64_t> recorded_size_bytes_{record_.size_bytes};
+  std::atomic<bool> has_unsaved_record_{false};
   std::atomic<bool> needs_lease_{true};
   std::unique_ptr<ExportedVolume> volume_;  // Belongs to the core's thread.
 };

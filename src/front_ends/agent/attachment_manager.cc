@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "common/logging/log.h"
 #include "common/reactor/thread.h"
@@ -18,7 +19,8 @@ constexpr int kResumeDelayMillisecondsMax = 1000;
 // Concurrent resumptions share the commits of etcd and of the file system.
 constexpr std::size_t kResumeThreadCount = 8;
 
-constexpr Duration kSizeCheckInterval = 250ms;
+constexpr Duration kRecordCheckInterval = 250ms;
+constexpr Duration kRecordRetryDelay = 10s;
 
 // Also keeps the calling thread, and the threads that it starts later, off the cores' CPUs.
 std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
@@ -90,16 +92,25 @@ class AttachmentManager::VolumeLock {
     std::unique_lock lock(manager_.mutex_);
     manager_.condition_.wait(lock, [this] { return manager_.locked_keys_.insert(key_).second; });
   }
+  VolumeLock(AttachmentManager& manager, LockKey key, std::try_to_lock_t /*tag*/)
+      : manager_(manager), key_(std::move(key)) {
+    const std::lock_guard lock(manager_.mutex_);
+    is_locked_ = manager_.locked_keys_.insert(key_).second;
+  }
   VolumeLock(const VolumeLock&) = delete;
   ~VolumeLock() {
+    if (!is_locked_) return;
     const std::lock_guard lock(manager_.mutex_);
     manager_.locked_keys_.erase(key_);
     manager_.condition_.notify_all();
   }
 
+  bool is_locked() const { return is_locked_; }
+
  private:
   AttachmentManager& manager_;
   LockKey key_;
+  bool is_locked_ = true;
 };
 
 AttachmentManager::AttachmentManager(const AgentConfig& config)
@@ -117,10 +128,9 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
   for (const AttachmentRecord& record : state_store_.load_records())
     add_attachment(record, admission_.restore_volume(record.reservation_iops, record.protocol));
   descriptor_store_.remove_unused_descriptors();
-  background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    resume_all_attachments(stop_token);
-    save_sizes(stop_token);
-  });
+  background_thread_ =
+      std::jthread(std::bind_front(&AttachmentManager::resume_all_attachments, this));
+  record_thread_ = std::jthread(std::bind_front(&AttachmentManager::save_records, this));
 }
 
 AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
@@ -178,7 +188,20 @@ std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
 
 void AttachmentManager::detach_volume(const VolumeName& volume_name, bool force) {
   const VolumeLock name_lock(*this, volume_name);
-  const std::optional<VolumeId> volume_id = resolve_name(volume_name);
+  std::optional<VolumeId> volume_id;
+  try {
+    volume_id = resolve_name(volume_name);
+  } catch (const Error&) {
+    // The recorded name may be another volume's by now, so it must not disconnect a client.
+    const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
+    if (recorded_ids.size() != 1) throw;
+    volume_id = recorded_ids.front();
+    const std::shared_ptr<Attachment> attachment = find_attachment(*volume_id);
+    if (std::exchange(force, false) && attachment != nullptr &&
+        attachment->get_info().value_or(AttachmentInfo{}).connection_count > 0) {
+      throw;
+    }
+  }
   if (volume_id && try_detach_volume(volume_name, *volume_id, force)) return;
   for (const VolumeId deleted_id : list_volume_ids(volume_name))
     if (try_detach_volume(volume_name, deleted_id, force)) return;
@@ -226,6 +249,7 @@ std::vector<VolumeSample> AttachmentManager::sample_volumes() const {
 
 void AttachmentManager::stop() {
   background_thread_.request_stop();
+  record_thread_.request_stop();
   control_client_.cancel_calls();
   for (const auto& attachment : get_attachments()) {
     const VolumeLock lock(*this, attachment->get_volume_id());
@@ -235,13 +259,7 @@ void AttachmentManager::stop() {
 
 std::optional<VolumeId> AttachmentManager::resolve_name(const VolumeName& volume_name) {
   const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
-  std::optional<api::VolumeInfo> volume;
-  try {
-    volume = lease_client_.find_volume(volume_name);
-  } catch (const Error&) {
-    if (recorded_ids.size() != 1) throw;
-    return recorded_ids.front();
-  }
+  const std::optional<api::VolumeInfo> volume = lease_client_.find_volume(volume_name);
   for (const VolumeId volume_id : recorded_ids) {
     if (volume && volume->volume_id == volume_id) continue;
     if (const auto renamed = lease_client_.find_volume(volume_name.tenant, volume_id))
@@ -260,7 +278,8 @@ void AttachmentManager::rename_attachment(VolumeId volume_id, const std::string&
     const std::lock_guard lock(mutex_);
     entries_.at(volume_id).volume_name.name = name;
   }
-  attachment->save_name(state_store_, name);
+  attachment->set_name(name);
+  try_save_record(*attachment);
 }
 
 std::vector<VolumeId> AttachmentManager::list_volume_ids(const VolumeName& volume_name) const {
@@ -281,9 +300,11 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   std::shared_ptr<Attachment> previous = volume_id ? find_attachment(*volume_id) : nullptr;
   if (previous != nullptr) {
     if (previous->needs_lease()) resume_attachment(*previous);
-    if (has_current_lease(*previous, options)) {
+    if (has_current_lease(*previous)) {
       check_protocol(*previous, volume_name, options.protocol);
-      return previous;
+      const bool is_standby =
+          previous->get_info().value_or(AttachmentInfo{}).state == AttachmentState::kStandby;
+      if (!is_standby || !options.is_forced) return previous;
     }
   } else if (get_attachments().size() >= kAttachmentCountMax) {
     throw Error(
@@ -319,11 +340,9 @@ void AttachmentManager::close_predecessors(const wire::Lease& lease) {
   }
 }
 
-bool AttachmentManager::has_current_lease(const Attachment& attachment,
-                                          const AttachOptions& options) const {
+bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
   const std::optional<AttachmentInfo> info = attachment.get_info();
   if (!info || info->state == AttachmentState::kFenced) return false;
-  if (info->state == AttachmentState::kStandby && options.is_forced) return false;
   // An idle volume learns of a takeover only with its next report, so the controller decides.
   try {
     return lease_client_.is_attached(attachment.get_record());
@@ -346,6 +365,11 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& l
     state_store_.remove_record(record.volume_id);
     lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
     throw;
+  }
+  if (is_stopped()) {
+    // stop() may have missed it. The next agent resumes it from its record.
+    attachment->close();
+    return attachment;
   }
   attachment->hold_lease(lease_manager_, lease);
   logging::log_info("attached a volume", {{"tenant", volume_name.tenant},
@@ -439,32 +463,39 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
                          {{"tenant", record.tenant}, {"volume", record.volume_name}});
     return attachment.fence();
   }
-  state_store_.save_record(make_record(record.get_name(), *lease, record.protocol, state_store_));
-  attachment.set_lock_id(state_store_.get_lock_id());
+  attachment.update_record(make_record(record.get_name(), *lease, record.protocol, state_store_));
+  try_save_record(attachment);  // LeaseClient also recovers a lease that is not recorded.
   attachment.hold_lease(lease_manager_, *lease);
   logging::log_info("resumed a volume", {{"tenant", record.tenant},
                                          {"volume", record.volume_name},
                                          {"lease_epoch", lease->lease_epoch}});
 }
 
-void AttachmentManager::save_sizes(const std::stop_token& stop_token) {
+void AttachmentManager::save_records(const std::stop_token& stop_token) {
+  TimePoint retry_time = kImmediately;
   while (!stop_token.stop_requested()) {
+    const bool repeats_failures = BootClock::now() >= retry_time;
+    if (repeats_failures) retry_time = BootClock::now() + kRecordRetryDelay;
     for (const auto& attachment : get_attachments()) {
-      if (!attachment->has_grown()) continue;
-      const VolumeLock lock(*this, attachment->get_volume_id());
-      const VolumeName volume_name = attachment->get_record().get_name();
-      try {
-        if (find_attachment(attachment->get_volume_id()) == attachment)
-          attachment->save_size(state_store_);
-      } catch (const Error& error) {
-        logging::log_warning("cannot record the size of a volume", {{"tenant", volume_name.tenant},
-                                                                    {"volume", volume_name.name},
-                                                                    {"error", error.what()}});
-      }
+      if (!attachment->has_grown() && !(repeats_failures && attachment->has_unsaved_record()))
+        continue;
+      // The lock's owner may be waiting for a controller.
+      const VolumeLock lock(*this, attachment->get_volume_id(), std::try_to_lock);
+      if (lock.is_locked() && find_attachment(attachment->get_volume_id()) == attachment)
+        try_save_record(*attachment);
     }
     std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, stop_token, kSizeCheckInterval, [] { return false; });
+    condition_.wait_for(lock, stop_token, kRecordCheckInterval, [] { return false; });
   }
+}
+
+void AttachmentManager::try_save_record(Attachment& attachment) try {
+  attachment.save_record(state_store_);
+} catch (const Error& error) {
+  const AttachmentRecord& record = attachment.get_record();
+  logging::log_warning(
+      "cannot update the record of a volume yet",
+      {{"tenant", record.tenant}, {"volume", record.volume_name}, {"error", error.what()}});
 }
 
 }  // namespace keel::agent

@@ -47,8 +47,10 @@ class AttachmentManager {
   using LockKey = std::variant<VolumeName, VolumeId>;
   class VolumeLock;
 
+  bool is_stopped() const { return record_thread_.get_stop_token().stop_requested(); }
+
   // Returns the volume that has the name now. Afterwards, any other attachment with this name is
-  // that of a deleted volume. If no controller answers, returns the only attachment with the name.
+  // that of a deleted volume. Only a controller knows of a rename, so it needs one.
   std::optional<VolumeId> resolve_name(const VolumeName& volume_name);
   void rename_attachment(VolumeId volume_id, const std::string& name);
   std::vector<VolumeId> list_volume_ids(const VolumeName& volume_name) const;
@@ -56,7 +58,7 @@ class AttachmentManager {
   std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name,
                                                 const AttachOptions& options);
   void close_predecessors(const wire::Lease& lease);
-  bool has_current_lease(const Attachment& attachment, const AttachOptions& options) const;
+  bool has_current_lease(const Attachment& attachment) const;
   std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record, CoreBooking booking);
   void remove_attachment(const Attachment& attachment);
@@ -71,8 +73,10 @@ class AttachmentManager {
   void resume_attachments(const std::vector<std::shared_ptr<Attachment>>& attachments,
                           const std::stop_token& stop_token);
   void resume_attachment(Attachment& attachment);
-  // A restarted agent exports the recorded sizes, and a client that reconnects needs the current.
-  void save_sizes(const std::stop_token& stop_token);
+  // Records new sizes, for which NBD handshakes wait, and repeats the saves that have failed.
+  void save_records(const std::stop_token& stop_token);
+  // Only logs a failure.
+  void try_save_record(Attachment& attachment);
 
   std::optional<Endpoint> nbd_listen_;
   StateStore state_store_;
@@ -95,6 +99,7 @@ class AttachmentManager {
   std::map<VolumeId, Entry> entries_;
 
   std::jthread background_thread_;
+  std::jthread record_thread_;
 };
 
 }  // namespace keel::agent

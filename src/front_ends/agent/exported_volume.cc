@@ -24,6 +24,8 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
       booking_(std::move(booking)),
       event_log_(environment.event_log),
       shared_size_bytes_(size_bytes),
+      recorded_size_bytes_(record.size_bytes),
+      former_names_(record.former_names),
       is_read_only_(record.is_read_only),
       info_{.volume_name = record.volume_name,
             .tenant = record.tenant,
@@ -50,6 +52,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
 void ExportedVolume::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
   held_volume_.emplace(lease_manager, core_.get_reactor(), core_.get_engine(), lease,
                        client::VolumeOptions{}, [this] { handle_lease_change(); });
+  is_size_current_ = !lease.is_standby;
   handle_lease_change();
 }
 
@@ -59,6 +62,19 @@ void ExportedVolume::start_detach(leases::HeldVolume::DetachCallback on_detached
   export_->close();
   if (!held_volume_) return on_detached(std::nullopt);
   held_volume_->start_detach(kDetachTimeout, std::move(on_detached));
+}
+
+void ExportedVolume::set_name(const std::string& volume_name) {
+  former_names_.insert(std::exchange(info_.volume_name, volume_name));
+}
+
+bool ExportedVolume::has_name(std::string_view name) const {
+  return name == info_.volume_name || former_names_.contains(std::string{name});
+}
+
+void ExportedVolume::set_recorded_size(std::uint64_t size_bytes) {
+  recorded_size_bytes_ = size_bytes;
+  export_->on_volume_change();
 }
 
 AttachmentInfo ExportedVolume::get_info() const {
@@ -90,6 +106,8 @@ void ExportedVolume::handle_lease_change() {
   export_->on_volume_change();
   booking_->set_reservation(held_volume_->get_qos().reservation_iops);
   const client::VolumeState state = held_volume_->get_state();
+  if (state != client::VolumeState::kAttaching)
+    is_size_current_ = state != client::VolumeState::kStandby;
   if (state == client::VolumeState::kStandby) set_state(AttachmentState::kStandby);
   if (state == client::VolumeState::kAttaching) set_state(AttachmentState::kAttaching);
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 #include <optional>
+#include <set>
 
 #include "control_plane/leases/lease_manager.h"
 #include "front_ends/agent/agent_client.h"
@@ -40,8 +41,10 @@ class ExportedVolume final : private nbd::Volume {
   // Closes the export, and releases the lease if it has one.
   void start_detach(leases::HeldVolume::DetachCallback on_detached);
 
-  // The NBD export keeps its name, with which clients may reconnect.
-  void set_name(const std::string& volume_name) { info_.volume_name = volume_name; }
+  // Clients may reconnect to the NBD export with any of the volume's former names.
+  void set_name(const std::string& volume_name);
+  // Lets NBD handshakes report a size of up to `size_bytes`.
+  void set_recorded_size(std::uint64_t size_bytes);
   AttachmentInfo get_info() const;
   VolumeSample get_sample() const;
 
@@ -50,6 +53,9 @@ class ExportedVolume final : private nbd::Volume {
 
  private:
   std::uint64_t get_size_bytes() const override { return info_.size_bytes; }
+  bool is_size_current() const override { return is_size_current_; }
+  bool is_size_recorded() const override { return info_.size_bytes <= recorded_size_bytes_; }
+  bool has_name(std::string_view name) const override;
   bool is_read_only() const override { return is_read_only_; }
   std::span<const Snapshot> get_base_snapshots() const override;
   bool is_fenced() const override { return info_.state == AttachmentState::kFenced; }
@@ -63,6 +69,9 @@ class ExportedVolume final : private nbd::Volume {
   CoreBooking booking_;
   EventLog& event_log_;
   std::atomic<std::uint64_t>& shared_size_bytes_;
+  std::uint64_t recorded_size_bytes_;
+  bool is_size_current_ = false;
+  std::set<std::string> former_names_;
   const bool is_read_only_;
   std::vector<Snapshot> recorded_base_snapshots_;
   AttachmentInfo info_;

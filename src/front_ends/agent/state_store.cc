@@ -20,7 +20,7 @@ namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
                                    size_bytes, tenant, is_read_only, reservation_iops,
-                                   base_snapshot_names, protocol, lock_id, lineage_id)
+                                   base_snapshot_names, protocol, lock_id, lineage_id, former_names)
 
 namespace {
 
@@ -73,6 +73,7 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       json.emplace("protocol", Protocol::kNbd);
       json.emplace("lock_id", "");
       json.emplace("lineage_id", json.at("volume_id"));
+      json.emplace("former_names", nlohmann::json::array());
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ struct AttachmentRecord {
   Protocol protocol = Protocol::kNbd;
   std::string lock_id{};            // StateStore::get_lock_id in the process that got lease_epoch.
   VolumeId lineage_id = volume_id;  // It names the socket and the device, also after a rollback.
+  std::set<std::string> former_names{};  // During this attachment.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;

@@ -110,7 +110,8 @@ std::optional<CommandError> validate_request(const RequestHeader& header,
       (operation == Operation::kWrite || operation == Operation::kTrim) && volume.is_read_only()) {
     return CommandError{ErrorValue::kPermission, "a snapshot is read-only; clone it to write"};
   }
-  if (auto error = validate_range(header, volume.get_size_bytes())) return error;
+  const std::uint64_t size_bytes = volume.is_size_current() ? volume.get_size_bytes() : UINT64_MAX;
+  if (auto error = validate_range(header, size_bytes)) return error;
   if (is_zero_fill(header) && (header.flags & kCommandFastZero) != 0) {
     return CommandError{ErrorValue::kNotSupported, "allocating zeros is no faster than a write"};
   }
@@ -149,6 +150,10 @@ Command::Command(const RequestHeader& header, Payload payload, const Extensions&
 
 bool Command::needs_submission() const {
   return header_.get_type() != CommandType::kFlush && header_.get_type() != CommandType::kCache;
+}
+
+std::optional<CommandError> Command::validate_again(const Volume& volume) const {
+  return validate_request(header_, extensions_, volume);
 }
 
 void Command::on_completion(Status status) {

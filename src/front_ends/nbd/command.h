@@ -45,6 +45,8 @@ class Command : public Request, public ListNode<> {
 
   // False if the command succeeds without any work, and needs no submission.
   bool needs_submission() const;
+  // For a command that has waited, during which the volume's size may have become current.
+  std::optional<CommandError> validate_again(const Volume& volume) const;
 
   void on_completion(Status status) override;
   void fail(const CommandError& error);

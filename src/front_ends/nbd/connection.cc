@@ -54,6 +54,10 @@ void Connection::close() {
   wake();
 }
 
+void Connection::resume_handshake() {
+  if (negotiation_.get_state() != Negotiation::State::kSucceeded) wake();
+}
+
 bool Connection::is_finished() const {
   return input_state_ == InputState::kEnded && !has_commands() && !has_output();
 }
@@ -134,7 +138,7 @@ std::size_t Connection::parse_input(std::size_t slice_bytes) {
 }
 
 Connection::InputState Connection::parse_handshake() {
-  if (has_output()) return InputState::kBlocked;
+  if (has_output() || !context_.volume.is_size_recorded()) return InputState::kBlocked;
   if (!negotiation_.consume_message(input_)) return InputState::kIncomplete;
   copy_handshake_output();
   if (negotiation_.get_state() == Negotiation::State::kSucceeded) negotiation_timer_.cancel();

@@ -51,6 +51,9 @@ class Connection : public ListNode<Connection>,
   // socket closes after them, so that no write takes effect once the client has seen the end.
   void close();
 
+  // Continues a handshake that waits for Volume::is_size_recorded.
+  void resume_handshake();
+
   // Whether the connection has ended and no command refers to it, so that it can be destroyed.
   bool is_finished() const;
 
@@ -74,6 +77,7 @@ class Connection : public ListNode<Connection>,
 
   void wake() override;
   bool may_submit() override;
+  void reset_verification() override { context_.verified_connection = nullptr; }
   void on_readable() override;
   void on_writable() override;
   void on_reply(Command& command) override;

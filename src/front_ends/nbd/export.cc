@@ -31,6 +31,10 @@ void Export::close() {
   for (Connection& connection : connections_) connection.close();
 }
 
+void Export::on_volume_change() {
+  for (Connection& connection : connections_) connection.resume_handshake();
+}
+
 std::size_t Export::run_slice(std::size_t slice_bytes) {
   const std::size_t accept_cost = is_listener_ready_ ? kAcceptCostBytes : 0;
   if (is_listener_ready_) accept_connection();

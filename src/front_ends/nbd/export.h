@@ -21,6 +21,7 @@ class Export : public VolumeExport, private io::SocketObserver {
 
   void set_qos(const qos::Settings& settings, Duration p99_budget) override;
   void close() override;
+  void on_volume_change() override;
   std::size_t get_connection_count() const override { return connections_.size(); }
 
  private:

@@ -68,7 +68,11 @@ void FlowControl::retry_deferred_commands() {
   while (!submission_waiters_.empty()) {
     Account& account = submission_waiters_.front();
     Command& command = take_front(account.deferred_commands_);
-    if (!try_submit(account, command)) return account.deferred_commands_.push_front(command);
+    if (const auto error = command.validate_again(volume_)) {
+      command.fail(*error);
+    } else if (!try_submit(account, command)) {
+      return account.deferred_commands_.push_front(command);
+    }
     submission_waiters_.pop_front();
     if (account.deferred_commands_.empty()) {
       account.wake();
@@ -83,6 +87,7 @@ bool FlowControl::try_submit(Account& account, Command& command) {
   const Status status =
       account.may_submit() ? volume_.submit(command) : Status{StatusCode::kDetached};
   if (status.code == StatusCode::kBusy) {
+    account.reset_verification();
     schedule_retry(server_.get_timers(), retry_timer_, status);
     return false;
   }

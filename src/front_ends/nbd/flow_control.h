@@ -27,6 +27,8 @@ class FlowControl {
     virtual void wake() = 0;
     // Returns false if the connection has ended, so that a command could overwrite a later one's.
     virtual bool may_submit() = 0;
+    // A command must wait, so the next may_submit() cannot rely on an earlier result.
+    virtual void reset_verification() = 0;
 
     bool has_commands() const { return memory_bytes_ > 0; }
 

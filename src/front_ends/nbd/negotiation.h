@@ -48,7 +48,9 @@ class Negotiation {
   void handle_structured_reply(Bytes data);
   void handle_meta_context(Bytes data);
 
-  bool is_export_name(std::string_view name) const { return name.empty() || name == export_name_; }
+  bool is_export_name(std::string_view name) const {
+    return name.empty() || name == export_name_ || volume_.has_name(name);
+  }
   ExportDescription describe_export() const;
 
   void append_output(Bytes bytes);

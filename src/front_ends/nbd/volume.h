@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 #include "common/base/timer_queue.h"
 #include "keel/request.h"
@@ -17,6 +18,13 @@ class Volume {
 
   // It never decreases.
   virtual std::uint64_t get_size_bytes() const = 0;
+  // False without the lease: a client may know a larger size. Then submit() takes any range, and
+  // accepts no request.
+  virtual bool is_size_current() const { return true; }
+  // False while a restart would forget the size. A handshake waits for on_volume_change().
+  virtual bool is_size_recorded() const { return true; }
+  // Whether a client may select the export by `name`, which the volume has or had.
+  virtual bool has_name(std::string_view /*name*/) const { return false; }
 
   virtual bool is_read_only() const = 0;
   // The values for Request::base_snapshot_id. Each is offered as a dirty bitmap.

@@ -17,7 +17,7 @@ class VolumeExport : public Task {
   // so a client that reconnects sends them again.
   virtual void close() = 0;
 
-  // The volume may have grown.
+  // The volume may have grown, or its size may have become current or recorded.
   virtual void on_volume_change() {}
 
   // Includes closed connections whose requests are incomplete.

@@ -105,9 +105,10 @@ std::optional<StatusCode> BlockRequest::prepare_zeroing(bool is_discard,
 
 std::optional<StatusCode> BlockRequest::set_range(std::uint64_t sector, std::uint64_t size_bytes,
                                                   const nbd::Volume& volume) {
+  const std::uint64_t end_bytes = volume.is_size_current() ? volume.get_size_bytes() : UINT64_MAX;
   if (size_bytes % kSectorBytes != 0 ||
       (operation != Operation::kTrim && size_bytes > kTransferBytesMax) ||
-      !is_within(sector, size_bytes / kSectorBytes, volume.get_size_bytes() / kSectorBytes) ||
+      !is_within(sector, size_bytes / kSectorBytes, end_bytes / kSectorBytes) ||
       (operation != Operation::kRead && volume.is_read_only())) {
     return StatusCode::kInvalidArgument;
   }

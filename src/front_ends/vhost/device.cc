@@ -223,6 +223,7 @@ void Device::resume_queues() {
 void Device::announce_size() {
   const std::uint64_t size_bytes = context_.volume.get_size_bytes();
   if (size_bytes == announced_size_bytes_ || !back_end_channel_ || !is_running()) return;
+  if (!context_.volume.is_size_current()) return;
   announced_size_bytes_ = size_bytes;
   back_end_channel_->send(make_message(kConfigChangeMessage));
 }

@@ -21,8 +21,8 @@ class Device {
   bool try_quiesce(MessageType type);
 
   std::size_t run_slice(std::size_t slice_bytes) { return dispatcher_.run_slice(slice_bytes); }
-  // Tells a running guest to read the configuration again, unless it has the volume's size. Throws
-  // Error as handle_message does.
+  // Tells a running guest to read the configuration again, unless it has the volume's size, or
+  // that is not current. Throws Error as handle_message does.
   void announce_size();
 
   // Stops the queues. The requests in flight still use the guest's memory, but stay in the

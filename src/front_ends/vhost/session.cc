@@ -12,6 +12,8 @@ Session::Session(DeviceContext& context, SessionStore& store, SavedSession saved
       saved_messages_(std::move(saved_session.setup_messages)) {}
 
 std::size_t Session::run_slice(std::size_t slice_bytes) {
+  // A message that waits for the requests would hide the end of the connection.
+  if (!is_closed_ && std::exchange(may_have_hung_up_, false) && socket_.has_hung_up()) close();
   if (is_closed_) return 0;
   const std::size_t cost = device_.run_slice(slice_bytes);
   try {
@@ -37,7 +39,7 @@ void Session::close() {
 }
 
 void Session::on_readable() {
-  is_readable_ = true;
+  is_readable_ = may_have_hung_up_ = true;
   context_.request_slice();
 }
 

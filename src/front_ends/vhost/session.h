@@ -43,6 +43,7 @@ class Session : private io::SocketObserver {
   MessageSocket socket_;
   std::unique_ptr<reactor::Watch> watch_;
   bool is_readable_ = true;
+  bool may_have_hung_up_ = false;
   Device device_;
   // Destroyed before device_, so that the Unmapper drops the last reference to the guest's memory.
   SetupLog setup_log_;

@@ -49,8 +49,12 @@ void CheckedRequest::on_completion(Status status) {
 }
 
 void CheckedRequest::reject(StatusCode code) {
-  if (is_mutation()) volume_.history.reject_write(record_);
+  abandon();
   report_outcome(code);
+}
+
+void CheckedRequest::abandon() {
+  if (is_mutation()) volume_.history.reject_write(record_);
 }
 
 void CheckedRequest::check_read_data() {

@@ -33,6 +33,8 @@ class CheckedRequest final : public Request {
   void on_completion(Status status) override;
   // For a request that submit() refused.
   void reject(StatusCode code);
+  // The same if its application has ended, so that it has no outcome.
+  void abandon();
 
  private:
   bool is_mutation() const {

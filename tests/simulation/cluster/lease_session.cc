@@ -13,6 +13,7 @@ using client::VolumeState;
 
 // A request whose lease was taken before any reply arrived is refused for ever.
 constexpr std::uint64_t kAttachAttemptCountMax = 4;
+constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
 
@@ -93,8 +94,19 @@ bool LeaseSession::may_be_fenced() const {
 }
 
 bool LeaseSession::move_application(LeaseSession& other) {
-  if (!is_holding() || !is_current() || !requests_.empty() || !other.requests_.empty())
+  return requests_.empty() && try_move_application(other);
+}
+
+bool LeaseSession::cancel_migration(LeaseSession& other) {
+  if (!attached_ || attached_->get_state() != VolumeState::kStandby || !try_move_application(other))
     return false;
+  for (std::optional<CheckedRequest>& request : requests_) request->abandon();
+  for (const auto entry : std::exchange(waiting_requests_, {})) requests_.erase(entry);
+  return true;
+}
+
+bool LeaseSession::try_move_application(LeaseSession& other) {
+  if (!is_holding() || !is_current() || !other.requests_.empty()) return false;
   other.has_application_ = true;
   other.has_application_ = other.is_holding() && other.is_current();
   has_application_ = !other.has_application_;
@@ -127,8 +139,29 @@ void LeaseSession::submit(const RequestSpecification& specification, OutcomeHand
         check_outcome(specification, outcome.code);
         on_outcome(outcome);
       });
+  was_in_standby_ |= attached_->get_state() == VolumeState::kStandby;
+  if (!waiting_requests_.empty() ||
+      (was_in_standby_ && attached_->get_state() < VolumeState::kAttached)) {
+    waiting_requests_.push_back(entry);
+    return submit_waiting_requests();
+  }
   if (const Status status = attached_->submit(request); !status.is_ok())
     request.reject(status.code);
+}
+
+void LeaseSession::submit_waiting_requests() {
+  while (!waiting_requests_.empty()) {
+    CheckedRequest& request = **waiting_requests_.front();
+    const Status status = attached_->submit(request);
+    if (status.code == StatusCode::kBusy) break;
+    waiting_requests_.pop_front();
+    if (!status.is_ok()) request.reject(status.code);
+  }
+  if (waiting_requests_.empty() || std::exchange(is_retry_scheduled_, true)) return;
+  environment_.process.post_after(kRetryDelay, bind_weakly([this] {
+                                    is_retry_scheduled_ = false;
+                                    submit_waiting_requests();
+                                  }));
 }
 
 void LeaseSession::start_detach(Duration timeout) {
@@ -146,6 +179,8 @@ void LeaseSession::on_volume_change() {
     is_attach_recoverable_ |= !is_database_restored();
     volume_.history.record_takeover(lease_epoch_);
   }
+  was_in_standby_ |= state == VolumeState::kStandby;
+  if (state > VolumeState::kAttached) submit_waiting_requests();
   if (report.is_releasable) context_.record_probe(Probe::kReleased, get_host());
   if (state == VolumeState::kFenced) {
     context_.record_probe(Probe::kFenced, get_host());

@@ -53,7 +53,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   const client::AttachedVolume* find_attached_volume() const { return attached_.get(); }
 
   // Requires a lease. `on_outcome` is called at once if the request is refused, and never if the
-  // process crashes.
+  // process crashes. A request that a standby refuses is repeated.
   void submit(const RequestSpecification& specification, OutcomeHandler on_outcome);
   void start_detach(Duration timeout);
   void request_report();
@@ -61,9 +61,16 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   void submit_probing_read();
   // Returns false if this session has requests, or the two are not the volume's attachments.
   bool move_application(LeaseSession& other);
+  // Ends the application while its requests wait for a handover, and continues it on `other`.
+  // Returns false unless this session is in standby.
+  bool cancel_migration(LeaseSession& other);
 
  private:
+  using RequestList = std::list<std::optional<CheckedRequest>>;
+
   void on_volume_change() override;
+  bool try_move_application(LeaseSession& other);
+  void submit_waiting_requests();
 
   void start_attach(bool is_standby);
   bool is_database_restored() const {
@@ -92,7 +99,11 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   client::HolderStatistics statistics_;  // As far as probes have been recorded.
   bool is_detaching_ = false;
   bool is_finished_ = false;
-  std::list<std::optional<CheckedRequest>> requests_;
+  RequestList requests_;
+  // Those that wait for a handover, as in an export's ring or socket.
+  std::list<RequestList::iterator> waiting_requests_;
+  bool is_retry_scheduled_ = false;
+  bool was_in_standby_ = false;
   std::unique_ptr<client::AttachedVolume> attached_;
 };
 

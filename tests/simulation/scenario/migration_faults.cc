@@ -29,14 +29,16 @@ void FaultInjector::migrate_volume() {
 }
 
 // A hypervisor probes the disk on the destination, and moves the
-// application there. A cancelled migration moves it back.
+// application there. A cancelled migration moves it back, and may abandon its requests.
 void FaultInjector::continue_migration(Migration migration) {
   if (is_stopped_ || random_.draw_chance(0.05)) return end_migration(migration);
   const std::shared_ptr<LeaseSession> used = migration.used_session.lock();
   const std::shared_ptr<LeaseSession> unused = migration.unused_session.lock();
   if (unused && migration.is_on_source && random_.draw_chance(0.3)) {
     unused->submit_probing_read();
-  } else if (used && unused && used->move_application(*unused)) {
+  } else if (used && unused &&
+             (used->move_application(*unused) ||
+              (random_.draw_chance(0.5) && used->cancel_migration(*unused)))) {
     migration = {unused, used, used->get_holder_name(), !migration.is_on_source};
   }
   if (used) workload_.submit_burst(used->get_volume());

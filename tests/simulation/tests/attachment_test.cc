@@ -236,6 +236,49 @@ TEST_F(MigrationTest, ReadOnSourceIsConcurrentWithPendingWriteOnDestination) {
   EXPECT_EQ(read(first_, kX), wait_for_outcome(pending_write).content_id);
 }
 
+TEST_F(MigrationTest, AbandonedWriteOfTheDestinationDoesNotReplaceALaterOne) {
+  ASSERT_TRUE(first_.move_application(destination_));
+  partition(h2_.get_host(), kControllerHost);
+  start_request(destination_, Operation::kWrite, kX);
+  cluster_.run_for(1s);
+  ASSERT_TRUE(destination_.cancel_migration(first_));
+  const ContentId x2 = write(first_, kX);
+  heal(h2_.get_host(), kControllerHost);
+  cluster_.run_for(10s);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
+TEST_F(MigrationTest, DestinationWithoutShardsLeavesTheLeaseToTheSource) {
+  for (const SimulatedNode& node : cluster_.get_nodes()) partition(h2_.get_host(), node.get_host());
+  destination_.submit_probing_read();
+  wait_until([&] { return first_.find_attached_volume()->get_state() == VolumeState::kStandby; });
+  EXPECT_LT(measure_write(first_), 8s);
+  cluster_.run_for(5s);
+  EXPECT_LT(measure_write(first_), 10ms);
+
+  for (const SimulatedNode& node : cluster_.get_nodes()) heal(h2_.get_host(), node.get_host());
+  wait_until([&] { return destination_.get_request_count() == 0; });
+}
+
+TEST_F(MigrationTest, BothHostsProgressIfBothAlwaysHaveRequests) {
+  bool is_stopped = false;
+  const std::function<void(const RequestOutcome&)> read_again = [&](const RequestOutcome&) {
+    if (is_stopped) return;
+    context_.loop.schedule(1ms, [&] { first_.submit({Operation::kRead, {0, 1}}, read_again); });
+  };
+  read_again({});
+  for (int index = 0; index < 5; ++index) {
+    probe_destination();
+    const std::uint64_t read_count = first_.find_attached_volume()->get_statistics().read_count;
+    destination_.submit_probing_read();
+    wait_until(
+        [&] { return first_.find_attached_volume()->get_statistics().read_count > read_count; });
+  }
+  is_stopped = true;
+  cluster_.run_for(10s);
+  EXPECT_EQ(first_.get_request_count() + destination_.get_request_count(), 0);
+}
+
 TEST_F(MigrationTest, SourceTakesTheLeaseBackFromASilentDestination) {
   probe_destination();
   h2_.pause_with_clock();

@@ -145,10 +145,15 @@ TEST_F(CapsTest, FrequentHandoversGainNothing) {
   attach_client(settings).get_volume().suspend();
   for (std::uint32_t epoch = 3; epoch < 60; ++epoch) {
     TestClient& client = clients_[epoch % 2];
-    submit_reads(client, 40);
+    // The first leases follow a suspension, and the others a standby, which accepts no request.
+    const bool is_standby = client.get_volume().get_state() == client::VolumeState::kStandby;
+    if (!is_standby) submit_reads(client, 40);
     wire::Lease lease = TestCluster::make_lease(kStripeCount, settings, LeaseEpoch{epoch});
     lease.stripes.front().is_handover_requested = true;
     client.get_volume().resume(lease);
+    ASSERT_TRUE(cluster_.loop.run_until(
+        [&] { return client.get_volume().get_state() != client::VolumeState::kAttaching; }, 1s));
+    if (is_standby) submit_reads(client, 40);
     ASSERT_TRUE(cluster_.loop.run_until(
         [&] { return client.get_volume().get_state() == client::VolumeState::kStandby; }, 1s));
   }

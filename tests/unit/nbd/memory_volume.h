@@ -21,11 +21,14 @@ class MemoryVolume : public Volume, public io::Poller {
       : bytes(size_bytes), allocated_blocks_(divide_rounding_up(size_bytes, kBlockBytes)) {}
 
   std::uint64_t get_size_bytes() const override { return bytes.size(); }
+  bool is_size_current() const override { return has_lease; }
+  bool is_size_recorded() const override { return has_recorded_size; }
   bool is_read_only() const override { return !base_snapshots.empty(); }
   std::span<const Snapshot> get_base_snapshots() const override { return base_snapshots; }
   bool is_fenced() const override { return completion_code == StatusCode::kFenced; }
 
   Status submit(Request& request) override {
+    if (!has_lease) return {StatusCode::kBusy, 1ms};
     KEEL_ASSERT(request.length_bytes > 0 && request.offset_bytes < bytes.size());
     KEEL_ASSERT(request.length_bytes <= bytes.size() - request.offset_bytes);
     if (is_fenced()) return {StatusCode::kFenced};
@@ -33,6 +36,11 @@ class MemoryVolume : public Volume, public io::Poller {
     requests.push_back(&request);
     ++submission_count;
     return {};
+  }
+
+  void resize(std::size_t size_bytes) {
+    bytes.resize(size_bytes);
+    allocated_blocks_.resize(divide_rounding_up(size_bytes, kBlockBytes));
   }
 
   bool poll(TimePoint /*now*/) override {
@@ -58,6 +66,8 @@ class MemoryVolume : public Volume, public io::Poller {
   // Makes it a snapshot. A block has changed since a base if the base's id divides its index.
   std::vector<Snapshot> base_snapshots;
   bool is_paused = false;
+  bool has_lease = true;
+  bool has_recorded_size = true;
   StatusCode completion_code = StatusCode::kOk;
 
  private:

@@ -148,6 +148,42 @@ TEST_F(TransmissionTest, DeferredWritesOfADeadClientDoNotOverwriteAnotherConnect
   EXPECT_EQ(disk_.nbd_export.get_connection_count(), 1);
 }
 
+TEST_F(TransmissionTest, WriteThatWaitsForTheLeaseEndsWithItsClient) {
+  volume_.has_lease = false;
+  write_request(client_, kWrite, 0, 4096);
+  run_until_idle();
+  client_.is_input_closed = client_.is_output_closed = true;
+  volume_.has_lease = true;
+  advance_time(1s);
+  EXPECT_EQ(volume_.submission_count, 0);
+  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, RangeIsValidatedAgainstTheSizeOfTheLease) {
+  volume_.has_lease = false;
+  write_request(client_, kWrite, kVolumeBytes, 4096);
+  write_request(client_, kWrite, 2 * kVolumeBytes, 4096);
+  advance_time(1s);
+  EXPECT_THAT(take_errors(client_), ElementsAre());
+  volume_.resize(2 * kVolumeBytes);
+  volume_.has_lease = true;
+  advance_time(1s);
+  EXPECT_THAT(take_errors(client_), testing::UnorderedElementsAre(0, ENOSPC));
+  EXPECT_EQ(count_written_bytes(), 4096);
+}
+
+TEST_F(TransmissionTest, HandshakeWaitsUntilTheSizeIsRecorded) {
+  volume_.has_recorded_size = false;
+  Channel& channel = connect_client(disk_);
+  write_request(channel, kWrite, 0, 4096);
+  advance_time(1s);
+  EXPECT_TRUE(channel.output.empty());
+  volume_.has_recorded_size = true;
+  disk_.nbd_export.on_volume_change();
+  run_until_idle();
+  EXPECT_EQ(count_written_bytes(), 4096);
+}
+
 TEST_F(TransmissionTest, VolumeErrorsCarryNoData) {
   for (const auto& [code, expected_error] : {std::pair{StatusCode::kCorrupt, EIO},
                                              {StatusCode::kNoSpace, ENOSPC},
