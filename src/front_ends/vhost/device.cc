@@ -21,8 +21,13 @@ Message create_inflight_file(InflightDescription description) {
 
 }  // namespace
 
-bool Device::try_quiesce(MessageType type) {
+bool Device::try_quiesce(const Message& message) {
+  const MessageType type = message.type;
   if (type != MessageType::kSetMemoryTable && type != MessageType::kGetQueueBase) return true;
+  if (type == MessageType::kGetQueueBase) {
+    Queue& queue = get_queue(message.get_object<vhost_vring_state>().index);
+    if (!std::exchange(queue.is_stopping, true)) queue.wake();
+  }
   dispatcher_.pause();
   if (!dispatcher_.is_idle()) return false;
   for (Queue& queue : queues_) queue.publish_completions();
@@ -212,7 +217,7 @@ bool Device::is_recoverable() const {
   for (std::size_t index = count_shared_logs(); index < queues_.size(); ++index) {
     if (queues_[index].ring) return false;
   }
-  return is_running();
+  return true;
 }
 
 void Device::resume_queues() {

@@ -16,9 +16,9 @@ class Device {
   // Handles `message` and returns its reply, if any. A message that invalidates what requests use
   // must first get true from try_quiesce. Throws Error, after which only close() may follow.
   std::optional<Message> handle_message(Message message);
-  // Returns whether a message of `type` can be handled now. If not, the device takes no new
+  // Returns whether `message` can be handled now. If not, the device takes no new
   // request until it is, and asks for a slice when it has completed the others.
-  bool try_quiesce(MessageType type);
+  bool try_quiesce(const Message& message);
 
   std::size_t run_slice(std::size_t slice_bytes) { return dispatcher_.run_slice(slice_bytes); }
   // Tells a running guest to read the configuration again, unless it has the volume's size, or
@@ -29,8 +29,7 @@ class Device {
   // InflightLog, so a front end that reconnects gets them done again.
   void close();
   bool has_requests_in_flight() const { return dispatcher_.has_requests_in_flight(); }
-  // Returns whether a queue is running, and all that do have their InflightLog in the front end's
-  // file.
+  // Returns whether all running queues have their InflightLog in the front end's file.
   bool is_recoverable() const;
 
  private:

@@ -89,7 +89,8 @@ void FrontEnd::start_queue(std::uint32_t index) {
            .with_descriptor(queue.get_call_event()));
   call(make_message(MessageType::kSetQueueKick, std::uint64_t{index})
            .with_descriptor(queue.get_kick_event()));
-  call(make_message(MessageType::kSetQueueEnabled, vhost_vring_state{index, 1}));
+  if (enables_queues)
+    call(make_message(MessageType::kSetQueueEnabled, vhost_vring_state{index, 1}));
 }
 
 }  // namespace keel::vhost

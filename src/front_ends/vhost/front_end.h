@@ -18,6 +18,8 @@ class FrontEnd {
   // continue. Returns the device's size.
   std::uint64_t connect(const std::filesystem::path& socket_path);
   void disconnect() { socket_.reset(); }
+  // The next connection gets an empty one, as at the destination of a migration.
+  void discard_inflight_file() { inflight_file_ = {}; }
   MessageSocket& get_socket() { return *socket_; }
 
   // Sends `message`, and returns its reply or its acknowledgement.
@@ -26,6 +28,8 @@ class FrontEnd {
 
   DriverMemory& get_memory() { return memory_; }
   std::deque<DriverQueue>& get_queues() { return queues_; }
+
+  bool enables_queues = true;  // In connect().
 
  private:
   void share_inflight_file();

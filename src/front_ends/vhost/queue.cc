@@ -29,9 +29,8 @@ void Queue::wake() {
   on_ready_(*this);
 }
 
-void Queue::complete_request(std::uint16_t head, std::uint32_t written_bytes) {
-  ring->complete_request(head, written_bytes);
-  link_once(poller_.unpublished_queues_, *this);
+void Queue::complete_request(std::uint16_t index, std::uint32_t written_bytes) {
+  if (ring->complete_request(index, written_bytes)) link_once(poller_.unpublished_queues_, *this);
 }
 
 void Queue::publish_completions() {
@@ -43,7 +42,7 @@ void Queue::publish_completions() {
 void Queue::stop() {
   if (ring) base_index = ring->get_available_index();
   ring.reset();
-  has_failed = false;
+  has_failed = is_stopping = false;
   kick_watch_.reset();
   ListNode<>::unlink();
   ListNode<PublicationTag>::unlink();

@@ -31,8 +31,8 @@ class Queue : public ListNode<>, public ListNode<PublicationTag>, private io::So
 
   // Makes the queue ready if it is running.
   void wake();
-  // The guest sees the completion by the end of the reactor's iteration.
-  void complete_request(std::uint16_t head, std::uint32_t written_bytes);
+  // See Ring. The completions are published by the end of the reactor's iteration.
+  void complete_request(std::uint16_t index, std::uint32_t written_bytes);
   // Shows the guest any completions now.
   void publish_completions();
   // Drops the ring. Requests whose completion is not published stay in the InflightLog.
@@ -43,6 +43,7 @@ class Queue : public ListNode<>, public ListNode<PublicationTag>, private io::So
   vhost_vring_addr addresses{};
   std::uint16_t base_index = 0;  // stop() sets it to the index of the next available request.
   bool is_enabled = false;
+  bool is_stopping = false;  // stop() resets it.
 
   std::optional<Ring> ring;   // Present while the queue is running.
   bool has_failed = false;    // The guest has corrupted the ring. stop() resets it.

@@ -51,9 +51,11 @@ void RequestDispatcher::close() {
   ciphertext_memory_.stop_waiting();
 }
 
+// A front end enables a queue after it has sent the dirty log, which recovered requests need too.
 bool RequestDispatcher::may_serve(const Queue& queue) const {
-  return !queue.has_failed &&
-         (queue.ring->has_recovered_request() || (queue.is_enabled && !is_paused_));
+  if (queue.has_failed) return false;
+  return queue.ring->has_recovered_request() ? queue.is_enabled || queue.is_stopping
+                                             : queue.is_enabled && !is_paused_;
 }
 
 // Starts at most one request, and returns its number of descriptors.
@@ -67,7 +69,7 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
   }
   DescriptorChain chain = BlockRequest::read_chain(memory_, ring.get_descriptor_table(), *head);
   const std::size_t descriptor_count = chain.descriptor_count;
-  QueuedRequest& request = requests_.create(std::move(chain), *this, queue, *head);
+  QueuedRequest& request = requests_.create(std::move(chain), *this, queue);
   const auto result = request.prepare(context_.volume, context_.serial_number);
   const Status status = result ? Status{*result} : submit_request(request);
   if (status.code == StatusCode::kBusy) {
@@ -75,7 +77,7 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
     ready_queues_.push_front(queue);
     return descriptor_count;
   }
-  ring.take_request(*head);
+  request.index = ring.take_request(*head);
   ++request_count_;
   ciphertext_memory_.charge(get_ciphertext_bytes(request));
   ready_queues_.push_back(queue);
@@ -98,7 +100,7 @@ void RequestDispatcher::end_memory_wait() {
 
 void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code) {
   if (!is_closed_)
-    request.queue.complete_request(request.head, request.write_status(memory_, code));
+    request.queue.complete_request(request.index, request.write_status(memory_, code));
   ciphertext_memory_.release(get_ciphertext_bytes(request));
   end_memory_wait();
   requests_.destroy(request);

@@ -51,14 +51,13 @@ class RequestDispatcher {
 
  private:
   struct QueuedRequest : BlockRequest {
-    QueuedRequest(DescriptorChain&& chain, RequestDispatcher& owner, Queue& source,
-                  std::uint16_t head_index)
-        : BlockRequest(std::move(chain)), dispatcher(owner), queue(source), head(head_index) {}
+    QueuedRequest(DescriptorChain&& chain, RequestDispatcher& owner, Queue& source)
+        : BlockRequest(std::move(chain)), dispatcher(owner), queue(source) {}
     void on_completion(Status status) override { dispatcher.complete_request(*this, status.code); }
 
     RequestDispatcher& dispatcher;
     Queue& queue;
-    std::uint16_t head;
+    std::uint16_t index = 0;  // From Ring::take_request.
   };
 
   bool can_take_request() const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "front_ends/vhost/input_check.h"
 
@@ -32,12 +33,25 @@ Ring::Ring(const GuestMemory& memory, std::uint32_t size, const vhost_vring_addr
               "the queue size is {}; expected a power of 2 up to {}", size, kQueueSizeMax);
   translate_addresses(addresses);
   used_index_ = std::atomic_ref{used_->idx}.load();
+  taken_requests_.resize(size_);
   unmark_published_requests();
+  recover_requests();
+}
+
+void Ring::recover_requests() {
   for (std::uint32_t head = 0; head < size_; ++head) {
     if (log_.is_in_flight[head] != 0) recovered_heads_.push_back(head);
   }
   // Each request that was ever taken is either in the used ring or in flight.
   prefetched_index_ = guest_index_ = available_index_ = used_index_ + recovered_heads_.size();
+  // An earlier release published in any order, so the guest may have reused a request's entry.
+  std::vector<std::uint32_t> ages(size_, size_);
+  for (std::uint32_t age = size_; age-- > 0;) {
+    const std::uint16_t head =
+        std::atomic_ref{available_->ring[get_slot(available_index_ - 1 - age)]}.load();
+    if (head < size_) ages[head] = age;
+  }
+  std::ranges::sort(recovered_heads_, {}, [&](std::uint16_t head) { return ages[head]; });
 }
 
 void Ring::translate_addresses(const vhost_vring_addr& addresses) {
@@ -59,8 +73,10 @@ std::optional<std::uint16_t> Ring::peek_request() {
   if (available_index_ == guest_index_) {
     guest_index_ = load_guest_index();
     const std::uint16_t request_count = guest_index_ - available_index_;
-    check_input(request_count <= size_, "{} requests are available in a queue of size {}",
-                request_count, size_);
+    const std::uint16_t taken_count = available_index_ - used_index_;
+    check_input(request_count <= size_ - taken_count,
+                "{} requests are available and {} are incomplete in a queue of size {}",
+                request_count, taken_count, size_);
     if (request_count == 0) return std::nullopt;
   }
   if (available_index_ == prefetched_index_) prefetch_requests();
@@ -96,10 +112,16 @@ void Ring::prefetch_requests() {
   }
 }
 
-void Ring::take_request(std::uint16_t head) {
-  if (has_recovered_request()) return recovered_heads_.pop_back();
-  log_.is_in_flight[head].store(1, std::memory_order_release);
-  ++available_index_;
+std::uint16_t Ring::take_request(std::uint16_t head) {
+  const std::uint16_t index = available_index_ - recovered_heads_.size();
+  taken_requests_[get_slot(index)] = {.head = head};
+  if (has_recovered_request()) {
+    recovered_heads_.pop_back();
+  } else {
+    log_.is_in_flight[head].store(1, std::memory_order_release);
+    ++available_index_;
+  }
+  return index;
 }
 
 template <typename T>
@@ -109,10 +131,17 @@ void Ring::mark_used_field_dirty(const T& field) const {
   memory_.mark_dirty(used_guest_address_ + offset_bytes, sizeof(field));
 }
 
-void Ring::complete_request(std::uint16_t head, std::uint32_t written_bytes) {
-  vring_used_elem& entry = used_->ring[get_slot(used_index_++)];
-  entry = {.id = head, .len = written_bytes};
-  mark_used_field_dirty(entry);
+bool Ring::complete_request(std::uint16_t index, std::uint32_t written_bytes) {
+  taken_requests_[get_slot(index)].written_bytes = written_bytes;
+  taken_requests_[get_slot(index)].is_complete = true;
+  if (index != used_index_) return false;
+  for (; std::exchange(taken_requests_[get_slot(used_index_)].is_complete, false); ++used_index_) {
+    const TakenRequest& request = taken_requests_[get_slot(used_index_)];
+    vring_used_elem& entry = used_->ring[get_slot(used_index_)];
+    entry = {.id = request.head, .len = request.written_bytes};
+    mark_used_field_dirty(entry);
+  }
+  return true;
 }
 
 bool Ring::publish_completions() {

@@ -19,6 +19,9 @@ static_assert(sizeof(InflightLog) == 1026);
 
 // The device's side of a split virtqueue. A request is named by its head, the index of its first
 // descriptor. The guest may write anything to the rings at any time, and harms only its own I/O.
+//
+// Requests are published in the order of their submission. So the used index alone says which are
+// complete, and a migration needs no state but the guest's memory.
 class Ring {
  public:
   // Continues where `log` and the used ring say that the previous Ring ended, even if its process
@@ -39,11 +42,12 @@ class Ring {
   bool has_recovered_request() const { return !recovered_heads_.empty(); }
   // Returns the head of the next request. Throws Error if the available ring is malformed.
   std::optional<std::uint16_t> peek_request();
-  // Consumes the result of peek_request().
-  void take_request(std::uint16_t head);
+  // Consumes the result of peek_request(). Returns the request's index in the used ring.
+  std::uint16_t take_request(std::uint16_t head);
 
-  // The guest sees the completion after the next publish_completions().
-  void complete_request(std::uint16_t head, std::uint32_t written_bytes);
+  // Once all earlier requests have completed too, the next publish_completions() includes it.
+  // Returns whether that holds for any request now.
+  bool complete_request(std::uint16_t index, std::uint32_t written_bytes);
   // Returns whether the guest asks for an interrupt.
   bool publish_completions();
 
@@ -51,8 +55,15 @@ class Ring {
   void set_kicks_enabled(bool is_enabled);
 
  private:
+  struct TakenRequest {
+    std::uint32_t written_bytes = 0;
+    std::uint16_t head = 0;
+    bool is_complete = false;
+  };
+
   std::uint16_t load_guest_index() const { return std::atomic_ref{available_->idx}.load(); }
   std::size_t get_slot(std::uint16_t index) const { return index & (size_ - 1); }
+  void recover_requests();
   void prefetch_requests();
   void unmark_published_requests();
   template <typename T>
@@ -66,11 +77,12 @@ class Ring {
   vring_used* used_ = nullptr;
   std::uint64_t used_guest_address_ = 0;
 
-  std::vector<std::uint16_t> recovered_heads_;
-  std::uint16_t available_index_ = 0;   // Of the next request.
-  std::uint16_t guest_index_ = 0;       // A validated result of load_guest_index().
-  std::uint16_t prefetched_index_ = 0;  // The end of the last prefetch_requests().
-  std::uint16_t used_index_ = 0;        // Of the next completion.
+  std::vector<TakenRequest> taken_requests_;    // By the slot of the used ring.
+  std::vector<std::uint16_t> recovered_heads_;  // The oldest is the last.
+  std::uint16_t available_index_ = 0;           // Of the next request.
+  std::uint16_t guest_index_ = 0;               // A validated result of load_guest_index().
+  std::uint16_t prefetched_index_ = 0;          // The end of the last prefetch_requests().
+  std::uint16_t used_index_ = 0;                // Of the next completion.
 };
 
 }  // namespace keel::vhost

@@ -50,7 +50,7 @@ bool Session::serve_message() {
     if (!message_) return true;
   }
   const MessageType type = message_->type;
-  if (!device_.try_quiesce(type)) return false;
+  if (!device_.try_quiesce(*message_)) return false;
   setup_log_.record_message(*message_);
   const auto reply = device_.handle_message(*std::exchange(message_, std::nullopt));
   if (reply && type == MessageType::kGetQueueBase) setup_log_.record_queue_stop(*reply);

@@ -89,7 +89,7 @@ std::optional<SavedSession> SessionStore::take_session(const reactor::FileDescri
   Message contents{.payload = std::vector<std::byte>(kPacketBytesMax)};
   const ssize_t byte_count =
       receive_with_descriptors(descriptor.get(), contents.payload, contents.descriptors);
-  if (byte_count <= 0) return std::nullopt;
+  if (byte_count < 0) return std::nullopt;
   contents.payload.resize(byte_count);
   std::array<std::byte, 1> filler{};
   while (receive_with_descriptors(descriptor.get(), filler, contents.descriptors) > 0) {

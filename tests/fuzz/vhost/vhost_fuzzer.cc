@@ -169,9 +169,9 @@ class Program {
       has_moved_regions_ |= message.type == MessageType::kSetMemoryTable;
     }
     if (input_.take_below(8) == 7) message.payload.resize(input_.take_below(40));
-    if (is_closed_ || !device_->try_quiesce(message.type)) return;
+    if (is_closed_) return;
     try {
-      device_->handle_message(std::move(message));
+      if (device_->try_quiesce(message)) device_->handle_message(std::move(message));
     } catch (const Error&) {
       is_closed_ = true;
       device_->close();

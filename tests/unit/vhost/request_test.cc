@@ -96,6 +96,29 @@ TEST_F(RequestTest, InvalidRequestFailsWithoutReachingTheVolume) {
   EXPECT_EQ(volume.submission_count, 0);
 }
 
+TEST_F(RequestTest, RequestBeyondTheSizeWaitsForTheLease) {
+  volume.has_lease = false;
+  const GuestRequest& added = submit(Operation::kWrite, 1 << 20, 512);
+  const GuestRequest& invalid = submit(Operation::kWrite, 2 << 20, 512);
+  run_until_idle();
+  EXPECT_EQ(get_queue().load_used_index(), 0);
+  volume.resize(2 << 20);
+  volume.has_lease = true;
+  EXPECT_EQ(wait_for(added), StatusCode::kOk);
+  EXPECT_NE(wait_for(invalid), StatusCode::kOk);
+}
+
+TEST_F(RequestTest, GuestCannotSubmitMoreRequestsThanItsRingHas) {
+  volume.is_paused = true;
+  submit(Operation::kRead, 0, 512);
+  for (int count = 0; count < 2 * kQueueSize; ++count) {
+    run_until_idle();
+    ++get_available_ring().idx;
+    eventfd_write(get_queue().get_kick_event().get(), 1);
+  }
+  EXPECT_EQ(volume.submission_count, kQueueSize);
+}
+
 TEST_F(RequestTest, FencedVolumeFailsEvenAFlush) {
   for (const std::uint8_t expected_status : {VIRTIO_BLK_S_OK, VIRTIO_BLK_S_IOERR}) {
     for (const std::uint32_t type : {VIRTIO_BLK_T_IN, VIRTIO_BLK_T_FLUSH}) {

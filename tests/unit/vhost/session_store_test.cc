@@ -68,6 +68,16 @@ TEST_F(SessionStoreTest, StoppedQueueStaysStopped) {
   EXPECT_EQ(reply.get_object<vhost_vring_state>().num, 1);
 }
 
+TEST_F(SessionStoreTest, StoppedDeviceStaysConnected) {
+  for (const unsigned index : {0, 1})
+    call(make_message(MessageType::kGetQueueBase, vhost_vring_state{index}));
+  run_for_save_delays();
+  restart_export();
+  call(make_message(MessageType::kSetQueueKick, std::uint64_t{0})
+           .with_descriptor(get_queue().get_kick_event()));
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512)), StatusCode::kOk);
+}
+
 TEST_F(SessionStoreTest, LargestDeviceSurvives) {
   guest = std::make_unique<FrontEnd>(kQueueCountMax, kQueueSize);
   connect(*guest);

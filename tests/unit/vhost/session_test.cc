@@ -17,8 +17,8 @@ TEST_F(SessionTest, NextExportRepeatsExactlyTheRequestsInFlight) {
   volume.is_paused = true;
   for (std::uint64_t index = 0; index < 4; ++index) submit(Operation::kWrite, index * 512, 512);
   run_until_idle();
-  // The third completes out of order. The second completes too, but is never published.
-  volume.requests[2]->on_completion({});
+  // The first is published. The second completes too, but is never published.
+  volume.requests[0]->on_completion({});
   run_until_idle();
   volume.requests[1]->on_completion({});
   crash_export();
@@ -30,9 +30,94 @@ TEST_F(SessionTest, NextExportRepeatsExactlyTheRequestsInFlight) {
   connect(*guest);
   for (const GuestRequest& write : requests) {
     EXPECT_EQ(wait_for(write), StatusCode::kOk);
-    EXPECT_EQ(is_stored(write), &write != &requests[2]);
+    EXPECT_EQ(is_stored(write), &write != &requests[0]);
   }
   EXPECT_EQ(volume.submission_count, 4);
+}
+
+// QEMU migrates no InflightLog.
+TEST_F(SessionTest, UsedIndexAloneShowsWhichRequestsToRepeat) {
+  // The heads of the later requests are not in the order of their submission.
+  for (std::uint64_t index = 0; index < 3; ++index) submit(Operation::kWrite, index * 512, 512);
+  wait_for(requests.back());
+  volume.is_paused = true;
+  for (std::uint64_t index = 3; index < 7; ++index) submit(Operation::kWrite, index * 512, 512);
+  run_until_idle();
+  volume.requests[2]->on_completion({});
+  run_until_idle();
+  crash_export();
+
+  start_export();
+  connect(*guest);
+  run_until_idle();
+  ASSERT_EQ(volume.requests.size(), 4);
+  volume.requests[0]->on_completion({});
+  volume.requests[3]->on_completion({});
+  run_until_idle();
+  EXPECT_EQ(get_queue().load_used_index(), 4);
+  crash_export();
+
+  volume.is_paused = false;
+  guest->discard_inflight_file();
+  start_export();
+  connect(*guest);
+  for (const GuestRequest& write : requests) {
+    EXPECT_EQ(wait_for(write), StatusCode::kOk);
+    EXPECT_EQ(is_stored(write), &write != &requests[3]);
+  }
+}
+
+TEST_F(SessionTest, RequestsThatAnEarlierReleasePublishedOutOfOrderAreNotRepeated) {
+  volume.is_paused = true;
+  for (std::uint64_t index = 0; index < 3; ++index) submit(Operation::kWrite, index * 512, 512);
+  run_until_idle();
+  crash_export();
+  vring_used& used = *get_pointer<vring_used>(get_queue().get_addresses(0).used_user_addr);
+  used.ring[used.idx++].id = 1;
+
+  volume.is_paused = false;
+  start_export();
+  connect(*guest);
+  for (const GuestRequest& write : requests) {
+    wait_for(write);
+    EXPECT_EQ(is_stored(write), &write != &requests[1]);
+  }
+}
+
+// QEMU sends the dirty log between the start of a queue and its enabling.
+TEST_F(SessionTest, RecoveredRequestWaitsUntilItsQueueIsEnabledOrStops) {
+  for (const Message& message :
+       {make_message(MessageType::kSetQueueEnabled, vhost_vring_state{0, 1}),
+        make_message(MessageType::kGetQueueBase, vhost_vring_state{})}) {
+    volume.is_paused = true;
+    const GuestRequest& read = submit(Operation::kRead, 0, 512);
+    run_until_idle();
+    crash_export();
+    volume.is_paused = false;
+    volume.submission_count = 0;
+    start_export();
+    guest->enables_queues = false;
+    connect(*guest);
+    run_until_idle();
+    EXPECT_EQ(volume.submission_count, 0);
+    call({.type = message.type, .payload = message.payload});
+    EXPECT_EQ(wait_for(read), StatusCode::kOk);
+  }
+}
+
+TEST_F(SessionTest, RecoveredWriteEndsWithAFrontEndThatWaitsForItsQueueToStop) {
+  volume.is_paused = true;
+  submit(Operation::kWrite, 0, 512);
+  run_until_idle();
+  crash_export();
+  volume.has_lease = false;
+  start_export();
+  connect(*guest);
+  guest->get_socket().send(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
+  run_until_idle();
+  guest.reset();
+  run_until_idle();
+  EXPECT_EQ(volume_export->get_connection_count(), 0);
 }
 
 TEST_F(SessionTest, CrashDuringPublicationRepeatsNoPublishedRequest) {
@@ -193,6 +278,11 @@ TEST_F(SessionTest, GrowthIsAnnouncedOnce) {
   EXPECT_FALSE(channel.receive().has_value());
 
   volume.bytes.resize(2 << 20);
+  volume.has_lease = false;
+  volume_export->on_volume_change();
+  run_until_idle();
+  EXPECT_FALSE(channel.receive().has_value());
+  volume.has_lease = true;
   volume_export->on_volume_change();
   run_until_idle();
   EXPECT_EQ(channel.receive().value().type, kConfigChangeMessage);
