@@ -1,5 +1,6 @@
 #include "control_plane/controller/logic/restore/restore.h"
 
+#include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -58,6 +59,17 @@ class RestoreTest : public PlannerTest {
       lease = attach_volume({.volume_name = "a", .holder = "host", .is_forced = true});
     lease.is_takeover = false;  // As in the claim of a holder that serves I/O.
     return lease;
+  }
+
+  InventoryEntry& get_entry(std::size_t node_index) {
+    return nodes[node_index].inventories[0].entries.at(0);
+  }
+
+  // Turns the node's member into one that has heard of no lease since the one before kEpoch.
+  void set_previous_epoch(std::size_t node_index) {
+    MemberState& member_state = get_entry(node_index).state;
+    member_state.promised_view_id = member_state.accepted_view_id =
+        get_first_of_epoch<ViewId>(LeaseEpoch{to_integer(kEpoch) - 1});
   }
 
   void add_members_of(const wire::Lease& lease) {
@@ -218,6 +230,88 @@ TEST_F(RestoreTest, NeitherOfTwoPossibleThirdMembersIsChosen) {
   add_member(3, kReplica, 0, 15);
   finish_restore();
   EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 1));
+}
+
+// Node 1 was inventoried before write 21, and the holder may go on with nodes 1 and 3.
+TEST_F(RestoreTest, FormerReplicaIsNotChosenOverAPartnerWithAnEarlierInventory) {
+  for (const std::uint64_t partner_view_number : {2, 3}) {
+    restore_backup();
+    add_member(0, kReplica, 3, 21);
+    add_member(1, kWitness, partner_view_number, 20);
+    add_member(2, kReplica, 1, 10);
+    add_member(3, kReplica, 0, 15);
+    finish_restore();
+    EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 1));
+  }
+}
+
+// A salvage continued from sequence 10 of node 0, and discarded node 2.
+TEST_F(RestoreTest, ReplicaThatASalvageMayHaveDiscardedIsNotChosen) {
+  for (const std::uint64_t witness_view_number : {0, 1}) {
+    for (const std::uint64_t survivor_sequence : {10, 30}) {
+      restore_backup();
+      add_member(0, kReplica, 1, survivor_sequence);
+      add_member(1, kWitness, witness_view_number, survivor_sequence * witness_view_number);
+      add_member(2, kReplica, 0, 20);
+      set_previous_epoch(2);
+      finish_restore();
+      EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(0, 1));
+    }
+  }
+}
+
+TEST_F(RestoreTest, StaleReplicaIsKeptIfTheWitnessOfTheBackupKnowsTheLastLease) {
+  const StripeRecord stripe = get_stripe();
+  restore_backup();
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    add_member(get_node_index(stripe.members[slot].store_id),
+               slot == wire::kWitnessSlot ? kWitness : kReplica, 1, slot == 0 ? 10 : 20,
+               stripe.members[slot].member_id);
+  }
+  set_previous_epoch(get_node_index(stripe.members[0].store_id));
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), testing::SizeIs(3));
+  EXPECT_EQ(get_stripe().members.at(get_stripe().excluded_slot), stripe.members[0]);
+}
+
+TEST_F(RestoreTest, OnlySurvivorIsStaleIfTheBackupSaysSo) {
+  wire::LeaseReport report = make_clean_report(reach_epoch(), 1);
+  report.stripes[0] = {.is_available = true};
+  report.stripes[0].excluded_slot = 1;
+  detach_volume(report);
+  take_backup();
+  const StripeRecord stripe = get_stripe();
+  for (const std::uint32_t slot : {0, 1}) {
+    restore_backup();
+    const Member& survivor = stripe.members[slot];
+    add_member(get_node_index(survivor.store_id), kReplica, 1, 10, survivor.member_id);
+    finish_restore();
+    EXPECT_EQ(list_lost_stripes(get_context(), state.get_volume("a")).at(0).is_stale, slot == 1);
+  }
+}
+
+TEST_F(RestoreTest, SnapshotOfTheOnlySurvivorIsListedAndKeepsItsId) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  get_entry(0).snapshots = {{.snapshot_id = SnapshotId{1}, .sequence = Sequence{5}}};
+  finish_restore();
+  EXPECT_THAT(state.get_volume("a").snapshot_ids, testing::ElementsAre(SnapshotId{1}));
+  EXPECT_GT(state.get_volume("a").last_snapshot_id, SnapshotId{1000});
+}
+
+TEST_F(RestoreTest, ConfirmationWaitsForAnOfflineShard) {
+  restore_backup();
+  const api::Heartbeat mounted = nodes[1];
+  nodes[1].offline_shards = {{.endpoint = mounted.stores[0].endpoint, .reason = "the reason"}};
+  nodes[1].stores.clear();
+  nodes[1].inventories.clear();
+  EXPECT_ERROR(finish_restore(), kConflict, "shard 0 of node \"node-1\" is offline: the reason");
+  EXPECT_EQ(get_status().restore.unreported_node_count, 1);
+
+  nodes[1] = mounted;
+  restart_node(1);
+  finish_restore();
+  EXPECT_FALSE(state.is_restoring());
 }
 
 TEST_F(RestoreTest, VolumeWithoutMembersIsEmptyOnlyIfNoStoreCanHaveDeletedThem) {

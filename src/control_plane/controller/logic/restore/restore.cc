@@ -34,8 +34,10 @@ void prepare_node(NodeRecord& node) {
 std::vector<std::string> list_unreported_nodes(const ClusterState& state) {
   std::vector<std::string> names;
   for (const auto& [name, node] : state.get_nodes()) {
+    // An offline shard may have any member, including ones that are newer than the backup.
     if (node.record.state != NodeState::kRemoved &&
-        !std::ranges::all_of(node.record.stores, &StoreRecord::is_inventoried))
+        (!node.record.offline_shards.empty() ||
+         !std::ranges::all_of(node.record.stores, &StoreRecord::is_inventoried)))
       names.push_back(name);
   }
   return names;
@@ -100,6 +102,15 @@ Transaction plan_restore_confirmation(const Context& context) {
   if (context.state.get_restore().phase != RestorePhase::kCollecting) return {};
   const std::vector<std::string> names = list_unreported_nodes(context.state);
   if (names.empty()) return plan_phase(context.state, RestorePhase::kVerifying);
+  const NodeEntry& node = context.state.get_node(names.front());
+  if (context.is_up(node) && !node.record.offline_shards.empty()) {
+    const api::OfflineShard& shard = node.record.offline_shards.front();
+    throw Error(StatusCode::kConflict,
+                fmt::format("{} nodes have not reported their members; shard {} of node \"{}\" is "
+                            "offline: {}. Bring it online or, if its store will not return, delete "
+                            "it from the node's configuration",
+                            names.size(), shard.shard_index, names.front(), shard.reason));
+  }
   throw Error(
       StatusCode::kConflict,
       fmt::format("{} nodes have not reported their members, such as \"{}\"; start each, or "

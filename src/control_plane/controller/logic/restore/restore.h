@@ -22,7 +22,7 @@ bool needs_inventory(const ClusterState& state, const StoreEntry& store);
 // Returns the next writes of the heartbeat's inventories, or nothing once they are recorded.
 Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& heartbeat);
 
-// Starts the verification. Throws Error with kConflict while a node has not reported.
+// Starts the verification. Throws Error with kConflict while a shard has not reported.
 Transaction plan_restore_confirmation(const Context& context);
 // The leader's next step while the state is_restoring.
 Transaction plan_restore_step(const Context& context);

@@ -24,8 +24,14 @@ bool survives_takeover(const Orphans& members, const InventoryEntry& owner, Sequ
          std::ranges::all_of(members, keeps_marker);
 }
 
-// The newest replica counts, and the witness for what came after it. A deletion counts as soon as
-// any member has applied it.
+// A deletion counts as soon as any member has applied it.
+bool is_deleted(const Orphans& members, SnapshotId snapshot_id) {
+  return std::ranges::any_of(members, [&](const OrphanRecord* member) {
+    return !member->entry.retention.is_kept(snapshot_id);
+  });
+}
+
+// The newest replica counts, and the witness for what came after it.
 Summaries list_stripe_snapshots(const Orphans& members) {
   const InventoryEntry& replica =
       std::ranges::max(members, {}, [](const OrphanRecord* member) {
@@ -45,9 +51,7 @@ Summaries list_stripe_snapshots(const Orphans& members) {
       if (summary.sequence < first.sequence) first = summary;
     }
   }
-  for (const OrphanRecord* member : members)
-    std::erase_if(summaries,
-                  [&](const auto& entry) { return !member->entry.retention.is_kept(entry.first); });
+  std::erase_if(summaries, [&](const auto& entry) { return is_deleted(members, entry.first); });
   return summaries;
 }
 
@@ -64,6 +68,15 @@ std::map<SnapshotId, std::vector<SnapshotStripe>> list_complete_snapshots(
   std::erase_if(snapshots,
                 [&](const auto& entry) { return entry.second.size() < stripe_members.size(); });
   return snapshots;
+}
+
+// A stripe's only member may be stale, so a snapshot that it lacks may still exist.
+bool may_be_on_missing_member(std::span<const Orphans> stripe_members, SnapshotId snapshot_id) {
+  return std::ranges::any_of(stripe_members,
+                             [](const Orphans& members) { return members.size() < 2; }) &&
+         std::ranges::none_of(stripe_members, [&](const Orphans& members) {
+           return is_deleted(members, snapshot_id);
+         });
 }
 
 // Replaces the snapshot's stripes, or deletes it if there are none.
@@ -95,6 +108,9 @@ Transaction plan_snapshot_correction(const ClusterState& state, const VolumeReco
     return recorded.booked_block_count >= actual.booked_block_count;
   };
   for (const auto& [snapshot_id, snapshot] : state.get_snapshots(volume.volume_id)) {
+    if (!volume.is_pending(snapshot_id) && !found.contains(snapshot_id) &&
+        may_be_on_missing_member(stripe_members, snapshot_id))
+      continue;
     if (volume.is_pending(snapshot_id) ||
         !std::ranges::equal(snapshot.stripes, found[snapshot_id], is_booked))
       return plan_replacement(state, volume, snapshot, found[snapshot_id]);

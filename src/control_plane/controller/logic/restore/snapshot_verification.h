@@ -8,6 +8,7 @@ namespace keel::controller {
 
 // Returns the next change that makes a restored volume's snapshots those which the members of its
 // stripes have, or nothing. A snapshot that is newer than the backup is named "restored-<id>".
+// Each stripe must have a replica.
 Transaction plan_snapshot_correction(const ClusterState& state, const VolumeRecord& volume,
                                      std::span<const Orphans> stripe_members);
 

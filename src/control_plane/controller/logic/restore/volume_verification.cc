@@ -87,6 +87,42 @@ bool has_store(const ClusterState& state, const OrphanRecord* member) {
   return state.get_store(member->store_id).is_current;
 }
 
+ViewId get_accepted_view_id(const OrphanRecord* member) {
+  return member->entry.state.accepted_view_id;
+}
+
+// A salvage continues from its survivor's writes under a new lease, with a new witness. A member
+// that it discarded may have other writes, which no resync removes, and no member records that.
+//
+// Returns the members with data that are not known to have been members under the newest lease.
+// `stripe` had its members under `recorded_epoch`, and a salvage since would have replaced its
+// witness.
+Orphans list_possibly_discarded(Orphans found, const StripeRecord& stripe,
+                                LeaseEpoch recorded_epoch) {
+  LeaseEpoch newest_epoch{};
+  for (const OrphanRecord* member : found) {
+    newest_epoch = std::max(newest_epoch, get_epoch(get_accepted_view_id(member)));
+    if (get_member_id(member) == stripe.members[wire::kWitnessSlot].member_id)
+      recorded_epoch = std::max(recorded_epoch, get_epoch(member->entry.state.promised_view_id));
+  }
+  std::erase_if(found, [&](const OrphanRecord* member) {
+    const InventoryEntry& entry = member->entry;
+    return entry.last_sequence <= entry.record.origin.sequence ||
+           get_epoch(entry.state.promised_view_id) >= newest_epoch ||
+           (recorded_epoch >= newest_epoch &&
+            std::ranges::count(stripe.members, get_member_id(member), &Member::member_id) > 0);
+  });
+  return found;
+}
+
+// Returns whether `member` has settled a write that the newest view lacks.
+bool has_diverged(const Orphans& found, const OrphanRecord* member) {
+  const OrphanRecord* newest = std::ranges::max(found, {}, [](const OrphanRecord* other) {
+    return std::pair{get_accepted_view_id(other), other->entry.last_sequence};
+  });
+  return member->entry.state.settled_through > newest->entry.last_sequence;
+}
+
 // Returns a member with every acknowledged write: the one with the highest accepted view. Each such
 // write has two copies, so a member without a store counts only if no other has its settled writes.
 const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphans& found) {
@@ -106,8 +142,18 @@ const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphan
 // A takeover may use any two members, so a third is chosen only if the second has every
 // acknowledged write too, and only if no other could be the true one, with which an unknown holder
 // would still have a pair.
-Orphans choose_members(const ClusterState& state, const Orphans& found) {
+Orphans choose_members(const ClusterState& state, Orphans found, const Orphans& doubtful) {
   if (found.empty()) return {};
+  for (const OrphanRecord* member : doubtful)
+    if (has_diverged(found, member)) std::erase(found, member);
+  const auto is_doubtful = [&](const OrphanRecord* member) {
+    return std::ranges::count(doubtful, member) > 0;
+  };
+  // An unknown holder goes on writing, so its pair may not look current, and it may then turn to
+  // any of its members. Only the two highest views are certain to be among those.
+  const bool has_extra_replica = std::ranges::count_if(found, [](const OrphanRecord* member) {
+                                   return !member->entry.is_witness();
+                                 }) > 2;
   Orphans chosen{choose_newest_member(state, found)};
   const InventoryEntry& newest = chosen.front()->entry;
   const auto is_current = [&](const OrphanRecord* member) {
@@ -124,6 +170,9 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
     return std::tuple{can_catch_up,
                       has_store(state, member),
                       is_current(member),
+                      !is_doubtful(member),
+                      !is_doubtful(member) || entry.is_witness(),
+                      has_extra_replica ? entry.state.accepted_view_id : ViewId{},
                       !entry.is_witness(),
                       has_delta_base,
                       entry.state.accepted_view_id,
@@ -134,7 +183,7 @@ Orphans choose_members(const ClusterState& state, const Orphans& found) {
   const Orphans others = list_compatible(state, found, chosen);
   // A write in only one tail may be acknowledged, if the other disk was rolled back unnoticed.
   if (is_current(chosen.back()) && chosen.back()->entry.last_sequence >= newest.last_sequence &&
-      others.size() == 1) {
+      others.size() == 1 && !is_doubtful(others.front())) {
     chosen.push_back(others.front());
   }
   return chosen;
@@ -170,6 +219,27 @@ void drop_missing_members(const Orphans& found, StripeRecord& stripe) {
   for (Member& member : stripe.members)
     if (std::ranges::count(found, member.member_id, get_member_id) == 0)
       member = make_missing_member(member.member_id);
+}
+
+// Returns the slot of the member outside the last pair. `stripe` has its verified `members`. For a
+// single member, only the record from before the restore can tell.
+std::uint32_t find_excluded_slot(const Orphans& members, const StripeRecord& stripe,
+                                 MemberId recorded_excluded_id) {
+  std::uint32_t excluded_slot = wire::kWitnessSlot;
+  for (const std::uint32_t slot : {0, 1}) {
+    const MemberId member_id = stripe.members[slot].member_id;
+    const auto member = std::ranges::find(members, member_id, get_member_id);
+    if (member == members.end()) {
+      excluded_slot = slot;
+    } else if (members.size() == 1
+                   ? member_id == recorded_excluded_id
+                   : std::ranges::any_of(members, [&](const OrphanRecord* other) {
+                       return get_accepted_view_id(other) > get_accepted_view_id(*member);
+                     })) {
+      return slot;
+    }
+  }
+  return excluded_slot;
 }
 
 // A rollback that was replayed from the audit log does not know the sequence of its snapshot.
@@ -222,12 +292,14 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
                   [&](const OrphanRecord* member) { return is_rolled_back(stripe, member); });
     resolve_swap(found, stripe);
     if (has_latest_claim) found = list_claimed_members(std::move(found), stripe);
-    stripe_members.push_back(is_claimed ? found : choose_members(state, found));
+    const Orphans doubtful = list_possibly_discarded(found, stripe, restored.lease.epoch);
+    stripe_members.push_back(is_claimed ? found : choose_members(state, found, doubtful));
   }
-  // Until all members have reported, a complete snapshot may seem incomplete. Nodes keep those
-  // above last_snapshot_id.
-  if (std::ranges::all_of(stripe_members,
-                          [](const Orphans& members) { return members.size() >= 2; })) {
+  // Without a replica of each stripe, no snapshot can be listed or taken. Nodes keep those above
+  // last_snapshot_id.
+  if (std::ranges::all_of(stripe_members, [](const Orphans& members) {
+        return members.size() >= 2 || (!members.empty() && !members.front()->entry.is_witness());
+      })) {
     if (Transaction writes = plan_snapshot_correction(state, restored, stripe_members);
         !writes.empty())
       return writes;
@@ -242,7 +314,10 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     for (const OrphanRecord* member : members)
       transaction.push_back(
           state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
+    const MemberId excluded_id =
+        stripe.members[std::min(stripe.excluded_slot, wire::kWitnessSlot)].member_id;
     is_claimed ? drop_missing_members(members, stripe) : assign_members(context, members, stripe);
+    stripe.excluded_slot = find_excluded_slot(members, stripe, excluded_id);
     if (!members.empty()) adopt_origin(*members.front(), stripe, volume.lease);
     stripe.is_clean = false;
     stripe.replicated_snapshot_id = {};
