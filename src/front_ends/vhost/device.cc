@@ -233,6 +233,11 @@ void Device::announce_size() {
   back_end_channel_->send(make_message(kConfigChangeMessage));
 }
 
+void Device::check_memory() const {
+  check_input(!memory_.has_faulted() && !inflight_logs_.has_faulted(),
+              "an access to the shared memory raised SIGBUS; check the host's free huge pages");
+}
+
 void Device::close() {
   dispatcher_.close();
   for (Queue& queue : queues_) queue.stop();

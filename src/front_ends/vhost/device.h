@@ -25,6 +25,9 @@ class Device {
   // that is not current. Throws Error as handle_message does.
   void announce_size();
 
+  // Throws Error as handle_message does if a page of the shared memory is lost.
+  void check_memory() const;
+
   // Stops the queues. The requests in flight still use the guest's memory, but stay in the
   // InflightLog, so a front end that reconnects gets them done again.
   void close();

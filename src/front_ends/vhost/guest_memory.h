@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <vector>
@@ -33,6 +34,12 @@ class GuestMemory {
   // The same for an address in the front end's process.
   MutableBytes translate_front_end_address(std::uint64_t address) const {
     return translate(address, &RegionDescription::front_end_address);
+  }
+
+  // Whether the front end may not see what the device writes, or the reverse.
+  bool has_faulted() const {
+    return dirty_log_.has_faulted() ||
+           std::ranges::any_of(regions_, &Mapping::has_faulted, &Region::mapping);
   }
 
   void set_dirty_log(Mapping dirty_log) { dirty_log_ = std::move(dirty_log); }

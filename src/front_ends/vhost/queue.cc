@@ -1,12 +1,14 @@
 #include "front_ends/vhost/queue.h"
 
 #include <fcntl.h>
-#include <sys/eventfd.h>
+
+#include "front_ends/vhost/shared_event.h"
 
 namespace keel::vhost {
 
 // An edge-triggered watch reports each kick, so the event is never read.
 void Queue::set_kick_event(reactor::FileDescriptor event) {
+  check_event(event);
   kick_watch_.reset();
   kick_event_ = std::move(event);
   kick_watch_ = poller_.watch_edges(kick_event_.get(), *this);
@@ -15,6 +17,7 @@ void Queue::set_kick_event(reactor::FileDescriptor event) {
 }
 
 void Queue::set_call_event(reactor::FileDescriptor event) {
+  if (event.is_valid()) check_event(event);
   if (event.is_valid() && fcntl(event.get(), F_SETFL, O_NONBLOCK) != 0)
     reactor::throw_system_error("set up", "a queue's call event");
   call_event_ = std::move(event);
@@ -49,7 +52,7 @@ void Queue::stop() {
 }
 
 void Queue::send_interrupt() const {
-  if (call_event_.is_valid()) eventfd_write(call_event_.get(), 1);
+  if (call_event_.is_valid()) signal_event(call_event_);
 }
 
 std::unique_ptr<reactor::Watch> QueuePoller::watch_edges(int descriptor,

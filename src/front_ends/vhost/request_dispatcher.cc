@@ -71,6 +71,10 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
   const std::size_t descriptor_count = chain.descriptor_count;
   QueuedRequest& request = requests_.create(std::move(chain), *this, queue);
   const auto result = request.prepare(context_.volume, context_.serial_number);
+  if (memory_.has_faulted()) {
+    requests_.destroy(request);
+    return descriptor_count;
+  }
   const Status status = result ? Status{*result} : submit_request(request);
   if (status.code == StatusCode::kBusy) {
     requests_.destroy(request);
@@ -99,8 +103,12 @@ void RequestDispatcher::end_memory_wait() {
 }
 
 void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code) {
-  if (!is_closed_)
-    request.queue.complete_request(request.index, request.write_status(memory_, code));
+  if (!is_closed_) {
+    const std::uint32_t written_bytes = request.write_status(memory_, code);
+    // After a fault, the session ends, and the next one repeats the request.
+    memory_.has_faulted() ? context_.request_slice()
+                          : request.queue.complete_request(request.index, written_bytes);
+  }
   ciphertext_memory_.release(get_ciphertext_bytes(request));
   end_memory_wait();
   requests_.destroy(request);

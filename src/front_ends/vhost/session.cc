@@ -18,6 +18,7 @@ std::size_t Session::run_slice(std::size_t slice_bytes) {
   const std::size_t cost = device_.run_slice(slice_bytes);
   try {
     if (watch_ == nullptr) watch_ = context_.poller.watch_edges(socket_.get_descriptor(), *this);
+    device_.check_memory();
     device_.announce_size();
     return cost + (serve_message() ? kControlCostBytes : 0);
   } catch (const Error& error) {

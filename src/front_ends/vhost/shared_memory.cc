@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 
@@ -47,7 +48,9 @@ Mapping::Mapping(const reactor::FileDescriptor& file, FileRange range, Unmapper*
               "the shared memory is not sealed against shrinking; give the guest a "
               "memory-backend-memfd with share=on");
   struct stat status {};
-  if (fstat(file.get(), &status) != 0) reactor::throw_system_error("inspect", "shared memory");
+  struct statfs file_system {};
+  if (fstat(file.get(), &status) != 0 || fstatfs(file.get(), &file_system) != 0)
+    reactor::throw_system_error("inspect", "shared memory");
   const std::size_t file_bytes = status.st_size;
   check_input(file_bytes <= kFileBytesMax, "the shared memory has {} bytes; expected at most {}",
               file_bytes, kFileBytesMax);
@@ -59,11 +62,14 @@ Mapping::Mapping(const reactor::FileDescriptor& file, FileRange range, Unmapper*
   void* const start = mmap(nullptr, file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (start == MAP_FAILED) reactor::throw_system_error("map", "shared memory");
   madvise(start, file_bytes, MADV_DONTDUMP);
-  file_start_.reset(static_cast<std::byte*>(start), [file_bytes, unmapper](std::byte* address) {
-    if (unmapper != nullptr) return unmapper->start_removal({address, file_bytes});
-    munmap(address, file_bytes);
-  });
-  bytes_ = {file_start_.get() + range.offset_bytes, range.size_bytes};
+  const MutableBytes mapping{static_cast<std::byte*>(start), file_bytes};
+  guard_.reset(new FaultGuard(mapping, file_system.f_bsize),
+               [mapping, unmapper](FaultGuard* guard) {
+                 delete guard;
+                 if (unmapper != nullptr) return unmapper->start_removal(mapping);
+                 munmap(mapping.data(), mapping.size());
+               });
+  bytes_ = mapping.subspan(range.offset_bytes, range.size_bytes);
 }
 
 }  // namespace keel::vhost

@@ -5,6 +5,7 @@
 
 #include "common/base/bytes.h"
 #include "common/reactor/reactor.h"
+#include "front_ends/vhost/fault_guard.h"
 #include "front_ends/vhost/protocol.h"
 
 namespace keel::vhost {
@@ -37,9 +38,11 @@ class Mapping {
   Mapping(const reactor::FileDescriptor& file, FileRange range, Unmapper* unmapper = nullptr);
 
   MutableBytes get_bytes() const { return bytes_; }
+  // See FaultGuard.
+  bool has_faulted() const { return guard_ != nullptr && guard_->has_faulted(); }
 
  private:
-  std::shared_ptr<std::byte> file_start_;
+  std::shared_ptr<FaultGuard> guard_;  // Its deleter also removes the mapping.
   MutableBytes bytes_;
 };
 
