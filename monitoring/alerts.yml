@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "The agent exports {{ $value }} volumes whose lease is stale"
 
+      - alert: KeelVolumeAttaching
+        expr: keel_agent_volumes{state="attaching"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes of the agent wait for a controller or their nodes"
+
       - alert: KeelCapExceeded
         expr: >
           sum(keel_tier_volumes_missing_promise{promise="cap"}) > 0

@@ -56,6 +56,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: keel_agent_volumes{state="attaching"}
+        values: 0 3 0 2x5
+    alert_rule_test:
+      - {alertname: KeelVolumeAttaching, eval_time: 1m}
+      - alertname: KeelVolumeAttaching
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, state: attaching}
+            exp_annotations: {summary: 2 volumes of the agent wait for a controller or their nodes}
+
+  - interval: 1m
+    input_series:
       - series: keel_tier_volumes_missing_promise{tier="premium", promise="cap"}
         values: 0x10
       - series: keel_controller_confinements_total

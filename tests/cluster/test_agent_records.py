@@ -9,7 +9,7 @@ import nbd
 import pytest
 
 from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
-from harness import KEEL_BINARY, MIB, wait_until
+from harness import KEEL_BINARY, MIB, run_command, wait_until
 
 
 @pytest.fixture
@@ -116,3 +116,33 @@ def test_agent_serves_although_it_cannot_save_the_new_lease(cluster):
     record_path.rmdir()
     wait_until(record_path.exists, "the agent saves the record")
     assert json.loads(record_path.read_text())["size_bytes"] == 16 * MIB
+
+
+def test_snapshot_keeps_the_bitmap_of_a_deleted_snapshot_through_restarts(cluster):
+    disk = create_filled_volume(cluster, stripes=2)
+    cluster.run_keel("snapshot", "create", "data@monday")
+    disk.write_random_blocks(10)
+    cluster.run_keel("snapshot", "create", "data@tuesday")
+    command = ["nbdinfo", "--map=qemu:dirty-bitmap:monday", cluster.attach_volume("data@tuesday")]
+    changes = run_command(*command).stdout
+    cluster.run_keel("snapshot", "delete", "data@monday")
+    for _ in range(2):
+        cluster.reconfigure_process("agent")
+        cluster.attach_volume("data@tuesday")
+        assert run_command(*command).stdout == changes
+
+
+def test_attaches_that_wait_for_their_nodes_delay_no_detach(cluster, start_keel):
+    names = [f"data-{index}" for index in range(33)]
+    for name in names:
+        cluster.create_volume(name, "1MiB", stripes=1, reservation_iops=0)
+    for name in cluster.get_processes():
+        if name.startswith("node"):
+            cluster.run_dev("kill", name)
+    commands = [start_keel("volume", "attach", name) for name in names]
+    state_directory = cluster.directory / "agent/state"
+    wait_until(lambda: len(list(state_directory.glob("*.attachment"))) == len(names),
+               "every volume is attaching")
+    assert [command.poll() for command in commands] == [None] * len(names)
+    cluster.detach_volume(names[0])
+    assert commands[0].wait() == 1

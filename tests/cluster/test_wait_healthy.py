@@ -1,5 +1,8 @@
 """`keel cluster status --wait-healthy` passes only if the next restart is safe."""
 
+import re
+import socket
+
 import nbd
 import pytest
 
@@ -36,6 +39,30 @@ def test_client_of_a_fenced_export_fails_the_wait(cluster, run_on_second_host):
         disk.fill_volume()
     assert '"data" is fenced' in get_wait_error(cluster)
     disk.handle.shutdown()
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("is_agents_token", [True, False])
+def test_agent_that_reaches_no_controller_fails_the_wait(cluster, exit_stack, is_agents_token):
+    cluster.create_volume("data", "1MiB")
+    cluster.attach_volume("data")
+    # The agent needs a controller to verify any token but its own.
+    token = (cluster.directory / "agent/host.token").read_text().strip()
+    if is_agents_token:
+        cluster.config_path.write_text(
+            re.sub(r"token = .*", f'token = "{token}"', cluster.config_path.read_text()))
+    closed_socket = exit_stack.enter_context(socket.socket())
+    closed_socket.bind(("127.0.0.1", 0))
+    path = cluster.get_config_path("agent")
+    config = path.read_text()
+    path.write_text(
+        re.sub(r"(https://127.0.0.1):\d+", rf"\1:{closed_socket.getsockname()[1]}", config))
+    cluster.reconfigure_process("agent")
+    expected = '"data" waits on this host' if is_agents_token else "reaches no controller"
+    wait_until(lambda: expected in get_wait_error(cluster), "the error names the problem")
+
+    path.write_text(config)
+    cluster.reconfigure_process("agent")
     cluster.wait_until_healthy()
 
 

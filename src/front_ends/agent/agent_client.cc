@@ -1,6 +1,7 @@
 #include "front_ends/agent/agent_client.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -63,6 +64,8 @@ nlohmann::json AgentClient::call_agent(const char* route, const nlohmann::json& 
                           "it is an agent's control socket",
                           control_socket_.native(), route, response.status));
 }
+
+bool AgentClient::has_socket() const { return access(control_socket_.c_str(), W_OK) == 0; }
 
 std::string_view to_string(AttachmentState state) {
   return kStateNames.at(static_cast<std::size_t>(state));

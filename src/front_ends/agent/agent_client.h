@@ -67,6 +67,8 @@ class AgentClient {
 
   // Those of all tenants, sorted by volume_name.
   std::vector<AttachmentInfo> list_attachments() const;
+  // Whether an agent has created the control socket, and the caller may open it.
+  bool has_socket() const;
 
  private:
   // Sends a POST request if there is a `body`, and otherwise a GET request.

@@ -28,6 +28,7 @@ void Attachment::update_record(const AttachmentRecord& record) {
   record_.size_bytes = std::max(record_.size_bytes, record.size_bytes);
   record_.reservation_iops = record.reservation_iops;
   record_.base_snapshot_names = record.base_snapshot_names;
+  record_.base_snapshot_sequences = record.base_snapshot_sequences;
   record_.lock_id = record.lock_id;
 }
 

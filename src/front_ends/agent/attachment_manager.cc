@@ -1,5 +1,6 @@
 #include "front_ends/agent/attachment_manager.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/random/random.h>
 #include <fmt/core.h>
 
@@ -45,12 +46,28 @@ AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& l
                           volume_name.tenant,
                           lease.is_read_only(),
                           lease.stripes.front().capability.qos.reservation_iops};
-  for (const auto& [name, id] : leases::list_base_snapshots(lease))
-    record.base_snapshot_names[id] = name;
+  for (const wire::BaseSnapshot& base : lease.base_snapshots) {
+    record.base_snapshot_names[to_integer(base.snapshot_id)] = base.name;
+    record.base_snapshot_sequences[to_integer(base.snapshot_id)] = base.sequences;
+  }
   record.protocol = protocol;
   record.lineage_id = lease.lineage_id.value_or(lease.volume_id);
   record.lock_id = state_store.get_lock_id();
   return record;
+}
+
+// An export keeps the dirty bitmaps of the snapshots that were deleted after its attach.
+void add_recorded_base_snapshots(const AttachmentRecord& record, wire::Lease& lease) {
+  std::vector<wire::BaseSnapshot>& bases = lease.base_snapshots;
+  for (const auto& [id, sequences] : record.base_snapshot_sequences) {
+    const auto name = record.base_snapshot_names.find(id);
+    const auto next =
+        std::ranges::lower_bound(bases, SnapshotId{id}, {}, &wire::BaseSnapshot::snapshot_id);
+    if (name != record.base_snapshot_names.end() && sequences.size() == lease.stripes.size() &&
+        (next == bases.end() || next->snapshot_id != SnapshotId{id})) {
+      bases.insert(next, {SnapshotId{id}, sequences, name->second});
+    }
+  }
 }
 
 [[noreturn]] void throw_not_attached(const VolumeName& volume_name) {
@@ -293,6 +310,8 @@ std::vector<VolumeId> AttachmentManager::list_volume_ids(const VolumeName& volum
 std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeName& volume_name,
                                                                  const AttachOptions& options) {
   const VolumeLock name_lock(*this, volume_name);
+  attach_slots_.acquire();
+  const absl::Cleanup release_slot = [this] { attach_slots_.release(); };
   const std::optional<VolumeId> volume_id = resolve_name(volume_name);
   const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
   std::optional<VolumeLock> lock;
@@ -456,13 +475,14 @@ void AttachmentManager::resume_attachments(
 
 void AttachmentManager::resume_attachment(Attachment& attachment) {
   const AttachmentRecord& record = attachment.get_record();
-  const std::optional<wire::Lease> lease =
+  std::optional<wire::Lease> lease =
       lease_client_.resume_lease(record, record.lock_id == state_store_.get_lock_id());
   if (!lease) {
     logging::log_warning("the volume was deleted or has moved to another holder; it stays fenced",
                          {{"tenant", record.tenant}, {"volume", record.volume_name}});
     return attachment.fence();
   }
+  add_recorded_base_snapshots(record, *lease);
   attachment.update_record(make_record(record.get_name(), *lease, record.protocol, state_store_));
   try_save_record(attachment);  // LeaseClient also recovers a lease that is not recorded.
   attachment.hold_lease(lease_manager_, *lease);

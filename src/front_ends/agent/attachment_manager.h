@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <semaphore>
 #include <set>
 #include <string>
 #include <thread>
@@ -87,6 +88,9 @@ class AttachmentManager {
   api::ControlClient control_client_;
   LeaseClient lease_client_;
   leases::LeaseManager lease_manager_;
+
+  // Bounds the load that the attaches of a booting host put on the controllers.
+  std::counting_semaphore<> attach_slots_{32};
 
   struct Entry {
     std::shared_ptr<Attachment> attachment;

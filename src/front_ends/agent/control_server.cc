@@ -14,8 +14,9 @@ namespace {
 
 using nlohmann::json;
 
-// An attach occupies a thread until the previous holder is fenced.
-constexpr std::size_t kThreadCountMax = 32;
+// An attach occupies a thread until the volume's nodes answer, which must delay no other request.
+// Threads start on demand.
+constexpr std::size_t kThreadCountMax = kAttachmentCountMax;
 constexpr std::size_t kBodyBytesMax = 16 << 10;
 
 http::Response make_response(int status, const json& body) {

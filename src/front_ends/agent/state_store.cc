@@ -20,7 +20,8 @@ namespace keel::agent {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
                                    size_bytes, tenant, is_read_only, reservation_iops,
-                                   base_snapshot_names, protocol, lock_id, lineage_id, former_names)
+                                   base_snapshot_names, protocol, lock_id, lineage_id, former_names,
+                                   base_snapshot_sequences)
 
 namespace {
 
@@ -74,6 +75,7 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       json.emplace("lock_id", "");
       json.emplace("lineage_id", json.at("volume_id"));
       json.emplace("former_names", nlohmann::json::array());
+      json.emplace("base_snapshot_sequences", nlohmann::json::array());
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));

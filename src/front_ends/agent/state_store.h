@@ -29,6 +29,7 @@ struct AttachmentRecord {
   std::string lock_id{};            // StateStore::get_lock_id in the process that got lease_epoch.
   VolumeId lineage_id = volume_id;  // It names the socket and the device, also after a rollback.
   std::set<std::string> former_names{};  // During this attachment.
+  std::map<std::uint32_t, std::vector<Sequence>> base_snapshot_sequences{};  // By id.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;

@@ -11,18 +11,34 @@ namespace {
 // A silent process counts as down after node_timeout, which normally ends the wait much earlier.
 constexpr Duration kConfirmationTimeout = 1min;
 
-// Controllers do not know of an export whose lease has ended.
-void add_export_problems(api::ClusterStatus& status) try {
-  for (const agent::AttachmentInfo& attachment : connect_to_agent().list_attachments()) {
-    if (attachment.state != agent::AttachmentState::kFenced || attachment.connection_count == 0)
-      continue;
-    status.is_healthy = false;
-    status.problems.push_back(
-        fmt::format("volume {} is fenced on this host, and still has clients",
-                    api::format_volume_name(attachment.tenant, attachment.volume_name)));
+void add_problem(api::ClusterStatus& status, std::string problem) {
+  status.is_healthy = false;
+  status.problems.push_back(std::move(problem));
+}
+
+// Controllers do not know of an export whose lease has ended, or whose agent cannot reach them.
+void add_export_problems(api::ClusterStatus& status) {
+  std::optional<agent::AgentClient> agent;
+  std::vector<agent::AttachmentInfo> attachments;
+  try {
+    attachments = agent.emplace(connect_to_agent()).list_attachments();
+  } catch (const Error& error) {
+    // Otherwise this host runs no agent, or the token is not a host's.
+    if (error.get_code() == StatusCode::kUnavailable && agent && agent->has_socket()) {
+      add_problem(status, fmt::format("this host's agent is down, or reaches no controller: {}",
+                                      error.what()));
+    }
   }
-} catch (const Error&) {
-  // This host runs no agent, or the token is not a host's.
+  for (const agent::AttachmentInfo& attachment : attachments) {
+    const std::string name = api::format_volume_name(attachment.tenant, attachment.volume_name);
+    if (attachment.state == agent::AttachmentState::kFenced && attachment.connection_count > 0)
+      add_problem(status,
+                  fmt::format("volume {} is fenced on this host, and still has clients", name));
+    if (attachment.state == agent::AttachmentState::kAttaching) {
+      add_problem(status,
+                  fmt::format("volume {} waits on this host for a controller or its nodes", name));
+    }
+  }
 }
 
 }  // namespace
