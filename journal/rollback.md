@@ -19,7 +19,7 @@ Only the last was built, so the others have no measurements.
 
 The previous record is a *predecessor*. It has no reservation, counts in no quota but that of snapshots, and is
 deleted with its last snapshot. A record without snapshots is deleted in the rollback's transaction, so repeated
-rollbacks to one snapshot accumulate nothing. Repairs, drains and salvage treat a predecessor as any detached volume.
+rollbacks to one snapshot accumulate nothing. Repairs and drains treat a predecessor as any detached volume.
 
 The price is space. A predecessor books its size, and keeps the discarded writes, until its snapshots are deleted.
 Freeing them earlier needs a holder that trims the whole volume, which was not built.

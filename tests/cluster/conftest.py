@@ -86,7 +86,10 @@ def run_on_second_host(cluster, exit_stack, start_process):
     (directory / "client.toml").write_text(access + 'agent_socket = "agent.sock"\n')
     agent = start_process(KEEL_BINARY, "agent", "run", "--config", directory / "agent.toml")
     wait_until((directory / "agent.sock").exists, "the second agent listens")
-    yield lambda *arguments, **options: run_keel(
-        *arguments, config_path=directory / "client.toml", **options)
+
+    def run(*arguments, **options):
+        return run_keel(*arguments, config_path=directory / "client.toml", **options)
+    run.agent_process = agent
+    yield run
     agent.terminate()
     assert agent.wait(TIMEOUT_SECONDS) == 0

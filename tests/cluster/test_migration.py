@@ -1,5 +1,7 @@
 """A volume moves between two hosts without a failed request."""
 
+import signal
+
 import nbd
 import pytest
 
@@ -63,6 +65,50 @@ def test_migration_survives_a_node_failure_and_restarts_of_the_source(cluster, s
         source.connect(cluster.attach_volume("data"))
         destination.write_random_blocks(10)
         source.verify_volume()
+
+
+def list_record_paths(cluster):
+    return list((cluster.directory / "agent").rglob("*.attachment"))
+
+
+def restart_agent_without_records(cluster):
+    """Leaves the state of an agent that has crashed in a detach, before it reached a controller."""
+    cluster.run_dev("kill", "agent")
+    path, = list_record_paths(cluster)
+    path.unlink()
+    cluster.run_dev("start", "agent")
+
+
+def test_source_keeps_its_role_if_its_restart_was_not_recorded(
+        cluster, run_on_second_host, source, destination):
+    destination.verify_volume()
+    path, = list_record_paths(cluster)
+    record = path.read_bytes()
+    for _ in range(2):
+        cluster.run_dev("kill", "agent")
+        path.write_bytes(record)
+        cluster.run_dev("start", "agent")
+        source.connect(cluster.attach_volume("data"))
+    run_on_second_host.agent_process.send_signal(signal.SIGSTOP)
+    try:
+        source.wait_for_request(source.handle.aio_pread(bytearray(BLOCK_BYTES), 0))
+    finally:
+        run_on_second_host.agent_process.send_signal(signal.SIGCONT)
+
+
+def test_detach_ends_a_standby_that_has_no_export(cluster, destination):
+    destination.verify_volume()
+    restart_agent_without_records(cluster)
+    cluster.detach_volume("data")
+    assert "standby_holder" not in get_volume(cluster)
+    destination.verify_volume()
+
+
+def test_standby_attach_resumes_the_hosts_own_lease(cluster, source):
+    restart_agent_without_records(cluster)
+    source.connect(cluster.attach_volume("data", "--standby"))
+    assert "standby_holder" not in get_volume(cluster)
+    source.verify_volume()
 
 
 def test_release_of_a_dead_source_lets_the_destination_continue(cluster, destination):

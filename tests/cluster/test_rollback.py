@@ -196,3 +196,15 @@ def test_restore_of_an_earlier_backup_keeps_the_rollbacks(start_cluster, tmp_pat
         _, lease = ApiClient(cluster).call_api("post", "/v1/leases/attach", request)
         return [grant["capability"]["origin"] for grant in lease["stripes"]]
     assert list_origins("data") == list_origins("data@restored-3")
+
+
+def test_volume_detached_after_the_backup_is_rolled_back(start_cluster, tmp_path):
+    cluster = start_cluster(media="ram")
+    operator = Operator(cluster, tmp_path / "backup")
+    contents = create_history(cluster)
+    cluster.attach_volume("data")
+    operator.run_controller("backup")
+    cluster.detach_volume("data")
+    operator.restore_and_finish()
+    cluster.wait_until_healthy()
+    roll_back_and_write(cluster, contents, "data@first")

@@ -18,14 +18,17 @@ inline constexpr std::size_t kBatchReportCountMax = 10'000;
 // How long a controller holds a long poll without events. Its idle timeout is longer.
 inline constexpr Duration kWatchDuration = 20s;
 
+// Why an attach with is_standby is refused on the source of an unfinished live migration.
+inline constexpr char kSourceAsDestinationReason[] =
+    "this host is the source of its last migration; detach it here first";
+
 struct AttachRequest {
   std::string volume_name;  // Or VOLUME@SNAPSHOT, for a read-only lease of that snapshot.
   std::string holder;       // Shown to operators, such as "agent@host-7". It grants no privilege.
   // Takes the lease from its current holder. A controller's repair is preempted without it.
   bool is_forced = false;
   // A holder that restarts sets this field. The attach succeeds, with a new epoch and without
-  // is_forced, if and only if the volume's latest attach returned this epoch. Detaches and repairs
-  // since then do not count.
+  // is_forced, if and only if the attachment whose attach returned this epoch has not ended.
   std::optional<LeaseEpoch> expected_lease_epoch;
   // Selects the volume whatever its name is now. The attach fails if that volume is deleted.
   std::optional<VolumeId> expected_volume_id;

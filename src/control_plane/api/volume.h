@@ -145,7 +145,7 @@ struct VolumeInfo {
   std::uint32_t stripe_count = 0;
   Health health = Health::kClean;
   std::optional<std::string> holder;  // Absent while the volume is detached.
-  bool is_held_for_repair = false;    // A controller has the lease, and any attach preempts it.
+  bool is_held_for_repair = false;    // A controller has the lease, until a client needs it.
   LeaseEpoch lease_epoch{};
   RateOverrides overrides;
   // An increase that is admitted, and takes effect once members have moved to stores with free

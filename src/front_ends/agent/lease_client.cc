@@ -1,5 +1,7 @@
 #include "front_ends/agent/lease_client.h"
 
+#include <fmt/core.h>
+
 namespace keel::agent {
 namespace {
 
@@ -56,18 +58,33 @@ bool LeaseClient::is_attached(const AttachmentRecord& record) const {
          (volume->attach_epoch == record.lease_epoch || volume->standby_holder == holder_);
 }
 
-bool LeaseClient::is_holder(const std::optional<api::VolumeInfo>& volume) const {
-  return volume && volume->holder == holder_ && !volume->is_held_for_repair;
+void LeaseClient::check_destination(const std::string& tenant, VolumeId volume_id) const {
+  const auto volume = find_volume(tenant, volume_id);
+  if (!volume || volume->source_holder != holder_) return;
+  throw Error(StatusCode::kConflict, fmt::format("cannot attach volume \"{}\": {}", volume->name,
+                                                 api::kSourceAsDestinationReason));
+}
+
+std::optional<LeaseEpoch> LeaseClient::find_attach_epoch(
+    const std::optional<api::VolumeInfo>& volume) const {
+  if (!volume) return std::nullopt;
+  if (volume->holder == holder_) return volume->attach_epoch;
+  return volume->standby_holder == holder_ ? volume->standby_attach_epoch : std::nullopt;
 }
 
 bool LeaseClient::release_unused_lease(const std::string& tenant, VolumeId volume_id) const {
   const auto volume = find_volume(tenant, volume_id);
-  if (!is_holder(volume)) return false;
-  control_client_.detach_volume({.volume_id = volume_id, .lease_epoch = volume->lease_epoch});
+  const std::optional<LeaseEpoch> attach_epoch = find_attach_epoch(volume);
+  if (!attach_epoch) return false;
+  // lease_epoch may be that of a repair, or of the other host of a migration.
+  const bool has_lease = attach_epoch == volume->attach_epoch && !volume->is_held_for_repair;
+  control_client_.detach_volume({.volume_id = volume_id,
+                                 .lease_epoch = has_lease ? volume->lease_epoch : *attach_epoch,
+                                 .attach_epoch = attach_epoch});
   return true;
 }
 
-// If the request conflicts with a lease of this agent, repeats it on the condition of that lease.
+// If the request conflicts with an attachment of this agent, resumes that one, in its role.
 wire::Lease LeaseClient::attach_volume(const std::string& tenant,
                                        api::AttachRequest request) const {
   api::ControlClient client = control_client_.with_tenant(tenant);
@@ -78,15 +95,10 @@ wire::Lease LeaseClient::attach_volume(const std::string& tenant,
     const auto volume = request.expected_volume_id
                             ? find_volume(tenant, *request.expected_volume_id)
                             : find_volume({request.volume_name, tenant});
-    if (volume && volume->standby_holder == holder_) {
-      request.expected_lease_epoch.reset();
-      request.is_standby = true;
-    } else if (is_holder(volume)) {
-      request.expected_lease_epoch = volume->attach_epoch;
-      request.is_standby = false;
-    } else {
+    request.expected_lease_epoch = find_attach_epoch(volume);
+    if (!request.expected_lease_epoch || (request.is_standby && volume->source_holder == holder_))
       throw;
-    }
+    request.is_standby = false;
     request.has_predecessor_exited = false;
     request.expected_volume_id = volume->volume_id;
   }

@@ -23,6 +23,8 @@ class LeaseClient {
   std::optional<api::VolumeInfo> find_volume(const std::string& tenant, VolumeId volume_id) const;
   // Returns whether the attachment has the lease, or can get it.
   bool is_attached(const AttachmentRecord& record) const;
+  // Throws Error with kConflict if this agent is the source of the volume's live migration.
+  void check_destination(const std::string& tenant, VolumeId volume_id) const;
 
   // `volume_id` is absent for a snapshot that is not attached, which has none.
   wire::Lease acquire_lease(const VolumeName& volume_name, std::optional<VolumeId> volume_id,
@@ -33,11 +35,12 @@ class LeaseClient {
   std::optional<wire::Lease> resume_lease(const AttachmentRecord& record,
                                           bool has_predecessor_exited) const;
 
-  // Releases a lease that no engine uses. Returns false if this agent is not the holder.
+  // Ends an attachment that no engine uses. Returns false if this agent has none.
   bool release_unused_lease(const std::string& tenant, VolumeId volume_id) const;
 
  private:
-  bool is_holder(const std::optional<api::VolumeInfo>& volume) const;
+  // Returns the name of this agent's attachment, which may be in standby.
+  std::optional<LeaseEpoch> find_attach_epoch(const std::optional<api::VolumeInfo>& volume) const;
   wire::Lease attach_volume(const std::string& tenant, api::AttachRequest request) const;
 
   api::ControlClient& control_client_;

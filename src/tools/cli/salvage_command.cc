@@ -10,6 +10,11 @@ namespace {
 
 std::string describe_loss(const api::LostStripe& stripe) {
   if (!stripe.node_name) return "everything: no replica is up, so the stripe stays unavailable";
+  if (stripe.predecessor) {
+    return stripe.doubtful_snapshots.empty()
+               ? "no snapshot, unless a failover was not recorded"
+               : fmt::format("the snapshots {}", fmt::join(stripe.doubtful_snapshots, ", "));
+  }
   if (!stripe.is_stale) return "only writes after a failover that no controller has recorded";
   std::string text = "all writes since this replica last went out of service";
   if (!stripe.doubtful_snapshots.empty()) {
@@ -22,7 +27,8 @@ void print_stripes(const std::vector<api::LostStripe>& stripes, Format format) {
   if (format == Format::kJson) return print_control_json(stripes);
   std::vector<Row> rows{{"STRIPE", "REPLICA", "MAY BE MISSING"}};
   for (const api::LostStripe& stripe : stripes) {
-    rows.push_back({std::to_string(stripe.stripe_index), stripe.node_name.value_or("-"),
+    const std::string suffix = stripe.predecessor ? " of " + *stripe.predecessor : "";
+    rows.push_back({std::to_string(stripe.stripe_index) + suffix, stripe.node_name.value_or("-"),
                     describe_loss(stripe)});
   }
   print_table(rows);

@@ -104,6 +104,7 @@ TrackedVolume& Cluster::roll_back_volume(TrackedVolume& volume,
   predecessors_.splice(predecessors_.end(), volumes_, entry);
   volume.name = controller::format_predecessor_name(request.volume_id);
   volume.on_acknowledgement = nullptr;
+  volume.history.record_rollback();
   context_.trace("{}: rolled back to snapshot_id={}; it was {}", successor.name,
                  to_integer(request.snapshot_id), volume.name);
   context_.record_probe(Probe::kVolumeRolledBack, kControllerHost);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/restore/restore.h"
@@ -104,6 +105,12 @@ void ControlPlane::execute(const Planner& plan) {
        writes = plan(get_logic_context())) {
     commit(writes);
   }
+}
+
+void ControlPlane::release_holder(VolumeId volume_id, const std::string& holder) {
+  const LeaseEpoch epoch = get_successor(state_.find_volume(volume_id)->lease.get_last_epoch());
+  execute([&](const auto& logic) { return controller::plan_release(logic.state, holder); });
+  issued_attach_epochs_[volume_id] = epoch;
 }
 
 void ControlPlane::submit_transaction(controller::Transaction transaction,

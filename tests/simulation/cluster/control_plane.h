@@ -54,6 +54,8 @@ class ControlPlane {
 
   // Carries out an operator's request at once. Throws Error if it is refused.
   void execute(const Planner& plan);
+  // Ends the attachments of a holder that has no standby, as an operator's release does.
+  void release_holder(VolumeId volume_id, const std::string& holder);
   // Applies `transaction` after a delay, unless it conflicts by then.
   void submit_transaction(controller::Transaction transaction, std::function<void()> on_result);
 
@@ -67,7 +69,7 @@ class ControlPlane {
   bool is_superseded(VolumeId volume_id, LeaseEpoch epoch) {
     return epoch < issued_epochs_[volume_id];
   }
-  // Likewise, for a client's attach that is not a standby.
+  // Likewise, for a release, or a client's attach that is not a standby.
   bool has_later_attach(VolumeId volume_id, LeaseEpoch epoch) {
     return epoch < issued_attach_epochs_[volume_id];
   }

@@ -43,6 +43,8 @@ class HistoryChecker {
 
   // Writes that lower epochs submit from now on must have no effect.
   void record_takeover(LeaseEpoch lease_epoch);
+  // The same for all epochs, because the volume that replaces this one would lack such writes.
+  void record_rollback() { record_takeover(kLeaseEpochMax); }
   LeaseEpoch get_serving_epoch() const { return serving_epoch_; }
 
   // The data of a write that is not a trim is get_content_id(write). A write that is never

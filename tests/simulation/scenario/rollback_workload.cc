@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kCreatedVolumeCountMax = 8;
 constexpr int kAttemptCountMax = 8;
 constexpr Duration kRetryDelayMax = 100ms;
+constexpr Duration kFencingRetryDelayMax = 2s;
 
 }  // namespace
 
@@ -17,7 +18,7 @@ void SnapshotWorkload::start_rollback(const TrackedSnapshot& snapshot) {
 }
 
 // The first attempt finds the volume attached, and must be refused. Faults attach it again at any
-// time, and its former holders keep running after the rollback.
+// time. Its holder detaches or is released, and former holders keep running after the rollback.
 void SnapshotWorkload::try_rollback(const TrackedVolume& owner, SnapshotId snapshot_id,
                                     int attempt_count) {
   update_snapshots();
@@ -42,6 +43,7 @@ void SnapshotWorkload::try_rollback(const TrackedVolume& owner, SnapshotId snaps
   }
   const std::vector<LeaseSession*> holders = cluster_.list_holders(volume);
   const auto holder = std::ranges::find_if(holders, &LeaseSession::is_current);
+  const bool needs_fencing = cluster_.get_record(volume).lease.needs_fencing();
   try {
     TrackedVolume& successor = cluster_.roll_back_volume(volume, record);
     if (holder != holders.end())
@@ -53,9 +55,16 @@ void SnapshotWorkload::try_rollback(const TrackedVolume& owner, SnapshotId snaps
   if (attempt_count == kAttemptCountMax) {
     return cluster_.get_clients().front().create_session(volume).request_lease();
   }
-  if (holder != holders.end())
-    (*holder)->start_detach(context_.random.draw_from<Duration>({0s, 1s}));
-  context_.loop.schedule(context_.random.draw_duration({}, kRetryDelayMax), [=, this, &owner] {
+  if (holder != holders.end()) {
+    const controller::VolumeRecord& attached = cluster_.get_record(volume);
+    if (!attached.lease.standby && context_.random.draw_chance(0.3)) {
+      cluster_.get_control_plane().release_holder(attached.volume_id, (*holder)->get_holder_name());
+    } else {
+      (*holder)->start_detach(context_.random.draw_from<Duration>({0s, 1s}));
+    }
+  }
+  const Duration delay_max = needs_fencing ? kFencingRetryDelayMax : kRetryDelayMax;
+  context_.loop.schedule(context_.random.draw_duration({}, delay_max), [=, this, &owner] {
     try_rollback(owner, snapshot_id, attempt_count + 1);
   });
 }

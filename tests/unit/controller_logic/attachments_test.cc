@@ -1,11 +1,11 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 
-#include "unit/controller_logic/logic_fixture.h"
+#include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
 namespace {
 
-class AttachmentsTest : public LogicTest {
+class AttachmentsTest : public PlannerTest {
  protected:
   AttachmentsTest() {
     add_nodes(3);
@@ -33,6 +33,23 @@ class AttachmentsTest : public LogicTest {
     return attach_volume({.volume_name = "a", .holder = "agent@destination/1", .is_standby = true});
   }
   const LeaseRecord& get_lease() const { return state.get_volume("a").lease; }
+
+  void start_repair_lease() {
+    VolumeRecord volume = state.get_volume("a");
+    start_lease(volume, HolderKind::kRepair, "leader");
+    ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  }
+  void release_host(const char* host) {
+    execute_plan([&](const Context& context) { return plan_release(context.state, host); });
+  }
+  // Returns the source, which is in standby afterwards.
+  wire::Lease hand_over_lease() {
+    const wire::Lease source = attach_volume();
+    attach_standby();
+    send_report(make_standby_report(source, /*has_requests=*/false));
+    EXPECT_EQ(get_lease().holder, "agent@destination/1");
+    return source;
+  }
 };
 
 TEST_F(AttachmentsTest, RestartSkipsTheWaitOnlyIfThePredecessorFinishedItsOwnAndExited) {
@@ -88,27 +105,77 @@ TEST_F(AttachmentsTest, DelayedReportDoesNotResumeADetachedAttachment) {
 TEST_F(AttachmentsTest, ReleaseFindsASourceWhoseLeaseARepairHasTaken) {
   attach_volume(api::AttachRequest{"a", "agent@source/1"});
   attach_standby();
-  VolumeRecord volume = state.get_volume("a");
-  start_lease(volume, HolderKind::kRepair, "leader");
-  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
-  execute_plan([&](const Context& context) { return plan_release(context.state, "source"); });
+  start_repair_lease();
+  release_host("source");
   EXPECT_EQ(get_lease().holder, "agent@destination/1");
 }
 
 TEST_F(AttachmentsTest, ReleaseEndsOnlyTheAttachmentsOfOneHostAndKeepsTheWait) {
-  const auto release = [&](const char* host) {
-    execute_plan([&](const Context& context) { return plan_release(context.state, host); });
-  };
   const wire::Lease source = attach_volume(api::AttachRequest{"a", "agent@source/1"});
   attach_standby();
-  release("sour");
+  release_host("sour");
   EXPECT_EQ(get_lease().holder, "agent@source/1");
-  release("source");
+  release_host("source");
   EXPECT_EQ(get_lease().holder, "agent@destination/1");
   EXPECT_TRUE(get_lease().is_takeover);
   EXPECT_TRUE(send_report(make_report(source, 1)).is_fenced);
-  release("agent@destination/1");
+  release_host("agent@destination/1");
   EXPECT_TRUE(attach_volume().is_takeover);
+}
+
+TEST_F(AttachmentsTest, VolumeStaysAttachedAfterARepairHasTakenItsLease) {
+  const wire::Lease lease = attach_volume();
+  start_repair_lease();
+  EXPECT_ERROR(plan_delete(get_context(), lease.volume_id), kConflict, "is attached to \"host\"");
+  EXPECT_EQ(describe_volume(get_context(), state.get_volume("a")).holder, "host");
+  EXPECT_EQ(get_status().attached_volume_count, 1);
+  EXPECT_ERROR(attach_volume(api::AttachRequest{"a", "other"}), kConflict, "--force");
+  EXPECT_TRUE(attach_standby().is_standby);
+}
+
+TEST_F(AttachmentsTest, RestartResumesNeitherAReleasedNorADetachedAttachment) {
+  wire::Lease lease = attach_volume();
+  release_host("host");
+  EXPECT_ERROR(restart(lease, /*has_predecessor_exited=*/true), kConflict, "expected_lease_epoch");
+  lease = attach_volume({.volume_name = "a", .holder = "host", .is_forced = true});
+  detach_volume(make_report(lease, 1));
+  EXPECT_ERROR(restart(lease, /*has_predecessor_exited=*/true), kConflict, "has ended");
+}
+
+// A holder takes a later lease with its own attach_epoch for a repair, and waits for a controller.
+TEST_F(AttachmentsTest, RepairAfterAReleaseDoesNotNameTheReleasedAttachment) {
+  const wire::Lease lease = attach_volume();
+  release_host("host");
+  const std::optional<LeaseEpoch> attach_epoch = run_planner(1s).at(0).stripes[0].attach_epoch;
+  ASSERT_TRUE(attach_epoch);
+  EXPECT_NE(attach_epoch, lease.lease_epoch);
+}
+
+TEST_F(AttachmentsTest, HostIsNeitherItsOwnStandbyNorTheDestinationOfItsOwnMigration) {
+  const api::AttachRequest request{.volume_name = "a", .holder = "host", .is_standby = true};
+  const wire::Lease lease = attach_volume();
+  EXPECT_ERROR(attach_volume(request), kConflict, "without --standby");
+  detach_volume(make_report(lease, 1));
+  hand_over_lease();
+  EXPECT_ERROR(attach_volume(request), kConflict, "is the source");
+}
+
+TEST_F(AttachmentsTest, SourceFencesASilentDestinationAfterSixSeconds) {
+  wire::LeaseReport report = make_standby_report(hand_over_lease(), /*has_requests=*/true);
+  send_report(report);
+  run_planner(5s);
+  EXPECT_EQ(get_lease().holder, "agent@destination/1");
+  run_planner(1s);
+  EXPECT_EQ(get_lease().holder, "host");
+}
+
+TEST_F(AttachmentsTest, SourceContinuesWithinEightSecondsIfTheDestinationFailsAfterOneReport) {
+  send_report(make_standby_report(hand_over_lease(), /*has_requests=*/true));
+  send_report(make_clean_report(build_lease(get_context(), state.get_volume("a")), 1));
+  run_planner(6s);
+  EXPECT_EQ(get_lease().holder, "agent@destination/1");
+  run_planner(1s);
+  EXPECT_EQ(get_lease().holder, "host");
 }
 
 }  // namespace

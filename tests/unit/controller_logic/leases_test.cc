@@ -236,5 +236,15 @@ TEST_F(LeasesTest, ReportWithAWrongStripeCountIsRejected) {
   EXPECT_ERROR(send_report(report), kInvalidArgument, "has 3 stripes; expected 2");
 }
 
+TEST_F(LeasesTest, ReportWithAWrongStripeCountRevealsNoNameToAnotherHost) {
+  api::HolderReport report{make_clean_report(attach_volume(), 1)};
+  report.report.stripes.emplace_back();
+  Context context = get_context();
+  context.host_name = "other";
+  EXPECT_TRUE(plan_reports(context, {&report, 1}).empty());
+  EXPECT_TRUE(build_lease_update(context, report).is_fenced);
+  EXPECT_TRUE(plan_detach(context, report.report).empty());
+}
+
 }  // namespace
 }  // namespace keel::controller

@@ -23,6 +23,7 @@ class PlannerTest : public LogicTest {
   // Acts as the engine of `lease`: swaps every candidate in, then reports all stripes clean.
   void finish_repair(const wire::Lease& lease) {
     wire::LeaseReport report = make_clean_report(lease, ++report_number);
+    report.is_exclusive = true;
     for (const wire::StripeGrant& grant : lease.stripes)
       if (grant.capability.has_candidate())
         report.stripes[grant.capability.stripe_index].swap_membership_version =

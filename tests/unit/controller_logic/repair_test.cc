@@ -195,7 +195,8 @@ TEST_F(RepairTest, RemovalOfADownNodeReplacesItsMembersAtOnce) {
 
 TEST_F(RepairTest, DetachedVolumeIsHeldOnlyWhileThereIsWork) {
   add_nodes(3);
-  const wire::LeaseReport report = attach_degraded_volume();
+  wire::LeaseReport report = attach_degraded_volume();
+  report.is_releasable = true;
   silent_nodes = {0};
   advance_time(policy.node_timeout);
   detach_volume(report);

@@ -2,6 +2,8 @@
 
 #include "common/base/geometry.h"
 #include "control_plane/controller/logic/access/tenants.h"
+#include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "unit/controller_logic/planner_fixture.h"
@@ -91,8 +93,9 @@ class SnapshotTest : public PlannerTest {
 TEST_F(SnapshotTest, IsPendingUntilOneReportHasItOnEveryStripe) {
   const Revision revision = state.get_revision();
   request_snapshot("first");
-  EXPECT_THAT(list_lease_events(state, "host", revision).volume_ids, ElementsAre(lease.volume_id));
-  EXPECT_THAT(list_lease_events(state, "host", state.get_revision()).volume_ids, IsEmpty());
+  EXPECT_THAT(list_lease_events(get_context(), "host", revision).volume_ids,
+              ElementsAre(lease.volume_id));
+  EXPECT_THAT(list_lease_events(get_context(), "host", state.get_revision()).volume_ids, IsEmpty());
   EXPECT_ERROR(request_snapshot("second"), kBusy, "is pending");
   EXPECT_ERROR(create_clone(), kConflict, "is pending");
   EXPECT_ERROR(attach_volume("a@first"), kConflict, "is pending");
@@ -387,6 +390,24 @@ TEST_F(SnapshotTest, ReaderOfASilentHolderDoesNotBlockADrain) {
 }
 
 // The volume is detached, and has the snapshots "first" and "second".
+TEST_F(SnapshotTest, OnlyAnAssignedHostLearnsOfTheRequest) {
+  request_snapshot("first");
+  Context context = get_context();
+  EXPECT_THAT(list_lease_events(context, "host", {}).volume_ids, ElementsAre(lease.volume_id));
+  context.host_name = "other";
+  EXPECT_THAT(list_lease_events(context, "host", {}).volume_ids, IsEmpty());
+}
+
+// A clone's own writes would have lower sequences than such a snapshot.
+TEST_F(SnapshotTest, SequenceOfALaterLeaseDoesNotCompleteIt) {
+  request_snapshot("first");
+  wire::LeaseReport report = make_snapshot_report();
+  report.stripes[1].snapshot.sequence =
+      get_first_of_epoch<Sequence>(get_successor(lease.lease_epoch));
+  send_report(report);
+  EXPECT_TRUE(get_info("first").is_pending);
+}
+
 class RollbackTest : public SnapshotTest {
  protected:
   RollbackTest() {
@@ -395,7 +416,11 @@ class RollbackTest : public SnapshotTest {
     release_lease();
   }
 
-  void release_lease() { detach_volume(make_clean_report(lease, ++report_number)); }
+  void release_lease() {
+    wire::LeaseReport report = make_clean_report(lease, ++report_number);
+    report.is_releasable = true;
+    detach_volume(report);
+  }
 
   api::RollbackRequest make_request(const std::string& name) {
     const api::SnapshotInfo snapshot = get_info(name);
@@ -442,6 +467,87 @@ TEST_F(RollbackTest, AttachmentWhoseLeaseHasEndedStillPreventsIt) {
   start_lease(volume, HolderKind::kRepair, "controller");
   ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
   EXPECT_ERROR(execute_rollback(make_request("first")), kConflict, "is attached to \"host\"");
+}
+
+TEST_F(RollbackTest, WaitsUntilARepairLeaseHasFencedAReleasedHolder) {
+  attach_volume();
+  execute_plan([](const Context& context) { return plan_release(context.state, "host"); });
+  silent_nodes.insert(get_node_index(get_stripe().members[wire::kWitnessSlot].store_id));
+  advance_time(policy.node_timeout);
+  EXPECT_ERROR(execute_rollback(make_request("first")), kBusy, "previous holder");
+
+  wire::LeaseReport report = make_clean_report(run_planner(1s).at(0), ++report_number);
+  send_report(report);
+  EXPECT_ERROR(execute_rollback(make_request("first")), kBusy, "previous holder");
+  report.is_exclusive = true;
+  report.report_number = ++report_number;
+  send_report(report);
+  execute_rollback(make_request("first"));
+}
+
+// A restore leaves such a volume if it replays a rollback whose members no node had created.
+TEST_F(RollbackTest, VolumeWithoutMembersNeedsNoFencing) {
+  execute_rollback(make_request("second"));
+  VolumeRecord volume = state.get_volume("a");
+  volume.lease.is_takeover = true;
+  for (StripeRecord& stripe : volume.stripes)
+    for (Member& member : stripe.members) member.is_lost = true;
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  execute_rollback(make_request("first"));
+  EXPECT_NE(state.get_volume("a").volume_id, volume.volume_id);
+}
+
+// A restore leaves the attachment of an unclaimed volume without a holder's name.
+TEST_F(RollbackTest, SuspendedAttachmentDoesNotResumeOnThePredecessor) {
+  lease = attach_volume();
+  VolumeRecord volume = state.get_volume("a");
+  end_lease(volume, /*is_releasable=*/true);
+  volume.lease.former_holder.clear();
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  execute_rollback(make_request("first"));
+  wire::LeaseReport report = make_clean_report(lease, ++report_number);
+  report.attach_epoch = lease.lease_epoch;
+  report.suspension = {lease.holder};
+  EXPECT_TRUE(send_report(report).is_fenced);
+}
+
+TEST_F(RollbackTest, SalvageCoversThePredecessors) {
+  execute_rollback(make_request("first"));
+  const std::size_t survivor_index = get_node_index(get_stripe().members[0].store_id);
+  for (std::size_t index = 0; index < nodes.size(); ++index)
+    if (index != survivor_index) wipe_node(index);
+  execute_plan(
+      [&](const Context& context) { return plan_salvage(context, state.get_volume("a")); });
+  for (const VolumeRecord* record : state.list_lineage(state.get_volume("a")))
+    EXPECT_EQ(describe_volume(get_context(), *record).stripes[0].health, api::Health::kDegraded);
+}
+
+TEST_F(RollbackTest, StartedDeletionRefusesWhatWouldInterruptIt) {
+  execute_rollback(make_request("first"));
+  const auto plan_volume_deletion = [id = state.get_volume("a").volume_id](const Context& context) {
+    return plan_delete(context, id, /*deletes_snapshots=*/true);
+  };
+  ASSERT_TRUE(commit_transaction(plan_volume_deletion(get_context())));
+  EXPECT_ERROR(attach_volume(), kConflict, "is being deleted");
+  EXPECT_ERROR(attach_volume("a@first"), kConflict, "is being deleted");
+  EXPECT_ERROR(request_snapshot("third"), kConflict, "is being deleted");
+  EXPECT_ERROR(execute_rollback(make_request("first")), kConflict, "is being deleted");
+  execute_plan(plan_volume_deletion);
+  EXPECT_THAT(state.get_volumes(), IsEmpty());
+}
+
+TEST_F(RollbackTest, BitmapsOutliveTheDeletionOfAnIntermediatePredecessor) {
+  execute_rollback(make_request("first"));
+  for (const std::string name : {"temporary1", "temporary2"}) {
+    lease = attach_volume();
+    take_snapshot(name);
+    release_lease();
+    execute_rollback(make_request(name));
+    delete_snapshot(name);
+  }
+  lease = attach_volume();
+  take_snapshot("third");
+  EXPECT_THAT(list_base_names("a@third"), ElementsAre("first"));
 }
 
 TEST_F(RollbackTest, PredecessorIsNeitherListedNorChangedAndTakesNoQuota) {

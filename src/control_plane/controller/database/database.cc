@@ -173,6 +173,8 @@ void Database::execute_poll(const Planner& plan, const Reader& read) {
   execute_request(plan, read);
 }
 
+void Database::wait_for_other_caches() { std::this_thread::sleep_for(kReadLagMax); }
+
 void Database::read_cached_state(const std::function<void(const ClusterState&)>& read) {
   std::shared_lock lock(mutex_);
   // Few threads authenticate all requests, so a timeout for each call would add up in their queue.
@@ -198,6 +200,8 @@ void Database::catch_up_with_head() {
     const std::shared_lock lock(mutex_);
     return state_.get_revision();
   }();
+  // The cache is known to include only what was committed before the read started.
+  const TimePoint read_time = BootClock::now();
   const EtcdRange head = etcd_.read_range(head_key_);
   if (head.revision < cached_revision) {
     needs_snapshot_ = true;
@@ -211,7 +215,7 @@ void Database::catch_up_with_head() {
     const std::unique_lock lock(mutex_);
     state_.restart_observation(now);
   }
-  last_synchronization_time_ = now;
+  last_synchronization_time_ = read_time;
 }
 
 void Database::wait_for_revision(Revision revision) {

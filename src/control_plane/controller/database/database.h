@@ -56,6 +56,8 @@ class Database {
   void execute_booking(const Planner& plan, const std::function<void()>& extend_plan);
 
   void read_recent_state(const Reader& read) { execute_poll({}, read); }
+  // Returns once no controller starts an execute_ call on a cache that lacks the earlier commits.
+  static void wait_for_other_caches();
   // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
   // It waits for the first load only just after the start, and later throws at once.
   void read_cached_state(const std::function<void(const ClusterState&)>& read);

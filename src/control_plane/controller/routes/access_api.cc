@@ -69,12 +69,14 @@ std::string AccessApi::revoke_token(const ApiRequest& request) {
                 "a token cannot revoke itself; create another with the role admin, and use that");
   }
   const auto configured = authenticator_.get_configured_tokens();
-  return execute_plan(
+  std::string reply = execute_plan(
       request,
       [&](const Context& context) { return plan_token_revocation(context, *configured, sha256); },
       [&](const Context& context) {
         request.audit_object = context.state.get_tokens().at(sha256).info.name;
       });
+  Database::wait_for_other_caches();
+  return reply;
 }
 
 std::string AccessApi::change_tenant(TenantPlanner plan, const ApiRequest& request) {

@@ -184,11 +184,12 @@ std::string Api::report_leases(const ApiRequest& request) {
 
 // Every holder polls this. A stale digest only delays a report, and shards fence by themselves.
 std::string Api::show_lease_digest(const ApiRequest& request) {
-  api::LeaseDigest digest;
-  database_.read_recent_state([&](const Context& context) {
-    digest = compute_lease_digest(context.state, get_parameter(request, "holder"));
-  });
-  return api::encode_json(digest);
+  return execute_request(
+      request, {},
+      [&](const Context& context) {
+        return compute_lease_digest(context.state, get_parameter(request, "holder"));
+      },
+      &Database::execute_poll);
 }
 
 std::string Api::detach_volume(const ApiRequest& request) {

@@ -115,7 +115,7 @@ std::string SnapshotApi::watch_leases(const ApiRequest& request) {
   const Revision after_revision{get_integer_parameter(request, "after_revision", UINT64_MAX)};
   api::LeaseEvents lease_events;
   database_.read_recent_state([&](const Context& context) {
-    lease_events = list_lease_events(context.state, holder, after_revision);
+    lease_events = list_lease_events(scope_context(context, request), holder, after_revision);
     // The cache cannot change during this function, so no event is lost.
     if (lease_events.volume_ids.empty()) events_.add_listener(holder, request.hold_response());
   });

@@ -15,7 +15,7 @@ namespace {
 
 void check_attach_conditions(const VolumeRecord& volume, const api::AttachRequest& request) {
   const LeaseRecord& lease = volume.lease;
-  const bool is_held = lease.holder_kind == HolderKind::kClient;
+  const std::string_view holder = lease.get_attachment_holder();
   if (request.is_standby && (request.is_forced || request.expected_lease_epoch)) {
     throw Error(StatusCode::kInvalidArgument,
                 "is_standby excludes is_forced and expected_lease_epoch");
@@ -24,23 +24,27 @@ void check_attach_conditions(const VolumeRecord& volume, const api::AttachReques
   if (request.expected_volume_id && *request.expected_volume_id != volume.volume_id)
     refuse_attach(volume, "it was rolled back, or deleted and created again");
   if (const std::optional<LeaseEpoch> epoch = request.expected_lease_epoch) {
-    if (epoch == lease.attach_epoch || is_standby_attachment(lease, epoch)) return;
+    if (is_active_attachment(lease, epoch) || is_standby_attachment(lease, epoch)) return;
+    if (epoch == lease.attach_epoch) refuse_attach(volume, "that attachment has ended");
     refuse_attach(volume,
                   fmt::format("expected_lease_epoch={}, but its latest attach has lease_epoch={}",
                               to_integer(*epoch), to_integer(lease.attach_epoch)));
   }
   if (request.is_standby) {
     if (volume.is_reader) refuse_attach(volume, "a snapshot has no standby; attach a clone of it");
-    if (!is_held) refuse_attach(volume, "no other client has it; attach it without --standby");
+    if (get_source_holder(lease) == request.holder)
+      refuse_attach(volume, api::kSourceAsDestinationReason);
+    if (holder.empty() || holder == request.holder)
+      refuse_attach(volume, "no other client has it; attach it without --standby");
     if (lease.standby && lease.standby->holder != request.holder) {
       refuse_attach(volume, fmt::format("it is in standby on \"{}\"; detach it there, or run `keel "
                                         "host release` if that host is dead",
                                         lease.standby->holder));
     }
-  } else if (is_held && !request.is_forced) {
+  } else if (!holder.empty() && !request.is_forced) {
     refuse_attach(volume, fmt::format("it is attached to \"{}\"; detach it there, or use --force "
                                       "to fence that holder",
-                                      lease.holder));
+                                      holder));
   }
 }
 
@@ -94,6 +98,12 @@ bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> a
   return lease.standby && lease.standby->attach_epoch == attach_epoch;
 }
 
+std::optional<std::string_view> get_source_holder(const LeaseRecord& lease) {
+  if (!lease.standby) return std::nullopt;
+  return lease.standby->is_source ? std::string_view{lease.standby->holder}
+                                  : lease.get_attachment_holder();
+}
+
 void start_attachment(VolumeRecord& volume, const api::AttachRequest& request) {
   check_attach_conditions(volume, request);
   LeaseRecord& lease = volume.lease;
@@ -119,6 +129,17 @@ void end_attachment(VolumeRecord& volume, bool is_releasable) {
   if (!standby) return;
   start_lease(volume, HolderKind::kClient, standby->holder);
   lease.attach_epoch = standby->attach_epoch;
+}
+
+// The next repair's views must not carry the attach_epoch of the revoked attachment, because its
+// holder would take them for an interruption.
+void revoke_attachment(VolumeRecord& volume) {
+  LeaseRecord& lease = volume.lease;
+  if (!lease.standby && lease.get_last_epoch() != kLeaseEpochMax) {
+    start_lease(volume, HolderKind::kClient, "");
+    lease.attach_epoch = lease.epoch;
+  }
+  end_attachment(volume, /*is_releasable=*/false);
 }
 
 void remove_standby(VolumeRecord& volume) {
@@ -172,10 +193,7 @@ Transaction plan_release(const ClusterState& state, std::string_view host) {
     if (volume.lease.standby && is_holder_on_host(volume.lease.standby->holder, host)) {
       remove_standby(volume);
     } else {
-      // The holder may have failed over without reporting it, which only a repair lease finds out.
-      for (StripeRecord& stripe : volume.stripes)
-        stripe.is_clean &= volume.lease.holder_kind != HolderKind::kClient;
-      end_attachment(volume, /*is_releasable=*/false);
+      revoke_attachment(volume);
     }
     transaction.push_back(state.make_write(std::move(volume)));
     if (transaction.size() == kTransactionVolumeCountMax) break;

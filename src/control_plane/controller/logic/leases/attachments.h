@@ -14,11 +14,15 @@ namespace keel::controller {
 // Returns whether the attachment has the lease, or gets it on request.
 bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
 bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
+// Returns the holder that a live migration started from, whether or not it has the lease.
+std::optional<std::string_view> get_source_holder(const LeaseRecord& lease);
 
 // Starts the attachment that `request` asks for. Throws Error if its conditions do not hold.
 void start_attachment(VolumeRecord& volume, const api::AttachRequest& request);
 // Ends the active attachment. The one in standby, if any, gets the lease.
 void end_attachment(VolumeRecord& volume, bool is_releasable);
+// The same for a holder that may still be running, which the next lease fences.
+void revoke_attachment(VolumeRecord& volume);
 void remove_standby(VolumeRecord& volume);
 
 // Returns the next writes for those of `reports` that have a suspension.

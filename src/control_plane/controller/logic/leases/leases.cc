@@ -11,7 +11,9 @@
 #include "control_plane/controller/logic/metering/io_account.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -86,30 +88,27 @@ std::vector<wire::StripeGrant> build_grants(const Context& context, const Volume
 std::vector<wire::BaseSnapshot> list_base_snapshots(const ClusterState& state,
                                                     const VolumeRecord& reader) {
   std::vector<wire::BaseSnapshot> bases;
-  const VolumeRecord* child = &reader;
-  while (const VolumeRecord* parent = state.find_volume(child->origin->volume_id)) {
-    for (const auto& [snapshot_id, snapshot] : state.get_snapshots(parent->volume_id)) {
-      if (snapshot_id > child->origin->snapshot_id || snapshot_id == reader.origin->snapshot_id)
-        break;
+  for (const auto& [volume_id, last_snapshot_id] : list_base_ranges(state, *reader.origin)) {
+    for (const auto& [snapshot_id, snapshot] : state.get_snapshots(volume_id)) {
+      if (snapshot_id > last_snapshot_id || snapshot_id == reader.origin->snapshot_id) break;
       bases.push_back({.snapshot_id = snapshot_id, .name = snapshot.name});
       for (const SnapshotStripe& stripe : snapshot.stripes)
         bases.back().sequences.push_back(stripe.sequence);
     }
-    if (parent->get_lineage_id() == parent->volume_id) break;
-    child = parent;
   }
   std::ranges::sort(bases, {}, &wire::BaseSnapshot::snapshot_id);
   return bases;
 }
 
 // Returns the volume if `report` is from its current holder.
-const VolumeRecord* find_held_volume(const ClusterState& state, const wire::LeaseReport& report) {
-  const VolumeRecord* volume = state.find_volume(report.volume_id);
+const VolumeRecord* find_held_volume(const Context& context, const wire::LeaseReport& report) {
+  const VolumeRecord* volume = context.state.find_volume(report.volume_id);
   if (volume == nullptr || volume->lease.holder_kind == HolderKind::kNone ||
       volume->lease.epoch != report.lease_epoch) {
     return nullptr;
   }
   if (!report.stripes.empty() && report.stripes.size() != volume->stripes.size()) {
+    if (!context.is_visible(*volume)) return nullptr;
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("the report of volume \"{}\" has {} stripes; expected {}", volume->name,
                             report.stripes.size(), volume->stripes.size()));
@@ -198,6 +197,9 @@ Transaction plan_attach(const Context& context, const api::AttachRequest& reques
   api::check_protocol_version(request.holder, request.protocol_version.value());
   api::validate_name("request_id", request.request_id.value_or(""));
   VolumeRecord volume = get_attachment_record(context, request);
+  check_not_deleting(context.state, volume.is_reader
+                                        ? *context.state.find_volume(volume.origin->volume_id)
+                                        : volume);
   const bool is_new_reader = context.state.find_volume(volume.volume_id) == nullptr;
   LeaseRecord& lease = volume.lease;
   std::vector<std::string>& request_ids = lease.attach_request_ids;
@@ -266,7 +268,7 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
   for (const auto& [report, grants_revision, activity, claim] : reports) {
     // The holder repeats its whole report once it has the grants of the verified volume.
     if (state.precedes_restore(grants_revision)) continue;
-    const VolumeRecord* current = find_held_volume(state, report);
+    const VolumeRecord* current = find_held_volume(context, report);
     if (current == nullptr || !context.is_visible(*current) ||
         report.report_number < current->lease.report_number)
       continue;
@@ -295,7 +297,7 @@ api::LeaseUpdate build_lease_update(const Context& context, const api::HolderRep
   if (report.grants_revision > state.get_revision() || state.get_nodes().empty()) return update;
   const std::optional<wire::Suspension>& suspension = report.report.suspension;
   const VolumeRecord* volume = state.find_volume(update.volume_id);
-  const bool is_held = find_held_volume(state, report.report) != nullptr;
+  const bool is_held = find_held_volume(context, report.report) != nullptr;
   if (state.is_restoring()) {
     update.needs_claim = !report.claim && !(suspension && suspension->is_standby) &&
                          needs_claim(state, update.volume_id, update.lease_epoch);
@@ -343,12 +345,14 @@ bool has_urgent_grants(const VolumeRecord& volume) {
   return volume.is_snapshot_pending || lease.is_handover_requested() || is_unreported_next_lease;
 }
 
-api::LeaseEvents list_lease_events(const ClusterState& state, const std::string& holder,
+api::LeaseEvents list_lease_events(const Context& context, const std::string& holder,
                                    Revision after_revision) {
+  const ClusterState& state = context.state;
   api::LeaseEvents events{.revision = state.get_revision()};
   for (const VolumeId volume_id : state.get_held_volume_ids(holder)) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
-    if (has_urgent_grants(volume) && volume.stripes.front().grant_revision > after_revision)
+    if (has_urgent_grants(volume) && context.is_visible(volume) &&
+        volume.stripes.front().grant_revision > after_revision)
       events.volume_ids.push_back(volume_id);
   }
   return events;
@@ -361,7 +365,7 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
   VolumeRecord volume = *current;
   const bool has_new_io = add_reported_io(volume, report);
   Transaction transaction;
-  if (find_held_volume(state, report) != nullptr) {
+  if (find_held_volume(context, report) != nullptr) {
     if (volume.is_reader) return state.make_deletion(volume);
     apply_report(state, report, volume, transaction);
     volume.lease.holder_kind == HolderKind::kRepair ? end_lease(volume, report.is_releasable)

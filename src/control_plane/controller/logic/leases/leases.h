@@ -20,7 +20,7 @@ api::LeaseUpdate build_lease_update(const Context& context, const api::HolderRep
 api::LeaseDigest compute_lease_digest(const ClusterState& state, const std::string& holder);
 // Returns whether a user or a request waits until the holder has the volume's grants.
 bool has_urgent_grants(const VolumeRecord& volume);
-api::LeaseEvents list_lease_events(const ClusterState& state, const std::string& holder,
+api::LeaseEvents list_lease_events(const Context& context, const std::string& holder,
                                    Revision after_revision);
 
 Transaction plan_detach(const Context& context, const wire::LeaseReport& report);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
@@ -206,10 +207,15 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
   if (volume.is_predecessor()) info.successor = context.state.get_current_volume(volume).name;
   if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
   info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
-  if (volume.lease.holder_kind == HolderKind::kClient) info.holder = volume.lease.holder;
+  if (const std::string_view holder = volume.lease.get_attachment_holder(); !holder.empty())
+    info.holder = holder;
   if (volume.lease.attach_epoch != LeaseEpoch{} && !volume.lease.has_attachment_ended)
     info.attach_epoch = volume.lease.attach_epoch;
-  if (volume.lease.standby) info.standby_holder = volume.lease.standby->holder;
+  if (const std::optional<StandbyRecord>& standby = volume.lease.standby) {
+    info.standby_holder = standby->holder;
+    info.standby_attach_epoch = standby->attach_epoch;
+    info.source_holder = get_source_holder(volume.lease);
+  }
   for (const StripeRecord& stripe : volume.stripes)
     info.health = std::max(info.health, get_stripe_health(context, volume, stripe));
   return info;

@@ -20,9 +20,12 @@ constexpr Duration kIdleLeaseTimeout = 3s;
 constexpr Duration kReleaseTimeout = 15s;
 // Bounds the time of one plan after a large failure. The next plan continues behind these volumes.
 constexpr std::size_t kVisitedVolumeCountMax = 1000;
-// The source of a live migration waits this long for a silent destination. In that time, the shards
-// answer the query about the destination in their heartbeats.
-constexpr Duration kHandoverTimeout = 3s;
+// The source of a live migration waits this long for the report of a silent destination, which
+// covers the destination's failover to another controller. In that time, the shards answer the
+// query about the destination in their heartbeats.
+constexpr Duration kHandoverTimeout = 6s;
+// A destination that has reported, but not handed over, is asked again after this long.
+constexpr Duration kHandoverQueryDelay = 1s;
 
 bool is_holder_active(const Context& context, const VolumeRecord& volume, Duration timeout) {
   const auto is_recent = [&](const HolderSilence& silence) {
@@ -44,14 +47,16 @@ std::optional<VolumeRecord> plan_return_to_source(const Context& context,
                                                   const VolumeRecord& volume, Duration elapsed) {
   const LeaseRecord& lease = volume.lease;
   if (!lease.standby || !lease.standby->is_source || !lease.standby->has_requests ||
-      elapsed < kHandoverTimeout || lease.get_last_epoch() == kLeaseEpochMax) {
+      lease.get_last_epoch() == kLeaseEpochMax) {
     return std::nullopt;
   }
   VolumeRecord changed = volume;
-  if (lease.holder_kind == HolderKind::kClient) {
-    if (!std::exchange(changed.lease.is_report_requested, true)) return changed;
-    if (is_holder_active(context, volume, kHandoverTimeout)) return std::nullopt;
-  }
+  const bool is_client = lease.holder_kind == HolderKind::kClient;
+  if (is_client && !std::exchange(changed.lease.is_report_requested, true))
+    return elapsed < kHandoverQueryDelay ? std::nullopt : std::optional{changed};
+  if (elapsed < kHandoverTimeout ||
+      (is_client && is_holder_active(context, volume, kHandoverTimeout)))
+    return std::nullopt;
   end_attachment(changed, /*is_releasable=*/false);
   return changed;
 }

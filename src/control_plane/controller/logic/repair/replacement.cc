@@ -198,6 +198,11 @@ void cancel_moves(const Context& context, VolumeRecord& volume) {
 
 bool has_repair_work(const Context& context, const VolumeRecord& volume) {
   if (has_waiting_reader(context, volume)) return true;
+  const auto has_quorum = [&](const StripeRecord& stripe) {
+    return absl::c_count_if(stripe.members,
+                            [&](const Member& member) { return context.is_live(member); }) >= 2;
+  };
+  if (volume.lease.needs_fencing() && absl::c_all_of(volume.stripes, has_quorum)) return true;
   return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
     if (const auto& candidate = stripe.candidate) {
       return context.is_reachable(candidate->member) &&

@@ -26,7 +26,8 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
 // Removes the volume's destinations, and the candidates that only serve them.
 void cancel_moves(const Context& context, VolumeRecord& volume);
 
-// Returns whether a lease holder could improve one of the volume's stripes now.
+// Returns whether a lease holder could improve one of the volume's stripes now, or fence a previous
+// holder.
 bool has_repair_work(const Context& context, const VolumeRecord& volume);
 
 }  // namespace keel::controller

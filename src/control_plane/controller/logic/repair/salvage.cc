@@ -1,6 +1,6 @@
 #include "control_plane/controller/logic/repair/salvage.h"
 
-#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
@@ -47,20 +47,8 @@ void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& 
   stripe.raise_membership_version();
 }
 
-// The tenant must not continue on a disk whose contents may have changed, so the attachment ends as
-// if another client had attached and crashed.
-void fence_attachment(VolumeRecord& volume) {
-  start_lease(volume, HolderKind::kClient, "");
-  volume.lease.attach_epoch = volume.lease.epoch;
-  volume.lease.standby.reset();
-  volume.lease.has_attachment_ended = true;
-  end_lease(volume, /*is_releasable=*/false);
-}
-
-}  // namespace
-
-std::vector<api::LostStripe> list_lost_stripes(const Context& context, const VolumeRecord& volume) {
-  check_writable(volume);
+std::vector<api::LostStripe> list_record_stripes(const Context& context,
+                                                 const VolumeRecord& volume) {
   std::vector<api::LostStripe> lost_stripes;
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index) {
     const StripeRecord& stripe = volume.stripes[index];
@@ -68,6 +56,7 @@ std::vector<api::LostStripe> list_lost_stripes(const Context& context, const Vol
       continue;
     api::LostStripe& lost = lost_stripes.emplace_back();
     lost.stripe_index = index;
+    if (volume.is_predecessor()) lost.predecessor = volume.name;
     const std::optional<std::uint32_t> slot = find_surviving_slot(context, stripe);
     if (!slot) continue;
     lost.node_name = context.state.get_store(stripe.members[*slot].store_id).node_name;
@@ -80,16 +69,35 @@ std::vector<api::LostStripe> list_lost_stripes(const Context& context, const Vol
   return lost_stripes;
 }
 
-Transaction plan_salvage(const Context& context, const VolumeRecord& current) {
-  std::vector<api::LostStripe> stripes = list_lost_stripes(context, current);
+Transaction plan_record_salvage(const Context& context, const VolumeRecord& current) {
+  std::vector<api::LostStripe> stripes = list_record_stripes(context, current);
   std::erase_if(stripes, [](const api::LostStripe& stripe) { return !stripe.node_name; });
   if (stripes.empty()) return {};
   VolumeRecord volume = current;
   Placer placer(context);
   for (const api::LostStripe& stripe : stripes)
     replace_lost_members(context, placer, volume, stripe.stripe_index);
-  fence_attachment(volume);
+  // The tenant must not continue on a disk whose contents may have changed.
+  volume.lease.standby.reset();
+  revoke_attachment(volume);
   return {context.state.make_write(std::move(volume)), context.state.make_admission_write()};
+}
+
+}  // namespace
+
+std::vector<api::LostStripe> list_lost_stripes(const Context& context, const VolumeRecord& volume) {
+  check_writable(volume);
+  std::vector<api::LostStripe> stripes;
+  for (const VolumeRecord* record : context.state.list_lineage(volume))
+    std::ranges::move(list_record_stripes(context, *record), std::back_inserter(stripes));
+  return stripes;
+}
+
+Transaction plan_salvage(const Context& context, const VolumeRecord& current) {
+  check_writable(current);
+  for (const VolumeRecord* record : context.state.list_lineage(current))
+    if (Transaction writes = plan_record_salvage(context, *record); !writes.empty()) return writes;
+  return {};
 }
 
 }  // namespace keel::controller

@@ -8,6 +8,7 @@
 
 namespace keel::controller {
 
+// Both cover the predecessors too, and each record takes a transaction.
 std::vector<api::LostStripe> list_lost_stripes(const Context& context, const VolumeRecord& volume);
 
 // Makes the surviving replica of each lost stripe authoritative, and fences the volume's holder.

@@ -13,6 +13,13 @@
 namespace keel::controller {
 namespace {
 
+// Returns whether two members of one of the volume's stripes could still serve a holder.
+bool can_serve_holder(const VolumeRecord& volume) {
+  return std::ranges::any_of(volume.stripes, [](const StripeRecord& stripe) {
+    return std::ranges::count_if(stripe.members, &Member::is_lost) < 2;
+  });
+}
+
 void check_rollback(const VolumeRecord& volume, const api::RollbackRequest& request) {
   if (volume.volume_id != request.volume_id) {
     throw Error(
@@ -27,6 +34,15 @@ void check_rollback(const VolumeRecord& volume, const api::RollbackRequest& requ
                 fmt::format("volume \"{}\" is attached to \"{}\"; detach it before the rollback, "
                             "or run `keel host release` if that host is dead",
                             volume.name, holder));
+  }
+  // The successor has other members, so its leases fence no holder of this record.
+  if (volume.lease.needs_fencing() && can_serve_holder(volume)) {
+    throw Error(
+        StatusCode::kBusy,
+        fmt::format("the previous holder of volume \"{}\" is not fenced yet, which needs two "
+                    "members of each stripe; check `keel volume show`, then repeat the "
+                    "rollback, or clone the snapshot instead",
+                    volume.name));
   }
   if (volume.is_snapshot_pending) {
     throw Error(StatusCode::kBusy,
@@ -55,6 +71,7 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   if (volume.lineage && volume.lineage->rollback_request_id == request.request_id) return {};
   check_rollback(volume, request);
   const SnapshotRecord& snapshot = get_target_snapshot(state, request);
+  check_not_deleting(state, *state.find_volume(snapshot.volume_id));
   check_family_size(state, volume);
   check_replicated(state, snapshot);
 
@@ -63,6 +80,7 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   VolumeRecord successor =
       split_lineage(predecessor, context.generate_id<VolumeId>(), *request.request_id);
   inherit_snapshot(context, snapshot, successor);
+  successor.lineage->base_ranges = list_base_ranges(state, *successor.origin);
   // The predecessor's space counts also if it is deleted, because nodes free it only later.
   Placer placer(context);
   placer.refit_volume(volume, predecessor);
@@ -84,6 +102,20 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
 const VolumeRecord& get_rollback_volume(const Context& context,
                                         const api::RollbackRequest& request) {
   return context.state.get_current_volume(select_volume(context, "", request.snapshot_volume_id));
+}
+
+std::vector<SnapshotRange> list_base_ranges(const ClusterState& state, const OriginRecord& origin) {
+  const VolumeRecord* parent = state.find_volume(origin.volume_id);
+  if (parent == nullptr) return {};
+  std::vector<SnapshotRange> ranges;
+  if (parent->lineage) ranges = parent->lineage->base_ranges;
+  if (ranges.empty() && parent->get_lineage_id() != parent->volume_id)
+    ranges = list_base_ranges(state, *parent->origin);
+  std::erase_if(ranges, [&](const SnapshotRange& range) {
+    return state.find_volume(range.volume_id) == nullptr;
+  });
+  ranges.push_back({origin.volume_id, origin.snapshot_id});
+  return ranges;
 }
 
 std::string format_predecessor_name(VolumeId volume_id) {
@@ -110,7 +142,10 @@ VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
   volume.size_bytes = volume.get_granted_allocation().size_bytes;
   volume.interim_allocation.reset();
   volume.overrides.reservation_iops = volume.qos.reservation_iops = 0;
-  volume.lineage = {.lineage_id = volume.get_lineage_id(), .is_predecessor = true};
+  volume.lineage = {.lineage_id = volume.get_lineage_id(),
+                    .is_predecessor = true,
+                    .base_ranges = volume.lineage.value_or(LineageRecord{}).base_ranges};
+  volume.lease.has_attachment_ended = true;
   return successor;
 }
 

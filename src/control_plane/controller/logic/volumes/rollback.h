@@ -15,6 +15,9 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
 const VolumeRecord& get_rollback_volume(const Context& context,
                                         const api::RollbackRequest& request);
 
+// Returns the snapshots of the lineage from which the snapshot `origin` descends, and that one.
+std::vector<SnapshotRange> list_base_ranges(const ClusterState& state, const OriginRecord& origin);
+
 std::string format_predecessor_name(VolumeId volume_id);
 // Turns `volume` into a predecessor, and returns its successor without an origin or stripes.
 VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,

@@ -6,6 +6,7 @@
 #include "control_plane/controller/logic/access/tenants.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -32,6 +33,7 @@ bool is_created(const Context& context, const std::string& name, const std::stri
 
 void check_creation(const ClusterState& state, const VolumeRecord& volume) {
   check_writable(volume);
+  check_not_deleting(state, volume);
   if (count_snapshots(state, volume) >= kSnapshotCountMax) {
     throw Error(StatusCode::kInsufficientCapacity,
                 fmt::format("volume \"{}\" has its maximum of {} snapshots; delete one",
@@ -150,7 +152,14 @@ void check_snapshots_unused(const ClusterState& state, const VolumeRecord& volum
 
 void complete_snapshot(const ClusterState& state, const wire::LeaseReport& report,
                        VolumeRecord& volume, Transaction& transaction) {
-  if (!volume.is_pending(report.get_complete_snapshot_id())) return;
+  // A replica that forks a clone settles its parent up to the snapshot's sequence, which must not
+  // reach the writes of a later holder.
+  const auto has_later_epoch = [&](const wire::StripeReport& stripe) {
+    return get_epoch(stripe.snapshot.sequence) > report.lease_epoch;
+  };
+  if (!volume.is_pending(report.get_complete_snapshot_id()) ||
+      std::ranges::any_of(report.stripes, has_later_epoch))
+    return;
   const std::vector<SnapshotId>& ids = volume.snapshot_ids;
   const SnapshotId previous_id = ids.size() > 1 ? ids[ids.size() - 2] : SnapshotId{};
   SnapshotRecord snapshot = state.get_snapshots(volume.volume_id).at(ids.back());

@@ -175,15 +175,24 @@ Transaction plan_create(const Context& context, const api::CreateVolumeRequest& 
   return transaction;
 }
 
+void check_not_deleting(const ClusterState& state, const VolumeRecord& record) {
+  const VolumeRecord& volume = state.get_current_volume(record);
+  if (!record.is_deleting && !volume.is_deleting) return;
+  throw Error(StatusCode::kConflict,
+              fmt::format("volume \"{}\" is being deleted; if that was interrupted, repeat `keel "
+                          "volume delete --with-snapshots`",
+                          record.is_deleting ? record.name : volume.name));
+}
+
 Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes_snapshots) {
   const VolumeRecord* volume = context.find_volume(volume_id);
   if (volume == nullptr) return {};
   if (!volume->is_predecessor()) check_writable(*volume);
-  if (volume->lease.holder_kind == HolderKind::kClient) {
+  if (const std::string_view holder = volume->lease.get_attachment_holder(); !holder.empty()) {
     throw Error(StatusCode::kConflict,
                 fmt::format("volume \"{}\" is attached to \"{}\"; detach it first, or "
                             "run `keel host release` as an administrator if that host is dead",
-                            volume->name, volume->lease.holder));
+                            volume->name, holder));
   }
   const ClusterState& state = context.state;
   if (const std::size_t snapshot_count = count_snapshots(state, *volume);
@@ -195,6 +204,11 @@ Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes
                     volume->name, snapshot_count));
   }
   check_snapshots_unused(state, *volume);
+  if (count_snapshots(state, *volume) > 0 && !volume->is_deleting) {
+    VolumeRecord marked = *volume;
+    marked.is_deleting = marked.lease.has_attachment_ended = true;
+    return {state.make_write(std::move(marked))};
+  }
   const VolumeRecord& oldest = *state.list_lineage(*volume).front();
   if (!oldest.snapshot_ids.empty())
     return plan_snapshot_deletion(context, oldest.volume_id, oldest.snapshot_ids.back());

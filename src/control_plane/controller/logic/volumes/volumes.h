@@ -33,7 +33,10 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
 // Plans one creation, and throws its refusal.
 Transaction plan_create(const Context& context, const api::CreateVolumeRequest& request);
 
-// A volume that does not exist counts as deleted. Each snapshot takes a transaction.
+// Throws Error with kConflict if the deletion of `record` or of its current volume has started.
+void check_not_deleting(const ClusterState& state, const VolumeRecord& record);
+// A volume that does not exist counts as deleted. Each snapshot takes a transaction, so the volume
+// first gets is_deleting, which excludes whatever could make a later transaction refuse.
 Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes_snapshots = false);
 
 }  // namespace keel::controller

@@ -1,0 +1,46 @@
+# A lease was mistaken for an attachment
+
+Scripts: delete_attached_volume_during_repair, delete_accepts_attached_volume_after_repair, suspended_volume_unprotected,
+released_host_reattaches, released_host_hangs, rollback_refused_after_restore. Found by models that tested the
+controller, the operator's procedures, migration and the restore.
+
+## How it showed
+
+| Trigger | Result |
+|---|---|
+| A host is silent for 30 s while its volume needs a repair | The volume showed no holder, could be deleted, and was attached elsewhere without `--force` |
+| A released host boots again | It took its volumes back |
+| A released host without a controller writes after the next repair lease has begun | The write waited without limit, instead of failing |
+| A volume is detached after the backup, and the backup is restored | Its rollback was refused as attached, and no detach helped |
+
+## Cause
+
+Attachments that outlive their leases came later than the checks. The deletion, the attach, the status and the agent
+still asked who had the lease. In the other direction, a release ended the attachment but kept its `attach_epoch`, which
+a restarted agent could name, and which the next repair's views carried. A restore kept the backup's `former_holder`.
+
+## Fix
+
+- All those checks use `get_attachment_holder` or `is_active_attachment`.
+- A release takes a new epoch as the attachment's name, as a salvage did. Both call `revoke_attachment`. Leaving the
+  epoch out of the repair's grants would not do: the engine would take the repair for an attachment.
+- A restore forgets the holder of a volume that nobody has claimed. It keeps the attachment, because the host may only be
+  down, and no longer reopens one that the backup has as ended.
+
+## What remains
+
+After a restore, the volume of a host that was down counts as detached until that host reports. The backup cannot tell
+it from one that was detached later.
+
+A host that a repair has already suspended sends nothing to the shards. If it is released after that, its requests wait
+until it reaches a controller, and fail then.
+
+## Cost
+
+A release uses one of a volume's lease epochs. A volume of a dead host needs `--force` or a release even if it has been
+repaired since, as the manual always said.
+
+## Tests
+
+`AttachmentsTest.VolumeStaysAttachedAfterARepairHasTakenItsLease`, `RestartResumesNeitherAReleasedNorADetachedAttachment`
+and `RepairAfterAReleaseDoesNotNameTheReleasedAttachment`, and `test_volume_detached_after_the_backup_is_rolled_back`.
