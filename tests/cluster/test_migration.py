@@ -111,6 +111,17 @@ def test_standby_attach_resumes_the_hosts_own_lease(cluster, source):
     source.verify_volume()
 
 
+def test_migration_back_needs_the_detach(cluster, source, destination):
+    for disk in source, destination:
+        disk.verify_volume()
+        assert "detach it here first" in cluster.run_keel(
+            "volume", "attach", "data", "--standby", expected_exit_code=1).stderr
+    cluster.detach_volume("data")
+    source.connect(cluster.attach_volume("data", "--standby"))
+    source.verify_volume()
+    assert "second-host" in get_volume(cluster)["source_holder"]
+
+
 def test_release_of_a_dead_source_lets_the_destination_continue(cluster, destination):
     host = get_volume(cluster)["holder"]
     cluster.run_dev("kill", "agent")

@@ -313,6 +313,8 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   attach_slots_.acquire();
   const absl::Cleanup release_slot = [this] { attach_slots_.release(); };
   const std::optional<VolumeId> volume_id = resolve_name(volume_name);
+  if (options.is_standby && volume_id)
+    lease_client_.check_destination(volume_name.tenant, *volume_id);
   const std::vector<VolumeId> recorded_ids = list_volume_ids(volume_name);
   std::optional<VolumeLock> lock;
   if (volume_id) lock.emplace(*this, *volume_id);
