@@ -1,5 +1,6 @@
 """The steps of a backup and a restore on a development cluster."""
 
+import json
 import shutil
 
 from checked_disk import CheckedDisk
@@ -20,6 +21,17 @@ class Operator:
     def run_restore(self, *flags, **options):
         audit_path = self.cluster.directory / "controller-0/audit.log"
         return self.run_controller("restore", "--audit-log", audit_path, *flags, **options)
+
+    def remove_effect_log(self, edit_line=lambda line: None):
+        """Stops the controller, and leaves its logs as a release without an effect log did."""
+        self.cluster.run_dev("kill", "controller-0")
+        path = self.cluster.directory / "controller-0/audit.log"
+        path.with_name("audit.effects.log").unlink(missing_ok=True)
+        lines = [json.loads(line) for line in path.read_text().splitlines()]
+        for line in lines:
+            line.pop("effect_revision", None)
+            edit_line(line)
+        path.write_text("".join(json.dumps(line) + "\n" for line in lines))
 
     def create_disk(self, name):
         self.cluster.create_volume(name, "8MiB", stripes=4)

@@ -1,7 +1,5 @@
 """A name that passes to another volume never redirects an attachment or a change."""
 
-import json
-
 import nbd
 import pytest
 
@@ -54,13 +52,12 @@ def test_replayed_resize_applies_only_to_the_resized_volume(operator, has_identi
     cluster.create_volume("v", "4MiB")
     operator.run_controller("backup")
     cluster.run_keel("volume", "resize", "grown", "--size=32MiB")
+
+    def remove_identifiers(line):
+        line.pop("object", None)
+        line.get("body", {}).pop("volume_id", None)
     if not has_identifiers:  # As in version 0.1.0.
-        path = cluster.directory / "controller-0/audit.log"
-        events = [json.loads(line) for line in path.read_text().splitlines()]
-        for event in events:
-            event.pop("object", None)
-            event.get("body", {}).pop("volume_id", None)
-        path.write_text("".join(json.dumps(event) + "\n" for event in events))
+        operator.remove_effect_log(remove_identifiers)
 
     operator.restore_and_finish()
     sizes = {name: volume["size_bytes"] for name, volume in operator.get_volumes().items()}

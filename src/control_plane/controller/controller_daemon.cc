@@ -59,9 +59,12 @@ struct ControllerDaemon::Components {
   ListingApi listing_api{database};
   RestoreApi restore_api{database};
   ControllerMetrics metrics{database, api, config.tls};
+  AuditLog audit_log{config.audit_log};
   HttpServer server{{config.listen, std::bind_front(&Authenticator::look_up_token, &authenticator),
-                     config.tls.certificate_file, config.tls.key_file, config.audit_log},
-                    collect_routes()};
+                     config.tls.certificate_file, config.tls.key_file,
+                     std::bind_front(&EffectLog::wait_until_durable, &database.get_effect_log())},
+                    collect_routes(),
+                    audit_log};
   RepairRunner repair_runner{
       {.controller_urls = {config.url.empty() ? server.get_url() : config.url},
        .token = authenticator.get_repair_token(),
@@ -69,7 +72,7 @@ struct ControllerDaemon::Components {
   const std::string name = config.name.empty() ? get_default_name(server.get_url()) : config.name;
   metrics::MetricsServer metrics_server{
       config.metrics_config, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
-  HeartbeatLoop heartbeat_loop{database, name};
+  HeartbeatLoop heartbeat_loop{database, audit_log, name};
   UsageWriter usage_writer{database, api.get_usage_queue()};
   LeaderLoop leader_loop{database, snapshot_events.get_leader_signal(), name,
                          config.compaction_interval,

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 1s;
 
-ControllerHeartbeat build_heartbeat(Database& database) {
+ControllerHeartbeat build_heartbeat(Database& database, AuditLog& audit_log) {
   const auto keys = database.get_cluster_keys_file().get_stored_keys();
   ControllerHeartbeat heartbeat{security::format_hex(keys->get_newest_id())};
   database.read_recent_state([&](const Context& context) {
@@ -21,16 +21,21 @@ ControllerHeartbeat build_heartbeat(Database& database) {
   });
   if (const std::optional<std::string> error = database.get_backup().get_error())
     heartbeat.problems.push_back("its backup_directory is out of date: " + *error);
+  if (const std::optional<std::string> error = database.get_effect_log().get_error())
+    heartbeat.problems.push_back("its effect log is out of date: " + *error);
+  if (const std::optional<std::string> error = audit_log.write_pending_lines())
+    heartbeat.problems.push_back("its audit_log is out of date: " + *error);
   return heartbeat;
 }
 
-void send_heartbeats(const std::stop_token& stop, Database& database, const std::string& name) {
+void send_heartbeats(const std::stop_token& stop, Database& database, AuditLog& audit_log,
+                     const std::string& name) {
   ControllerHeartbeat previous;
   while (!stop.stop_requested()) {
     // This order makes a recent heartbeat prove a recent probe.
     database.get_etcd_monitor().probe_members();
     try {
-      const ControllerHeartbeat heartbeat = build_heartbeat(database);
+      const ControllerHeartbeat heartbeat = build_heartbeat(database, audit_log);
       if (std::exchange(previous, heartbeat) != heartbeat) {
         for (const std::string& problem : heartbeat.problems)
           logging::log_error("the controller has a problem", {{"problem", problem}});
@@ -46,7 +51,7 @@ void send_heartbeats(const std::stop_token& stop, Database& database, const std:
 
 }  // namespace
 
-HeartbeatLoop::HeartbeatLoop(Database& database, std::string name)
-    : thread_(send_heartbeats, std::ref(database), std::move(name)) {}
+HeartbeatLoop::HeartbeatLoop(Database& database, AuditLog& audit_log, std::string name)
+    : thread_(send_heartbeats, std::ref(database), std::ref(audit_log), std::move(name)) {}
 
 }  // namespace keel::controller

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "control_plane/controller/database/database.h"
+#include "control_plane/controller/server/audit_log.h"
 
 namespace keel::controller {
 
@@ -10,7 +11,7 @@ namespace keel::controller {
 class HeartbeatLoop {
  public:
   // `database` must outlive this object.
-  HeartbeatLoop(Database& database, std::string name);
+  HeartbeatLoop(Database& database, AuditLog& audit_log, std::string name);
 
  private:
   std::jthread thread_;

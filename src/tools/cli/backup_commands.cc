@@ -28,6 +28,7 @@ CLI::App& add_file_command(
       [arguments, handle_command = std::move(handle_command)](Format format) {
         const BackupSummary summary = handle_command(
             controller::load_controller_config(arguments->config_file), arguments->backup_file);
+        for (const std::string& warning : summary.warnings) fmt::print(stderr, "{}\n", warning);
         if (format == Format::kJson) {
           return print_json({{"revision", summary.revision},
                              {"record_count", summary.record_count},
@@ -78,9 +79,11 @@ void add_backup_commands(CLI::App& controller) {
       });
   restore
       .add_option("--audit-log", options->audit_logs,
-                  "The controllers' audit logs since the backup, for revocations and resizes")
+                  "The controllers' audit logs, with the effect logs beside them")
       ->type_name("FILE")
       ->required();
+  restore.add_flag("--allow-incomplete-logs", options->allows_incomplete_logs,
+                   "Continue although the audit logs may lack confirmed changes");
   restore.add_flag("--force", options->is_forced, "Replace a database that has volumes");
 }
 

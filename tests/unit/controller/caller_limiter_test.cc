@@ -46,11 +46,13 @@ TEST(CallerLimiterTest, ServerRefusesOnlyTheBusyCallerWhichThenRetries) {
     released.wait();
     return "[]";
   };
+  AuditLog audit_log{""};
   const HttpServer server{
       {parse_endpoint("127.0.0.1:0"),
        [](std::string_view, TokenSource) { return api::TokenInfo{.roles = {api::Role::kAdmin}}; }},
       {{Route::Method::kGet, api::kNodesPath, wait_for_release, CallerLimiter::kTotalCost},
-       {Route::Method::kGet, api::kStatusPath, [](const ApiRequest&) { return "{}"; }}}};
+       {Route::Method::kGet, api::kStatusPath, [](const ApiRequest&) { return "{}"; }}},
+      audit_log};
   const auto connect = [&](const char* caller, Duration retry_timeout) {
     return api::ControlClient{{{server.get_url()}, "token", 1h, retry_timeout, {}, caller}};
   };

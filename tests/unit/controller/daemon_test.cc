@@ -45,7 +45,13 @@ class DaemonTest : public testing::Test {
     send_heartbeats();
   }
 
-  ControlClient& start_controller() { return controllers.emplace_back(config).client; }
+  ControlClient& start_controller() {
+    const std::filesystem::path path = directory.get_path() / std::to_string(controllers.size());
+    create_directory(path);
+    config.audit_log = path / "audit.log";
+    config.backup_directory = path / "backup";
+    return controllers.emplace_back(config).client;
+  }
   ControlClient& get_client() { return controllers.back().client; }
 
   void send_heartbeats() {
@@ -82,8 +88,6 @@ class DaemonTest : public testing::Test {
                           .etcd_urls = {etcd.get_unused_url(), etcd.get_url()},
                           .tokens_file = directory.get_path() / "tokens.toml",
                           .cluster_keys_file = directory.get_path() / "cluster.keys",
-                          .audit_log = directory.get_path() / "audit.log",
-                          .backup_directory = directory.get_path() / "backup",
                           .cluster_secret = {1}};
   std::deque<Controller> controllers;
   std::vector<api::Heartbeat> nodes;

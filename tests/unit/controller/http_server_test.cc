@@ -30,7 +30,7 @@ class HttpServerTest : public testing::Test {
                      [](const ApiRequest& request) { return request.body; }, kDefaultCost,
                      get_all_roles()};
     const Route report{echo.method, "/report", echo.handle_request, kExemptCost};
-    server.emplace(options, std::vector{echo, report});
+    server.emplace(options, std::vector{echo, report}, audit_log);
   }
 
   api::HttpResponse send_body(const std::string& token, std::string body,
@@ -43,7 +43,8 @@ class HttpServerTest : public testing::Test {
   const std::filesystem::path directory = temporary_directory.get_path();
   const HttpServerOptions options{parse_endpoint("127.0.0.1:0"), authenticate_token,
                                   directory / setup::kCertificateFileName,
-                                  directory / setup::kPrivateKeyFileName, directory / "audit.log"};
+                                  directory / setup::kPrivateKeyFileName};
+  AuditLog audit_log{directory / "audit.log"};
   std::optional<HttpServer> server;
 };
 
@@ -73,7 +74,8 @@ TEST_F(HttpServerTest, BlockedReportsAndUnknownTokensDoNotDelayAnotherRoute) {
   const HttpServer plaintext_server{
       {options.endpoint, find_token},
       {{Route::Method::kPost, "/report", [&](const auto&) { return block_thread(); }, kExemptCost},
-       {Route::Method::kPost, "/heartbeat", [](const auto&) { return "{}"; }, kExemptCost}}};
+       {Route::Method::kPost, "/heartbeat", [](const auto&) { return "{}"; }, kExemptCost}},
+      audit_log};
   const auto post_request = [&](const char* token, const char* path) {
     return api::HttpClient{{{plaintext_server.get_url()}, token, {}, 60s}}
         .send_request({"POST", path})
@@ -90,17 +92,16 @@ TEST_F(HttpServerTest, BlockedReportsAndUnknownTokensDoNotDelayAnotherRoute) {
 }
 
 TEST_F(HttpServerTest, PlaintextNeedsALoopbackAddress) {
-  EXPECT_ERROR(HttpServer({parse_endpoint("0.0.0.0:0"), authenticate_token}, {}), kInvalidArgument,
-               "without TLS");
+  EXPECT_ERROR(HttpServer({parse_endpoint("0.0.0.0:0"), authenticate_token}, {}, audit_log),
+               kInvalidArgument, "without TLS");
 }
 
 TEST_F(HttpServerTest, AuditLogCountsTheAnonymousEventsThatItOmits) {
-  AuditLog log{options.audit_log};
   const Query query;
   for (const Duration time : {0ms, 1ms, 999ms, 1000ms})
-    log.record_event({.path = "/a\nb", .query = query, .status = 401}, TimePoint{1h + time});
+    audit_log.record_event({.path = "/a\nb", .query = query, .status = 401}, TimePoint{1h + time});
   const std::vector<std::string> lines =
-      absl::StrSplit(config::read_text_file(options.audit_log), '\n', absl::SkipEmpty());
+      absl::StrSplit(config::read_text_file(directory / "audit.log"), '\n', absl::SkipEmpty());
   EXPECT_THAT(lines, testing::ElementsAre(HasSubstr("401"), HasSubstr(R"("omitted_count":2)")));
 }
 

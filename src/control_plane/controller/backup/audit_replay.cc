@@ -1,6 +1,5 @@
 #include "control_plane/controller/backup/audit_replay.h"
 
-#include <absl/random/random.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -10,185 +9,146 @@
 #include "common/reactor/file_descriptor.h"
 #include "control_plane/api/json.h"
 #include "control_plane/api/protocol.h"
-#include "control_plane/controller/logic/access/assignments.h"
-#include "control_plane/controller/logic/restore/volume_verification.h"
-#include "control_plane/controller/logic/volumes/rollback.h"
-#include "control_plane/controller/logic/volumes/volume_settings.h"
+#include "control_plane/controller/backup/effect_codec.h"
+#include "control_plane/controller/backup/effect_log.h"
+#include "control_plane/controller/backup/request_replay.h"
+#include "control_plane/controller/logic/restore/effect_replay.h"
+#include "control_plane/controller/server/audit_log.h"
+#include "keel/status.h"
 
 namespace keel::controller {
 namespace {
 
+namespace fs = std::filesystem;
 using Json = nlohmann::json;
-using Records = std::map<std::string, Record>;
 
-constexpr absl::Duration kClockDifferenceMax = absl::Minutes(1);
-
-struct Event {
-  absl::Time time;
-  std::string path;
-  std::string body;
-  std::string tenant;
-  std::optional<VolumeId> object_id;
-  bool is_confirmed = false;  // Otherwise the request timed out, and may have been applied.
+// The contents of all files.
+struct Logs {
+  std::vector<Effects> effects;
+  std::vector<LoggedRequest> requests;
+  // The highest effect_revision of a request's line, which lines of earlier releases lack.
+  Revision effect_revision{};
+  std::optional<absl::Time> end_time;
+  // The start of the oldest rotated file, before which a controller has deleted its lines.
+  absl::Time truncation_time = absl::InfinitePast();
 };
 
-std::optional<Event> parse_event(const Json& line) {
-  if (!line.contains("token") || !line.contains("body") ||
-      (line["status"] != 200 && line["status"] < 500))
-    return std::nullopt;
-  Event event{.path = line.value("path", ""),
-              .body = line["body"].dump(),
-              .tenant = line.value("/query/tenant"_json_pointer,
-                                   line.value("/token/tenant"_json_pointer, api::kDefaultTenant)),
-              .is_confirmed = line["status"] == 200};
-  absl::ParseTime(absl::RFC3339_full, line.value("time", ""), &event.time, nullptr);
-  if (std::uint64_t value = 0; absl::SimpleHexAtoi(line.value("object", ""), &value))
-    event.object_id = VolumeId{value};
-  return event;
+std::set<fs::path> add_effect_logs(std::span<const fs::path> paths) {
+  std::set<fs::path> all_paths{paths.begin(), paths.end()};
+  for (const fs::path& path : paths) {
+    for (const bool is_rotated : {false, true}) {
+      std::error_code error;
+      if (const fs::path other = get_effect_log_path(path, is_rotated); fs::exists(other, error))
+        all_paths.insert(other);
+    }
+  }
+  return all_paths;
 }
 
-void read_events(const std::filesystem::path& path, std::vector<Event>& events) {
+void add_request(const Json& line, absl::Time time, Logs& logs) {
+  using namespace api;
+  constexpr auto kReplayedPaths = std::to_array<std::string_view>(
+      {kRevokePath, kUpdatePath, kRollbackPath, kAssignPath, kUnassignPath, kRotateKeyPath});
+  logs.effect_revision = std::max(logs.effect_revision, line.value("effect_revision", Revision{}));
+  LoggedRequest request{.time = time, .path = line.value("path", "")};
+  if (!line.contains("token") || (line["status"] != 200 && line["status"] < 500) ||
+      std::ranges::count(kReplayedPaths, request.path) == 0)
+    return;
+  request.body = line.value("body", Json{}).dump();
+  request.tenant = line.value("/query/tenant"_json_pointer,
+                              line.value("/token/tenant"_json_pointer, kDefaultTenant));
+  request.is_confirmed = line["status"] == 200;
+  request.has_effect_log = line.contains("effect_revision");
+  if (std::uint64_t value = 0; absl::SimpleHexAtoi(line.value("object", ""), &value))
+    request.object_id = VolumeId{value};
+  logs.requests.push_back(std::move(request));
+}
+
+// Returns the line's time, or nothing if it is damaged. A crash or a full disk may cut a line
+// short.
+std::optional<absl::Time> read_line(const std::string& line, Logs& logs) try {
+  const Json json = Json::parse(line);
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, json.value("time", ""), &time, nullptr))
+    return std::nullopt;
+  if (json.contains(kEffectsKey)) {
+    logs.effects.push_back(decode_effects(line));
+  } else if (json.contains("status")) {
+    add_request(json, time, logs);
+  } else {
+    return std::nullopt;
+  }
+  return time;
+} catch (const Json::exception&) {
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+void read_file(const fs::path& path, Logs& logs) {
   std::ifstream file(path);
   std::uint64_t line_count = 0;
-  bool has_event = false;
+  std::optional<absl::Time> start_time;
   for (std::string line; std::getline(file, line); ++line_count) {
-    // A crash may have cut a line short.
-    const Json json = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!json.contains("status")) continue;
-    has_event = true;
-    if (std::optional<Event> event = parse_event(json)) events.push_back(std::move(*event));
+    const std::optional<absl::Time> time = read_line(line, logs);
+    if (!start_time) start_time = time;
+    logs.end_time = std::max(logs.end_time, time);
   }
   if (!file.eof()) reactor::throw_system_error("read", path.native());
-  if (line_count > 0 && !has_event)
+  if (line_count > 0 && !start_time)
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("{} is not a controller's audit_log", path.native()));
+  if (start_time && path.stem().extension() == fmt::format(".{}", AuditLog::kRotatedFileCount))
+    logs.truncation_time = std::max(logs.truncation_time, *start_time);
 }
 
-// Takes the volumes out of the records, because a rollback changes their keys.
-class Replay {
- public:
-  Replay(Records& records, absl::Time backup_time) : records_(records), backup_time_(backup_time) {
-    for (auto& [key, record] : records) {
-      if (auto* volume = std::get_if<VolumeRecord>(&record)) {
-        const VolumeId volume_id = volume_ids_[key] = volume->volume_id;
-        volumes_[volume_id] = std::move(*volume);
-        record = std::monostate{};
-      }
+// A revocation is never undone, so it is replayed whatever its time and outcome.
+void replay_revocations(std::vector<LoggedRequest>& requests, RestoredRecords& records) {
+  std::erase_if(requests, [&](const LoggedRequest& request) {
+    if (request.path != api::kRevokePath) return false;
+    try {
+      records.revoke_token(api::decode_json<api::TokenSelector>(request.body).sha256);
+    } catch (const Error&) {
+      // The request is invalid, so it was not applied.
     }
-  }
-
-  // The clocks of controllers differ, so an event may precede the rollback that created its volume.
-  void replay_events(const std::vector<Event>& events) && {
-    std::size_t rollback_count = 0;
-    do {
-      rollback_count = successor_ids_.size();
-      for (const Event& event : events) replay_event(event);
-    } while (rollback_count < successor_ids_.size());
-    for (auto& [volume_id, volume] : volumes_) {
-      Record& record = records_[get_record_key(volume)];
-      record = std::move(volume);
-    }
-  }
-
- private:
-  void replay_event(const Event& event) try {
-    if (event.path == api::kRevokePath) replay_revocation(event);
-    if (event.path == api::kUpdatePath) replay_growth(event);
-    if (event.path == api::kRollbackPath) replay_rollback(event);
-    if (event.path == api::kAssignPath && event.is_confirmed) replay_assignment(event, true);
-    if (event.path == api::kUnassignPath) replay_assignment(event, false);
-  } catch (const Error&) {
-    // The request is invalid, so it was not applied.
-  }
-
-  void replay_revocation(const Event& event) {
-    const auto selector = api::decode_json<api::TokenSelector>(event.body);
-    const TokenRecord token{.info = {.sha256 = selector.sha256}, .is_revoked = true};
-    records_[get_record_key(token)] = token;
-  }
-
-  void replay_growth(const Event& event) {
-    const auto update = api::decode_json<api::UpdateVolumeRequest>(event.body);
-    if (!update.size_bytes) return;
-    validate_size(*update.size_bytes);
-    for (VolumeRecord* volume : list_successors(identify_volume(event, update.name)))
-      volume->size_bytes = std::max(volume->size_bytes, *update.size_bytes);
-  }
-
-  void replay_assignment(const Event& event, bool is_assigned) {
-    const auto request = api::decode_json<api::AssignmentRequest>(event.body);
-    const std::vector<VolumeRecord*> volumes = list_successors(request.volume_id);
-    if (!precedes_backup(event) && !volumes.empty() && !volumes.back()->is_predecessor())
-      set_assignment(*volumes.back(), request.host_name, is_assigned);
-  }
-
-  // The verification finds the successor's members and the sequences of its origin. The predecessor
-  // stays even without snapshots, because the backup may lack some.
-  void replay_rollback(const Event& event) {
-    const auto request = api::decode_json<api::RollbackRequest>(event.body);
-    const auto entry = volumes_.find(request.volume_id);
-    if (!event.is_confirmed || precedes_backup(event) || !event.object_id ||
-        volumes_.contains(*event.object_id) || entry == volumes_.end() ||
-        entry->second.is_predecessor())
-      return;
-    VolumeRecord& volume = entry->second;
-    VolumeRecord& successor = volumes_[*event.object_id] =
-        split_lineage(volume, *event.object_id, request.request_id.value_or(""));
-    successor_ids_[volume.volume_id] = successor.volume_id;
-    successor.provenance = Provenance::kBackup;
-    successor.origin = {.name = "unknown",
-                        .volume_id = request.snapshot_volume_id,
-                        .snapshot_id = request.snapshot_id,
-                        .family_id = volume.get_family_id()};
-    for (const StripeRecord& previous : volume.stripes) {
-      successor.stripes.push_back({.grant_revision = previous.grant_revision});
-      for (Member& member : successor.stripes.back().members)
-        member = make_missing_member(MemberId{random_() | 1});
-    }
-    volume.lease.has_attachment_ended = true;
-  }
-
-  bool precedes_backup(const Event& event) const {
-    return event.time < backup_time_ - kClockDifferenceMax;
-  }
-
-  // Returns zero if the event's volume is unknown.
-  VolumeId identify_volume(const Event& event, const std::string& name) const {
-    if (event.object_id) return *event.object_id;
-    // Version 0.1.0 logged only the name, and could not rename. After backup_time, the name
-    // therefore belongs to the backup's volume for as long as that exists.
-    if (event.time < backup_time_ || !event.is_confirmed) return {};
-    const auto entry =
-        volume_ids_.find(get_record_key(VolumeRecord{.name = name, .tenant = event.tenant}));
-    return entry == volume_ids_.end() ? VolumeId{} : entry->second;
-  }
-
-  // Returns the volume, if it exists, and those that have replaced it in this replay.
-  std::vector<VolumeRecord*> list_successors(VolumeId volume_id) {
-    std::vector<VolumeRecord*> volumes;
-    while (volumes_.contains(volume_id)) {
-      volumes.push_back(&volumes_.at(volume_id));
-      volume_id = successor_ids_.contains(volume_id) ? successor_ids_.at(volume_id) : VolumeId{};
-    }
-    return volumes;
-  }
-
-  Records& records_;
-  const absl::Time backup_time_;
-  std::map<VolumeId, VolumeRecord> volumes_;
-  std::map<std::string, VolumeId> volume_ids_;  // By the record key in the backup.
-  std::map<VolumeId, VolumeId> successor_ids_;
-  absl::BitGen random_;
-};
+    return true;
+  });
+}
 
 }  // namespace
 
-void replay_audit_logs(std::span<const std::filesystem::path> paths, absl::Time backup_time,
-                       Records& records) {
-  std::vector<Event> events;
-  for (const std::filesystem::path& path : paths) read_events(path, events);
-  std::ranges::stable_sort(events, {}, &Event::time);
-  Replay{records, backup_time}.replay_events(events);
+AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time backup_time,
+                                    const security::ClusterKeys& cluster_keys,
+                                    RestoredRecords& records) {
+  Logs logs;
+  for (const fs::path& path : add_effect_logs(paths)) read_file(path, logs);
+  replay_revocations(logs.requests, records);
+
+  // A controller that has seen the volumes has also logged the results of all earlier requests.
+  const bool has_volume_effects = std::ranges::any_of(
+      logs.effects, [](const Effects& effects) { return !effects.volumes.empty(); });
+  const bool has_effect_log = !logs.effects.empty();
+  auto [complete_revision, problems] = replay_effects(std::move(logs.effects), records);
+  const bool is_complete = logs.effect_revision <= complete_revision;
+  if (!logs.end_time) problems.emplace_back("they are empty");
+  if (!is_complete) {
+    problems.push_back(fmt::format(
+        "an audit log has effect_revision={}, but the effect logs (audit.effects.log) {}",
+        to_integer(logs.effect_revision),
+        has_effect_log ? fmt::format("end at revision {}", to_integer(complete_revision))
+                       : "are missing"));
+  }
+  if (has_volume_effects) return {std::move(problems), logs.end_time};
+
+  if (logs.effect_revision == Revision{} && logs.truncation_time > backup_time) {
+    problems.push_back(fmt::format(
+        "a controller has rotated its lines before {} away",
+        absl::FormatTime(absl::RFC3339_sec, logs.truncation_time, absl::UTCTimeZone())));
+  }
+  if (is_complete) std::erase_if(logs.requests, std::mem_fn(&LoggedRequest::has_effect_log));
+  std::ranges::move(replay_requests(std::move(logs.requests), backup_time, cluster_keys, records),
+                    std::back_inserter(problems));
+  return {std::move(problems), logs.end_time};
 }
 
 }  // namespace keel::controller

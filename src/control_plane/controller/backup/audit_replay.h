@@ -3,17 +3,25 @@
 #include <absl/time/time.h>
 
 #include <filesystem>
-#include <map>
 #include <span>
 
-#include "control_plane/controller/logic/state/records.h"
+#include "control_plane/controller/logic/restore/restored_records.h"
 
 namespace keel::controller {
 
-// Applies to a backup's `records` the later changes that nodes cannot report, and whose loss would
-// be unsafe: revocations of tokens, and the growth, rollbacks and hosts of volumes. Throws Error
-// unless each of `paths` is an audit log.
-void replay_audit_logs(std::span<const std::filesystem::path> paths, absl::Time backup_time,
-                       std::map<std::string, Record>& records);
+struct AuditReplayResult {
+  // Why the records may lack a confirmed change.
+  std::vector<std::string> problems;
+  // The time of the last line. No log shows whether changes followed it.
+  std::optional<absl::Time> end_time;
+};
+
+// Applies the later effects (logic/restore/effects.h) to a backup's `records`. Also reads the
+// effect logs beside each of `paths`. Throws Error unless each path is an audit log or an effect
+// log.
+AuditReplayResult replay_audit_logs(std::span<const std::filesystem::path> paths,
+                                    absl::Time backup_time,
+                                    const security::ClusterKeys& cluster_keys,
+                                    RestoredRecords& records);
 
 }  // namespace keel::controller

@@ -10,7 +10,6 @@
 #include "control_plane/controller/backup/backup_file.h"
 #include "control_plane/controller/database/database.h"
 #include "control_plane/controller/database/record_codec.h"
-#include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/state/election.h"
 
 namespace keel::controller {
@@ -81,19 +80,56 @@ class RecordStore {
   logging::ProgressLine progress_;
 };
 
+void check_completeness(const AuditReplayResult& replay, const RestoreOptions& options) {
+  const bool has_no_log = std::ranges::all_of(
+      options.audit_logs, [](const std::filesystem::path& path) { return path == "/dev/null"; });
+  if (replay.problems.empty() || options.allows_incomplete_logs || has_no_log) return;
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("the audit logs may lack confirmed changes since the backup: {}; use a "
+                  "newer backup, add every controller's audit*.log, or accept the loss with "
+                  "--allow-incomplete-logs",
+                  fmt::join(replay.problems, "; ")));
+}
+
+std::vector<std::string> list_warnings(const AuditReplayResult& replay, absl::Time backup_time) {
+  std::vector<std::string> warnings;
+  warnings.reserve(replay.problems.size() + 1);
+  for (const std::string& problem : replay.problems)
+    warnings.push_back("The audit logs are incomplete: " + problem + ".");
+  warnings.push_back(fmt::format(
+      "The backup and the audit logs end at {}. Repeat any later revocation, resize, rollback, "
+      "assignment or key rotation.",
+      absl::FormatTime(absl::RFC3339_sec,
+                       std::max(backup_time, replay.end_time.value_or(backup_time)),
+                       absl::UTCTimeZone())));
+  return warnings;
+}
+
 // Throws Error if a record has an unknown version, or a key that the controller cannot unwrap.
-std::map<std::string, Record> prepare_records(const ControllerConfig& config, const Backup& backup,
-                                              const RestoreOptions& options) {
+Records prepare_records(const ControllerConfig& config, const Backup& backup,
+                        const RestoreOptions& options, std::vector<std::string>& warnings) {
   const auto cluster_keys = security::ClusterKeys::load_file(config.cluster_keys_file);
-  std::map<std::string, Record> records;
-  for (const auto& [key, value] : backup.records) {
-    const Record& record = records[key] =
-        prepare_restored_record(decode_record(key, value), backup.revision);
-    if (const auto* volume = std::get_if<VolumeRecord>(&record))
-      cluster_keys.unwrap_key(volume->volume_key);
+  Records decoded;
+  for (const auto& [key, value] : backup.records) decoded[key] = decode_record(key, value);
+  RestoredRecords records{std::move(decoded), backup.revision};
+  const absl::Time backup_time = absl::FromUnixMicros(backup.time_us);
+  const AuditReplayResult replay =
+      replay_audit_logs(options.audit_logs, backup_time, cluster_keys, records);
+  check_completeness(replay, options);
+  warnings = list_warnings(replay, backup_time);
+
+  Records prepared = std::move(records).finish_records(cluster_keys);
+  if (std::ranges::any_of(prepared, [&](const auto& entry) {
+        const auto* volume = std::get_if<VolumeRecord>(&entry.second);
+        return volume != nullptr &&
+               volume->volume_key.cluster_key_id != cluster_keys.get_newest_id();
+      })) {
+    warnings.emplace_back(
+        "Volumes need an earlier line of cluster_keys_file. Run `keel cluster rotate-key` before "
+        "you delete it.");
   }
-  replay_audit_logs(options.audit_logs, absl::FromUnixMicros(backup.time_us), records);
-  return records;
+  return prepared;
 }
 
 }  // namespace
@@ -115,7 +151,8 @@ BackupSummary write_backup(const ControllerConfig& config, const std::filesystem
 BackupSummary restore_backup(const ControllerConfig& config, const std::filesystem::path& path,
                              const RestoreOptions& options) {
   const Backup backup = load_backup_file(path);
-  std::map<std::string, Record> records = prepare_records(config, backup, options);
+  BackupSummary summary = summarize_backup(backup);
+  Records records = prepare_records(config, backup, options, summary.warnings);
   RecordStore store(config);
   if (store.has_running_controller())
     throw Error(StatusCode::kConflict, "a controller is running; stop all controllers first");
@@ -143,7 +180,7 @@ BackupSummary restore_backup(const ControllerConfig& config, const std::filesyst
   store.write_restore_record({base_revision, api::RestorePhase::kWriting, backup.revision});
   store.write_records(std::move(writes));
   store.write_restore_record({base_revision, api::RestorePhase::kCollecting, backup.revision});
-  return summarize_backup(backup);
+  return summary;
 }
 
 }  // namespace keel::controller

@@ -14,14 +14,17 @@ struct BackupSummary {
   Revision revision{};
   std::uint64_t record_count = 0;
   std::uint64_t volume_count = 0;
+  std::vector<std::string> warnings;  // What the operator must check after a restore.
 };
 
 // Replaces the file atomically with the records of one revision.
 BackupSummary write_backup(const ControllerConfig& config, const std::filesystem::path& path);
 
 struct RestoreOptions {
-  std::vector<std::filesystem::path> audit_logs;  // See replay_audit_log.
+  std::vector<std::filesystem::path> audit_logs;  // See replay_audit_logs.
   bool is_forced = false;                         // Replaces a database that has volumes.
+  // Otherwise logs that may lack a confirmed change are refused, unless they are "/dev/null".
+  bool allows_incomplete_logs = false;
 };
 
 // Starts the restore that logic/restore.h describes. No controller may be running.

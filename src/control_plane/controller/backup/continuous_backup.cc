@@ -2,6 +2,7 @@
 
 #include <absl/time/clock.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 
 #include <functional>
@@ -16,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Bounds the rate of fsync calls on a disk that etcd may share.
+// Bounds the rate of fsync calls on a disk that etcd may share, unless a request waits.
 constexpr Duration kWriteIntervalMin = 20ms;
 // Applies to heartbeats, which a restore does not need.
 constexpr Duration kWriteIntervalMax = 5s;
@@ -66,6 +67,29 @@ void ContinuousBackup::add_increment(const Backup& increment) {
   }
 }
 
+void ContinuousBackup::wait_until_durable(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  const std::uint64_t write_count = started_write_count_ + 1;
+  signal_.notify();
+  waiter_signal_.notify();
+  const bool is_finished = write_finished_.wait_for(
+      lock, timeout, [&] { return error_ || finished_write_count_ >= write_count; });
+  lock.unlock();
+  check_writable();
+  if (is_finished) return;
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("the controller's backup_directory takes more than {} ms to store the "
+                          "volume's key",
+                          timeout / 1ms));
+}
+
+void ContinuousBackup::check_writable() const {
+  if (const std::optional<std::string> error = get_error()) {
+    throw Error(StatusCode::kUnavailable,
+                "the controller's backup_directory cannot store the volume's key: " + *error);
+  }
+}
+
 std::optional<std::string> ContinuousBackup::get_error() const {
   const std::scoped_lock lock(mutex_);
   return error_;
@@ -77,10 +101,10 @@ void ContinuousBackup::run_writer(const std::stop_token& stop) {
     is_last_write = stop.stop_requested();
     try {
       write_pending_changes();
-      set_error(std::nullopt);
-      std::this_thread::sleep_for(kWriteIntervalMin);
+      finish_write(std::nullopt);
+      waiter_signal_.wait_for(stop, kWriteIntervalMin);
     } catch (const std::exception& error) {
-      set_error(error.what());
+      finish_write(error.what());
       WakeSignal{}.wait_for(stop, kWriteIntervalMax);
     }
   }
@@ -90,6 +114,7 @@ void ContinuousBackup::write_pending_changes() {
   std::unique_lock lock(mutex_);
   std::optional<Backup> snapshot = std::exchange(pending_snapshot_, std::nullopt);
   const Backup increment = std::exchange(pending_increment_, {});
+  ++started_write_count_;
   lock.unlock();
 
   if (snapshot) {
@@ -129,9 +154,11 @@ void ContinuousBackup::lock_directory() {
     reactor::throw_system_error("exclude other controllers from", directory_.native());
 }
 
-void ContinuousBackup::set_error(std::optional<std::string> error) {
+void ContinuousBackup::finish_write(std::optional<std::string> error) {
   const std::scoped_lock lock(mutex_);
   error_ = std::move(error);
+  finished_write_count_ = started_write_count_;
+  write_finished_.notify_all();
 }
 
 }  // namespace keel::controller

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -11,7 +12,8 @@
 namespace keel::controller {
 
 // Keeps a backup file up to date with the transactions that this controller sees, on a thread of
-// its own. Thread-safe, and no method waits for the disk. See journal/continuous-backup.md.
+// its own. Thread-safe, and only wait_until_durable waits for the disk. See
+// journal/continuous-backup.md.
 class ContinuousBackup {
  public:
   static constexpr char kFileName[] = "latest.backup";
@@ -25,6 +27,11 @@ class ContinuousBackup {
   // `increment` must be the transaction that follows the previous call's.
   void add_increment(const Backup& increment);
 
+  // Waits until the file has the increments so far. Both throw Error with kUnavailable if the last
+  // write failed, and the first also after `timeout`.
+  void wait_until_durable(Duration timeout);
+  void check_writable() const;
+
   // Returns why the last write failed, or nothing if it succeeded.
   std::optional<std::string> get_error() const;
 
@@ -33,15 +40,20 @@ class ContinuousBackup {
   void write_pending_changes();
   void rewrite_file();
   void lock_directory();
-  void set_error(std::optional<std::string> error);
+  void finish_write(std::optional<std::string> error);
 
   const std::filesystem::path directory_;
   WakeSignal signal_;
+  WakeSignal waiter_signal_;  // Ends the interval between two writes.
 
-  mutable std::mutex mutex_;  // Guards the next three.
+  mutable std::mutex mutex_;  // Guards the rest of this group.
+  std::condition_variable write_finished_;
   std::optional<Backup> pending_snapshot_;
   Backup pending_increment_;
   std::optional<std::string> error_;
+  // Each write includes all changes from before its start.
+  std::uint64_t started_write_count_ = 0;
+  std::uint64_t finished_write_count_ = 0;
 
   // These belong to writer_.
   reactor::FileDescriptor directory_lock_;

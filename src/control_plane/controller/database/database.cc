@@ -64,6 +64,14 @@ bool try_merge_writes(std::vector<EtcdWrite>& batch, std::vector<EtcdWrite>& wri
   return true;
 }
 
+// Returns the path beside which the effect log lies. The audit_log may be no file.
+std::filesystem::path select_audit_log_path(const ControllerConfig& config) {
+  const bool is_file = !config.audit_log.empty() &&
+                       !config.audit_log.native().starts_with("/dev/std") &&
+                       config.audit_log != "/dev/null";
+  return is_file ? config.audit_log : config.backup_directory / "audit.log";
+}
+
 }  // namespace
 
 RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_prefix) {
@@ -79,6 +87,7 @@ Database::Database(const ControllerConfig& config, Observer on_writes)
       end_key_(get_end_key(config.etcd_prefix)),
       cluster_keys_(config.cluster_keys_file),
       backup_(config.backup_directory),
+      effect_log_(select_audit_log_path(config)),
       etcd_(config.etcd_urls, config.etcd_tls),
       head_reads_([this](std::monostate) { catch_up_with_head(); },
                   [](std::monostate, std::monostate) { return true; }),
@@ -320,16 +329,21 @@ void Database::load_snapshot() {
                 "`keel controller restore` has not completed; run it again");
   etcd_.set_base_revision(restore.base_revision);
   Backup backup;
+  EffectTracker effects;
   const Revision revision = etcd_.read_prefix(config_.etcd_prefix, [&](const EtcdEntry& entry) {
     if (entry.key == head_key_) head_version_ = entry.version;
     const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
     if (record_key.starts_with(kControllerKeyPrefix))
       return controllers.apply_heartbeat(record_key, entry.value, entry.revision, BootClock::now());
-    state.load_record(record_key, entry.revision, decode_record(record_key, entry.value));
+    const Record record = decode_record(record_key, entry.value);
+    state.load_record(record_key, entry.revision, record);
+    effects.load_record(record_key, entry.revision, record);
     if (entry.key != head_key_) backup.records[record_key] = entry.value.value();
   });
   backup.revision = revision;
   backup_.replace_records(std::move(backup));
+  effects.finish_snapshot(revision);
+  effect_log_.replace_state(std::move(effects));
   state.finish_snapshot(revision, BootClock::now());
   logging::log_info("loaded the cluster's records", {{"node_count", state.get_nodes().size()},
                                                      {"volume_count", state.get_volumes().size()},
@@ -365,6 +379,7 @@ std::optional<Database::DecodedRevision> Database::decode_revision(
     increment.records[key] = entry.value.value_or("");
   }
   backup_.add_increment(increment);
+  effect_log_.record_writes(head.revision, decoded.writes);
   head_version_ = head.version;
   return decoded;
 }

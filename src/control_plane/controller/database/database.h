@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "control_plane/controller/backup/continuous_backup.h"
+#include "control_plane/controller/backup/effect_log.h"
 #include "control_plane/controller/controller_daemon.h"
 #include "control_plane/controller/database/batcher.h"
 #include "control_plane/controller/database/cluster_keys_file.h"
@@ -72,7 +73,8 @@ class Database {
 
   ClusterKeysFile& get_cluster_keys_file() { return cluster_keys_; }
   EtcdMonitor& get_etcd_monitor() { return etcd_monitor_; }
-  const ContinuousBackup& get_backup() const { return backup_; }
+  ContinuousBackup& get_backup() { return backup_; }
+  EffectLog& get_effect_log() { return effect_log_; }
 
   void compact_history(Revision revision) { etcd_.compact_history(revision); }
 
@@ -116,6 +118,7 @@ class Database {
   const std::string end_key_;  // The first key above the prefix.
   ClusterKeysFile cluster_keys_;
   ContinuousBackup backup_;
+  EffectLog effect_log_;
   EtcdMonitor etcd_monitor_{config_.etcd_urls, config_.etcd_tls};
   EtcdClient etcd_;
   // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. Batches

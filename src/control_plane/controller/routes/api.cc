@@ -19,6 +19,12 @@
 #include "keel/status.h"
 
 namespace keel::controller {
+namespace {
+
+// Below the attempt_timeout of ControlClient, which repeats the request.
+constexpr Duration kBackupTimeout = 2s;
+
+}  // namespace
 
 using api::decode_json;
 
@@ -74,8 +80,11 @@ std::string Api::create_volume(const ApiRequest& request) {
   if (creation.request.host_name)
     authorize_request({.path = "a creation with host_name"}, request.token, request.query);
   creation.check_access = [&](const Context& context) { return scope_context(context, request); };
+  // Apart from the backup, only etcd has the volume's key.
+  database_.get_backup().check_writable();
   creations_.submit_input({&creation});
   if (creation.refusal) throw Error(*creation.refusal);
+  database_.get_backup().wait_until_durable(kBackupTimeout);
   return api::encode_json(creation.volume);
 }
 

@@ -1,35 +1,18 @@
 #include "control_plane/controller/server/audit_log.h"
 
 #include <absl/time/clock.h>
-#include <spdlog/sinks/rotating_file_sink.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
-
-#include "keel/status.h"
 
 namespace keel::controller {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-// The bound keeps callers from filling the disk that etcd may share.
-constexpr std::size_t kFileBytesMax = std::size_t{100} << 20;
-constexpr std::size_t kRotatedFileCount = 9;
 constexpr int kBodyDepthMax = 8;
-
-spdlog::sink_ptr open_sink(const std::filesystem::path& path) try {
-  if (path.empty()) return std::make_shared<spdlog::sinks::stderr_sink_mt>();
-  spdlog::file_event_handlers handlers;
-  handlers.after_open = [](const std::string&, std::FILE* file) { fchmod(fileno(file), 0600); };
-  return std::make_shared<spdlog::sinks::rotating_file_sink_mt>(
-      path, kFileBytesMax, kRotatedFileCount, /*rotate_on_open=*/false, handlers);
-} catch (const spdlog::spdlog_ex& error) {
-  throw Error(StatusCode::kInvalidArgument,
-              fmt::format("cannot open the audit_log: {}; choose a writable path", error.what()));
-}
+// At this rate, the failed requests of tenants take 8 MiB of the main file a day.
+constexpr Duration kFailureTimePerByte = 10ms;
+constexpr std::int64_t kFailureBurstBytes = 1 << 20;
 
 // Returns the body as JSON, or as a string if it is malformed.
 Json parse_body(std::string_view body) {
@@ -57,15 +40,17 @@ Json describe_event(const AuditEvent& event) {
   if (!event.object.empty()) line["object"] = event.object;
   line["status"] = event.status;
   if (!event.error_message.empty()) line["error"] = event.error_message;
+  if (event.token != nullptr) line["effect_revision"] = event.effect_revision;
   return line;
 }
 
 }  // namespace
 
-AuditLog::AuditLog(const std::filesystem::path& path)
-    : logger_(std::make_shared<spdlog::logger>("audit", open_sink(path))) {
-  logger_->set_pattern("%v");
-  logger_->flush_on(spdlog::level::info);
+AuditLog::AuditLog(const std::filesystem::path& path) : file_(path, kRotatedFileCount) {
+  file_.open_file();
+  if (path.empty()) return;
+  overflow_file_.emplace(
+      std::filesystem::path{path}.replace_extension(".overflow" + path.extension().native()), 1);
 }
 
 void AuditLog::record_event(const AuditEvent& event, TimePoint now) {
@@ -79,9 +64,29 @@ void AuditLog::record_event(const AuditEvent& event, TimePoint now) {
     next_anonymous_time_ = now + 1s;
     omitted_count = std::exchange(omitted_count_, 0);
   }
-  Json line = describe_event(event);
-  if (omitted_count > 0) line["omitted_count"] = omitted_count;
-  logger_->info(line.dump(-1, ' ', false, Json::error_handler_t::replace));
+  Json json = describe_event(event);
+  if (omitted_count > 0) json["omitted_count"] = omitted_count;
+  std::string line = json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  const std::scoped_lock lock(mutex_);
+  AuditFile& file = select_file(event, line.size(), now);
+  file.write_line(std::move(line));
+}
+
+std::optional<std::string> AuditLog::write_pending_lines() {
+  const std::scoped_lock lock(mutex_);
+  const auto overflow_error = overflow_file_ ? overflow_file_->write_pending_lines() : std::nullopt;
+  const auto error = file_.write_pending_lines();
+  return error ? error : overflow_error;
+}
+
+AuditFile& AuditLog::select_file(const AuditEvent& event, std::size_t line_bytes, TimePoint now) {
+  if (!overflow_file_ || event.token == nullptr || !event.token->tenant || event.status == 200 ||
+      event.status >= 500)
+    return file_;
+  if (budget_time_ > now + kFailureBurstBytes * kFailureTimePerByte) return *overflow_file_;
+  budget_time_ =
+      std::max(budget_time_, now) + static_cast<std::int64_t>(line_bytes) * kFailureTimePerByte;
+  return file_;
 }
 
 }  // namespace keel::controller

@@ -1,16 +1,12 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 #include <mutex>
 #include <string_view>
 
 #include "common/base/time.h"
+#include "control_plane/controller/server/audit_file.h"
 #include "control_plane/controller/server/route.h"
-
-namespace spdlog {
-class logger;
-}
 
 namespace keel::controller {
 
@@ -24,6 +20,8 @@ struct AuditEvent {
   std::string_view object;
   int status = 0;
   std::string_view error_message;
+  // The revision of the last effect so far, by which a restore notices an incomplete effect log.
+  Revision effect_revision{};
 };
 
 // Writes a line of JSON for each event. Requests hold no secret outside their Authorization header,
@@ -32,17 +30,25 @@ class AuditLog {
  public:
   // Longer bodies are logged by their size.
   static constexpr std::size_t kBodyBytesMax = 8192;
+  static constexpr std::size_t kRotatedFileCount = 9;
 
   // An empty `path` selects the daemon's own log. Throws Error if it cannot open the file.
   explicit AuditLog(const std::filesystem::path& path);
 
   // Writes at most one event without a token each second, because any unauthenticated client can
-  // cause those.
+  // cause those. Beyond a low rate, the failed requests of tenants go to a file of their own, so
+  // that they rotate no other line away.
   void record_event(const AuditEvent& event, TimePoint now);
+  // Repeats any write that has failed. Returns why the files lack a line, if they still do.
+  std::optional<std::string> write_pending_lines();
 
  private:
-  const std::shared_ptr<spdlog::logger> logger_;
+  AuditFile& select_file(const AuditEvent& event, std::size_t line_bytes, TimePoint now);
+
   std::mutex mutex_;
+  AuditFile file_;
+  std::optional<AuditFile> overflow_file_;
+  TimePoint budget_time_;  // When the budget for the failed requests of tenants is whole again.
   TimePoint next_anonymous_time_;
   std::uint64_t omitted_count_ = 0;
 };

@@ -7,7 +7,6 @@
 #include "control_plane/api/json.h"
 #include "control_plane/api/protocol.h"
 #include "control_plane/controller/reloading_file.h"
-#include "control_plane/controller/server/audit_log.h"
 #include "control_plane/controller/server/body_limits.h"
 #include "control_plane/controller/server/caller_limiter.h"
 #include "control_plane/controller/server/error_response.h"
@@ -92,8 +91,8 @@ reactor::FileDescriptor open_listener(const Endpoint& endpoint) try {
 class HttpServer::Dispatcher {
  public:
   Dispatcher(const HttpServerOptions& options, const std::vector<Route>& routes,
-             reactor::FileDescriptor listener)
-      : options_(options), audit_log_(options.audit_log) {
+             AuditLog& audit_log, reactor::FileDescriptor listener)
+      : options_(options), audit_log_(audit_log) {
     add_routes(routes);
     server_.emplace(std::move(listener), make_server_options(), [this](const auto& exchange) {
       authenticate_call(CallPointer{new Call{exchange}}, TokenSource::kCache);
@@ -207,14 +206,15 @@ class HttpServer::Dispatcher {
     const http::Request& request = call.request;
     const std::string error_message =
         response.status == 200 ? "" : api::decode_json<api::ErrorBody>(response.body).message;
-    audit_log_.record_event({call.exchange->client_address, call.token ? &*call.token : nullptr,
-                             request.method, request.path, request.query, request.body,
-                             call.audit_object, response.status, error_message},
-                            BootClock::now());
+    audit_log_.record_event(
+        {call.exchange->client_address, call.token ? &*call.token : nullptr, request.method,
+         request.path, request.query, request.body, call.audit_object, response.status,
+         error_message, call.token ? options_.wait_for_effects() : Revision{}},
+        BootClock::now());
   }
 
   const HttpServerOptions& options_;
-  AuditLog audit_log_;
+  AuditLog& audit_log_;
   std::optional<ReloadingFile<security::TlsContext>> tls_context_;
   CallerLimiter limiter_;
   std::atomic<std::uint64_t> total_body_bytes_ = 0;
@@ -225,7 +225,8 @@ class HttpServer::Dispatcher {
   std::optional<http::Server> server_;
 };
 
-HttpServer::HttpServer(const HttpServerOptions& options, const std::vector<Route>& routes)
+HttpServer::HttpServer(const HttpServerOptions& options, const std::vector<Route>& routes,
+                       AuditLog& audit_log)
     : options_(options) {
   if (options.certificate_file.empty() && !options.endpoint.is_loopback()) {
     throw Error(StatusCode::kInvalidArgument,
@@ -235,7 +236,7 @@ HttpServer::HttpServer(const HttpServerOptions& options, const std::vector<Route
   }
   reactor::FileDescriptor listener = open_listener(options.endpoint);
   options_.endpoint.port = reactor::get_local_port(listener);
-  dispatcher_ = std::make_unique<Dispatcher>(options_, routes, std::move(listener));
+  dispatcher_ = std::make_unique<Dispatcher>(options_, routes, audit_log, std::move(listener));
 }
 
 HttpServer::~HttpServer() = default;

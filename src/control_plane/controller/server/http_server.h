@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/endpoint.h"
+#include "control_plane/controller/server/audit_log.h"
 #include "control_plane/controller/server/route.h"
 
 namespace keel::controller {
@@ -22,14 +23,17 @@ struct HttpServerOptions {
   // loopback endpoint.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
-  std::filesystem::path audit_log;
+  // Precedes a request's audit line and its response. Returns AuditEvent::effect_revision.
+  std::function<Revision()> wait_for_effects = [] { return Revision{}; };
 };
 
 // Serves JSON over HTTPS, from construction to destruction.
 class HttpServer {
  public:
   // Throws Error if it cannot listen.
-  HttpServer(const HttpServerOptions& options, const std::vector<Route>& routes);
+  // `audit_log` must outlive the server.
+  HttpServer(const HttpServerOptions& options, const std::vector<Route>& routes,
+             AuditLog& audit_log);
   // Closes all connections, and waits for the routes that are running.
   ~HttpServer();
 

@@ -1,0 +1,133 @@
+#include "control_plane/controller/backup/effect_log.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include "common/config/files.h"
+#include "control_plane/controller/backup/effect_codec.h"
+
+namespace keel::controller {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A line without a change shows a restore how recent a copy of the file is.
+constexpr Duration kLineIntervalMax = 1min;
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRequestDelayMax = 1s;
+constexpr Duration kWriteTimeout = 10s;
+// A checkpoint replaces a longer queue.
+constexpr std::size_t kQueuedEntryCountMax = 10'000;
+
+}  // namespace
+
+fs::path get_effect_log_path(const fs::path& audit_log, bool is_rotated) {
+  return fs::path{audit_log}.replace_extension((is_rotated ? ".effects.1" : ".effects") +
+                                               audit_log.extension().native());
+}
+
+EffectLog::EffectLog(fs::path audit_log, std::uint64_t file_bytes_max)
+    : audit_log_(std::move(audit_log)),
+      file_bytes_max_(file_bytes_max),
+      writer_(std::bind_front(&EffectLog::run_writer, this)) {}
+
+void EffectLog::replace_state(EffectTracker tracker) {
+  const std::scoped_lock lock(mutex_);
+  tracker_ = std::move(tracker);
+  enqueue_effects(tracker_.make_checkpoint());
+}
+
+void EffectLog::record_writes(Revision revision, const Transaction& writes) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_line_due = BootClock::now() - last_time_ >= kLineIntervalMax;
+  enqueue_effects(tracker_.apply_writes(revision, writes, is_line_due));
+  if (queue_.size() <= kQueuedEntryCountMax) return;
+  queue_.resize(1);
+  enqueue_effects(tracker_.make_checkpoint());
+}
+
+void EffectLog::enqueue_effects(std::optional<Effects> effects) {
+  if (!effects) return;
+  if (effects->has_change()) change_revision_ = effects->revision;
+  last_time_ = BootClock::now();
+  queue_.push_back({++last_number_, last_time_, *std::move(effects)});
+  signal_.notify();
+}
+
+Revision EffectLog::wait_until_durable() {
+  std::unique_lock lock(mutex_);
+  const Revision revision = change_revision_;
+  const std::uint64_t number = last_number_;
+  if (std::ranges::any_of(queue_, &Effects::has_change, &Entry::effects)) {
+    queue_written_.wait_for(lock, queue_.front().time + kRequestDelayMax - BootClock::now(), [&] {
+      return error_ || queue_.empty() || queue_.front().number > number;
+    });
+  }
+  return revision;
+}
+
+std::optional<std::string> EffectLog::get_error() const {
+  const std::scoped_lock lock(mutex_);
+  if (error_ || queue_.empty() || BootClock::now() - queue_.front().time < kWriteTimeout)
+    return error_;
+  return fmt::format("a write of {} takes more than {} s", path_.native(), kWriteTimeout / 1s);
+}
+
+void EffectLog::run_writer(const std::stop_token& stop) {
+  for (bool is_last_write = false; !is_last_write;) {
+    signal_.wait_for(stop, kRetryInterval);
+    is_last_write = stop.stop_requested();
+    try {
+      write_queue();
+    } catch (const std::exception& error) {
+      {
+        const std::scoped_lock lock(mutex_);
+        error_ = error.what();
+      }
+      queue_written_.notify_all();
+      WakeSignal{}.wait_for(stop, kRetryInterval);
+    }
+  }
+}
+
+void EffectLog::write_queue() {
+  std::unique_lock lock(mutex_);
+  if (queue_.empty()) return;
+  lock.unlock();
+  const bool is_new_file = rotate_file();
+
+  lock.lock();
+  if (is_new_file && std::ranges::none_of(queue_, &Effects::is_checkpoint, &Entry::effects))
+    enqueue_effects(tracker_.make_checkpoint());
+  const std::vector<Entry> entries = queue_;
+  lock.unlock();
+
+  std::string text = std::exchange(may_end_in_partial_line_, true) && !is_new_file ? "\n" : "";
+  for (const Entry& entry : entries) {
+    const std::string line = encode_effects(
+        entry.effects, absl::Now() - absl::FromChrono(BootClock::now() - entry.time));
+    if (entry.effects.is_checkpoint()) checkpoint_bytes_ = line.size();
+    absl::StrAppend(&text, line, "\n");
+  }
+  is_new_file ? config::write_private_file(path_, text) : config::append_to_file(path_, text);
+  may_end_in_partial_line_ = false;
+
+  lock.lock();
+  std::erase_if(queue_, [&](const Entry& entry) { return entry.number <= entries.back().number; });
+  error_.reset();
+  queue_written_.notify_all();
+}
+
+bool EffectLog::rotate_file() {
+  if (!fs::exists(path_)) {
+    const fs::path directory = fs::absolute(path_).parent_path();
+    if (fs::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
+    return true;
+  }
+  if (fs::file_size(path_) < file_bytes_max_ + checkpoint_bytes_) return false;
+  fs::rename(path_, get_effect_log_path(audit_log_, /*is_rotated=*/true));
+  return true;
+}
+
+}  // namespace keel::controller

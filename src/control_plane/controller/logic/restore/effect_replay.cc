@@ -1,0 +1,102 @@
+#include "control_plane/controller/logic/restore/effect_replay.h"
+
+#include <fmt/format.h>
+
+namespace keel::controller {
+namespace {
+
+EffectReplayResult check_continuity(std::vector<Effects>& log, Revision backup_revision) {
+  std::ranges::sort(log, {}, &Effects::previous_revision);
+  EffectReplayResult result{backup_revision};
+  for (const Effects& effects : log) {
+    if (effects.previous_revision > result.complete_revision) {
+      result.problems.push_back(fmt::format("no effect log covers the revisions {} to {}",
+                                            to_integer(result.complete_revision) + 1,
+                                            to_integer(effects.previous_revision)));
+      break;
+    }
+    result.complete_revision = std::max(result.complete_revision, effects.revision);
+  }
+  return result;
+}
+
+// A database that was restored from an older backup than this one has an older state, although its
+// revisions are higher.
+bool restates_older_backup(const Effects& effects, Revision backup_revision) {
+  return effects.base_revision > backup_revision && effects.backup_revision < backup_revision;
+}
+
+bool is_predecessor(const VolumeEffect& effect) {
+  return effect.record && effect.record->is_predecessor();
+}
+
+// Returns the last effect of each volume, the oldest first.
+std::vector<VolumeEffect> list_last_effects(std::vector<VolumeEffect> effects,
+                                            std::vector<std::string>& problems) {
+  std::ranges::stable_sort(effects, {}, &VolumeEffect::revision);
+  std::map<VolumeId, VolumeEffect> last_effects;
+  for (VolumeEffect& effect : effects) {
+    VolumeEffect& last = last_effects[effect.volume_id];
+    if (is_predecessor(last) && !is_predecessor(effect) && !effect.is_deleted) {
+      problems.push_back(
+          fmt::format("an earlier restore has undone a rollback of the volume with volume_id={}, "
+                      "which only logs from before that restore would repeat",
+                      api::format_volume_id(effect.volume_id)));
+    }
+    // An earlier restore may have lacked a resize, and data may lie beyond its size.
+    effect.granted_size_bytes = std::max(effect.granted_size_bytes, last.granted_size_bytes);
+    last = std::move(effect);
+  }
+  effects.clear();
+  for (auto& [volume_id, effect] : last_effects)
+    if (!effect.is_deleted) effects.push_back(std::move(effect));
+  std::ranges::stable_sort(effects, {}, &VolumeEffect::revision);
+  return effects;
+}
+
+// Of several volumes that have been current in one lineage, the last has replaced the others.
+void add_rolled_back_volumes(const std::vector<VolumeEffect>& effects, RestoredRecords& records) {
+  std::map<VolumeId, const VolumeEffect*> current_effects;  // By lineage_id.
+  for (const VolumeEffect& effect : effects) {
+    if (is_predecessor(effect)) {
+      records.add_volume(*effect.record, effect.revision);
+    } else {
+      current_effects[effect.record ? effect.record->get_lineage_id() : effect.volume_id] = &effect;
+    }
+  }
+  for (const auto& [lineage_id, effect] : current_effects)
+    if (effect->record) records.add_volume(*effect->record, effect->revision);
+}
+
+void apply_settings(const VolumeEffect& effect, VolumeRecord& volume) {
+  volume.size_bytes = std::max(
+      {volume.get_granted_allocation().size_bytes, effect.granted_size_bytes, effect.size_bytes});
+  if (!volume.is_predecessor()) volume.host_names = effect.host_names;
+}
+
+}  // namespace
+
+EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& records) {
+  const Revision backup_revision = records.get_backup_revision();
+  EffectReplayResult result = check_continuity(log, backup_revision);
+
+  std::ranges::sort(log, {}, &Effects::revision);
+  std::vector<VolumeEffect> volume_effects;
+  for (Effects& effects : log) {
+    for (const security::Sha256& sha256 : effects.revoked_tokens) records.revoke_token(sha256);
+    if (effects.revision <= backup_revision || restates_older_backup(effects, backup_revision))
+      continue;
+    if (effects.cluster_key_id) records.set_cluster_key(*effects.cluster_key_id);
+    for (VolumeEffect& effect : effects.volumes)
+      if (effect.revision > backup_revision) volume_effects.push_back(std::move(effect));
+  }
+
+  volume_effects = list_last_effects(std::move(volume_effects), result.problems);
+  add_rolled_back_volumes(volume_effects, records);
+  for (const VolumeEffect& effect : volume_effects)
+    if (VolumeRecord* volume = records.find_volume(effect.volume_id, effect.tenant))
+      apply_settings(effect, *volume);
+  return result;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,107 @@
+#include "control_plane/controller/logic/restore/effects.h"
+
+namespace keel::controller {
+namespace {
+
+// Returns null for a reader, which a restore omits.
+const VolumeRecord* find_tracked_volume(const Record& record) {
+  const auto* volume = std::get_if<VolumeRecord>(&record);
+  return volume == nullptr || volume->is_reader ? nullptr : volume;
+}
+
+VolumeEffect make_effect(Revision revision, const VolumeRecord& volume) {
+  return {.revision = revision,
+          .volume_id = volume.volume_id,
+          .tenant = volume.tenant,
+          .size_bytes = volume.size_bytes,
+          .granted_size_bytes = volume.get_granted_allocation().size_bytes,
+          .host_names = volume.host_names,
+          .record = volume.lineage ? std::make_shared<VolumeRecord>(volume) : nullptr};
+}
+
+bool describes_volume(const VolumeEffect& effect, const VolumeRecord& volume) {
+  // A volume that becomes a predecessor gets another name.
+  const bool has_same_role =
+      effect.record ? effect.record->name == volume.name : !volume.lineage.has_value();
+  return has_same_role && effect.size_bytes == volume.size_bytes &&
+         effect.granted_size_bytes == volume.get_granted_allocation().size_bytes &&
+         effect.host_names == volume.host_names;
+}
+
+}  // namespace
+
+void EffectTracker::load_record(const std::string& key, Revision key_revision,
+                                const Record& record) {
+  if (const VolumeRecord* volume = find_tracked_volume(record))
+    volumes_[key] = make_effect(key_revision, *volume);
+  Effects unused;
+  apply_other_record(record, unused);
+}
+
+std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Transaction& writes,
+                                                   bool accepts_empty) {
+  const bool was_restoring = is_restoring();
+  revision_ = revision;
+  Effects effects{reported_revision_, revision, apply_volume_writes(writes)};
+  for (const Write& write : writes) apply_other_record(write.record, effects);
+  if (was_restoring || reported_revision_ == Revision{}) return make_checkpoint();
+  if (!effects.has_change() && !accepts_empty) return std::nullopt;
+  reported_revision_ = revision;
+  return effects;
+}
+
+std::optional<Effects> EffectTracker::make_checkpoint() {
+  if (is_restoring()) return std::nullopt;
+  reported_revision_ = revision_;
+  Effects checkpoint{.revision = revision_,
+                     .revoked_tokens = {revoked_tokens_.begin(), revoked_tokens_.end()},
+                     .cluster_key_id = cluster_key_id_,
+                     .backup_revision = restore_.backup_revision};
+  if (restore_.base_revision != Revision{}) checkpoint.base_revision = restore_.base_revision;
+  for (const auto& [key, effect] : volumes_) checkpoint.volumes.push_back(effect);
+  return checkpoint;
+}
+
+// A rename and a rollback move a volume to another key within one transaction. The creation and the
+// deletion of a volume that was never rolled back are no effects.
+std::vector<VolumeEffect> EffectTracker::apply_volume_writes(const Transaction& writes) {
+  std::map<VolumeId, VolumeEffect> replaced;
+  for (const Write& write : writes)
+    if (auto entry = volumes_.extract(write.key))
+      replaced.emplace(entry.mapped().volume_id, std::move(entry.mapped()));
+
+  std::vector<VolumeEffect> effects;
+  for (const Write& write : writes) {
+    const VolumeRecord* volume = find_tracked_volume(write.record);
+    if (volume == nullptr) continue;
+    auto previous = replaced.extract(volume->volume_id);
+    VolumeEffect& effect = volumes_[write.key];
+    if (previous && !is_restoring() && describes_volume(previous.mapped(), *volume)) {
+      effect = std::move(previous.mapped());
+      continue;
+    }
+    effect = make_effect(revision_, *volume);
+    if (previous || volume->lineage) effects.push_back(effect);
+  }
+  for (const auto& [volume_id, effect] : replaced) {
+    if (!effect.record) continue;
+    effects.push_back({.revision = revision_,
+                       .volume_id = volume_id,
+                       .tenant = effect.tenant,
+                       .is_deleted = true});
+  }
+  return effects;
+}
+
+void EffectTracker::apply_other_record(const Record& record, Effects& effects) {
+  if (const auto* token = std::get_if<TokenRecord>(&record);
+      token != nullptr && token->is_revoked) {
+    revoked_tokens_.insert(token->info.sha256);
+    effects.revoked_tokens.push_back(token->info.sha256);
+  }
+  if (const auto* cluster_key = std::get_if<ClusterKeyRecord>(&record))
+    effects.cluster_key_id = cluster_key_id_ = cluster_key->current_id;
+  if (const auto* restore = std::get_if<RestoreRecord>(&record)) restore_ = *restore;
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "control_plane/controller/logic/state/records.h"
+
+// Effects are the committed changes that nodes cannot report after a restore, and whose loss would
+// be unsafe: revocations, key rotations, and the sizes, hosts and rollbacks of volumes. Each states
+// a result and not a request. See journal/bug-replayed-rollback-replaces-other-volume.md.
+
+namespace keel::controller {
+
+// The state of a volume at `revision`.
+struct VolumeEffect {
+  Revision revision{};
+  VolumeId volume_id{};
+  std::string tenant;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t granted_size_bytes = 0;  // Below size_bytes while an increase is pending.
+  std::vector<std::string> host_names;
+  bool is_deleted = false;
+  // Only the records of a rolled-back volume are kept whole, because a backup may lack them.
+  std::shared_ptr<const VolumeRecord> record;
+};
+
+// The effects after previous_revision and up to `revision`.
+struct Effects {
+  Revision previous_revision{};  // Zero for a checkpoint, which has the whole state.
+  Revision revision{};
+  std::vector<VolumeEffect> volumes;
+  std::vector<security::Sha256> revoked_tokens;
+  std::optional<security::ClusterKeyId> cluster_key_id;
+  // In the checkpoint of a restored database, the fields of its RestoreRecord.
+  std::optional<Revision> base_revision;
+  std::optional<Revision> backup_revision;
+
+  bool is_checkpoint() const { return previous_revision == Revision{}; }
+  bool has_change() const {
+    return is_checkpoint() || !volumes.empty() || !revoked_tokens.empty() || cluster_key_id;
+  }
+};
+
+// Derives the effects from the database's transactions. It returns none during a restore, whose
+// records are unverified, and a checkpoint when the restore has finished.
+class EffectTracker {
+ public:
+  // Call load_record for each key of a snapshot, and then finish_snapshot.
+  void load_record(const std::string& key, Revision key_revision, const Record& record);
+  void finish_snapshot(Revision revision) { revision_ = revision; }
+
+  // Returns nothing if `writes` has no effect, unless `accepts_empty` is set.
+  std::optional<Effects> apply_writes(Revision revision, const Transaction& writes,
+                                      bool accepts_empty = false);
+  std::optional<Effects> make_checkpoint();
+
+ private:
+  bool is_restoring() const { return restore_.phase != api::RestorePhase::kFinished; }
+  std::vector<VolumeEffect> apply_volume_writes(const Transaction& writes);
+  void apply_other_record(const Record& record, Effects& effects);
+
+  Revision revision_{};
+  Revision reported_revision_{};                 // That of the last result.
+  std::map<std::string, VolumeEffect> volumes_;  // By record key.
+  std::set<security::Sha256> revoked_tokens_;
+  std::optional<security::ClusterKeyId> cluster_key_id_;
+  RestoreRecord restore_;
+};
+
+}  // namespace keel::controller

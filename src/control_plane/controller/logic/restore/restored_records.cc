@@ -1,0 +1,98 @@
+#include "control_plane/controller/logic/restore/restored_records.h"
+
+#include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
+
+namespace keel::controller {
+namespace {
+
+template <typename T>
+const T* find_record(const Records& records, std::string_view key) {
+  const auto entry = records.find(std::string{key});
+  return entry == records.end() ? nullptr : std::get_if<T>(&entry->second);
+}
+
+}  // namespace
+
+RestoredRecords::RestoredRecords(Records records, Revision backup_revision)
+    : records_(std::move(records)), backup_revision_(backup_revision) {
+  for (auto& [key, record] : records_) {
+    auto* volume = std::get_if<VolumeRecord>(&record);
+    if (volume == nullptr || volume->is_reader) continue;
+    const VolumeId volume_id = volume->volume_id;
+    if (!volume->is_predecessor()) current_ids_[volume->get_lineage_id()] = volume_id;
+    backup_lineage_ids_.insert(volume->get_lineage_id());
+    volumes_[volume_id] = std::move(*volume);
+    record = std::monostate{};
+  }
+}
+
+Revision RestoredRecords::get_base_revision() const {
+  const auto* restore = find_record<RestoreRecord>(records_, kRestoreKey);
+  return restore == nullptr ? Revision{} : restore->base_revision;
+}
+
+VolumeRecord* RestoredRecords::find_volume(VolumeId volume_id, std::string_view tenant) {
+  const auto entry = volumes_.find(volume_id);
+  return entry == volumes_.end() || entry->second.tenant != tenant ? nullptr : &entry->second;
+}
+
+VolumeRecord* RestoredRecords::find_current_volume(VolumeId lineage_id, std::string_view tenant) {
+  const auto entry = current_ids_.find(lineage_id);
+  return entry == current_ids_.end() ? nullptr : find_volume(entry->second, tenant);
+}
+
+void RestoredRecords::add_volume(VolumeRecord volume, Revision revision) {
+  const VolumeId volume_id = volume.volume_id;
+  if (volumes_.contains(volume_id)) return;
+  if (!volume.is_predecessor()) {
+    // The predecessor stays even without snapshots, because the backup may lack some.
+    if (VolumeRecord* replaced = find_current_volume(volume.get_lineage_id(), volume.tenant)) {
+      volume.name = split_lineage(*replaced, volume_id, "").name;
+      replaced->lease.has_attachment_ended = true;
+    }
+    current_ids_[volume.get_lineage_id()] = volume_id;
+  }
+  volume.snapshot_ids.clear();
+  volume.is_snapshot_pending = false;
+  for (StripeRecord& stripe : volume.stripes) stripe.snapshot_block_count = 0;
+  if (volume.tenant != api::kDefaultTenant)
+    records_.try_emplace(std::string{kTenantKeyPrefix} + volume.tenant, TenantRecord{});
+  added_revisions_[volume_id] = revision;
+  volumes_[volume_id] = std::move(volume);
+}
+
+void RestoredRecords::revoke_token(const security::Sha256& sha256) {
+  const TokenRecord token{.info = {.sha256 = sha256}, .is_revoked = true};
+  const auto [entry, is_new] = records_.try_emplace(get_record_key(token), token);
+  std::get<TokenRecord>(entry->second).is_revoked = true;
+}
+
+void RestoredRecords::set_cluster_key(security::ClusterKeyId id) {
+  records_[std::string{kClusterKeyKey}] = ClusterKeyRecord{id};
+}
+
+Records RestoredRecords::finish_records(const security::ClusterKeys& keys) && {
+  for (auto& [key, record] : records_)
+    record = prepare_restored_record(std::move(record), backup_revision_);
+  const auto* cluster_key = find_record<ClusterKeyRecord>(records_, kClusterKeyKey);
+  const auto store_volume = [&](VolumeRecord& volume) {
+    const wire::VolumeKey volume_key = keys.unwrap_key(volume.volume_key);
+    if (cluster_key != nullptr)
+      volume.volume_key = keys.wrap_key(volume_key, cluster_key->current_id);
+    // The backup may have given the name to a volume that has been deleted or renamed since.
+    if (find_record<VolumeRecord>(records_, get_record_key(volume)) != nullptr)
+      volume.name = "restored-" + api::format_volume_id(volume.volume_id);
+    const auto added = added_revisions_.find(volume.volume_id);
+    records_[get_record_key(volume)] = prepare_restored_record(
+        volume, added == added_revisions_.end() ? backup_revision_ : added->second);
+  };
+  for (const bool is_in_backup : {true, false}) {
+    for (auto& [volume_id, volume] : volumes_)
+      if (backup_lineage_ids_.contains(volume.get_lineage_id()) == is_in_backup)
+        store_volume(volume);
+  }
+  return std::move(records_);
+}
+
+}  // namespace keel::controller

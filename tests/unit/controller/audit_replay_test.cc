@@ -1,0 +1,225 @@
+#include "control_plane/controller/backup/audit_replay.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/config/files.h"
+#include "control_plane/api/protocol.h"
+#include "control_plane/controller/backup/effect_log.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
+#include "control_plane/controller/server/audit_log.h"
+#include "support/temporary_directory.h"
+
+namespace keel::controller {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint64_t kMiB = 1 << 20;
+constexpr Revision kBackupRevision{100};
+constexpr std::int64_t kBackupSeconds = 10'000;
+
+// The backup has the volume "a", with a volume_id of 1.
+class AuditReplayTest : public testing::Test {
+ protected:
+  AuditReplayTest() {
+    config::write_private_file(path, "");
+    volume.stripes.emplace_back().members.fill({MemberId{1}, StoreId{1}});
+    take_backup();
+  }
+
+  void take_backup() { backup[get_record_key(volume)] = volume; }
+
+  void start_log(EffectLog& log, std::uint64_t revision, const RestoreRecord& restore = {}) {
+    EffectTracker tracker;
+    tracker.load_record(std::string{kRestoreKey}, Revision{revision}, restore);
+    tracker.load_record(get_record_key(volume), Revision{revision}, volume);
+    tracker.finish_snapshot(Revision{revision});
+    log.replace_state(std::move(tracker));
+  }
+
+  void commit_volume(EffectLog& log, std::uint64_t revision) {
+    log.record_writes(Revision{revision}, {{.key = get_record_key(volume), .record = volume}});
+    log.wait_until_durable();
+  }
+
+  void commit_rollback(EffectLog& log, std::uint64_t revision, VolumeId successor_id) {
+    VolumeRecord predecessor = volume;
+    volume = split_lineage(predecessor, successor_id, "id");
+    volume.stripes = predecessor.stripes;
+    log.record_writes(Revision{revision},
+                      {{.key = get_record_key(predecessor), .record = predecessor},
+                       {.key = get_record_key(volume), .record = volume}});
+  }
+
+  // Appends a line as a release without an effect log did, `seconds` after the backup.
+  void add_request(std::int64_t seconds, const char* request_path, const Json& body, int status,
+                   std::uint64_t object_id) {
+    const Json line{{"time", absl::FormatTime(absl::FromUnixSeconds(kBackupSeconds + seconds))},
+                    {"token", {{"name", "admin"}}},
+                    {"path", request_path},
+                    {"body", body},
+                    {"object", api::format_volume_id(VolumeId{object_id})},
+                    {"status", status}};
+    config::append_to_file(path, line.dump() + "\n");
+  }
+
+  void add_resize(const char* request_id, std::uint64_t size_bytes, int status = 200) {
+    add_request(1, api::kUpdatePath,
+                {{"name", "a"}, {"size_bytes", size_bytes}, {"request_id", request_id}}, status, 1);
+  }
+
+  void add_rollback(std::int64_t seconds, std::uint64_t volume_id, std::uint64_t successor_id) {
+    add_request(seconds, api::kRollbackPath,
+                {{"volume_id", api::format_volume_id(VolumeId{volume_id})},
+                 {"snapshot_volume_id", api::format_volume_id(VolumeId{1})},
+                 {"snapshot_id", 1}},
+                successor_id == 0 ? 503 : 200, successor_id);
+  }
+
+  // Returns the record of "a", and sets `problems`.
+  VolumeRecord restore_volume(Revision backup_revision = kBackupRevision) {
+    RestoredRecords records{backup, backup_revision};
+    problems = replay_audit_logs({&path, 1}, absl::FromUnixSeconds(kBackupSeconds), keys, records)
+                   .problems;
+    return std::get<VolumeRecord>(std::move(records).finish_records(keys).at("volumes/default\ta"));
+  }
+
+  test::TemporaryDirectory directory;
+  std::filesystem::path path = directory.get_path() / "audit.log";
+  const security::ClusterKeys keys{{"key"}};
+  VolumeRecord volume{.name = "a",
+                      .volume_id = VolumeId{1},
+                      .size_bytes = kMiB,
+                      .volume_key = keys.wrap_key({}, keys.get_newest_id())};
+  Records backup;
+  std::vector<std::string> problems;
+};
+
+TEST_F(AuditReplayTest, CancelledIncreaseIsUndoneAlsoIfTheBackupHasIt) {
+  volume.size_bytes = 9 * kMiB;
+  volume.interim_allocation = {kMiB};
+  take_backup();
+  {
+    EffectLog log{path};
+    start_log(log, 50);
+    volume.size_bytes = kMiB;
+    volume.interim_allocation.reset();
+    commit_volume(log, 101);
+  }
+  EXPECT_EQ(restore_volume().size_bytes, kMiB);
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_F(AuditReplayTest, RotationOfTheEffectLogLosesNoEffect) {
+  {
+    EffectLog log{path, /*file_bytes_max=*/1};
+    start_log(log, 50);
+    commit_rollback(log, 101, VolumeId{2});
+    for (std::uint64_t revision = 102; revision < 130; ++revision) {
+      volume.size_bytes += kMiB;
+      commit_volume(log, revision);
+    }
+  }
+  ASSERT_TRUE(remove(get_effect_log_path(path, /*is_rotated=*/true)));
+  const VolumeRecord restored = restore_volume();
+  EXPECT_EQ(restored.volume_id, VolumeId{2});
+  EXPECT_EQ(restored.size_bytes, volume.size_bytes);
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_F(AuditReplayTest, StateAfterTheRestoreOfAnOlderBackupDoesNotReplaceANewerBackup) {
+  volume.host_names = {"former"};
+  {
+    EffectLog log{path};
+    start_log(log, 1001, {.base_revision = Revision{1000}, .backup_revision = Revision{50}});
+  }
+  EXPECT_THAT(restore_volume().host_names, IsEmpty());
+  EXPECT_THAT(restore_volume(Revision{50}).host_names, ElementsAre("former"));
+}
+
+TEST_F(AuditReplayTest, RollbackThatAnEarlierRestoreHasUndoneIsReported) {
+  {
+    EffectLog log{path};
+    start_log(log, 50);
+    const VolumeRecord original = volume;
+    commit_rollback(log, 101, VolumeId{2});
+    volume = original;
+    start_log(log, 1001, {.base_revision = Revision{1000}, .backup_revision = kBackupRevision});
+  }
+  EXPECT_EQ(restore_volume().volume_id, VolumeId{1});
+  EXPECT_THAT(problems, ElementsAre(HasSubstr("has undone a rollback")));
+}
+
+TEST_F(AuditReplayTest, RequestThatCancelledAnIncreaseCounts) {
+  add_resize("1", 9 * kMiB);
+  add_resize("2", 2 * kMiB);
+  EXPECT_EQ(restore_volume().size_bytes, 2 * kMiB);
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_F(AuditReplayTest, RequestsThatTimedOutAreReportedAndNotApplied) {
+  add_resize("1", 9 * kMiB, 503);
+  add_rollback(2, 1, 0);
+  EXPECT_EQ(restore_volume().size_bytes, kMiB);
+  EXPECT_THAT(problems, ElementsAre(HasSubstr("a rollback"), HasSubstr("a resize")));
+
+  add_resize("1", 9 * kMiB);
+  add_rollback(3, 1, 2);
+  EXPECT_EQ(restore_volume().size_bytes, 9 * kMiB);
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_F(AuditReplayTest, RollbackRequestsFollowTheirIdentifiersAndNotTheClocks) {
+  VolumeRecord predecessor = volume;
+  volume = split_lineage(predecessor, VolumeId{4}, "id");
+  volume.stripes = predecessor.stripes;
+  backup[get_record_key(predecessor)] = predecessor;
+  take_backup();
+  for (const std::uint64_t volume_id : {1, 2, 3}) add_rollback(-1, volume_id, volume_id + 1);
+  EXPECT_EQ(restore_volume().volume_id, VolumeId{4});
+  add_rollback(1, 5, 6);
+  add_rollback(2, 4, 5);
+  EXPECT_EQ(restore_volume().volume_id, VolumeId{6});
+}
+
+TEST_F(AuditReplayTest, RequestsFromBeforeAnEarlierRestoreAreIgnored) {
+  backup[std::string{kRestoreKey}] = RestoreRecord{Revision{(kBackupSeconds - 5) * 1'000'000}};
+  add_rollback(-10, 1, 2);
+  EXPECT_EQ(restore_volume().volume_id, VolumeId{1});
+}
+
+TEST_F(AuditReplayTest, LogsThatAreEmptyOrRotatedPastTheBackupAreReported) {
+  restore_volume();
+  EXPECT_THAT(problems, ElementsAre(HasSubstr("empty")));
+  path.replace_filename("audit.9.log");
+  config::write_private_file(path, "");
+  add_resize("1", 2 * kMiB);
+  restore_volume();
+  EXPECT_THAT(problems, ElementsAre(HasSubstr("rotated")));
+}
+
+TEST_F(AuditReplayTest, FailedRequestsOfATenantBarelyGrowTheAuditLog) {
+  AuditLog log{path};
+  const api::TokenInfo token{.tenant = "acme"};
+  const std::string body(8000, '\x01');
+  const Query query;
+  for (int index = 0; index < 100; ++index)
+    log.record_event({.token = &token, .query = query, .body = body, .status = 400}, TimePoint{1h});
+  log.record_event({.token = &token, .path = "/last", .query = query, .status = 200},
+                   TimePoint{1h});
+  const std::string text = config::read_text_file(path);
+  EXPECT_LT(text.size(), 2 * kMiB);
+  EXPECT_THAT(text, HasSubstr("/last"));
+  EXPECT_EQ(std::ranges::count(
+                text + config::read_text_file(directory.get_path() / "audit.overflow.log"), '\n'),
+            101);
+}
+
+}  // namespace
+}  // namespace keel::controller
