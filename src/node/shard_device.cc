@@ -3,23 +3,13 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <array>
-
-#include "common/base/geometry.h"
 #include "data_plane/media/file_device.h"
 #include "data_plane/media/ram_device.h"
-#include "data_plane/store/format.h"
 #include "keel/status.h"
+#include "node/device_start.h"
 #include "node/random.h"
 
 namespace keel::node {
-namespace {
-
-// Covers partition tables and the superblocks of file systems and volume managers.
-constexpr unsigned kInspectedBlockCount = 256;
-
-}  // namespace
 
 bool has_store(const NodeConfig& node, const std::filesystem::path& path) {
   if (node.media == MediaKind::kFile) media::check_durable_path(path);
@@ -28,23 +18,16 @@ bool has_store(const NodeConfig& node, const std::filesystem::path& path) {
   if (!file.is_valid() && errno == ENOENT) return false;
   if (!file.is_valid()) reactor::throw_system_error("open", path.native());
 
-  bool is_blank = true;
-  int read_error = 0;
-  for (unsigned index = 0; index < kInspectedBlockCount; ++index) {
-    std::array<std::uint64_t, kBlockBytes / sizeof(std::uint64_t)> words{};
-    if (pread(file.get(), words.data(), kBlockBytes, off_t{index} * kBlockBytes) < 0)
-      read_error = errno;
-    // Log blocks alone are the remains of a store whose first blocks were erased.
-    if (words[0] == store::kSuperblockMagic || words[0] == store::kLogMagic)
-      return index <= store::kLogAddress || read_error != 0;
-    is_blank &= std::ranges::all_of(words, [](std::uint64_t word) { return word == 0; });
+  const DeviceStart start = inspect_device_start(file.get());
+  if (start.has_foreign_data) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("{} holds data that is not a Keel store: correct the path or, to "
+                            "discard the data, remove the file or zero the device's first 1 MiB",
+                            path.native()));
   }
-  if (read_error != 0) reactor::throw_system_error("read", path.native(), read_error);
-  if (is_blank) return false;
-  throw Error(StatusCode::kInvalidArgument,
-              fmt::format("{} holds data that is not a Keel store: correct the path or, to discard "
-                          "the data, remove the file or zero the device's first 1 MiB",
-                          path.native()));
+  if (!start.has_store && start.read_error != 0)
+    reactor::throw_system_error("read", path.native(), start.read_error);
+  return start.has_store;
 }
 
 std::unique_ptr<io::Device> open_device(reactor::Reactor& reactor, const NodeConfig& node,
@@ -59,6 +42,8 @@ store::StoreOptions make_store_options(const NodeConfig& node, bool is_format_fo
   return {.new_store_id = generate_random<StoreId>(),
           .new_log_salt = generate_random<std::uint64_t>(),
           .is_format_forced = is_format_forced,
+          // The controller may yet refuse the store. Its acceptance leads to the first commit.
+          .is_unchanged_until_commit = true,
           .map_cache_bytes = node.map_cache_bytes};
 }
 

@@ -38,13 +38,13 @@ struct Workload {
 struct Probe final : io::DeviceRequest {
   void on_completion(bool is_success) override {
     is_outstanding = false;
-    has_failed |= !is_success;
+    failure_count += is_success ? 0 : 1;
   }
 
   Buffer buffer;
   MutableBytes segment;
   bool is_outstanding = false;
-  bool has_failed = false;
+  Duration::rep failure_count = 0;
 };
 
 // Completes requests in the next poll, without transferring bytes.
@@ -94,7 +94,10 @@ class LoadGenerator {
       }
     }
     while (std::ranges::any_of(probes, &Probe::is_outstanding)) now = poll_();
-    if (std::ranges::any_of(probes, &Probe::has_failed)) {
+    Duration::rep failure_count = 0;
+    for (Probe& probe : probes) failure_count += std::exchange(probe.failure_count, 0);
+    // A store survives bad sectors, one of which may take a whole phase to fail.
+    if (failure_count > (workload.is_write ? 0 : std::max<Duration::rep>(request_count / 2, 1))) {
       throw Error(StatusCode::kInternal, "a device request failed during calibration");
     }
     return (now - start_time) / request_count;

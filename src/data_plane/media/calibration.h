@@ -13,7 +13,7 @@ using PollFunction = std::function<TimePoint()>;
 
 // Measures `device`, which must hold at least one chunk, in about 0.4 s. If `may_write`, it
 // overwrites the device's contents. Otherwise it estimates the costs of writes from those of reads.
-// It calls `on_phase` before each workload. Throws Error if a request fails.
+// It calls `on_phase` before each workload. Throws Error if a write fails, or most reads.
 MediaCosts measure_device(io::Device& device, bool may_write, const PollFunction& poll,
                           const std::function<void()>& on_phase = {});
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "data_plane/wire/corruption_id.h"
+
 namespace keel::replication {
 namespace {
 
@@ -74,6 +76,9 @@ void Recovery::replace_witness() {
 std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
   const std::uint32_t source_slot = 1 - replaced_slot;
   if (!continue_sync(group_.get_link(wire::kCandidateSlot), source_slot)) return std::nullopt;
+  // The swap deletes the replaced member, which may have the only good copy of a block.
+  if (group_.get_link(source_slot).has_corrupt_blocks && !repair_.is_exhausted(sync_round_))
+    return std::nullopt;
   if (group_.get_pair().is_clean()) {
     if (group_.get_link(wire::kWitnessSlot).is_available()) {
       return group_.make_pair(replaced_slot);
@@ -122,6 +127,8 @@ void Recovery::start_next_sync(std::uint32_t source_slot) {
 
 void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags) {
   source_slot_ = source_slot;
+  const MemberId source_id = group_.get_link(source_slot).member_id;
+  if (std::exchange(source_id_, source_id) != source_id) corrupt_block_ = wire::kNoBlock;
   wire::PullRequest request = repair_.make_pull_request(target, source_slot);
   if (repair_.is_exhausted(corruption_round_)) {
     request.lost_block = corrupt_block_;
@@ -137,8 +144,11 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
   const auto reply = wire::read_body<wire::PullReply>(frame).value_or(wire::PullReply{});
   if (frame.header.result == wire::Result::kCorrupt) {
     group_.get_link(source_slot_).has_corrupt_blocks = true;
-    corrupt_block_ = reply.corrupt_block;
-    if (std::exchange(corruption_id_, reply.corruption_id) != reply.corruption_id) {
+    if (reply.corrupt_block != wire::kNoBlock &&
+        (corrupt_block_ == wire::kNoBlock ||
+         !wire::is_covered_by(reply.corruption_id, corruption_id_))) {
+      corrupt_block_ = reply.corrupt_block;
+      corruption_id_ = reply.corruption_id;
       corruption_round_ = repair_.get_round_number();
     }
   } else if (frame.header.result == wire::Result::kOk) {
@@ -152,6 +162,7 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
     abandon_sync();
   } else if (target_ != nullptr) {
     ++sync_count_;
+    sync_round_ = repair_.get_round_number();
     last_sync_ = reply;
     synced_through_ = frame.header.settled_through;
   }
@@ -174,6 +185,7 @@ void Recovery::handle_failover() {
 
 void Recovery::handle_reset(const MemberLink& link) {
   if (&link == target_) abandon_sync();
+  if (link.member_id == source_id_) corrupt_block_ = wire::kNoBlock;  // It may have restarted.
 }
 
 }  // namespace keel::replication

@@ -48,15 +48,17 @@ class Recovery {
   bool is_syncing_ = false;
   std::uint64_t sync_request_id_ = 0;
   std::uint32_t source_slot_ = 0;
-  // These three fields describe the target's completed syncs.
+  MemberId source_id_{};
+  // These four fields describe the target's completed syncs.
   std::uint32_t sync_count_ = 0;
   wire::PullReply last_sync_;
   Sequence synced_through_{};
+  BlockRepair::RoundNumber sync_round_{};
 
   // Before the swap, a candidate must have synced every write that this view's pair did not store.
   Sequence swap_sequence_min_{};
 
-  // These three fields describe the block at which a sync last failed.
+  // These three fields describe the latest failure among the blocks that a sync has skipped.
   std::uint64_t corrupt_block_ = wire::kNoBlock;
   wire::CorruptionId corruption_id_{};
   BlockRepair::RoundNumber corruption_round_{};

@@ -26,7 +26,8 @@ std::optional<BlockRange> CorruptBlocks::find_lost_range(std::uint64_t first_blo
   return BlockRange{std::max(range->second, first_block), range->first};
 }
 
-void CorruptBlocks::record_read(store::ReadOperation& read, const replication::Member& member) {
+void CorruptBlocks::record_read(store::ReadOperation& read, const replication::Member& member,
+                                bool needs_id) {
   for (std::uint32_t index = 0; index < read.block_count; ++index) {
     const std::pair key{read.block_indexes[index], read.layer};
     BlockInfo& info = read.blocks[index];
@@ -37,29 +38,47 @@ void CorruptBlocks::record_read(store::ReadOperation& read, const replication::M
       }
       if (info.state == BlockState::kLost) {
         add_lost_range({key.first, key.first + 1});
-        info = wire::make_corrupt_block_info(info.sequence, loss_id_);
+        info = wire::make_corrupt_block_info(info.sequence, get_reported_id(read, loss_id_));
       }
       continue;
     }
-    info = wire::make_corrupt_block_info(info.sequence,
-                                         add_block(key.first, read.layer, info.sequence));
+    info = wire::make_corrupt_block_info(
+        info.sequence,
+        get_reported_id(read, add_block(key.first, read.layer, info.sequence, needs_id)));
   }
 }
 
 void CorruptBlocks::record_tail_read(const store::ReadOperation& read) {
   for (std::uint32_t index = 0; index < read.block_count; ++index) {
     if (read.blocks[index].state == BlockState::kCorrupt)
-      add_block(read.block_indexes[index], kLiveLayer, read.blocks[index].sequence);
+      add_block(read.block_indexes[index], kLiveLayer, read.blocks[index].sequence,
+                /*needs_id=*/false);
   }
 }
 
-wire::CorruptionId CorruptBlocks::add_block(std::uint64_t block, Sequence layer,
-                                            Sequence sequence) {
+wire::CorruptionId CorruptBlocks::allocate_id() {
+  last_id_ = static_cast<wire::CorruptionId>((to_integer(last_id_) + 1) % wire::kCorruptionIdCount);
+  return last_id_;
+}
+
+wire::CorruptionId CorruptBlocks::get_reported_id(const store::Operation& operation,
+                                                  wire::CorruptionId id) {
+  return operation.has_temporary_error ? wire::make_temporary(allocate_id()) : id;
+}
+
+wire::CorruptionId CorruptBlocks::add_block(std::uint64_t block, Sequence layer, Sequence sequence,
+                                            bool needs_id) {
   // The next scrub finds a forgotten block again.
-  if (entries_.size() == kEntryCountMax && !entries_.contains({block, layer}))
-    entries_.erase(entries_.begin());
+  if (entries_.size() == kEntryCountMax && !entries_.contains({block, layer})) {
+    if (!needs_id) return {};
+    absl::erase_if(entries_, [this](const auto& entry) {
+      const std::uint64_t number = entry.second.request_number;
+      return number == 0 || number + kRetainedCountMin <= requested_block_count_;
+    });
+  }
   Entry& entry = entries_[{block, layer}];
   if (entry.sequence != sequence) entry = {sequence, allocate_id()};
+  if (needs_id) entry.request_number = ++requested_block_count_;
   return entry.id;
 }
 
@@ -68,7 +87,7 @@ std::optional<wire::CorruptionId> CorruptBlocks::record_list(const store::ListOp
   for (const Extent& extent : list.extents) {
     if (extent.kind != ExtentKind::kLost) continue;
     add_lost_range({extent.first_block, extent.get_end_block()});
-    id = loss_id_;
+    id = get_reported_id(list, loss_id_);
   }
   return id;
 }

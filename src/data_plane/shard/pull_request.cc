@@ -58,6 +58,11 @@ void PullRequest::advance_state() {
   if (session_->connection == nullptr || has_source_failed()) set_result(Result::kSourceFailed);
   if (result_ || channel_.is_open()) get_context().pull_admission.release(*this);
   if (!result_ && channel_.is_open()) advance();
+  // The pulls from a source whose device hangs must not use up the limit that all sources share.
+  if (channel_.get_health() == transport::Health::kHungMedia) {
+    for (Transfer& transfer : transfers_)
+      if (transfer.state == Transfer::State::kSent) get_context().pull_pacer.release(transfer);
+  }
   if (!result_) return;
 
   channel_.close();
@@ -100,7 +105,7 @@ bool PullRequest::is_pulling() const {
 void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
                               const wire::PullBlocksRequest& body) {
   Transfer& transfer = *std::ranges::find(transfers_, Transfer::State::kFree, &Transfer::state);
-  transfer.state = Transfer::State::kRequested;
+  transfer.state = Transfer::State::kWaiting;
   transfer.blocks.assign(blocks.begin(), blocks.end());
   transfer.body = body;
   if ((header_.flags & wire::kFlagUrgent) != 0) return transfer.send_request();
@@ -109,6 +114,8 @@ void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
 
 void PullRequest::Transfer::send_request() {
   if (request->result_) return;
+  state = State::kSent;
+  if (request->channel_.get_health() == transport::Health::kHungMedia) request->request_step();
   request->send_to_source(
       {.type = MessageType::kPullBlocks,
        .credit = static_cast<std::uint8_t>(blocks.size()),
@@ -136,7 +143,7 @@ void PullRequest::on_reply(const wire::Frame& frame) {
   if (header.result != Result::kOk) return set_result(Result::kSourceFailed);
   if (header.type == MessageType::kPullList) return handle_list_reply(frame);
   if (header.type != MessageType::kPullBlocks || header.request_id >= transfers_.size() ||
-      transfers_[header.request_id].state != Transfer::State::kRequested) {
+      transfers_[header.request_id].state != Transfer::State::kSent) {
     return set_result(Result::kSourceFailed);
   }
   handle_blocks(transfers_[header.request_id], frame);

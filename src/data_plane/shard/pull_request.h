@@ -50,7 +50,7 @@ class PullRequest : public Request,
  private:
   // One kPullBlocks, until its blocks are durable here.
   struct Transfer final : PullPacer::Pull, Task, CommitWaiter {
-    enum class State : std::uint8_t { kFree, kRequested, kStoring };
+    enum class State : std::uint8_t { kFree, kWaiting, kSent, kStoring };
 
     void send_request() override;
     void start_work() override;

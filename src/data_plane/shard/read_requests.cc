@@ -70,8 +70,10 @@ void ReadRequest::send_blocks() {
   HostedMember& member = get_member();
   if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
   get_context().charge_read(get_flow(), read_, *this);
+  // Another member's repair reads all its own corrupt blocks, and needs no identifier.
+  const bool is_repair = after_sequence_ == Sequence{UINT64_MAX};
   if (header_.type != MessageType::kReadTail)
-    member.corrupt_blocks.record_read(read_, member.get_protocol());
+    member.corrupt_blocks.record_read(read_, member.get_protocol(), !is_repair);
   const bool is_pull = header_.type == MessageType::kPullBlocks;
   // A witness may have dropped blocks during the read.
   if (is_pull && member.get_protocol().check_pull(after_sequence_) != Result::kOk) {

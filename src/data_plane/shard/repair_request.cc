@@ -29,7 +29,7 @@ void RepairRequest::select_blocks() {
 
   corrupt_blocks.erase_deleted_layers(get_member().get_store());
   get_member().unwritten_ranges = std::move(unwritten_ranges_);
-  set_result(Result::kOk);
+  set_result(has_temporary_error_ && !corrupt_blocks.is_empty() ? Result::kCorrupt : Result::kOk);
 }
 
 void RepairRequest::start_layer(Sequence layer) {
@@ -57,6 +57,8 @@ void RepairRequest::start_check() {
 
 void RepairRequest::collect_damaged_extents() {
   damaged_extents_.clear();
+  has_temporary_error_ |= lost_range_ ? local_list_.get_operation().has_temporary_error
+                                      : local_read_.get_operation().has_temporary_error;
   if (lost_range_) {
     checked_end_ = local_list_.get_operation().next_block;
     for (Extent extent : local_list_.get_operation().extents) {
@@ -121,6 +123,7 @@ void RepairRequest::handle_list_reply(const wire::Frame& frame) {
   const wire::ListRequest request = make_list_request();
   const auto list = wire::parse_list(frame, request);
   if (!list) return set_result(Result::kSourceFailed);
+  has_temporary_error_ |= wire::is_temporary(list->corruption_id);
 
   std::uint64_t block = request.first_block;
   const auto use_gap = [&](std::uint64_t end_block) {

@@ -16,6 +16,8 @@ namespace keel::shard {
 //
 // Layers share blocks, so a block that is damaged in one is checked in all. The oldest comes last:
 // it is where the next scrub finds the block again after an interrupted repair.
+//
+// The result is kCorrupt if blocks remain that may yet become readable, here or at the source.
 class RepairRequest : public PullRequest {
  public:
   RepairRequest(Session& session, const wire::FrameHeader& header)
@@ -31,7 +33,8 @@ class RepairRequest : public PullRequest {
     return local_read_.is_pending() || local_list_.is_pending();
   }
   void handle_list_reply(const wire::Frame& frame) override;
-  bool handle_corrupt_source(std::uint64_t /*block*/, wire::CorruptionId /*id*/) override {
+  bool handle_corrupt_source(std::uint64_t /*block*/, wire::CorruptionId id) override {
+    has_temporary_error_ |= wire::is_temporary(id);
     return false;
   }
   bool store_write(Write write) override;
@@ -55,6 +58,7 @@ class RepairRequest : public PullRequest {
   std::optional<BlockRange> lost_range_;
   std::uint64_t unrepaired_block_count_ = 0;  // Of the selected blocks, in all layers so far.
   UnwrittenRanges unwritten_ranges_;
+  bool has_temporary_error_ = false;  // Of a read here or at the source.
 
   Sequence layer_{};
   Sequence source_layer_{};

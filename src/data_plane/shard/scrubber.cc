@@ -73,14 +73,14 @@ void Scrubber::take_listing() {
     unread_blocks_.clear();
   } else if (has_listing_) {
     const store::ListOperation& list = list_.get_operation();
+    listed_layer_ = std::min(listed_layer_, list.layer);
     for (const Extent& extent : list.extents) {
+      if (extent.sequence > listed_layer_) continue;
       for (std::uint32_t index = 0; index < extent.get_data_block_count(); ++index) {
         unread_blocks_.push_back(extent.first_block + index);
       }
     }
-    // After the deletion of a snapshot, the next layer must be read from its start.
-    const bool is_next_layer = std::exchange(listed_layer_, list.layer) < list.layer;
-    position_.block = is_next_layer && list.first_block > 0 ? 0 : list.next_block;
+    position_.block = list.next_block;
   }
   has_listing_ = false;
 }
@@ -113,11 +113,12 @@ void Scrubber::save_position() {
 // blocks when the live layer becomes a snapshot.
 bool Scrubber::select_layer() {
   if (member_ && position_.block >= kStripeBlockCountMax) {
-    if (listed_layer_ == kLiveLayer) {
+    if (listed_layer_ >= last_layer_) {
       position_ = {.member_id = get_successor(position_.member_id)};
       member_.reset();
     } else {
       position_ = {.member_id = position_.member_id, .layer = get_successor(listed_layer_)};
+      listed_layer_ = kLiveLayer;
     }
   }
   if (member_ || select_member()) return true;
@@ -139,6 +140,8 @@ bool Scrubber::select_member() {
     if (member_id != position_.member_id) position_ = {.member_id = member_id};
   }
   if (member_ == nullptr) return false;
+  listed_layer_ = kLiveLayer;
+  last_layer_ = get_successor(member_->get_store().get_state().settled_through);
   unread_tail_sequences_.clear();
   for (std::size_t index = 0; index < member_->get_store().get_tail_size(); ++index)
     unread_tail_sequences_.push_back(member_->get_store().get_tail_extent(index).sequence);
@@ -163,14 +166,14 @@ std::uint32_t Scrubber::read_tail_write(const Extent& extent) {
   return extent.get_data_block_count();
 }
 
-// Of each layer, the scrubber reads what the previous one does not share.
+// Of each layer, the scrubber reads what the last completed one, which may be deleted, did not
+// have.
 std::uint32_t Scrubber::list_next_blocks() {
-  const store::MemberStore& store = member_->get_store();
-  const std::size_t index = store.find_layer_index(position_.layer);
-  const bool lists_all = index == 0 || store.has_repairs(position_.layer);
+  const bool lists_all =
+      position_.layer == Sequence{} || member_->get_store().has_repairs(position_.layer);
   store::ListOperation& list = list_.get_operation();
   list.layer = position_.layer;
-  list.after_sequence = lists_all ? Sequence{} : store.describe_snapshot(index - 1).sequence;
+  list.after_sequence = lists_all ? Sequence{} : Sequence{to_integer(position_.layer) - 1};
   list.first_block = position_.block;
   list.end_block = kStripeBlockCountMax;
   list.verifies_cached_pages = true;

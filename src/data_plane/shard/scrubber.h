@@ -41,7 +41,11 @@ class Scrubber {
   store::ScrubPosition position_;  // Of the next listing.
   std::deque<MemberId> remaining_member_ids_;
   std::shared_ptr<HostedMember> member_;
+  // The lowest layer that the listings of position_.layer have selected. If that is deleted, they
+  // continue in the next one, which has those of its blocks that still matter.
   Sequence listed_layer_ = kLiveLayer;
+  // The layers after the one that this selects have only writes from after the member's selection.
+  Sequence last_layer_{};
   bool has_listing_ = false;
   std::deque<std::uint64_t> unread_blocks_;
   // A tail keeps acknowledged writes for as long as no holder settles them.

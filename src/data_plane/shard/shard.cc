@@ -127,6 +127,10 @@ class PollingShard final : public Shard, private io::SocketObserver {
   Duration run_checkpoint_step() {
     context_.core.end_poll();
     context_.store.poll(context_.core.get_time());
+    for (const auto& [member_id, first_block, end_block] : context_.store.take_lost_ranges()) {
+      if (const auto member = context_.members.find_member(member_id))
+        member->corrupt_blocks.add_lost_range({first_block, end_block});
+    }
     return qos::CoreScheduler::kStepCost;
   }
 

@@ -63,6 +63,7 @@ void SyncRequest::advance() {
     return;
   if (!source_extents_.empty() || listed_end_ < kStripeBlockCountMax) return start_next_listing();
   if (is_pulling()) return;
+  if (has_skipped_blocks_) return set_result(Result::kCorrupt);
 
   if (snapshot_id_ != SnapshotId{}) {
     get_member().get_store().advance_to_snapshot(
@@ -97,6 +98,7 @@ void SyncRequest::start_next_listing() {
   list.after_sequence = after_sequence_;
   list.first_block = source_extents_.front().first_block;
   list.end_block = source_extents_.back().get_end_block();
+  list.omits_corrupt_pages = true;
   list.extents.clear();
   has_local_listing_ = true;
   local_list_.start(session_->member, get_flow());
@@ -167,14 +169,23 @@ void SyncRequest::pull_missing_blocks() {
   }
 }
 
+// The pass skips the block and copies the others, so one timeout or round of repair serves for
+// many.
 bool SyncRequest::handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) {
-  if (body_.lost_block != wire::kNoBlock && id == body_.lost_corruption_id) return true;
-  // Replies come in any order. The lowest block is the one that the next sync meets first.
-  if (block < reply_.corrupt_block) {
+  if (wire::is_temporary(id)) {
+    has_skipped_blocks_ = true;
+    return false;
+  }
+  if (body_.lost_block != wire::kNoBlock && wire::is_covered_by(id, body_.lost_corruption_id))
+    return true;
+  has_skipped_blocks_ = true;
+  if (reply_.corrupt_block == wire::kNoBlock ||
+      wire::get_distance(reply_.corruption_id, id) < wire::kCorruptionIdCount / 2) {
     reply_.corrupt_block = block;
     reply_.corruption_id = id;
   }
-  set_result(Result::kCorrupt);
+  // The source must still know them all at the next sync.
+  if (++corrupt_block_count_ == CorruptBlocks::kRetainedCountMin / 2) set_result(Result::kCorrupt);
   return false;
 }
 

@@ -54,6 +54,8 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   BackgroundOperation<store::ListOperation> local_list_;
   bool has_local_listing_ = false;
   std::deque<std::uint64_t> missing_blocks_;
+  bool has_skipped_blocks_ = false;
+  std::size_t corrupt_block_count_ = 0;  // Of those, the ones whose failure is not temporary.
 };
 
 }  // namespace keel::shard

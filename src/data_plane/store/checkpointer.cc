@@ -123,6 +123,7 @@ Task Checkpointer::write_checkpoint() {
   frozen_leaf_count_ = store_.member_context.changes.dirty_leaf_count;
   store_.directory.start_checkpoint();
   store_.allocator.start_checkpoint();
+  tree_merger_.start_checkpoint();
   tree_importer_.start_checkpoint();
 
   for (std::size_t index = 0; index < store_.directory.get_bucket_count(); ++index) {

@@ -12,10 +12,10 @@ namespace keel::store {
 
 // The parts and the state of one store, which recovery fills and checkpoints save.
 struct Components {
-  Components(io::Device& device, BufferPool& pool, std::uint64_t map_cache_bytes)
+  Components(io::Device& device, BufferPool& pool, const StoreOptions& options)
       : buffer_pool(pool),
-        io_queue(device, failure_latch),
-        cache(io_queue, pool, failure_latch, map_cache_bytes) {}
+        io_queue(device, failure_latch, options.read_error_timeout),
+        cache(io_queue, pool, failure_latch, options.map_cache_bytes) {}
 
   BufferPool& buffer_pool;
   FailureLatch failure_latch;
@@ -40,8 +40,12 @@ struct Components {
   ScrubPosition scrub_position;
   Superblock superblock;
   Address stale_superblock_address = 0;  // The copy to overwrite first.
+  // Recovery has yet to write `superblock`, which must precede any other write.
+  bool is_superblock_deferred = false;
   Chain root_chain;
   std::deque<Subtree> garbage;  // Subtrees that no map references, whose blocks are still mapped.
+  std::vector<LostRange> lost_ranges;   // See Store::take_lost_ranges.
+  TimePoint page_retry_start = kNever;  // While a checkpoint repeats the read of a map page.
 
   TaskRunner runner;  // Last, because a suspended task holds pins.
 };

@@ -11,16 +11,17 @@ void IoQueue::add(Transfer& transfer, IoKind kind, Address address, MutableBytes
 }
 
 void IoQueue::add_block(Transfer& transfer, IoKind kind, Address address, MutableBytes block) {
-  const bool is_adjacent =
-      open_request_ != nullptr && &open_request_->transfer == &transfer &&
-      open_request_->block_count < kRequestBlockCountMax &&
-      open_request_->offset_bytes / kBlockBytes + open_request_->block_count == address;
+  const bool is_adjacent = open_request_ != nullptr && &open_request_->transfer == &transfer &&
+                           open_request_->block_count < kRequestBlockCountMax &&
+                           open_request_->address + open_request_->block_count == address;
   if (!is_adjacent) {
     flush();
     open_request_ = &request_pool_.create(*this, transfer, kind);
     open_request_->is_write = kind == IoKind::kWrite;
     open_request_->offset_bytes = std::uint64_t{address} * kBlockBytes;
-    ++transfer.request_count_;
+    open_request_->address = address;
+    if (transfer.request_count_++ == 0)
+      transfer.has_unreadable_block_ = transfer.has_temporary_error_ = false;
   }
 
   Request& request = *open_request_;
@@ -53,24 +54,69 @@ Task IoQueue::transfer_blocks(TaskRunner& runner, IoKind kind, Address address,
 }
 
 void IoQueue::complete(Request& request, bool is_success) {
-  if (!is_success && request.kind == IoKind::kDataRead) {
-    for (const MutableBytes segment : request.segments) {
-      std::fill(segment.begin(), segment.end(), std::byte{0xdb});
-    }
-  } else if (!is_success) {
-    failure_latch_.report(
-        {StoreStatus::kFailed,
-         fmt::format("device {} failed at offset_bytes={} with block_count={}; check the device "
-                     "and restart the node",
-                     request.is_write ? "write" : "read", request.offset_bytes,
-                     request.block_count)});
+  if (is_success && !request.is_write) outage_start_ = kNever;
+  if (is_success && request.retry_block.empty()) {
+    read_errors_.record_success(request.address, request.block_count);
+  } else if (request.kind != IoKind::kDataRead) {
+    report_failure(request, "");
+  } else if (continue_retry(request, is_success)) {
+    return;
   }
   Transfer& transfer = request.transfer;
-  transfer.has_failed_request_ |= !is_success;
   add_load(request, -1);
   request_pool_.destroy(request);
   has_completion_ = true;
   if (--transfer.request_count_ == 0) transfer.on_done();
+}
+
+bool IoQueue::continue_retry(Request& request, bool is_success) {
+  if (request.retry_block.empty()) {
+    submit_retry(request, request.address);
+    return true;
+  }
+  // A readable superblock shows that the failure is the block's, and not the whole device's.
+  if (!is_success && request.retry_failure_count < kSuperblockCount) {
+    submit_retry(request, /*address=*/request.retry_failure_count++);
+    return true;
+  }
+  if (!is_success) {
+    outage_start_ = std::min(outage_start_, now_);
+    if (now_ - outage_start_ >= kOutageTimeout)
+      report_failure(request, ", and the device has failed all reads for seconds");
+  }
+
+  const Address address = request.address + request.retry_index;
+  if (std::exchange(request.retry_failure_count, 0) == 0) {
+    read_errors_.record_success(address, 1);
+  } else {
+    std::fill(request.retry_block.begin(), request.retry_block.end(), std::byte{0xdb});
+    request.transfer.has_unreadable_block_ = true;
+    request.transfer.has_temporary_error_ |=
+        !is_success || read_errors_.record_failure(address, now_);
+  }
+  if (++request.retry_index == request.block_count) return false;
+  submit_retry(request, address + 1);
+  return true;
+}
+
+// Reads `address` into the memory of the block at retry_index.
+void IoQueue::submit_retry(Request& request, Address address) {
+  std::size_t offset = std::size_t{request.retry_index} * kBlockBytes;
+  const MutableBytes* segment = request.segment_storage.data();
+  for (; offset >= segment->size(); ++segment) offset -= segment->size();
+  request.retry_block = segment->subspan(offset, kBlockBytes);
+  request.segments = {&request.retry_block, 1};
+  request.offset_bytes = std::uint64_t{address} * kBlockBytes;
+  device_.submit(request);
+}
+
+void IoQueue::report_failure(const Request& request, std::string_view detail) {
+  failure_latch_.report(
+      {StoreStatus::kFailed,
+       fmt::format("device {} failed at offset_bytes={} with block_count={}{}; check the device "
+                   "and restart the node",
+                   request.is_write ? "write" : "read",
+                   std::uint64_t{request.address} * kBlockBytes, request.block_count, detail)});
 }
 
 void IoQueue::add_load(const Request& request, int sign) {
@@ -100,7 +146,9 @@ bool IoQueue::needs_poll() const {
 }
 
 TimePoint IoQueue::get_oldest_request_time() const {
-  return outstanding_requests_.empty() ? kNever : outstanding_requests_.front().submission_time;
+  return std::min(outage_start_, outstanding_requests_.empty()
+                                     ? kNever
+                                     : outstanding_requests_.front().submission_time);
 }
 
 }  // namespace keel::store

@@ -8,6 +8,7 @@
 #include "common/io/device.h"
 #include "data_plane/store/failure.h"
 #include "data_plane/store/format.h"
+#include "data_plane/store/read_errors.h"
 #include "data_plane/store/task.h"
 
 namespace keel::store {
@@ -19,7 +20,9 @@ class Transfer {
 
   bool is_done() const { return request_count_ == 0; }
   std::uint32_t get_request_count() const { return request_count_; }
-  bool has_failed_request() const { return has_failed_request_; }
+  // Both describe the requests since the transfer was last done.
+  bool has_unreadable_block() const { return has_unreadable_block_; }
+  bool has_temporary_error() const { return has_temporary_error_; }  // See ReadErrors.
 
  private:
   friend class IoQueue;
@@ -28,20 +31,23 @@ class Transfer {
   virtual void on_done() {}
 
   std::uint32_t request_count_ = 0;
-  bool has_failed_request_ = false;
+  bool has_unreadable_block_ = false;
+  bool has_temporary_error_ = false;
 };
 
 enum class IoKind : std::uint8_t {
   kWrite,         // An error fails the store.
   kMetadataRead,  // An error fails the store.
-  kDataRead,      // An error overwrites the destination, which then fails its checksum.
+  // After an error, each block is read alone. One that fails again is overwritten, and then fails
+  // its checksum. The store fails if the device has failed all reads for kOutageTimeout.
+  kDataRead,
 };
 
 // The store's access to its device. Merges adjacent blocks of a transfer into vectored requests.
 class IoQueue {
  public:
-  IoQueue(io::Device& device, FailureLatch& failure_latch)
-      : device_(device), failure_latch_(failure_latch) {}
+  IoQueue(io::Device& device, FailureLatch& failure_latch, Duration read_error_timeout)
+      : device_(device), failure_latch_(failure_latch), read_errors_(read_error_timeout) {}
 
   // Adds `blocks` at `address` to `transfer`. The last request waits for flush().
   void add(Transfer& transfer, IoKind kind, Address address, MutableBytes blocks);
@@ -53,6 +59,9 @@ class IoQueue {
   bool take_completion_flag() { return std::exchange(has_completion_, false); }
   // Sets the submission time of the requests that were submitted since the last call.
   void stamp_requests(TimePoint now);
+  // The time of the store's latest poll.
+  TimePoint get_time() const { return now_; }
+  void set_time(TimePoint now) { now_ = now; }
   bool needs_poll() const;
   TimePoint get_oldest_request_time() const;
 
@@ -70,6 +79,8 @@ class IoQueue {
 
  private:
   static constexpr std::size_t kRequestBlockCountMax = 16;
+  // A failed store has its members rebuilt at once, which a shorter outage does not justify.
+  static constexpr Duration kOutageTimeout = 5s;
 
   struct Request : io::DeviceRequest, ListNode<> {
     Request(IoQueue& owner, Transfer& parent, IoKind io_kind)
@@ -79,10 +90,15 @@ class IoQueue {
     IoQueue& queue;
     Transfer& transfer;
     IoKind kind;
+    Address address = 0;
     std::uint32_t block_count = 0;
     std::uint32_t segment_count = 0;
     TimePoint submission_time = kNever;
     std::array<MutableBytes, kRequestBlockCountMax> segment_storage;
+    // After a failed kDataRead: the block that is read alone, and how often a read into it failed.
+    std::uint32_t retry_index = 0;
+    std::uint32_t retry_failure_count = 0;
+    MutableBytes retry_block;
   };
 
   struct Size {
@@ -96,9 +112,16 @@ class IoQueue {
   void add_load(const Request& request, int sign);
   void add_block(Transfer& transfer, IoKind kind, Address address, MutableBytes block);
   void complete(Request& request, bool is_success);
+  // Returns false once no block of the failed request remains to be read.
+  bool continue_retry(Request& request, bool is_success);
+  void submit_retry(Request& request, Address address);
+  void report_failure(const Request& request, std::string_view detail);
 
   io::Device& device_;
   FailureLatch& failure_latch_;
+  ReadErrors read_errors_;
+  TimePoint now_;
+  TimePoint outage_start_ = kNever;  // No read has succeeded since, not even of a superblock.
   Size size_ = read_size();
   DeviceLoad load_;
   ObjectPool<Request> request_pool_;

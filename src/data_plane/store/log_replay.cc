@@ -88,13 +88,12 @@ class LogReplay {
       while (!transfer.is_done()) co_await store_.runner.wait();
       for (std::size_t index = 0; index < blocks.size(); ++index) {
         const LogPosition position = start + index;
-        // A failed request also discards its readable blocks, so each is read again separately.
-        if (transfer.has_failed_request()) {
-          // A read error must not pass for the end of the log. Beyond that end it is tolerated.
-          const bool is_beyond_end = position > superblock_.checkpoint_position + groups_.size();
-          const IoKind kind = is_beyond_end ? IoKind::kDataRead : IoKind::kMetadataRead;
-          co_await store_.io_queue.transfer_blocks(
-              store_.runner, kind, superblock_.get_log_address(position), blocks[index].bytes);
+        // A read error must not pass for the end of the log. Beyond that end it is tolerated.
+        const bool is_beyond_end = position > superblock_.checkpoint_position + groups_.size();
+        if (transfer.has_unreadable_block() && !is_beyond_end) {
+          co_await store_.io_queue.transfer_blocks(store_.runner, IoKind::kMetadataRead,
+                                                   superblock_.get_log_address(position),
+                                                   blocks[index].bytes);
         }
         add_block(blocks[index].bytes, position);
       }

@@ -22,6 +22,8 @@ class Operation {
 
   Sequence layer = kLiveLayer;          // The submission sets it to the name of the selected layer.
   std::uint32_t device_read_count = 0;  // A result: the requests for map pages and for data.
+  // A result: blocks are corrupt or lost because of a read error that may be temporary.
+  bool has_temporary_error = false;
 };
 
 // Each result block is one version of that block, at least as new as at submission.
@@ -45,6 +47,9 @@ class ListOperation : public Operation {
   std::uint64_t end_block = 0;
   // Also reads the cached map pages that begin in the range, and rewrites the corrupt ones.
   bool verifies_cached_pages = false;
+  // Omits what is below a map page that does not load, instead of listing it as lost. The page may
+  // load later, and its blocks may then be older than the sequence of that lost extent.
+  bool omits_corrupt_pages = false;
 
   // Results: ascending and disjoint extents, complete for [first_block, next_block), which is not
   // empty. Trims and lost blocks are included.

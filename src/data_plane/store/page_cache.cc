@@ -13,7 +13,7 @@ constexpr std::size_t kHashBucketCountMax = 1 << 22;
 constexpr unsigned kEvictionProbeCount = 8;
 // In insertions: a few seconds of the fastest scan.
 constexpr std::uint64_t kProtectedAgeMax = 1 << 18;
-// A checkpoint discards a map page that it cannot load, so a transient error must not count.
+// A checkpoint discards a map page that it cannot load, so wrong bytes must be confirmed.
 constexpr unsigned kReadAttemptCount = 3;
 
 }  // namespace

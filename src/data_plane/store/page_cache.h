@@ -48,6 +48,10 @@ class PageCache {
     // A map page that is neither loading nor loaded is corrupt or unreadable.
     bool is_loading() const { return page_->state < PageState::kCorrupt; }
     bool is_loaded() const { return page_->state > PageState::kCorrupt; }
+    // The page is not loaded because of a read error that may be temporary.
+    bool has_temporary_error() const {
+      return page_->state == PageState::kCorrupt && page_->has_temporary_error();
+    }
     bool is_verifying() const { return page_->state >= PageState::kVerifying; }
     // Both require is_loaded().
     Bytes get_bytes() const { return page_->data.get_bytes(); }

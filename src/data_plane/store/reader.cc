@@ -150,6 +150,8 @@ Duration Reader::resume_list(ListJob& job) {
       wait_for_page(job);
       return job.cost - initial_cost + kLookupCost;
     }
+    if (operation.omits_corrupt_pages && job.cursor.is_in_corrupt_page(job.key))
+      tree_run->version = {};
     if (tree_run->version.entry.sequence == Sequence{}) {
       tree_run->end_key = job.cursor.skip_older(tree_run->end_key, sequence_min);
       job.cost += 4 * kItemCost;

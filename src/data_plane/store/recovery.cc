@@ -95,6 +95,7 @@ Task recover_or_format(Components& store, StoreOptions options) {
     co_await prepare_format(store, options);
   } else if (contents == DeviceContents::kStore) {
     co_await recover(store);
+    store.is_superblock_deferred = options.is_unchanged_until_commit;
   } else if (contents == DeviceContents::kDamagedStore) {
     throw make_damage("both superblocks fail their checksum");
   } else {
@@ -103,7 +104,7 @@ Task recover_or_format(Components& store, StoreOptions options) {
                               "versions {} to {}; run the release that wrote it",
                               store.superblock.version, kFormatVersionMin, kFormatVersion));
   }
-  co_await write_superblock(store);
+  if (!store.is_superblock_deferred) co_await write_superblock(store);
   store.log_writer.open(store.superblock);
 }
 

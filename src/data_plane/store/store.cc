@@ -5,6 +5,7 @@
 #include "data_plane/store/codec.h"
 #include "data_plane/store/components.h"
 #include "data_plane/store/recovery.h"
+#include "data_plane/store/superblock.h"
 
 namespace keel::store {
 namespace {
@@ -15,7 +16,7 @@ constexpr unsigned kRecoveryPace = 3;
 class DeviceStore final : public Store {
  public:
   DeviceStore(io::Device& device, BufferPool& buffer_pool, const StoreOptions& options)
-      : store_(device, buffer_pool, options.map_cache_bytes),
+      : store_(device, buffer_pool, options),
         checkpointer_(store_),
         probe_buffer_(buffer_pool.allocate(1)) {
     store_.runner.start(recover_or_format(store_, options));
@@ -40,7 +41,10 @@ class DeviceStore final : public Store {
   Duration get_growth_delay() const override { return store_.allocator.get_write_delay(); }
   DeviceLoad get_device_load() const override { return store_.io_queue.get_load(); }
   TimePoint get_oldest_request_time() const override {
-    return store_.io_queue.get_oldest_request_time();
+    const TimePoint time = store_.io_queue.get_oldest_request_time();
+    const bool is_stalled =
+        store_.page_retry_start != kNever && checkpointer_.get_write_delay() > Duration{};
+    return is_stalled ? std::min(time, store_.page_retry_start) : time;
   }
   void probe_device() override {
     if (!probe_.is_done()) return;
@@ -52,6 +56,9 @@ class DeviceStore final : public Store {
   void verify_checkpoint_page() override { verifier_.verify_next_page(); }
   std::uint64_t get_corrupt_page_count() const override {
     return store_.cache.get_corrupt_page_count() + verifier_.get_corrupt_page_count();
+  }
+  std::vector<LostRange> take_lost_ranges() override {
+    return std::exchange(store_.lost_ranges, {});
   }
   ScrubPosition get_scrub_position() const override { return store_.scrub_position; }
   void set_scrub_position(const ScrubPosition& position) override {
@@ -109,19 +116,31 @@ class DeviceStore final : public Store {
 
   TimePoint get_next_deadline() const override {
     if (has_failed()) return kNever;
-    if (store_.io_queue.needs_poll() || store_.reader.has_work() || store_.log_writer.has_work()) {
+    if (store_.io_queue.needs_poll() || store_.reader.has_work() || has_log_work()) {
       return kImmediately;
     }
-    if (is_open_ && store_.allocator.has_new_demand()) return kImmediately;
+    if (is_writable() && store_.allocator.has_new_demand()) return kImmediately;
     return get_background_deadline();
   }
   TimePoint get_background_deadline() const override {
     if (store_.runner.is_runnable()) return kImmediately;
-    return store_.runner.is_idle() ? checkpointer_.get_deadline() : kNever;
+    if (!store_.runner.is_idle()) return store_.runner.get_wake_time();
+    if (store_.is_superblock_deferred) return store_.log_writer.has_work() ? kImmediately : kNever;
+    return checkpointer_.get_deadline();
   }
 
  private:
   bool has_failed() const { return store_.failure_latch.get_failure() != nullptr; }
+
+  bool is_writable() const { return is_open_ && !store_.is_superblock_deferred; }
+  bool has_log_work() const {
+    return store_.log_writer.has_work() && !store_.is_superblock_deferred;
+  }
+
+  Task write_deferred_superblock() {
+    co_await write_superblock(store_);
+    store_.is_superblock_deferred = false;
+  }
 
   void schedule_checkpoint() {
     if (std::exchange(store_.member_context.changes.has_member_change, false)) {
@@ -131,6 +150,7 @@ class DeviceStore final : public Store {
 
   bool try_poll(TimePoint now, bool includes_background) {
     if (has_failed()) return false;
+    store_.io_queue.set_time(now);
     try {
       const bool has_worked = poll_components(now, includes_background);
       store_.io_queue.stamp_requests(now);
@@ -151,7 +171,7 @@ class DeviceStore final : public Store {
       store_.reader.poll();
       has_worked = true;
     }
-    if (store_.log_writer.has_work()) {
+    if (has_log_work()) {
       store_.log_writer.poll();
       has_worked = true;
     }
@@ -161,14 +181,19 @@ class DeviceStore final : public Store {
 
     if (is_open_) checkpointer_.start_timers(now);
     if (includes_background) has_worked |= poll_background(now);
-    if (is_open_ && (is_resized || store_.allocator.has_new_demand())) {
+    if (is_writable() && (is_resized || store_.allocator.has_new_demand())) {
       store_.allocator.grow_device();
     }
     return has_worked;
   }
 
   bool poll_background(TimePoint now) {
-    if (is_open_) checkpointer_.poll(now);
+    if (is_writable()) {
+      checkpointer_.poll(now);
+    } else if (store_.runner.is_idle() && store_.log_writer.has_work()) {
+      store_.runner.start(write_deferred_superblock());
+    }
+    if (store_.runner.get_wake_time() <= now) store_.runner.wake();
     if (!store_.runner.is_runnable()) return false;
     const unsigned pace = is_open_ ? checkpointer_.get_pace() : kRecoveryPace;
     store_.runner.run_slice(pace);

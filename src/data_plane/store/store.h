@@ -21,15 +21,20 @@ struct StoreOptions {
   std::uint64_t new_log_salt = 0;
   // Formats the device even if it holds a store. Otherwise only a blank device is formatted.
   bool is_format_forced = false;
+  // An existing store writes nothing to the device before its first commit.
+  bool is_unchanged_until_commit = false;
 
   std::uint64_t log_bytes = std::uint64_t{16} << 20;  // Of a new store. It grows with the device.
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;  // A bound, not preallocated.
+  // A block is unreadable for good once its reads have failed for this long, while the device has
+  // served others. This is the default timeout of Linux for a SCSI or NVMe request.
+  Duration read_error_timeout = 30s;
 };
 
 enum class StoreStatus : std::uint8_t {
   kOpening,
   kReady,
-  // A device write failed. Nothing completes any more; the store may open again after a restart.
+  // The device failed. Nothing completes any more; the store may open again after a restart.
   kFailed,
   // The checkpoint or the log is corrupt. Nothing completes any more; the members must be rebuilt.
   kDamaged,
@@ -69,6 +74,13 @@ struct ScrubPosition {
   std::uint64_t block = 0;
 
   bool operator==(const ScrubPosition&) const = default;
+};
+
+// The blocks below a corrupt map page that a checkpoint has discarded.
+struct LostRange {
+  MemberId member_id{};
+  std::uint64_t first_block = 0;
+  std::uint64_t end_block = 0;
 };
 
 struct ImportSource {
@@ -118,7 +130,9 @@ class Store : public io::Poller {
   // The same for growth alone.
   virtual Duration get_growth_delay() const = 0;
   virtual DeviceLoad get_device_load() const = 0;
-  // The submission time of the oldest outstanding device request, or kNever.
+  // The submission time of the oldest outstanding device request, or kNever. A device that fails
+  // all reads counts as one request, and so does a checkpoint that retries a page while writers
+  // wait.
   virtual TimePoint get_oldest_request_time() const = 0;
   // Reads one block and discards it, unless the previous probe is still outstanding.
   virtual void probe_device() = 0;
@@ -130,6 +144,8 @@ class Store : public io::Poller {
   virtual void verify_checkpoint_page() = 0;
   // How often a metadata page was found corrupt or unreadable since the store was opened.
   virtual std::uint64_t get_corrupt_page_count() const = 0;
+  // Returns what checkpoints have lost since the last call.
+  virtual std::vector<LostRange> take_lost_ranges() = 0;
   virtual ScrubPosition get_scrub_position() const = 0;
   virtual void set_scrub_position(const ScrubPosition& position) = 0;
 

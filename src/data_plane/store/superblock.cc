@@ -51,9 +51,19 @@ Task read_superblock(Components& store, DeviceContents& contents) {
   contents = DeviceContents::kBlank;
   if (store.io_queue.get_block_count() <= kLogAddress) co_return;
   const Buffer blocks = store.buffer_pool.allocate(kLogAddress + 1);
-  co_await store.io_queue.transfer_blocks(store.runner, IoKind::kMetadataRead, 0,
-                                          blocks.get_bytes());
+  // Either copy suffices, because the store acts on an update only after it has written both.
+  Transfer transfer;
+  store.io_queue.add(transfer, IoKind::kDataRead, 0, blocks.get_bytes());
+  store.io_queue.flush();
+  while (!transfer.is_done()) co_await store.runner.wait();
   contents = select_superblock(store, blocks);
+  if (transfer.has_unreadable_block() &&
+      (contents == DeviceContents::kBlank || contents == DeviceContents::kDamagedStore)) {
+    throw Failure(StoreStatus::kFailed,
+                  fmt::format("a read failed within the first {} blocks, and the others hold no "
+                              "valid superblock",
+                              kLogAddress + 1));
+  }
 }
 
 Task write_superblock(Components& store) {

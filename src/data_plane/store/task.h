@@ -68,6 +68,7 @@ class TaskRunner {
   // The slice is `pace` times as long as the shortest.
   void run_slice(unsigned pace) {
     is_runnable_ = false;
+    wake_time_ = kNever;
     slice_budget_ = pace * kSliceCost;
     while (!stack_.empty()) {
       const Task::Handle handle = stack_.back();
@@ -87,6 +88,12 @@ class TaskRunner {
   // Awaiting the result suspends the task until wake(). Await it in a loop around a condition.
   std::suspend_always wait() const { return {}; }
   void wake() { is_runnable_ = true; }
+  // Like wait(). The runner's owner also calls wake() at `time`.
+  std::suspend_always wait_until(TimePoint time) {
+    wake_time_ = time;
+    return {};
+  }
+  TimePoint get_wake_time() const { return wake_time_; }
 
   // Awaiting the result continues in the next slice if `cost` has used up this one.
   Charge charge(Duration cost) {
@@ -102,6 +109,7 @@ class TaskRunner {
   std::optional<Task> root_;
   std::vector<Task::Handle> stack_;
   Duration slice_budget_{};
+  TimePoint wake_time_ = kNever;
   bool is_runnable_ = false;
 };
 

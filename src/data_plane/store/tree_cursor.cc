@@ -14,6 +14,7 @@ std::optional<Run> TreeCursor::find_run(Key key, Sequence sequence_min) {
   unsigned level = root_.level;
   if (is_in_page(key)) {
     const bool is_corrupt = !page_.is_loaded();
+    has_temporary_error_ |= page_.has_temporary_error();
     entry = is_corrupt ? MapEntry{MapEntry::kLostPointer, page_sequence_} : get_page_entry(key);
     level = is_corrupt ? page_level_ : page_level_ - 1;
   }

@@ -28,6 +28,11 @@ class TreeCursor {
            (page_.is_loading() || (verifies_cached_pages_ && page_.is_verifying()));
   }
 
+  // Whether the run that find_run() returned for `key` is lost because its page did not load.
+  bool is_in_corrupt_page(Key key) const { return is_in_page(key) && !page_.is_loaded(); }
+  // Whether any run so far was lost because of a read error that may be temporary.
+  bool has_temporary_error() const { return has_temporary_error_; }
+
   // Returns the lowest key from `key` on that the current page does not show to be below
   // `sequence_min`. Requires !is_waiting().
   Key skip_older(Key key, Sequence sequence_min) const;
@@ -45,6 +50,7 @@ class TreeCursor {
   Subtree root_;
   VolumeId volume_id_;
   bool verifies_cached_pages_;
+  bool has_temporary_error_ = false;
   PageCache::Pin page_;
   Sequence page_sequence_{};
   unsigned page_level_ = 0;

@@ -120,7 +120,7 @@ Task TreeImporter::import_page(Subtree& target, Sources& sources, Key first_key)
   }
   Buffer page;
   bool was_exclusive = false;
-  co_await merger_.copy_page(target, original.page, page, was_exclusive);
+  co_await merger_.copy_page(target, first_key, original.page, page, was_exclusive);
 
   if (target.level > kLeafLevel) {
     co_await import_children(get_page<InteriorPage>(page), target.level - 1, sources, first_key);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kRemovalBatchSize = 16;
 constexpr Sequence kSequenceMax{UINT64_MAX};
+constexpr Duration kPageRetryInterval = 250ms;
 
 // Fills `page` with the children of a subtree that has no page.
 void expand_subtree(const Subtree& subtree, const Buffer& page) {
@@ -106,12 +107,26 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
   return has_block || has_trim || (image_->has_new_drop && subtree.entry.has_address());
 }
 
-Task TreeMerger::copy_page(Subtree& subtree, PageCache::Pin& old_page, Buffer& page,
+Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page) {
+  while (true) {
+    while (page.is_loading()) co_await store_.runner.wait();
+    if (!page.has_temporary_error() || has_found_bad_sector_) break;
+    store_.page_retry_start = std::min(store_.page_retry_start, store_.io_queue.get_time());
+    const TimePoint retry_time = store_.io_queue.get_time() + kPageRetryInterval;
+    while (store_.io_queue.get_time() < retry_time) co_await store_.runner.wait_until(retry_time);
+    page = store_.cache.load_map_page(pointer, volume_id);
+  }
+  if (std::exchange(store_.page_retry_start, kNever) != kNever && !page.is_loaded())
+    has_found_bad_sector_ = true;
+}
+
+Task TreeMerger::copy_page(Subtree& subtree, Key first_key, PageCache::Pin& old_page, Buffer& page,
                            bool& was_exclusive) {
-  while (old_page.has_page() && old_page.is_loading()) co_await store_.runner.wait();
+  if (old_page.has_page() && !old_page.is_loaded())
+    co_await wait_for_page(subtree.entry.pointer, volume_id_, old_page);
   if (old_page.has_page() && !old_page.is_loaded()) {
     old_page = {};
-    discard_corrupt_page(subtree);
+    discard_corrupt_page(subtree, first_key);
   }
   if (old_page.has_page()) {
     page = store_.buffer_pool.copy(old_page.get_bytes());
@@ -133,7 +148,7 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   }
   Buffer page;
   bool was_exclusive = false;
-  co_await copy_page(subtree, old_page, page, was_exclusive);
+  co_await copy_page(subtree, first_key, old_page, page, was_exclusive);
   if (!was_exclusive) old_page = {};
 
   Duration cost = kPageCost;
@@ -207,7 +222,10 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
 }
 
 // The page's references are unknown, so the blocks below it stay allocated.
-void TreeMerger::discard_corrupt_page(Subtree& subtree) {
+void TreeMerger::discard_corrupt_page(Subtree& subtree, Key first_key) {
+  store_.lost_ranges.push_back(
+      {bucket_->members[member_index_]->get_record().member_id, first_key,
+       std::min(first_key + get_span(subtree.level), kStripeBlockCountMax)});
   const Address address = subtree.entry.pointer.address;
   if (!store_.share_counts.drop_shared_reference(address)) free_page(address);
   subtree.entry.pointer = MapEntry::kLostPointer;
@@ -312,7 +330,8 @@ Task TreeMerger::collect_garbage() {
     pages[index] = store_.cache.load_map_page(subtrees[index].entry.pointer, VolumeId{});
   }
   for (std::size_t index = 0; index < count; ++index) {
-    while (pages[index].is_loading()) co_await store_.runner.wait();
+    if (!pages[index].is_loaded())
+      co_await wait_for_page(subtrees[index].entry.pointer, VolumeId{}, pages[index]);
     const Duration cost = free_garbage_page(subtrees[index], pages[index]);
     co_await store_.runner.charge(cost);
   }

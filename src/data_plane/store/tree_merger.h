@@ -11,6 +11,7 @@ class TreeMerger {
  public:
   explicit TreeMerger(Components& store) : store_(store) {}
 
+  void start_checkpoint() { has_found_bad_sector_ = false; }
   // Gives each layer in the member's image a tree that includes its frozen delta, and empties that
   // delta. Destroys the deleted layers.
   Task merge_member(Bucket& bucket, std::size_t member_index);
@@ -30,11 +31,14 @@ class TreeMerger {
   // Sets `page` to the children of `subtree`, with references of its own. `old_page` pins the page
   // of `subtree`, if it has one. If no other tree shared that page, the caller must free or keep
   // it.
-  Task copy_page(Subtree& subtree, PageCache::Pin& old_page, Buffer& page, bool& was_exclusive);
+  Task copy_page(Subtree& subtree, Key first_key, PageCache::Pin& old_page, Buffer& page,
+                 bool& was_exclusive);
+  // Waits until `page` has loaded, or has failed for a reason that is not temporary.
+  Task wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page);
   Task merge_page(Subtree& subtree, Key first_key);
   Task merge_children(InteriorPage& page, unsigned child_level, Key first_key);
   Duration merge_leaf(LeafPage& page, Key first_key);
-  void discard_corrupt_page(Subtree& subtree);
+  void discard_corrupt_page(Subtree& subtree, Key first_key);
   bool unshare_page(const Subtree& subtree, const Buffer& page);
   void replace_block(MapEntry& entry, const MapEntry& replacement);
   void replace_page(Subtree& subtree, Bytes old_page, Buffer page);
@@ -51,6 +55,8 @@ class TreeMerger {
   Components& store_;
   LeafPrefetcher prefetcher_{store_};
   std::deque<Address> replaced_pages_;
+  // The checkpoint has waited for a page in vain. It does so once, because writes may wait for it.
+  bool has_found_bad_sector_ = false;
   // Of the member that is being merged.
   Bucket* bucket_ = nullptr;
   std::size_t member_index_ = 0;

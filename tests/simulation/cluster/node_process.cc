@@ -73,6 +73,7 @@ void NodeProcess::open_store(bool is_format_forced) {
   store::StoreOptions store_options = options_.store;
   store_options.new_store_id = StoreId{context_.random.draw() | 1};
   store_options.is_format_forced = is_format_forced;
+  store_options.is_unchanged_until_commit = true;
   device_ = std::make_unique<SimulatedDevice>(image_, context_.random.draw(), options_.device);
   store_ = std::make_unique<ObservedStore>(
       context_, host_, store::open_store(*device_, buffer_pool_, store_options));

@@ -62,6 +62,10 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }
+  if (scenario.has_read_interruptions) {
+    enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size(),
+                           &Self::interrupt_device_reads);
+  }
   // Takeovers have the narrowest races, so some runs have little else.
   if (random_.draw_chance(0.1)) {
     enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size(),
@@ -114,6 +118,13 @@ void FaultInjector::prepare_fault() {
 
 void FaultInjector::handle_probe(Probe probe, HostId host) {
   if (probe == Probe::kSwapRequested && random_.draw_chance(0.3)) delay_swap(host);
+  // A sync's source and target read their maps just after these probes.
+  if (scenario_.has_read_interruptions && random_.draw_chance(0.2) &&
+      (probe == Probe::kReplicaListed || probe == Probe::kWitnessListed ||
+       probe == Probe::kReplicaMerge)) {
+    focus_ = host;
+    interrupt_device_reads();
+  }
   // A snapshot is pending for about one write, which few faults would hit otherwise.
   if (probe == Probe::kReplicaMarker && random_.draw_chance(0.1)) schedule_fault(host);
   if (std::ranges::count(armed_probes_, probe) == 0 || random_.draw_chance(0.3)) return;

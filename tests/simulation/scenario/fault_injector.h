@@ -75,6 +75,7 @@ class FaultInjector {
   void unmount_disk();
   void corrupt_disk();
   void fail_device_reads();
+  void interrupt_device_reads();
   void drain_node();
   void drain_shard();
   void maintain_node();

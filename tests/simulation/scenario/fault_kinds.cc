@@ -168,6 +168,19 @@ void FaultInjector::fail_device_reads() {
   if (disk_faults_.allow_read_errors(node)) degrade_device(node, options);
 }
 
+// The device loses no byte, so any number of nodes may have this fault. If the superblocks stay
+// readable, the store cannot tell it from bad sectors except by its duration.
+void FaultInjector::interrupt_device_reads() {
+  SimulatedNode& node = choose_node();
+  DeviceOptions options = scenario_.cluster.node.device;
+  options.readable_bytes = random_.draw_from({0, 2, 2, 2}) * kBlockBytes;
+  context_.trace("{}: reads beyond offset {} fail", node.get_options().name,
+                 options.readable_bytes);
+  node.set_device_options(options);
+  schedule_undo([&node] { node.set_device_options(node.get_options().device); },
+                std::min<Duration>(draw_fault_duration(), 1s));
+}
+
 bool FaultInjector::try_set_node_state(const SimulatedNode& node, api::NodeState state) {
   try {
     cluster_.set_node_state(node, state);

@@ -23,6 +23,8 @@ void draw_nodes(Random& random, Scenario& scenario) {
   node.device.latency = draw_latency(random);
   node.heartbeat_interval = random.draw_from<Duration>({200ms, 500ms, 1s});
   if (scenario.has_bit_rot) node.shard.scrub_interval = 2s;
+  node.store.read_error_timeout = 10s;
+  scenario.has_read_interruptions = random.draw_chance(0.15);
 
   controller::Policy& policy = cluster.policy;
   policy.node_timeout = 3 * node.heartbeat_interval;

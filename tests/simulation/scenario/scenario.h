@@ -42,6 +42,7 @@ struct Scenario {
   // A shard reserves space for a full window of writes, but at most a quarter of its store. The
   // writes in flight may exceed that in a small store, which then runs out of space entirely.
   bool exceeds_space_reserve = false;
+  bool has_read_interruptions = false;
   bool has_bit_rot = false;
   bool has_old_data = false;
   // Of the acknowledgements that are checked against recovered disks.

@@ -139,7 +139,8 @@ bool SimulatedDevice::transfer_blocks(const io::DeviceRequest& request) {
   }
   bool is_success = !random_.draw_chance(options_.read_error_probability);
   visit_blocks(request, [&](std::uint64_t block_index, MutableBytes destination) {
-    is_success = is_success && image_.read_block(block_index, destination);
+    is_success = is_success && block_index < options_.readable_bytes / kBlockBytes &&
+                 image_.read_block(block_index, destination);
     if (!is_success) random_.fill_bytes(destination);
   });
   return is_success;

@@ -17,6 +17,7 @@ struct DeviceOptions {
   // Transient errors. A failed write is torn as by a power loss.
   double read_error_probability = 0;
   double write_error_probability = 0;
+  std::uint64_t readable_bytes = UINT64_MAX;  // Reads beyond this offset fail.
 };
 
 struct DeviceStatistics {

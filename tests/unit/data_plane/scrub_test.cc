@@ -107,6 +107,10 @@ TEST_P(CorruptMapPageTest, WithoutAnotherCopyOnlyItsBlocksFailUntilTheyAreOverwr
     cluster_.images[1].mark_unreadable(page);
   }
   cluster_.start_node(1);
+  // Until then, the read errors may be temporary.
+  for (const std::uint64_t offset : kOffsets)
+    ASSERT_TRUE(client_.submit(Operation::kRead, offset, kBlockBytes).is_ok());
+  cluster_.loop.run_for(store::StoreOptions{}.read_error_timeout + 10s);
   // A checkpoint allocates each page after its children.
   constexpr std::array<unsigned, kMapPageCount> kLeafCounts{1, 1, 2, 1, 1, 2, 4};
   EXPECT_EQ(count_failed_reads(1), kLeafCounts[GetParam()]);
@@ -138,6 +142,39 @@ TEST(ScrubTest, RateFollowsTheAmountOfData) {
     EXPECT_EQ(shard.get_statistics().scrub_pass_count - pass_count, 5);
   }
 }
+
+// The parameter is the size that is overwritten between two snapshots.
+class SnapshotRotationTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SnapshotRotationTest, DelaysNoPassAndHidesNoBlock) {
+  TestCluster cluster;
+  wire::Lease lease = TestCluster::make_lease(1);
+  TestClient client{cluster, lease};
+  client.run(Operation::kWrite, 0, 8 * kMiB, 1);
+  TestNode& node = cluster.get_node(0);
+  const auto rotate_snapshots = [&] {
+    wire::StripeGrant& grant = lease.stripes.front();
+    const SnapshotId id = grant.last_snapshot_id = get_successor(grant.last_snapshot_id);
+    grant.is_snapshot_pending = true;
+    client.get_volume().update_grants(lease.stripes);
+    cluster.loop.run_for(10ms);
+    client.run(Operation::kWrite, 0, GetParam(), 2);
+    cluster.loop.run_for(kScrubInterval / 20);
+    node.store->list_members().front()->set_retention({id, {id}});
+    ASSERT_EQ(node.store->list_members().front()->get_snapshot_count(), 1);
+  };
+
+  for (int count = 0; count < 20; ++count) rotate_snapshots();
+  const ShardStatistics initial = node.shard->get_statistics();
+  for (int count = 0; count < 60; ++count) rotate_snapshots();
+  const ShardStatistics statistics = node.shard->get_statistics();
+  const std::uint64_t pass_count = statistics.scrub_pass_count - initial.scrub_pass_count;
+  EXPECT_GE(pass_count, 3);
+  EXPECT_GE(statistics.scrubbed_bytes - initial.scrubbed_bytes,
+            (pass_count - 1) * (8 * kMiB - GetParam()));
+}
+
+INSTANTIATE_TEST_SUITE_P(, SnapshotRotationTest, testing::Values(kChunkBytes, 2 * kMiB));
 
 TEST(ScrubTest, PassContinuesAcrossRestarts) {
   TestCluster cluster;

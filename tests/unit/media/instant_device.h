@@ -16,7 +16,7 @@ struct InstantDevice : io::Device {
   bool poll(TimePoint) override {
     if (is_stalled) return false;
     for (io::DeviceRequest* request : std::exchange(requests, {}))
-      request->on_completion(is_healthy);
+      request->on_completion(is_healthy && request->offset_bytes >= bad_bytes);
     return false;
   }
   TimePoint get_next_deadline() const override { return kNever; }
@@ -26,6 +26,7 @@ struct InstantDevice : io::Device {
 
   std::vector<io::DeviceRequest*> requests;
   std::uint64_t write_count = 0;
+  std::uint64_t bad_bytes = 0;  // Requests below this offset fail.
   bool is_stalled = false;
   bool is_healthy = true;
 };

@@ -97,6 +97,14 @@ TEST_F(ProfileTest, ReadOnlyCalibrationNeverWrites) {
   EXPECT_GT(measured.write, measured.read);
 }
 
+TEST_F(ProfileTest, CalibrationToleratesBadSectorsButNotAFailedDevice) {
+  inner->bad_bytes = inner->get_size_bytes() / 100;
+  EXPECT_NEAR(measure_costs(false).read.count(), compute_profile_costs(kNvmeProfile).read.count(),
+              50);
+  inner->is_healthy = false;
+  EXPECT_ANY_THROW(measure_costs(false));
+}
+
 TEST(CostModelTest, NvmeProfileIsLimitedByItsReadChannels) {
   const qos::CostModel model =
       build_cost_model(kCpuCosts, {{compute_profile_costs(kNvmeProfile)}}, {});

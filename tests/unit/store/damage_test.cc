@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
 
 #include "common/base/checksum.h"
 #include "simulation/world/map_pages.h"
@@ -256,6 +257,49 @@ TEST(StoreDamageTest, RepairReplacesAnUnreadableBlock) {
   ASSERT_TRUE(member.repair(driver.make_write(extent), kLiveLayer));
   driver.commit();
   EXPECT_EQ(driver.read_block(member, 0).state, BlockState::kData);
+}
+
+TEST(StoreDamageTest, UnreadableBlockDoesNotFailTheOthersOfItsRequest) {
+  StoreDriver driver({kDeviceBytes, kDeviceBytes});
+  driver.wait_until_open();
+  MemberStore& member = driver.create_member(1);
+  ASSERT_TRUE(member.merge(driver.make_write(make_data_extent(5, 0, kChunkBlockCount))));
+  driver.commit();
+  driver.get_image().mark_unreadable(driver.get_image().list_written_blocks().back() - 3);
+
+  Tracked<ReadOperation> read;
+  read.block_count = kChunkBlockCount;
+  std::iota(read.block_indexes.begin(), read.block_indexes.end(), 0);
+  member.read(read);
+  driver.run_until([&] { return read.is_complete; });
+  for (std::uint32_t index = 0; index < kChunkBlockCount; ++index)
+    EXPECT_EQ(read.blocks[index].state, index == 12 ? BlockState::kCorrupt : BlockState::kData);
+}
+
+TEST(StoreDamageTest, DeviceThatFailsAllReadsFailsTheStoreWithoutALoss) {
+  const auto driver = make_populated_store();
+  const std::string expected_state = describe_state(*driver);
+  ASSERT_EQ(driver->reopen(), StoreStatus::kReady);
+  driver->get_device().set_options({.readable_bytes = 0});
+  while (driver->run_step()) continue;  // The checkpoint needs map pages.
+  EXPECT_EQ(driver->get_store().get_status(), StoreStatus::kFailed);
+  ASSERT_EQ(driver->reopen(), StoreStatus::kReady);
+  EXPECT_EQ(describe_state(*driver), expected_state);
+}
+
+TEST(StoreDamageTest, UnreadableSuperblockIsRewrittenFromTheOther) {
+  const auto driver = make_populated_store();
+  const std::string expected_state = describe_state(*driver);
+  for (Address address = 0; address < kSuperblockCount; ++address) {
+    driver->get_image().mark_unreadable(address);
+    ASSERT_EQ(driver->reopen(), StoreStatus::kReady);
+    EXPECT_FALSE(driver->get_image().has_unreadable_blocks());
+    EXPECT_EQ(describe_state(*driver), expected_state);
+  }
+  // The unreadable copy may be intact, so the store is neither damaged nor blank.
+  driver->get_image().write_block(0, Block{});
+  driver->get_image().mark_unreadable(1);
+  EXPECT_EQ(driver->reopen(), StoreStatus::kFailed);
 }
 
 TEST(StoreDamageTest, LossOfBothSuperblocksIsDamageUntilAForcedFormat) {

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "data_plane/store/format.h"
+
+namespace keel::store {
+
+// Tells a bad sector from a read error that may be temporary, by how long a block has failed.
+class ReadErrors {
+ public:
+  explicit ReadErrors(Duration timeout) : timeout_(timeout) {}
+
+  // Records a failed read of `address`. Returns false once its reads have failed for the timeout.
+  bool record_failure(Address address, TimePoint now) {
+    const bool is_full = entries_.size() >= kEntryCountMax && !entries_.contains(address);
+    Entry& entry =
+        entries_.try_emplace(is_full ? kOverflowAddress : address, Entry{now}).first->second;
+    // Two failures that are far apart do not show that the block failed in between.
+    entry.failed_time += std::min(now - std::exchange(entry.last_time, now), timeout_ / 4);
+    return entry.failed_time < timeout_;
+  }
+
+  // Records a successful read or write of `block_count` blocks from `address`.
+  void record_success(Address address, std::uint32_t block_count) {
+    for (std::uint32_t index = 0; index < block_count && !entries_.empty(); ++index) {
+      if (entries_.erase(address + index) > 0) entries_.erase(kOverflowAddress);
+    }
+  }
+
+ private:
+  // Any further blocks share the entry of kOverflowAddress.
+  static constexpr std::size_t kEntryCountMax = 65536;
+  static constexpr Address kOverflowAddress = UINT32_MAX;
+
+  struct Entry {
+    TimePoint last_time;
+    Duration failed_time{};
+  };
+
+  Duration timeout_;
+  absl::flat_hash_map<Address, Entry> entries_;
+};
+
+}  // namespace keel::store
