@@ -9,9 +9,10 @@ passed on that host, and no alert was active. A rolling restart would have conti
 report. The check also ignored every error of the agent, and an agent without a controller cannot verify the caller's token.
 So a check of the state alone would have passed too.
 
-**Fix.** The wait fails for an export that is attaching, and if the control socket exists but the agent answers
-`unavailable` or not at all. The alert `KeelVolumeAttaching` fires after a minute.
+**Fix.** The wait fails for an export that is attaching, and if the agent answers that it reaches no controller. For that
+answer to arrive in time, a listing asks each controller only once. The alert `KeelVolumeAttaching` fires after a minute.
 
-**Cost.** The wait also fails on a host whose agent was killed, until it runs again.
+**Failed attempt.** The wait at first also failed if the agent did not answer. That broke the wait for the repair of a paused
+holder's volume, on that holder's host. `KeelDaemonDown` covers such an agent.
 
 **Tests.** `test_agent_that_reaches_no_controller_fails_the_wait`, and `alert_tests.yml`.

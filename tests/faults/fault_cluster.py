@@ -105,6 +105,9 @@ class FaultCluster(DevCluster):
         self.run_dev("up", *format_flags(defaults | options))
         # Release 0.1.0 has neither assignments nor the drain of a disk.
         self.has_assignments = "assign" in self.run_keel("volume", "--help").stdout
+        # The recorder outlives attachments. Earlier releases let it reconnect without this flag.
+        self.reconnect_flags = ["--allow-reconnect"] * (
+            "--allow-reconnect" in self.run_keel("volume", "attach", "--help").stdout)
         tokens = [self.create_host_token(name) for name in HOST_NAMES]
         (self.directory / "agent/host.token").write_text(tokens[0])
         for name, status in reversed(self.get_processes().items()):
@@ -192,8 +195,9 @@ class FaultCluster(DevCluster):
         with self.assignment_locks[volume_name]:
             if self.has_assignments:
                 self.repeat_keel("volume", "assign", volume_name, HOST_NAMES[host])
-            return self.repeat_keel(
-                "snapshot" if is_snapshot else "volume", "attach", name, *flags, host=host).strip()
+            command = ["snapshot", "attach"] if is_snapshot else [
+                "volume", "attach", *self.reconnect_flags]
+            return self.repeat_keel(*command, name, *flags, host=host).strip()
 
     def list_uris(self, first_agent_uri):
         """Returns a volume's URI on each host."""

@@ -29,16 +29,17 @@ AttachmentState parse_state(std::string_view name) {
 
 http::Response send_request(const std::filesystem::path& control_socket,
                             const http::Request& request) try {
-  // A listing waits for neither a controller nor a node.
+  // A listing waits for no node, and only briefly for a controller.
   constexpr Duration kListingTimeout = 10s;
   const Duration timeout = request.method == "GET" ? kListingTimeout : Duration{kReplyTimeout};
   return http::ClientConnection{{.socket_path = control_socket, .timeout = timeout}}.send_request(
       request);
 } catch (const Error& error) {
-  throw Error(StatusCode::kUnavailable,
-              fmt::format("no agent answers on {} ({}); start it with `keel agent run`, and check "
-                          "agent_socket and its permissions",
-                          control_socket.native(), error.what()));
+  throw NoAgentError(
+      StatusCode::kUnavailable,
+      fmt::format("no agent answers on {} ({}); start it with `keel agent run`, and check "
+                  "agent_socket and its permissions",
+                  control_socket.native(), error.what()));
 }
 
 }  // namespace
@@ -64,8 +65,6 @@ nlohmann::json AgentClient::call_agent(const char* route, const nlohmann::json& 
                           "it is an agent's control socket",
                           control_socket_.native(), route, response.status));
 }
-
-bool AgentClient::has_socket() const { return access(control_socket_.c_str(), W_OK) == 0; }
 
 std::string_view to_string(AttachmentState state) {
   return kStateNames.at(static_cast<std::size_t>(state));
@@ -104,6 +103,8 @@ AttachmentInfo AgentClient::attach_volume(const std::string& volume_name,
   nlohmann::json body = make_selector(volume_name);
   body["force"] = options.is_forced;
   body["standby"] = options.is_standby;
+  body["allow_reconnect"] = options.allows_reconnect;
+  body["caller_process_id"] = getpid();
   body["vhost"] = options.protocol == Protocol::kVhost;
   return call_agent(kAttachRoute, body);
 }

@@ -9,6 +9,7 @@
 
 #include "common/config/client_config.h"
 #include "front_ends/agent/protocol.h"
+#include "keel/status.h"
 
 namespace keel::agent {
 
@@ -39,10 +40,19 @@ struct AttachOptions {
   bool is_forced = false;
   Protocol protocol = Protocol::kNbd;
   bool is_standby = false;
+  // Otherwise the attach fails while a client of an earlier attachment could reconnect.
+  bool allows_reconnect = false;
+  int caller_process_id = 0;  // AgentClient sets it. The caller and its ancestors may reconnect.
 };
 
 void to_json(nlohmann::json& json, const AttachmentInfo& info);
 void from_json(const nlohmann::json& json, AttachmentInfo& info);
+
+// The kUnavailable of an agent that does not answer.
+class NoAgentError : public Error {
+ public:
+  using Error::Error;
+};
 
 // Calls the agent on this host. Each method blocks, and throws Error: with kUnavailable if no agent
 // listens on `control_socket`, and otherwise with the code that the agent or the controller gave.
@@ -67,8 +77,6 @@ class AgentClient {
 
   // Those of all tenants, sorted by volume_name.
   std::vector<AttachmentInfo> list_attachments() const;
-  // Whether an agent has created the control socket, and the caller may open it.
-  bool has_socket() const;
 
  private:
   // Sends a POST request if there is a `body`, and otherwise a GET request.

@@ -133,6 +133,7 @@ class AttachmentManager::VolumeLock {
 AttachmentManager::AttachmentManager(const AgentConfig& config)
     : nbd_listen_(config.nbd_listen),
       state_store_(config.state_directory),
+      disconnected_clients_(config.state_directory),
       cores_(start_cores(config)),
       admission_(cores_.size(), config.core_capacity_iops),
       descriptor_store_(config.socket_directory),
@@ -233,6 +234,8 @@ bool AttachmentManager::try_detach_volume(const VolumeName& volume_name, VolumeI
     return lease_client_.release_unused_lease(volume_name.tenant, volume_id);
   if (!force) check_no_connections(*attachment, volume_name);
   if (attachment->needs_lease()) resume_attachment(*attachment);
+  if (!attachment->get_record().is_read_only)
+    disconnected_clients_.add_clients(attachment->get_record(), list_clients(*attachment));
   // The record goes first: if it outlived the lease, a restart would attach the volume again.
   state_store_.remove_record(volume_id);
   remove_attachment(*attachment);
@@ -319,9 +322,11 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   std::optional<VolumeLock> lock;
   if (volume_id) lock.emplace(*this, *volume_id);
   std::shared_ptr<Attachment> previous = volume_id ? find_attachment(*volume_id) : nullptr;
+  bool is_continued = false;
   if (previous != nullptr) {
     if (previous->needs_lease()) resume_attachment(*previous);
-    if (has_current_lease(*previous)) {
+    is_continued = has_current_lease(*previous);
+    if (is_continued) {
       check_protocol(*previous, volume_name, options.protocol);
       const bool is_standby =
           previous->get_info().value_or(AttachmentInfo{}).state == AttachmentState::kStandby;
@@ -333,12 +338,23 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
         fmt::format("this agent has its maximum of {} volumes; detach one", kAttachmentCountMax));
   }
 
-  // Admission comes first, because a forced attach must not fence a holder and then be refused.
+  // These come first, because a forced attach must not fence a holder and then be refused.
+  if (volume_id && !is_continued) check_former_clients(volume_name, *volume_id, options);
   const auto volume = lease_client_.find_volume(volume_name);
   CoreBooking booking =
       admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol);
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
   if (!lock) lock.emplace(*this, lease.volume_id);
+  try {
+    // Only the lease shows that a rollback has given the volume the socket of another identifier.
+    if (lease.lineage_id && !is_continued)
+      check_former_clients(volume_name, *lease.lineage_id, options);
+  } catch (const Error&) {
+    lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
+    throw;
+  }
+  disconnected_clients_.remove_clients(lease.lineage_id.value_or(lease.volume_id),
+                                       options.protocol);
   close_attachment(lease.volume_id);  // Its pre-shared key stays valid.
   close_predecessors(lease);
   std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
@@ -349,6 +365,35 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
     close_attachment(deleted_id);
   }
   return attachment;
+}
+
+void AttachmentManager::check_former_clients(const VolumeName& volume_name, VolumeId volume_id,
+                                             const AttachOptions& options) const {
+  if (options.allows_reconnect) return;
+  std::vector<ClientProcess> processes =
+      disconnected_clients_.list_clients(volume_id, options.protocol);
+  for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
+    const AttachmentRecord& record = attachment->get_record();
+    if ((record.volume_id == volume_id || record.lineage_id == volume_id) &&
+        record.protocol == options.protocol && !record.is_read_only) {
+      std::ranges::move(list_clients(*attachment), std::back_inserter(processes));
+    }
+  }
+  for (const ClientProcess& process : processes) {
+    if (process.has_descendant(options.caller_process_id)) continue;
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("process {} used an earlier attachment of volume {}, and could reconnect "
+                    "and overwrite later data; end it, or use --allow-reconnect",
+                    process.process_id, to_string(volume_name)));
+  }
+}
+
+std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& attachment) const {
+  if (attachment.get_info().value_or(AttachmentInfo{}).connection_count == 0) return {};
+  return list_client_processes(get_socket_path(descriptor_store_.get_socket_directory(),
+                                               attachment.get_lineage_id(),
+                                               attachment.get_record().protocol));
 }
 
 // A fenced export from before a rollback would have the same socket.

@@ -14,6 +14,7 @@
 #include "front_ends/agent/agent_daemon.h"
 #include "front_ends/agent/attachment.h"
 #include "front_ends/agent/core_admission.h"
+#include "front_ends/agent/disconnected_clients.h"
 #include "front_ends/agent/lease_client.h"
 #include "front_ends/agent/tls/session.h"
 
@@ -58,6 +59,11 @@ class AttachmentManager {
 
   std::shared_ptr<Attachment> ensure_attachment(const VolumeName& volume_name,
                                                 const AttachOptions& options);
+  // Throws kConflict if a new export would get the clients of one that has ended. `volume_id` may
+  // also be the lineage's.
+  void check_former_clients(const VolumeName& volume_name, VolumeId volume_id,
+                            const AttachOptions& options) const;
+  std::vector<ClientProcess> list_clients(const Attachment& attachment) const;
   void close_predecessors(const wire::Lease& lease);
   bool has_current_lease(const Attachment& attachment) const;
   std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking);
@@ -81,6 +87,7 @@ class AttachmentManager {
 
   std::optional<Endpoint> nbd_listen_;
   StateStore state_store_;
+  DisconnectedClients disconnected_clients_;
   std::vector<std::unique_ptr<Core>> cores_;
   CoreAdmission admission_;
   DescriptorStore descriptor_store_;  // Used under mutex_.

@@ -7,6 +7,9 @@
 namespace keel::agent {
 namespace {
 
+// The error must arrive within AgentClient's timeout for a listing.
+constexpr Duration kUrgentTimeout = 1500ms;
+
 void check_host_role(const api::TokenInfo& token, const std::string& host_name) {
   if (token.host_name && token.host_name != host_name) {
     throw Error(StatusCode::kPermissionDenied,
@@ -27,7 +30,7 @@ CallerVerifier::CallerVerifier(const config::ClientConfig& controller_access, st
       host_name_(std::move(host_name)),
       own_sha256_(security::compute_sha256(controller_access.token)) {}
 
-void CallerVerifier::verify_token(const std::string& token) {
+void CallerVerifier::verify_token(const std::string& token, bool is_urgent) {
   if (!config::is_valid_secret(token))
     throw Error(StatusCode::kPermissionDenied, "the request has no bearer token; send a host's");
   const security::Sha256 sha256 = security::compute_sha256(token);
@@ -45,7 +48,12 @@ void CallerVerifier::verify_token(const std::string& token) {
   }
   api::ControlClientOptions options = api::make_client_options(controller_access_);
   options.token = token;
-  check_host_role(api::ControlClient{options}.get_own_token(), host_name_);
+  api::ControlClientOptions first_options = options;
+  if (is_urgent) {
+    first_options.retry_timeout = 0s;
+    first_options.attempt_timeout = kUrgentTimeout;
+  }
+  check_host_role(api::ControlClient{first_options}.get_own_token(), host_name_);
   options.retry_timeout = 0s;
   const std::scoped_lock lock(mutex_);
   clients_[sha256] = std::make_shared<api::ControlClient>(options);

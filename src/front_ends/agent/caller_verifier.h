@@ -17,7 +17,8 @@ class CallerVerifier {
 
   // Throws Error with kPermissionDenied. It asks a controller about any token but the agent's own.
   // While none answers, the previous answer holds.
-  void verify_token(const std::string& token);
+  // With `is_urgent`, it asks each controller once, and briefly.
+  void verify_token(const std::string& token, bool is_urgent);
 
  private:
   std::shared_ptr<api::ControlClient> find_client(const security::Sha256& sha256);

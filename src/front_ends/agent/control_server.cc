@@ -46,7 +46,9 @@ VolumeName get_volume_name(const json& body) {
 AttachOptions get_attach_options(const json& body) {
   return {.is_forced = body.value("force", false),
           .protocol = body.value("vhost", false) ? Protocol::kVhost : Protocol::kNbd,
-          .is_standby = body.value("standby", false)};
+          .is_standby = body.value("standby", false),
+          .allows_reconnect = body.value("allow_reconnect", false),
+          .caller_process_id = body.value("caller_process_id", 0)};
 }
 
 }  // namespace
@@ -88,7 +90,8 @@ http::Response ControlServer::handle_request(const http::Request& request) try {
                                {"message", fmt::format("the agent has no {:.16} {:.200}",
                                                        request.method, request.path)}});
   }
-  verifier_.verify_token(api::parse_bearer_token(request.get_header("Authorization")));
+  verifier_.verify_token(api::parse_bearer_token(request.get_header("Authorization")),
+                         /*is_urgent=*/request.method == "GET");
   return make_response(200,
                        route->second(request.body.empty() ? json{} : json::parse(request.body)));
 } catch (const Error& error) {

@@ -37,6 +37,7 @@ struct AttachFlags {
   bool is_over_tcp = false;
   bool is_vhost = false;
   bool is_standby = false;
+  bool allows_reconnect = false;
 };
 
 // `flags` and `is_forced` must outlive `command`.

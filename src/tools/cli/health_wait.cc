@@ -18,16 +18,15 @@ void add_problem(api::ClusterStatus& status, std::string problem) {
 
 // Controllers do not know of an export whose lease has ended, or whose agent cannot reach them.
 void add_export_problems(api::ClusterStatus& status) {
-  std::optional<agent::AgentClient> agent;
   std::vector<agent::AttachmentInfo> attachments;
   try {
-    attachments = agent.emplace(connect_to_agent()).list_attachments();
+    attachments = connect_to_agent().list_attachments();
+  } catch (const agent::NoAgentError&) {
+    return;
   } catch (const Error& error) {
-    // Otherwise this host runs no agent, or the token is not a host's.
-    if (error.get_code() == StatusCode::kUnavailable && agent && agent->has_socket()) {
-      add_problem(status, fmt::format("this host's agent is down, or reaches no controller: {}",
-                                      error.what()));
-    }
+    // Otherwise this host has no agent, or the token is not a host's.
+    if (error.get_code() == StatusCode::kUnavailable)
+      add_problem(status, fmt::format("this host's agent reaches no controller: {}", error.what()));
   }
   for (const agent::AttachmentInfo& attachment : attachments) {
     const std::string name = api::format_volume_name(attachment.tenant, attachment.volume_name);

@@ -263,6 +263,8 @@ void add_attach_command(CLI::App& group) {
       .add_flag("--standby", flags->is_standby,
                 "For a live migration to this host: the lease follows the requests")
       ->excludes("--force");
+  command.add_flag("--allow-reconnect", flags->allows_reconnect,
+                   "Let clients that were fenced, or disconnected by force, continue");
 }
 
 void add_salvage_command(CLI::App& group) {
@@ -348,7 +350,8 @@ void attach_volume(const std::string& name, const AttachFlags& flags, Format for
     attachment = client.attach_volume(
         name, {.is_forced = flags.is_forced,
                .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd,
-               .is_standby = flags.is_standby});
+               .is_standby = flags.is_standby,
+               .allows_reconnect = flags.allows_reconnect});
   });
   if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
   if (format == Format::kJson) return print_json(attachment);

@@ -1,0 +1,90 @@
+#include "front_ends/agent/client_process.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <optional>
+
+#include "common/config/files.h"
+#include "keel/status.h"
+
+namespace keel::agent {
+namespace {
+
+struct ProcessStatus {
+  pid_t parent_id = 0;
+  std::string start_time;
+};
+
+// Returns nothing if the process has exited. See proc_pid_stat(5).
+std::optional<ProcessStatus> read_process_status(pid_t process_id) try {
+  constexpr std::size_t kStartTimeIndex = 19;
+  const std::string text = config::read_text_file(fmt::format("/proc/{}/stat", process_id));
+  const std::vector<std::string> fields =
+      absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty{});
+  ProcessStatus status;
+  if (fields.size() <= kStartTimeIndex || fields[0] == "Z" ||
+      !absl::SimpleAtoi(fields[1], &status.parent_id)) {
+    return std::nullopt;
+  }
+  status.start_time = fmt::format("{}:{}", fields[kStartTimeIndex],
+                                  config::read_secret_file("/proc/sys/kernel/random/boot_id"));
+  return status;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+// Returns the peer if `descriptor` is an open connection that was accepted at `socket_path`.
+std::optional<pid_t> find_peer(int descriptor, const std::filesystem::path& socket_path) {
+  sockaddr_un address{};
+  socklen_t address_bytes = sizeof(address);
+  ucred peer{};
+  socklen_t peer_bytes = sizeof(peer);
+  int is_listener = 0;
+  socklen_t flag_bytes = sizeof(is_listener);
+  pollfd hangup{.fd = descriptor};
+  if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &address_bytes) != 0 ||
+      address.sun_family != AF_UNIX ||
+      socket_path.native().compare(0, std::string::npos, address.sun_path,
+                                   strnlen(address.sun_path, sizeof(address.sun_path))) != 0 ||
+      getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &is_listener, &flag_bytes) != 0 ||
+      is_listener != 0 || poll(&hangup, 1, 0) != 0 ||
+      getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &peer_bytes) != 0) {
+    return std::nullopt;
+  }
+  return peer.pid;
+}
+
+}  // namespace
+
+bool ClientProcess::is_running() const {
+  const std::optional<ProcessStatus> status = read_process_status(process_id);
+  return status && status->start_time == start_time;
+}
+
+bool ClientProcess::has_descendant(pid_t descendant_id) const {
+  while (descendant_id > 0 && descendant_id != process_id)
+    descendant_id = read_process_status(descendant_id).value_or(ProcessStatus{}).parent_id;
+  return descendant_id == process_id;
+}
+
+// It only inspects descriptors, so it does no harm if another thread closes or reuses one.
+std::vector<ClientProcess> list_client_processes(const std::filesystem::path& socket_path) {
+  std::vector<ClientProcess> processes;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+    const std::optional<pid_t> peer = find_peer(std::stoi(entry.path().filename()), socket_path);
+    if (!peer || *peer == getpid()) continue;  // A relay for TCP, whose key ends with a detach.
+    if (const auto status = read_process_status(*peer))
+      processes.push_back({*peer, status->start_time});
+  }
+  return processes;
+}
+
+}  // namespace keel::agent

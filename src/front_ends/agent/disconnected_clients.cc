@@ -1,0 +1,61 @@
+#include "front_ends/agent/disconnected_clients.h"
+
+#include <nlohmann/json.hpp>
+
+#include "common/config/files.h"
+#include "common/logging/log.h"
+#include "keel/status.h"
+
+namespace keel::agent {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientProcess, process_id, start_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DisconnectedClient, volume_id, lineage_id, protocol, process)
+
+DisconnectedClients::DisconnectedClients(const std::filesystem::path& state_directory)
+    : path_(state_directory / "disconnected-clients") {
+  try {
+    if (exists(path_)) nlohmann::json::parse(config::read_text_file(path_)).get_to(clients_);
+  } catch (const std::exception& error) {
+    logging::log_error("the list of disconnected clients is damaged",
+                       {{"path", path_.native()}, {"error", error.what()}});
+  }
+}
+
+void DisconnectedClients::add_clients(const AttachmentRecord& record,
+                                      const std::vector<ClientProcess>& processes) {
+  if (processes.empty()) return;
+  const std::lock_guard lock(mutex_);
+  for (const ClientProcess& process : processes)
+    clients_.push_back({record.volume_id, record.lineage_id, record.protocol, process});
+  save_clients();
+}
+
+std::vector<ClientProcess> DisconnectedClients::list_clients(VolumeId volume_id,
+                                                             Protocol protocol) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<ClientProcess> processes;
+  for (const DisconnectedClient& client : clients_) {
+    if ((client.volume_id == volume_id || client.lineage_id == volume_id) &&
+        client.protocol == protocol && client.process.is_running()) {
+      processes.push_back(client.process);
+    }
+  }
+  return processes;
+}
+
+void DisconnectedClients::remove_clients(VolumeId lineage_id, Protocol protocol) {
+  const std::lock_guard lock(mutex_);
+  const auto has_socket = [&](const DisconnectedClient& client) {
+    return client.lineage_id == lineage_id && client.protocol == protocol;
+  };
+  if (std::erase_if(clients_, has_socket) > 0) save_clients();
+}
+
+void DisconnectedClients::save_clients() try {
+  std::erase_if(clients_, [](const auto& client) { return !client.process.is_running(); });
+  config::write_private_file(path_, nlohmann::json(clients_).dump());
+} catch (const Error& error) {
+  logging::log_warning("cannot save the list of disconnected clients", {{"error", error.what()}});
+}
+
+}  // namespace keel::agent

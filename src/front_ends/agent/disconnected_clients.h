@@ -1,0 +1,37 @@
+#pragma once
+
+#include <mutex>
+
+#include "front_ends/agent/client_process.h"
+#include "front_ends/agent/state_store.h"
+
+namespace keel::agent {
+
+struct DisconnectedClient {
+  VolumeId volume_id{};
+  VolumeId lineage_id{};
+  Protocol protocol = Protocol::kNbd;
+  ClientProcess process;
+};
+
+// The running processes that a forced detach has disconnected. To them it looks like a restart of
+// the agent, so they would reconnect to the volume's next export. Thread-safe. It logs the errors
+// of its file, because a full state directory must not prevent a detach.
+class DisconnectedClients {
+ public:
+  explicit DisconnectedClients(const std::filesystem::path& state_directory);
+
+  void add_clients(const AttachmentRecord& record, const std::vector<ClientProcess>& processes);
+  // `volume_id` may also be the lineage's.
+  std::vector<ClientProcess> list_clients(VolumeId volume_id, Protocol protocol) const;
+  void remove_clients(VolumeId lineage_id, Protocol protocol);
+
+ private:
+  void save_clients();
+
+  const std::filesystem::path path_;
+  mutable std::mutex mutex_;
+  std::vector<DisconnectedClient> clients_;
+};
+
+}  // namespace keel::agent

@@ -1,0 +1,73 @@
+"""A client whose attachment has ended does not get the next one by reconnecting."""
+
+import subprocess
+import sys
+
+import pytest
+
+from checked_disk import create_filled_volume
+from harness import wait_until
+
+CLIENT_SCRIPT = """
+import signal, socket, sys
+connection = socket.socket(socket.AF_UNIX)
+connection.connect(sys.argv[1])
+print(flush=True)
+signal.pause()
+"""
+
+
+@pytest.fixture
+def start_client(cluster, start_process):
+    def start(*flags):
+        path = cluster.attach_volume("data", *flags).rpartition("=")[2]
+        client = start_process(sys.executable, "-c", CLIENT_SCRIPT, path, stdout=subprocess.PIPE)
+        client.stdout.readline()
+        wait_until(lambda: cluster.list_attachments()[0]["connection_count"] == 1,
+                   "the agent has accepted the connection")
+        return client
+    return start
+
+
+def check_attach_is_refused(cluster, client, *flags):
+    result = cluster.run_keel("volume", "attach", "data", *flags, expected_exit_code=1)
+    assert f"process {client.pid} " in result.stderr
+
+
+@pytest.mark.parametrize("flags", [[], ["--vhost"]], ids=["nbd", "vhost"])
+def test_attach_is_refused_until_a_disconnected_client_has_ended(cluster, start_client, flags):
+    cluster.create_volume("data", "1MiB")
+    client = start_client(*flags)
+    cluster.detach_volume("data")
+    cluster.reconfigure_process("agent")
+    check_attach_is_refused(cluster, client, *flags)
+    client.kill()
+    client.wait()
+    cluster.attach_volume("data", *flags)
+
+
+def test_refusal_outlasts_a_rollback_and_leaves_the_volume_free(
+        cluster, start_client, run_on_second_host):
+    cluster.create_volume("data", "1MiB")
+    cluster.run_keel("snapshot", "create", "data@first")
+    client = start_client()
+    cluster.detach_volume("data")
+    cluster.run_keel("volume", "rollback", "data@first")
+    check_attach_is_refused(cluster, client)
+    run_on_second_host("volume", "attach", "data")
+
+
+def test_fenced_client_continues_only_with_permission(cluster, start_client, run_on_second_host):
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    run_on_second_host("volume", "attach", "data", "--force")
+    check_attach_is_refused(cluster, client, "--force")
+    assert "second-host" in cluster.query_json("volume", "show", "data")["holder"]
+    cluster.attach_volume("data", "--force", "--allow-reconnect")
+
+
+def test_disconnected_client_may_run_the_attach_itself(cluster):
+    disk = create_filled_volume(cluster)
+    cluster.detach_volume("data")
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
