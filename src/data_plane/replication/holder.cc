@@ -131,9 +131,11 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   // An idle stripe changes its pair too, or its next request would wait for a stopped node.
   const bool must_change_pair =
       grant.avoided_slot && group_.get_pair().contains(*grant.avoided_slot);
+  const bool has_restarted_member = grant.first_generations != current.first_generations;
   group_.set_grant(grant);
-  needs_connection_ = !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
-                                                 has_new_membership || must_change_pair);
+  needs_connection_ =
+      !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
+                                 has_new_membership || must_change_pair || has_restarted_member);
   request_step();
 }
 
@@ -149,11 +151,13 @@ void Holder::start_flush() {
 }
 
 void Holder::stop() {
-  report_.member_progress.emplace();
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
-    report_.member_progress->push_back(
-        group_.get_link(slot).get_progress(group_.get_settled_through()));
   if (std::exchange(report_delay_end_, {})) update_report();
+  if (group_.has_served() || group_.get_grant().is_progress_complete) {
+    report_.member_progress.emplace();
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      report_.member_progress->push_back(
+          group_.get_link(slot).get_progress(group_.get_settled_through()));
+  }
   set_state(State::kStopped);
   bypass_.stop();
   timer_.cancel();
@@ -215,6 +219,7 @@ void Holder::run_step() {
     witness.clean_view_id = group_.get_view_id();
     group_.send_renewal(witness, wire::kFlagCommit | wire::kFlagCleanView);
   }
+  if (group_.has_served()) confirm_members();
   const bool is_witness_full = !group_.get_pair().is_clean() && witness.is_full;
   if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
     observer_.on_stripe_change();
@@ -239,6 +244,14 @@ void Holder::inspect_members() {
     }
   }
   group_.schedule_step(inspection_time_);
+}
+
+// Each link has checked its member when it opened. The next takeover can then do without any one.
+void Holder::confirm_members() {
+  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+    MemberLink& link = group_.get_link(slot);
+    if (!link.is_confirmed) group_.send_renewal(link);
+  }
 }
 
 void Holder::advance_takeover() {
@@ -267,7 +280,7 @@ void Holder::check_view() {
   const bool is_view_broken = state_ == State::kViewBroken || state_ == State::kViewChangeFailed;
   if (is_view_broken || justifies_failover(defects, best_defects)) {
     if (postpone_idle_failover(idle_failover_time)) return;
-    if (has_served_ && !bypass_.is_active()) record_failover();
+    if (group_.has_served() && !bypass_.is_active()) record_failover();
     propose_view(*best);
   } else if (view_change_ && view_change_->get_sync_time() != kNever &&
              best_defects.unhealthy_count == 0 && best_defects.stale_count < defects.stale_count) {
@@ -282,7 +295,7 @@ void Holder::check_view() {
 }
 
 bool Holder::postpone_idle_failover(TimePoint time) {
-  if (!has_served_ || view_change_ || is_flush_requested_ || !reads_.is_idle() ||
+  if (!group_.has_served() || view_change_ || is_flush_requested_ || !reads_.is_idle() ||
       !writes_.is_idle())
     return false;
   if (time == kNever)
@@ -343,10 +356,10 @@ void Holder::enter_accepted_view() {
   for (const std::uint32_t slot : group_.get_pair().get_slots()) {
     reads_.extend_lease(group_.get_link(slot), view_change_->get_start_time());
   }
+  if (!group_.has_served()) observer_.on_stripe_change();
   group_.accept_view(view_change_->get_delta_base());
   set_state(State::kServing);
   view_start_time_ = group_.get_time();
-  if (!std::exchange(has_served_, true)) observer_.on_stripe_change();
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
     group_.get_link(slot).is_current = group_.get_pair().contains(slot);
   }
@@ -394,6 +407,7 @@ void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving() || idle_failover_time_ != kNever,
                             .excluded_slot = group_.get_pair().excluded_slot,
                             .snapshot = snapshots_.get_summary()};
+  if (takeover_) report.awaited_member = takeover_->get_awaited_member();
   if (group_.is_swap_requested())
     report.swap_membership_version = group_.get_grant().membership_version;
   report.is_clean = is_serving() && group_.get_pair().is_clean() &&

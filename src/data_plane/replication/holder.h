@@ -71,7 +71,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void set_first_write_time(TimePoint time);
   // No further write of a previous holder can take effect. That takes an accepted view: after the
   // promises alone, a later holder could still adopt a write that reached the third member.
-  bool has_taken_over() const { return has_served_; }
+  bool has_taken_over() const { return group_.has_served(); }
   // Another holder has taken over, or this lease has used all its sequences.
   bool is_fenced() const { return fencing_view_id_ != ViewId{}; }
   ViewId get_fencing_view_id() const { return fencing_view_id_; }
@@ -103,7 +103,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
 
   bool is_serving() const { return state_ == State::kServing; }
   // Adopted writes may have been acknowledged, and only the first accepted view settles them.
-  bool may_read() const { return is_serving() || (state_ == State::kChangingView && has_served_); }
+  bool may_read() const {
+    return is_serving() || (state_ == State::kChangingView && group_.has_served());
+  }
   // Asserts that the holder may go from its present state to `state`.
   void set_state(State state);
   void break_view();
@@ -111,6 +113,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // Does all work other than reads and writes. Their successful replies need no step.
   void run_step();
   void inspect_members();
+  void confirm_members();
   void advance_takeover();
   void check_view();
   // Returns whether a failover waits until `time`, which it chooses if that is kNever.
@@ -148,7 +151,6 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   qos::Priority priority_ = qos::Priority::kBulk;
   bool needs_step_ = true;
   bool needs_connection_ = true;
-  bool has_served_ = false;
   bool is_flush_requested_ = false;
   bool is_flushed_ = false;
   bool is_witness_full_ = false;

@@ -23,7 +23,8 @@ bool is_within_snapshot_limit(const store::MemberStore& store, const Extent& ext
 wire::MemberStatus Member::get_status() const {
   return {.promised_view_id = get_state().promised_view_id,
           .accepted_view_id = get_state().accepted_view_id,
-          .last_sequence = get_last_sequence()};
+          .last_sequence = get_last_sequence(),
+          .is_confirmed = is_confirmed_};
 }
 
 std::optional<std::size_t> Member::find_tail_index(Sequence sequence) const {
@@ -80,6 +81,7 @@ Result Member::accept(const wire::FrameHeader& header, std::uint64_t staged_writ
   if (get_state().settled_through < header.settled_through) return Result::kBehind;
   store_.accept_view(header.view_id);
   staging_ = {};
+  mark_confirmed();  // It has the holder's whole history now.
   return Result::kOk;
 }
 

@@ -21,6 +21,9 @@ class Member {
   // Returns the index of the write with `sequence`, if the tail has it and it has data.
   std::optional<std::size_t> find_tail_index(Sequence sequence) const;
 
+  // See wire::MemberStatus::is_confirmed.
+  void mark_confirmed() { is_confirmed_ = true; }
+
   bool is_stale(ViewId view_id) const { return view_id < get_state().promised_view_id; }
 
   // Applies what every message carries: raises the promise, and settles what the sender knows to be
@@ -51,6 +54,7 @@ class Member {
 
   store::MemberStore& store_;
   Staging staging_;
+  bool is_confirmed_ = false;
 };
 
 }  // namespace keel::replication

@@ -27,8 +27,7 @@ bool MemberLink::was_recently_slow() const {
 
 wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {
   // A witness discards its tail when it leaves the pair.
-  const Sequence last_sequence =
-      slot == wire::kWitnessSlot ? committed_through : confirmed_.last_sequence;
+  const Sequence last_sequence = has_left_pair() ? committed_through : confirmed_.last_sequence;
   return std::max(earlier_progress, {member_id, confirmed_.accepted_view_id,
                                      std::min(last_sequence, settled_through)});
 }
@@ -52,6 +51,9 @@ void MemberLink::on_reply(const wire::Frame& frame) {
       return observer_.on_fenced(status.promised_view_id);
     if (header.type == MessageType::kOpen) {
       is_lost |= has_rolled_back(header, status);
+      for (const wire::AbsentMember& absence : absences)
+        is_lost |= absence.has_diverged(header.settled_through);
+      is_confirmed = status.is_confirmed != 0;
       return observer_.on_link_change();
     }
   }
@@ -80,6 +82,10 @@ void MemberLink::record_flags(std::uint8_t flags) {
 
 void MemberLink::record_confirmation(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
+  if (header.type == MessageType::kAccept || header.type == MessageType::kRenew) {
+    is_confirmed |=
+        wire::read_body<wire::MemberStatus>(frame).value_or(wire::MemberStatus{}).is_confirmed != 0;
+  }
   switch (header.type) {
     case MessageType::kAccept:
     case MessageType::kAppend:
@@ -102,8 +108,7 @@ void MemberLink::record_confirmation(const wire::Frame& frame) {
 
 bool MemberLink::has_rolled_back(const wire::FrameHeader& header,
                                  const wire::MemberStatus& status) const {
-  const Sequence last_sequence =
-      confirmed_.accepted_view_id < clean_view_id ? Sequence{} : confirmed_.last_sequence;
+  const Sequence last_sequence = has_left_pair() ? Sequence{} : confirmed_.last_sequence;
   const wire::MemberProgress progress{member_id, status.accepted_view_id, status.last_sequence};
   return progress < earlier_progress || status.promised_view_id < confirmed_.promised_view_id ||
          header.settled_through < confirmed_settled_through_ ||

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "data_plane/replication/read_lease.h"
 #include "data_plane/transport/channel.h"
@@ -55,8 +56,13 @@ class MemberLink final : private transport::ChannelObserver {
 
   // The member confirmed this progress to previous holders.
   wire::MemberProgress earlier_progress{member_id};
-  // The member no longer has a write or a promise that it confirmed, so it is never used again.
+  // The takeovers that were allowed to continue without this member.
+  std::vector<wire::AbsentMember> absences;
+  // The member no longer has a write or a promise that it confirmed, or has writes that a takeover
+  // left out, so it is never used again.
   bool is_lost = false;
+  // See wire::MemberStatus::is_confirmed.
+  bool is_confirmed = false;
   // The member has every settled write, so it can accept a view without a sync.
   bool is_current = false;
   // After an error, the holder sends the member no request until this time.
@@ -84,6 +90,7 @@ class MemberLink final : private transport::ChannelObserver {
   void on_health_change() override { observer_.on_link_change(); }
 
   bool is_excluded() const { return is_lost || timers_.get_time() < retry_time; }
+  bool has_left_pair() const { return confirmed_.accepted_view_id < clean_view_id; }
   void record_flags(std::uint8_t flags);
   void record_confirmation(const wire::Frame& frame);
   bool has_rolled_back(const wire::FrameHeader& header, const wire::MemberStatus& status) const;

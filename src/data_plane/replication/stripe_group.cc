@@ -49,6 +49,9 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
     links_[slot]->slot = slot;
     for (const wire::MemberProgress& progress : grant.member_progress)
       if (progress.member_id == member_id) links_[slot]->earlier_progress = progress;
+    links_[slot]->absences.clear();
+    for (const wire::AbsentMember& absence : grant.abandoned_members)
+      if (absence.member_id == member_id) links_[slot]->absences.push_back(absence);
   }
   if (is_connected_) connect();
 }
@@ -70,7 +73,7 @@ void StripeGroup::propose_view(Pair pair) {
 // the stale replica's tail, which a repair reads only once delta_base has settled it.
 void StripeGroup::accept_view(Sequence member_delta_base) {
   KEEL_ASSERT(!is_view_accepted_);
-  is_view_accepted_ = true;
+  is_view_accepted_ = has_served_ = true;
   delta_base_ = std::max(delta_base_, member_delta_base);
   settle_write(settled_through_);
 }
@@ -174,6 +177,7 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const W
 void StripeGroup::send_renewal(MemberLink& link, std::uint8_t flags, qos::Priority priority) {
   if (link.is_renewing || !link.is_usable()) return;
   link.is_renewing = true;
+  if (has_served_) flags |= wire::kFlagConfirm;
   send_request(link, {.type = wire::MessageType::kRenew,
                       .flags = flags,
                       .request_id = wire::to_nanoseconds(get_time()),

@@ -66,6 +66,8 @@ class StripeGroup {
   Pair get_pair() const { return pair_; }
   Sequence get_settled_through() const { return settled_through_; }
   Sequence get_delta_base() const { return delta_base_; }
+  // A view of this lease has been accepted, so its pair has the history of all earlier leases.
+  bool has_served() const { return has_served_; }
   // The controller may swap the candidate in at any time, until a grant with a new
   // membership_version says whether it has.
   bool is_swap_requested() const { return is_swap_requested_; }
@@ -125,6 +127,7 @@ class StripeGroup {
   ViewId view_id_;
   Pair pair_;
   bool is_view_accepted_ = false;
+  bool has_served_ = false;
   Sequence settled_through_;
   Sequence delta_base_;
   bool is_swap_requested_ = false;

@@ -5,7 +5,7 @@
 namespace keel::replication {
 namespace {
 
-// Two promises suffice, but the third exposes a member whose disk was rolled back.
+// Two trusted promises suffice, but the third tells which member needs no sync.
 constexpr Duration kThirdPromiseTimeout = 200ms;
 constexpr Duration kRetryDelay = 100ms;
 
@@ -13,6 +13,12 @@ constexpr Duration kRetryDelay = 100ms;
 
 bool Takeover::Promise::has_in_tail(Sequence sequence) const {
   return std::ranges::binary_search(tail, sequence, {}, &Extent::sequence);
+}
+
+void Takeover::History::settle_through(Sequence sequence) {
+  settled_through = sequence;
+  std::erase_if(tail, [&](const Extent& extent) { return extent.sequence <= sequence; });
+  writes.clear();
 }
 
 std::optional<std::vector<Write>> Takeover::recover_history() {
@@ -48,21 +54,45 @@ void Takeover::request_promises() {
   }
 }
 
+const MemberLink* Takeover::find_absent_link() const {
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    if (!members_[slot].promise) return &group_.get_link(slot);
+  return nullptr;
+}
+
 bool Takeover::has_enough_promises() {
-  unsigned promise_count = 0;
-  bool is_promise_expected = false;
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-    if (members_[slot].promise) {
-      ++promise_count;
-    } else {
-      is_promise_expected |= group_.get_link(slot).is_healthy();
-    }
-  }
+  const auto promise_count = std::ranges::count_if(
+      members_, [](const MemberProgress& member) { return member.promise.has_value(); });
   if (promise_count < 2) return false;
+  const MemberLink* const absent_link = find_absent_link();
+  if (absent_link == nullptr) return true;
   third_promise_deadline_ =
       std::min(third_promise_deadline_, group_.get_time() + kThirdPromiseTimeout);
-  if (!is_promise_expected || group_.get_time() >= third_promise_deadline_) return true;
-  group_.schedule_step(third_promise_deadline_);
+  if (absent_link->is_healthy() && group_.get_time() < third_promise_deadline_) {
+    group_.schedule_step(third_promise_deadline_);
+    return false;
+  }
+  return can_trust_others(*absent_link) || request_abandonment(*absent_link);
+}
+
+// A store that has lost the end of its log, or that runs from an image, looks as it did after an
+// earlier crash. Its last writes may then be on the member of `link` alone.
+bool Takeover::can_trust_others(const MemberLink& link) const {
+  const wire::StripeGrant& grant = group_.get_grant();
+  if (grant.is_progress_complete || grant.capability.is_read_only != 0) return true;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    if (slot != link.slot && !members_[slot].promise->is_confirmed) return false;
+  return true;
+}
+
+bool Takeover::request_abandonment(const MemberLink& link) {
+  const LeaseEpoch lease_epoch = group_.get_grant().capability.lease_epoch;
+  awaited_member_.reset();
+  if (std::ranges::count(link.absences, lease_epoch, &wire::AbsentMember::lease_epoch) > 0)
+    return true;
+  const History history = choose_history();
+  awaited_member_ = {link.member_id, lease_epoch,
+                     history.tail.empty() ? history.settled_through : history.tail.back().sequence};
   return false;
 }
 
@@ -88,49 +118,73 @@ Takeover::History Takeover::choose_history() const {
       history.tail = promise.tail;
     }
   }
-  std::erase_if(history.tail,
-                [&](const Extent& extent) { return extent.sequence <= history.settled_through; });
+  history.settle_through(history.settled_through);
   return history;
 }
 
 bool Takeover::read_tail(History& history) {
-  while (history.writes.size() < history.tail.size() &&
-         history.tail[history.writes.size()].kind != ExtentKind::kData) {
-    history.writes.push_back({.extent = history.tail[history.writes.size()]});
-  }
-  if (history.writes.size() == history.tail.size()) return true;
-
-  const Extent& extent = history.tail[history.writes.size()];
-  unsigned promise_count = 0;
-  unsigned copy_count = 0;
-  bool is_unreadable = false;
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-    MemberProgress& member = members_[slot];
-    if (!member.promise) continue;
-    ++promise_count;
-    if (!member.promise->has_in_tail(extent.sequence)) continue;
-    ++copy_count;
-    MemberLink& link = group_.get_link(slot);
-    if (member.unreadable_sequence == extent.sequence) {
-      is_unreadable = true;
-    } else if (link.is_usable() && link.get_health() < Health::kSilent) {
-      if (std::exchange(member.is_waiting, true)) return false;
-      group_.send_request(link, {.type = wire::MessageType::kReadTail,
-                                 .credit = static_cast<std::uint8_t>(extent.block_count),
-                                 .request_id = to_integer(extent.sequence)});
-      return false;
+  while (history.writes.size() < history.tail.size()) {
+    const Extent extent = history.tail[history.writes.size()];
+    if (extent.kind != ExtentKind::kData) {
+      history.writes.push_back({.extent = extent});
+      continue;
+    }
+    switch (request_tail_write(extent)) {
+      case TailStep::kWait:
+        return false;
+      case TailStep::kDrop:
+        return true;
+      case TailStep::kRestart:
+        restart();
+        return false;
+      case TailStep::kSettle:
+        history.settle_through(extent.sequence);
     }
   }
-  // A write that only one of all three members has was never acknowledged, nor were later ones.
-  if (is_unreadable && copy_count == 1 && promise_count == wire::kMemberCount) return true;
+  return true;
+}
 
-  // Start again, with whichever members answer then.
+Takeover::TailStep Takeover::request_tail_write(const Extent& extent) {
+  std::vector<ViewId> unreadable_view_ids;
+  MemberLink* source = nullptr;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    const MemberProgress& member = members_[slot];
+    if (!member.promise || !member.promise->has_in_tail(extent.sequence)) continue;
+    MemberLink& link = group_.get_link(slot);
+    if (member.unreadable_sequence == extent.sequence) {
+      unreadable_view_ids.push_back(member.promise->accepted_view_id);
+    } else if (source == nullptr || (!source->is_available() && link.is_usable() &&
+                                     link.get_health() < Health::kSilent)) {
+      source = &link;
+    }
+  }
+  const MemberLink* const absent_link = find_absent_link();
+  if (source != nullptr) {
+    if (!source->is_usable() || source->get_health() >= Health::kSilent) return TailStep::kRestart;
+    if (!std::exchange(members_[source->slot].is_waiting, true)) {
+      group_.send_request(*source, {.type = wire::MessageType::kReadTail,
+                                    .credit = static_cast<std::uint8_t>(extent.block_count),
+                                    .request_id = to_integer(extent.sequence)});
+    }
+    // A member whose disk hangs is not asked for its promise again while it owes this reply.
+    const bool is_dispensable = absent_link == nullptr && can_trust_others(*source);
+    return !source->is_healthy() && is_dispensable ? TailStep::kRestart : TailStep::kWait;
+  }
+  // A write that only one of all three members has was never acknowledged, nor were later ones.
+  if (absent_link == nullptr)
+    return unreadable_view_ids.size() == 1 ? TailStep::kDrop : TailStep::kSettle;
+  const bool is_stored_by_pair =
+      unreadable_view_ids.size() == 2 && unreadable_view_ids[0] == unreadable_view_ids[1];
+  return is_stored_by_pair || request_abandonment(*absent_link) ? TailStep::kSettle
+                                                                : TailStep::kRestart;
+}
+
+void Takeover::restart() {
   for (MemberProgress& member : members_) member = {.is_waiting = member.is_waiting};
   history_.reset();
   third_promise_deadline_ = kNever;
   retry_time_ = group_.get_time() + kRetryDelay;
   group_.schedule_step(retry_time_);
-  return false;
 }
 
 void Takeover::handle_reply(MemberLink& link, const wire::Frame& frame) {
@@ -144,10 +198,12 @@ void Takeover::handle_reply(MemberLink& link, const wire::Frame& frame) {
   if (frame.header.result != wire::Result::kOk || !promise) return group_.penalize_link(link);
   // The history is chosen from one set of promises, so a late one is requested again if needed.
   if (history_) return;
+  if (awaited_member_ && awaited_member_->member_id == link.member_id) awaited_member_.reset();
   member.promise = {.settled_through = frame.header.settled_through,
                     .delta_base = frame.header.delta_base,
                     .accepted_view_id = promise->status.accepted_view_id,
-                    .tail = std::move(promise->tail)};
+                    .tail = std::move(promise->tail),
+                    .is_confirmed = promise->status.is_confirmed != 0};
 }
 
 void Takeover::handle_tail_write(MemberLink& link, const wire::Frame& frame, History& history) {

@@ -19,6 +19,9 @@ class Takeover {
   // Once the history is recovered, stores it in the group and returns the unsettled writes.
   std::optional<std::vector<Write>> recover_history();
 
+  // Returns the member whose promise the takeover cannot do without, if it has the other two.
+  const std::optional<wire::AbsentMember>& get_awaited_member() const { return awaited_member_; }
+
   void handle_reply(MemberLink& link, const wire::Frame& frame);
   void handle_reset(const MemberLink& link);
 
@@ -28,6 +31,7 @@ class Takeover {
     Sequence delta_base{};
     ViewId accepted_view_id{};
     std::vector<Extent> tail;
+    bool is_confirmed = false;
 
     bool has_in_tail(Sequence sequence) const;
   };
@@ -41,13 +45,31 @@ class Takeover {
     Sequence delta_base{};
     std::vector<Extent> tail;
     std::vector<Write> writes;  // The holder has read this prefix of `tail`.
+
+    void settle_through(Sequence sequence);
+  };
+  enum class TailStep : std::uint8_t {
+    kWait,
+    kDrop,     // The history ends before the write.
+    kRestart,  // Start again, with whichever members answer then.
+    // Nobody can read the write, which may be acknowledged. The members that have it settle it, and
+    // its corrupt blocks are then repaired, or fail their reads, like any others.
+    kSettle,
   };
 
   void request_promises();
   bool has_enough_promises();
+  // Returns the link of a member that has not promised, or null.
+  const MemberLink* find_absent_link() const;
+  // Requires the promises of the other two members.
+  bool can_trust_others(const MemberLink& link) const;
+  // Returns whether the controller has allowed this takeover to continue without `link`.
+  bool request_abandonment(const MemberLink& link);
   History choose_history() const;
   // Returns whether every write of the history has been read.
   bool read_tail(History& history);
+  TailStep request_tail_write(const Extent& extent);
+  void restart();
   void handle_tail_write(MemberLink& link, const wire::Frame& frame, History& history);
 
   StripeGroup& group_;
@@ -56,6 +78,7 @@ class Takeover {
   TimePoint third_promise_deadline_ = kNever;
   TimePoint retry_time_;
   std::optional<History> history_;
+  std::optional<wire::AbsentMember> awaited_member_;
 };
 
 }  // namespace keel::replication

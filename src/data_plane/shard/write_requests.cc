@@ -76,6 +76,7 @@ void RenewRequest::start(const wire::Frame& /*frame*/) {
   if (header_.priority != qos::Priority::kBulk) grant_priority();  // A read waits for it.
   HostedMember& member = get_member();
   replication::Member& protocol = member.get_protocol();
+  if ((header_.flags & wire::kFlagConfirm) != 0) protocol.mark_confirmed();
   if (protocol.is_witness() && (header_.flags & wire::kFlagCleanView) != 0) {
     protocol.leave_pair(header_.view_id);
     get_context().members.set_serving(member, false);

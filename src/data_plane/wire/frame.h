@@ -66,6 +66,8 @@ inline constexpr std::uint8_t kFlagUrgent = 1U << 1;
 inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member's state durable.
 // kRenew to a witness: both replicas have accepted this view, so its tail is obsolete.
 inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
+// kRenew: the holder has had an accepted view, and the member has all that it reported to it.
+inline constexpr std::uint8_t kFlagConfirm = 1U << 3;
 // Flags of replies, which also repeat kFlagCommit.
 inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
 inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.

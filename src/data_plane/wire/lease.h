@@ -25,6 +25,19 @@ struct MemberProgress {
   auto operator<=>(const MemberProgress&) const = default;
 };
 
+// The third member of a takeover whose two promises are not both from confirmed members.
+struct AbsentMember {
+  MemberId member_id{};
+  LeaseEpoch lease_epoch{};  // Of the takeover.
+  Sequence last_sequence{};  // The end of the history in the two promises.
+
+  // Returns whether a member with `settled_through` has writes that the takeover has left out.
+  bool has_diverged(Sequence settled_through) const {
+    return settled_through > last_sequence && get_epoch(settled_through) < lease_epoch;
+  }
+  bool operator==(const AbsentMember&) const = default;
+};
+
 struct StripeGrant {
   Capability capability;
   Digest signature{};  // Under the cluster secret. It proves a claim after a restore.
@@ -50,6 +63,12 @@ struct StripeGrant {
   std::optional<LeaseEpoch> attach_epoch{};
   // The attachment in standby has requests, so the holder is to complete its own and stand by.
   bool is_handover_requested = false;
+  // member_progress covers every write that an earlier holder has acknowledged.
+  bool is_progress_complete = false;
+  // The members without which this takeover or an earlier one has been allowed to continue.
+  std::vector<AbsentMember> abandoned_members{};
+  // By slot. Each changes when the store is opened again. An idle holder then confirms its member.
+  std::array<std::uint64_t, kSlotCount> first_generations{};
 
   bool operator==(const StripeGrant&) const = default;
 };
@@ -98,7 +117,9 @@ struct StripeReport {
   std::uint32_t excluded_slot = kWitnessSlot;  // The member that the pair leaves out.
   // The last snapshot that this holder has taken. It is durable on two nodes.
   SnapshotSummary snapshot{};
-  std::optional<std::vector<MemberProgress>> member_progress{};  // Once the holder has stopped.
+  // Once the holder has stopped, if it knows of every acknowledged write.
+  std::optional<std::vector<MemberProgress>> member_progress{};
+  std::optional<AbsentMember> awaited_member{};  // The takeover waits until it is abandoned.
 
   bool operator==(const StripeReport&) const = default;
 };

@@ -49,6 +49,8 @@ struct MemberStatus {
   ViewId promised_view_id{};
   ViewId accepted_view_id{};
   Sequence last_sequence{};  // Of the tail, or settled_through if the tail is empty.
+  // Since its store was opened, a holder has found that the member lacks no acknowledged write.
+  std::uint64_t is_confirmed = 0;
 };
 
 // kStage, kAppend and kForward. It continues with one checksum for each data block.

@@ -194,8 +194,11 @@ bool Cluster::run_for(Duration duration) {
 
 bool Cluster::expect_progress(std::string_view expectation,
                               const std::function<bool()>& condition) {
+  Duration timeout = kProgressTimeout;
   for (Duration elapsed{}; !context_.get_violation() && !condition();) {
-    if (elapsed >= kProgressTimeout) {
+    if (is_abandonment_allowed_ && has_waiting_takeover())
+      timeout = kProgressTimeout + options_.policy.replacement_timeout;
+    if (elapsed >= timeout) {
       context_.report_violation(fmt::format("no progress: expected that {}", expectation));
     }
     const Duration interval = 1ms + elapsed / 8;
@@ -203,6 +206,15 @@ bool Cluster::expect_progress(std::string_view expectation,
     elapsed += interval;
   }
   return !context_.get_violation();
+}
+
+bool Cluster::has_waiting_takeover() const {
+  const controller::ClusterState& state = control_plane_.get_state();
+  for (const VolumeId volume_id : state.get_unsettled_volume_ids()) {
+    for (const controller::StripeRecord& stripe : state.find_volume(volume_id)->stripes)
+      if (stripe.awaited_member) return true;
+  }
+  return false;
 }
 
 void Cluster::plan_repairs() {

@@ -64,6 +64,10 @@ class Cluster {
   // A controller that goes down loses its repair leases.
   void set_controller_available(bool is_available);
 
+  // While this is set, expect_progress also allows for replacement_timeout if a takeover reports
+  // that it waits for an absent member.
+  void set_abandonment_allowed(bool is_allowed) { is_abandonment_allowed_ = is_allowed; }
+
   // Runs the loop. Returns false after a violation, or if `condition` stays false for `timeout`.
   bool run_until(const std::function<bool()>& condition, Duration timeout);
   bool run_for(Duration duration);
@@ -72,6 +76,7 @@ class Cluster {
   bool expect_progress(std::string_view expectation, const std::function<bool()>& condition);
 
  private:
+  bool has_waiting_takeover() const;
   void plan_repairs();
   void hold_repair_leases(const std::vector<wire::Lease>& leases);
 
@@ -84,6 +89,7 @@ class Cluster {
   std::deque<SimulatedNode> nodes_;
   std::deque<SimulatedClient> clients_;
   SimulatedClient repair_client_;
+  bool is_abandonment_allowed_ = false;
   std::optional<controller::RepairPlanner> repair_planner_;
   std::map<VolumeId, LeaseEpoch> repair_epochs_;  // The latest that the repair client has held.
 };

@@ -9,10 +9,11 @@ namespace keel::simulation {
 bool DiskFaults::can_lose(const SimulatedNode& node) const {
   const controller::ClusterState& state = cluster_.get_control_plane().get_state();
   return std::ranges::all_of(affected_stores_, [&](const auto& affected) {
-    const controller::StoreEntry& store = state.get_store(affected.first);
+    // A restored database may not know a store that was lost after its backup.
+    const controller::StoreEntry* store = state.find_store(affected.first);
+    const bool is_retired = store == nullptr || (!store->is_current && store->members.empty());
     const SimulatedNode& affected_node = cluster_.get_nodes()[to_integer(affected.second)];
-    return affected.second == node.get_host() ||
-           (!store.is_current && store.members.empty() && !affected_node.can_repeat_loss());
+    return affected.second == node.get_host() || (is_retired && !affected_node.can_repeat_loss());
   });
 }
 
@@ -51,6 +52,16 @@ bool DiskFaults::roll_back(SimulatedNode& node) {
                  snapshot->generation);
   lost_generations_[snapshot->store_id] = snapshot->generation;
   node.replace_disk(snapshot->image);
+  return true;
+}
+
+bool DiskFaults::lose_last_writes(SimulatedNode& node, const std::function<void()>& run_workload) {
+  if (!claim_fault_budget(node)) return false;
+  const DiskImage image = node.draw_crash_image(context_.random);
+  run_workload();
+  for (SimulatedNode& other : cluster_.get_nodes()) other.crash(CrashKind::kPowerLoss);
+  context_.trace("{}: disk loses its last writes", node.get_options().name);
+  node.replace_disk(image);
   return true;
 }
 

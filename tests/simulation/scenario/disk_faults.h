@@ -29,6 +29,9 @@ class DiskFaults {
   // Both crash the node, and return whether they did.
   bool wipe(SimulatedNode& node);
   bool roll_back(SimulatedNode& node);
+  // Calls `run_workload`, and cuts the power of all nodes. `node` loses what it wrote meanwhile, as
+  // it does with a damaged end of its log. Returns whether it did.
+  bool lose_last_writes(SimulatedNode& node, const std::function<void()>& run_workload);
   // Crashes the node for a fault that may cost its store, and returns whether it did.
   bool crash_for_store_fault(SimulatedNode& node);
   void corrupt_blocks(SimulatedNode& node);
@@ -43,8 +46,8 @@ class DiskFaults {
     std::uint64_t generation = 0;
   };
 
-  // Returns a snapshot that is older than a generation which the controller has recorded. Nothing
-  // detects the loss of later writes reliably: it cannot be told from a torn write.
+  // Returns a snapshot that is older than a generation which the controller has recorded. Only the
+  // other members reveal the loss of later writes.
   const Snapshot* find_superseded_snapshot(const SimulatedNode& node) const;
   std::optional<StoreId> claim_fault_budget(const SimulatedNode& node);
   bool lose_disk(SimulatedNode& node);

@@ -44,11 +44,14 @@ class Run {
       if (!restore_database()) return;
     } else if (context_.random.draw_chance(0.35) && !check_service_without_one_node()) {
       return;
+    } else if (context_.random.draw_chance(0.25)) {
+      lose_power_and_last_writes();
     }
     // A full store may need trims before its replicas can catch up.
     const bool is_service_first = scenario_.has_small_stores || context_.random.draw_chance(0.7);
     if (is_service_first && !progress_checker_.check_service()) return;
-    if (check_redundancy() && !is_service_first) progress_checker_.check_service();
+    if (!check_redundancy() || (!is_service_first && !progress_checker_.check_service())) return;
+    if (context_.random.draw_chance(0.15)) check_takeover_without_one_node();
   }
 
  private:
@@ -134,19 +137,53 @@ class Run {
     return true;
   }
 
+  // The machines return in any order, but before the controller gives one up.
+  void lose_power_and_last_writes() {
+    Random& random = context_.random;
+    std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
+    if (scenario_.has_small_stores || !progress_checker_.check_service()) return;
+    const auto run_workload = [&] { progress_checker_.check_service(); };
+    if (!disk_faults_.lose_last_writes(nodes[random.draw_below(nodes.size())], run_workload))
+      return;
+    cluster_.set_controller_available(false);
+    for (SimulatedClient& client : cluster_.get_clients()) client.crash(CrashKind::kPowerLoss);
+    cluster_.set_controller_available(true);
+    const Duration delay_max =
+        std::min<Duration>(scenario_.cluster.policy.replacement_timeout / 2, 5s);
+    const SimulatedNode& late_node = nodes[random.draw_below(nodes.size())];
+    for (SimulatedNode& node : nodes) {
+      context_.loop.schedule(random.draw_duration({}, &node == &late_node ? delay_max : 10ms),
+                             [&node] { node.start(); });
+    }
+  }
+
   // A write waits for a full witness, so small stores are not required to serve without a node.
   bool check_service_without_one_node() {
     std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
     SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
     if (scenario_.has_small_stores || !disk_faults_.can_lose(node)) return true;
     node.crash(context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));
+    // A takeover waits for the node if no holder has confirmed another member since its restart.
+    cluster_.set_abandonment_allowed(true);
     // The snapshot comes first, because it must not depend on requests to its volume.
     TrackedVolume* const reader = snapshot_workload_.choose_reader();
     if (reader != nullptr && !progress_checker_.check_reads(*reader)) return false;
     if (!progress_checker_.check_service()) return false;
+    cluster_.set_abandonment_allowed(false);
     context_.record_probe(Probe::kDegradedProgress, node.get_host());
     node.start();
     return true;
+  }
+
+  // Once the cluster has recovered, no takeover waits for one absent node.
+  void check_takeover_without_one_node() {
+    std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
+    SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
+    if (scenario_.has_small_stores || !disk_faults_.can_lose(node)) return;
+    cluster_.run_for(5s);  // An idle holder hears of a restart with its next report.
+    node.crash(CrashKind::kPowerLoss);
+    for (SimulatedClient& client : cluster_.get_clients()) client.crash(CrashKind::kPowerLoss);
+    progress_checker_.check_service();
   }
 
   Context& context_;

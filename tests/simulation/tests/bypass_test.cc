@@ -27,6 +27,12 @@ class BypassScheduleTest : public ScriptFixture {
     b_.start();
   }
 
+  // A takeover with the restarted replica waits for the third member until that is given up.
+  void remove_node(const SimulatedNode& node) {
+    cluster_.run_for(2 * cluster_.get_options().policy.node_timeout);
+    cluster_.set_node_state(node, api::NodeState::kRemoved);
+  }
+
   LeaseSession& first_ = attach(h1_);
   ContentId x2_{};
 };
@@ -35,6 +41,7 @@ TEST_F(BypassScheduleTest, NextHolderFindsTheMissedWritesOnTheWitness) {
   h1_.crash(CrashKind::kPowerLoss);
   a_.crash(CrashKind::kKill);
   restart_stalled_replica();
+  remove_node(a_);
   EXPECT_EQ(read(attach(h2_), kX), x2_);
 }
 
@@ -42,6 +49,7 @@ TEST_F(BypassScheduleTest, NextHolderDoesNotReadFromTheBypassedReplica) {
   h1_.crash(CrashKind::kPowerLoss);
   w_.crash(CrashKind::kKill);
   restart_stalled_replica();
+  remove_node(w_);
   LeaseSession& second = attach(h2_);
   for (int count = 0; count < 2; ++count) EXPECT_EQ(read(second, kX), x2_);
 }
@@ -60,6 +68,7 @@ TEST_F(BypassScheduleTest, WitnessKeepsTheMissedWritesUntilTheReplayIsDurable) {
   h1_.crash(CrashKind::kPowerLoss);
   a_.crash(CrashKind::kKill);
   restart_stalled_replica();
+  remove_node(a_);
   EXPECT_EQ(read(attach(h2_), kX), x2_);
 }
 

@@ -9,6 +9,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/lease_claims.h"
 #include "control_plane/controller/logic/metering/io_account.h"
+#include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
@@ -60,10 +61,14 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   std::size_t index = 0;
   visit_members(stripe, [&](const Member& member, std::uint32_t) {
     grant.capability.members[index] = {member.member_id, member.store_id};
-    grant.endpoints[index++] = context.state.get_store(member.store_id).record.heartbeat.endpoint;
+    const StoreRecord& store = context.state.get_store(member.store_id).record;
+    grant.first_generations[index] = store.first_generation;
+    grant.endpoints[index++] = store.heartbeat.endpoint;
   });
   sign_grant(context, stripe, grant);
   grant.member_progress = stripe.member_progress;
+  grant.is_progress_complete = stripe.is_progress_complete;
+  grant.abandoned_members = stripe.abandoned_members;
   grant.membership_version = stripe.membership_version;
   grant.needs_inspection = needs_inspection(context.state, stripe);
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
@@ -138,8 +143,11 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
   stripe.is_available = report.is_available;
   if (report.is_available) stripe.excluded_slot = report.excluded_slot;
-  if (report.member_progress && report.member_progress->size() <= wire::kMemberCount)
+  if (report.member_progress && report.member_progress->size() <= wire::kMemberCount) {
     stripe.member_progress = *report.member_progress;
+    stripe.has_final_progress = true;
+  }
+  apply_absences(report, stripe);
 }
 
 // Unlike is_clean, this does not depend on the witness.
@@ -408,6 +416,9 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
     stripe.grant_revision = kCommitRevision;
     // The previous holder may have failed over without reporting it.
     stripe.is_clean &= was_released;
+    stripe.is_progress_complete = stripe.has_final_progress.value_or(was_released);
+    stripe.has_final_progress = false;
+    stripe.awaited_member.reset();
   }
 }
 
@@ -419,7 +430,10 @@ void end_lease(VolumeRecord& volume, bool is_releasable) {
   volume.lease.unconfirmed_update_revision.reset();
   volume.lease.is_takeover = !is_releasable;
   volume.lease.is_report_requested = false;
-  for (StripeRecord& stripe : volume.stripes) stripe.is_available = true;
+  for (StripeRecord& stripe : volume.stripes) {
+    stripe.is_available = true;
+    stripe.awaited_member.reset();
+  }
 }
 
 bool needs_inspection(const ClusterState& state, const StripeRecord& stripe) {

@@ -21,6 +21,9 @@ using api::NodeState;
 constexpr std::size_t kProblemCountMax = 20;
 constexpr std::string_view kCorruptionNote =
     ": a member has corrupt blocks, and reads of them wait while the other copy is unreachable";
+constexpr std::string_view kTakeoverNote =
+    ": its takeover waits for a third member, which may have the only intact copy of a "
+    "write; start its node, or run `keel node remove` if it will not return";
 
 Health get_stripe_health(const Context& context, const VolumeRecord& volume,
                          const StripeRecord& stripe) {
@@ -133,10 +136,11 @@ void count_stripes(const Context& context, ClusterStatus& status) {
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *context.state.find_volume(volume_id);
     Health worst_health = Health::kClean;
-    bool has_corrupt_blocks = false;
+    std::string_view note;
     for (const StripeRecord& stripe : volume.stripes) {
       const Health health = get_stripe_health(context, volume, stripe);
-      has_corrupt_blocks |= needs_inspection(context.state, stripe);
+      if (note.empty() && needs_inspection(context.state, stripe)) note = kCorruptionNote;
+      if (stripe.awaited_member) note = kTakeoverNote;
       worst_health = std::max(worst_health, health);
       status.unconfirmed_stripe_count += health == Health::kUnconfirmed;
       status.degraded_stripe_count += health == Health::kDegraded;
@@ -146,10 +150,9 @@ void count_stripes(const Context& context, ClusterStatus& status) {
         status.moving_member_count += member.destination.has_value();
     }
     if (worst_health != Health::kClean)
-      add_problem(
-          status,
-          fmt::format("volume {} is {}{}", api::format_volume_name(volume.tenant, volume.name),
-                      to_string(worst_health), has_corrupt_blocks ? kCorruptionNote : ""));
+      add_problem(status, fmt::format("volume {} is {}{}",
+                                      api::format_volume_name(volume.tenant, volume.name),
+                                      to_string(worst_health), note));
   }
 }
 

@@ -211,6 +211,8 @@ std::vector<StoreRecord> build_store_records(const ClusterState& state,
     records.back().shard_index = shard_index++;
     records.back().first_generation = get_first_generation(state, heartbeat, store);
     const StoreEntry* entry = find_reported_store(state, store.store_id);
+    if (entry != nullptr && entry->record.first_generation != records.back().first_generation)
+      records.back().grant_revision = kCommitRevision;
     records.back().is_returning = entry != nullptr &&
                                   (!entry->is_current || entry->record.is_returning) &&
                                   store.generation < records.back().first_generation;

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 
@@ -178,6 +179,7 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
     } else if (is_candidate_obsolete(context, stripe)) {
       cancel_candidate(changed_stripe.emplace(stripe));
     }
+    if (!changed_stripe) changed_stripe = abandon_awaited_member(context, stripe);
     if (!changed_stripe) continue;
     if (!changed) changed = volume;
     changed->stripes[index] = *changed_stripe;

@@ -59,6 +59,12 @@ struct StripeRecord {
   std::vector<wire::MemberProgress> member_progress;  // The progress that a holder last reported.
   std::optional<Ancestors> ancestors;                 // Only the clone of a clone has ancestors.
   std::uint64_t allocated_bytes = 0;  // The size of the replica in get_metered_slot().
+  // Whether member_progress covers the latest lease, which has stopped; unset before the first one.
+  std::optional<bool> has_final_progress;
+  bool is_progress_complete = false;  // It covers all leases before the latest.
+  // See absent_members.h.
+  std::optional<wire::AbsentMember> awaited_member;
+  std::vector<wire::AbsentMember> abandoned_members;
 
   bool has_destination() const {
     return std::ranges::any_of(members,
@@ -286,8 +292,8 @@ inline void append_request_id(std::vector<std::string>& request_ids,
 
 struct StoreRecord {
   api::StoreHeartbeat heartbeat;
-  // The last change of what grants say about the store: its endpoint, its corrupt members and its
-  // maintenance. For a former store, the heartbeat that first omitted it.
+  // The last change of what grants say about the store: its endpoint, its first_generation, its
+  // corrupt members and its maintenance. For a former store, the heartbeat that first omitted it.
   Revision grant_revision = kCommitRevision;
   bool is_inventoried = false;  // The store has reported its members since the last restore.
   std::uint32_t shard_index = 0;

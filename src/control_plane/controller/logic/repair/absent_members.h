@@ -1,0 +1,18 @@
+#pragma once
+
+#include "control_plane/controller/logic/state/context.h"
+
+// A member that has restarted since a holder last confirmed it may have lost its last writes. A
+// takeover that has its promise therefore waits for the third member, and reports that. The leader
+// abandons the third once it counts as lost. See docs/design/replication.md.
+
+namespace keel::controller {
+
+// Records the member that the holder waits for, and forgets the absences that have ended.
+void apply_absences(const wire::StripeReport& report, StripeRecord& stripe);
+
+// Returns the changed stripe, if its takeover waits for a member that will not return.
+std::optional<StripeRecord> abandon_awaited_member(const Context& context,
+                                                   const StripeRecord& stripe);
+
+}  // namespace keel::controller

@@ -1,0 +1,116 @@
+// A member that has restarted may have lost its last writes without any sign of it.
+
+#include "control_plane/controller/logic/monitoring/status.h"
+#include "simulation/tests/script_fixture.h"
+
+namespace keel::simulation {
+namespace {
+
+class RestartedMemberTest : public ScriptFixture {
+ protected:
+  RestartedMemberTest() { wait_until_clean(first_); }
+
+  static void restart(SimulatedNode& node) {
+    node.crash(CrashKind::kPowerLoss);
+    node.start();
+  }
+
+  // H1 writes x and then y, and all machines lose power. A returns without both writes, and B stays
+  // down. The image has the generation that the controller has recorded.
+  ContentId lose_power_and_last_writes() {
+    cluster_.set_controller_available(false);
+    cluster_.run_for(1s);
+    const DiskImage image = a_.draw_crash_image(context_.random);
+    const ContentId x2 = write(first_, kX);
+    write(first_, kY);
+    h1_.crash(CrashKind::kPowerLoss);
+    for (SimulatedNode* node : {&a_, &b_, &w_}) node->crash(CrashKind::kPowerLoss);
+    a_.replace_disk(image);
+    a_.start();
+    w_.start();
+    cluster_.set_controller_available(true);
+    return x2;
+  }
+
+  void expect_prompt_takeover_without(SimulatedNode& node) {
+    node.crash(CrashKind::kPowerLoss);
+    const Duration start_time = context_.loop.get_elapsed_time();
+    EXPECT_EQ(read(attach(h2_), kX), x1_);
+    EXPECT_LT(context_.loop.get_elapsed_time() - start_time, 3s);
+  }
+
+  LeaseSession& first_ = attach(h1_);
+  const ContentId x1_ = write(first_, kX);
+};
+
+TEST_F(RestartedMemberTest, TakeoverWaitsForTheIntactReplica) {
+  const ContentId x2 = lose_power_and_last_writes();
+  LeaseSession& second = start_attach(h2_);
+  const PendingOutcome outcome = start_request(second, Operation::kRead, kX);
+  cluster_.run_for(10s);
+  EXPECT_FALSE(outcome->has_value());
+  const api::ClusterStatus status =
+      controller::get_cluster_status(cluster_.get_control_plane().get_logic_context());
+  EXPECT_NE(status.problems.back().find("its takeover waits"), std::string::npos);
+
+  b_.start();
+  EXPECT_EQ(wait_for_outcome(outcome).content_id, x2);
+  wait_until_clean(second);
+  b_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(second, kX), x2);
+}
+
+TEST_F(RestartedMemberTest, TakeoverContinuesWhenTheAbsentNodeIsRemoved) {
+  h1_.crash(CrashKind::kPowerLoss);
+  restart(a_);
+  b_.crash(CrashKind::kPowerLoss);
+  const PendingOutcome outcome = start_request(start_attach(h2_), Operation::kRead, kX);
+  cluster_.run_for(10s);
+  EXPECT_FALSE(outcome->has_value());
+  cluster_.set_node_state(b_, api::NodeState::kRemoved);
+  EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+// Two members have failed, so writes are lost. But the replicas must not differ.
+TEST_F(RestartedMemberTest, AbandonedReplicaWithOmittedWritesDoesNotRejoin) {
+  const MemberId member_id = get_stripe().members[1].member_id;
+  c_.crash(CrashKind::kPowerLoss);
+  lose_power_and_last_writes();
+  LeaseSession& second = start_attach(h2_);
+  cluster_.run_for(cluster_.get_options().policy.replacement_timeout);
+  write(second, kY);
+
+  // A later holder must recognize the replica too.
+  LeaseSession& third = attach(h3_);
+  b_.start();
+  wait_until_clean(third);
+  EXPECT_NE(get_stripe().members[1].member_id, member_id);
+}
+
+TEST_F(RestartedMemberTest, SurvivingHolderConfirmsRestartedMembers) {
+  for (SimulatedNode* node : {&a_, &w_}) {
+    restart(*node);
+    cluster_.run_for(3s);
+  }
+  h1_.crash(CrashKind::kPowerLoss);
+  expect_prompt_takeover_without(b_);
+}
+
+TEST_F(RestartedMemberTest, IdleHolderConfirmsRestartedMember) {
+  cluster_.run_for(40s);
+  restart(a_);
+  cluster_.run_for(3s);
+  h1_.crash(CrashKind::kPowerLoss);
+  expect_prompt_takeover_without(b_);
+}
+
+TEST_F(RestartedMemberTest, DetachConfirmsProgress) {
+  first_.start_detach(1s);
+  cluster_.run_for(3s);
+  restart(a_);
+  restart(w_);
+  expect_prompt_takeover_without(b_);
+}
+
+}  // namespace
+}  // namespace keel::simulation
