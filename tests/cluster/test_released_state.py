@@ -88,6 +88,10 @@ def test_state_opens_whole_and_stays_usable(stopped_cluster, manifest):
     verify_exports(cluster, digests)
 
 
+def list_problems(cluster):
+    return cluster.query_json("cluster", "status")["problems"]
+
+
 @pytest.mark.parametrize("missing_node", NODE_NAMES)
 def test_any_three_stores_have_all_data(stopped_cluster, manifest, missing_node):
     """No rebuild can hide a store that did not open. Without the current replica of a degraded
@@ -96,6 +100,10 @@ def test_any_three_stores_have_all_data(stopped_cluster, manifest, missing_node)
     for name in stopped_cluster.get_processes():
         if name != missing_node:
             stopped_cluster.run_dev("start", name)
+    # All members have restarted, so the takeover of an attached volume waits for the missing one.
+    wait_until(lambda: f'node "{missing_node}" is down' in list_problems(stopped_cluster),
+               "the node counts as down")
+    stopped_cluster.run_keel("node", "remove", missing_node)
     verify_exports(stopped_cluster, manifest["digests"])
 
 
