@@ -21,6 +21,7 @@ struct PendingRequest : ListNode<PendingRequest> {
   StatusCode code = StatusCode::kOk;
   std::uint64_t backlog_block_count = 0;  // Of its volume, once it was accepted.
   bool is_conforming = false;
+  bool is_marked = false;                             // See RequestPipeline::mark_mutations.
   std::unique_ptr<AllocationMap> allocation_map;      // kBlockStatus only
   const wire::BaseSnapshot* base_snapshot = nullptr;  // See Request::base_snapshot_id.
   RequestTimeline timeline;

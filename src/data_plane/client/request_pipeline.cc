@@ -349,6 +349,8 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   context_.pieces.destroy(piece);
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
   if (!is_last_piece) return;
+  if (pending.is_marked && --marked_request_count_ == 0)
+    context_.timers.schedule(*mark_timer_, kImmediately);
   pending.unlink();
   --issued_request_count_;
   gated_.push_back(pending);
@@ -386,6 +388,17 @@ void RequestPipeline::complete_request(PendingRequest& pending) {
     context_.timers.schedule(*std::exchange(idle_timer_, nullptr), kImmediately);
   }
   request.on_completion(status);
+}
+
+void RequestPipeline::mark_mutations(Timer& timer) {
+  mark_timer_ = &timer;
+  for (auto* const requests : {&issued_, &queued_}) {
+    for (PendingRequest& pending : *requests) {
+      const Operation operation = pending.request.operation;
+      if (operation == Operation::kWrite || operation == Operation::kTrim)
+        marked_request_count_ += !std::exchange(pending.is_marked, true);
+    }
+  }
 }
 
 // A write may thus take effect twice. No later write or read of its blocks has completed.

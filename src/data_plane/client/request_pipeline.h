@@ -41,6 +41,9 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool is_idle() const { return request_count_ == 0; }
   // Schedules `timer` when the pipeline next becomes idle.
   void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
+  // Marks the incomplete writes and trims, and schedules `timer` when none of them remains.
+  void mark_mutations(Timer& timer);
+  bool has_marked_mutations() const { return marked_request_count_ > 0; }
   // Call it once the holders have been replaced by those of a new lease.
   void resubmit_pieces();
   // Completes every request with `code`. The holders must have been stopped.
@@ -109,6 +112,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   Duration excluded_stall_time_{};
   Timer completion_timer_;
   Timer* idle_timer_ = nullptr;
+  Timer* mark_timer_ = nullptr;
+  std::uint32_t marked_request_count_ = 0;
 };
 
 }  // namespace keel::client

@@ -18,6 +18,8 @@ constexpr Duration kLeaseRequestDelay = 10s;
 // requests for kAdmissionTime. Otherwise two busy hosts would only exchange the lease.
 constexpr Duration kRetryTimeout = 100ms;
 constexpr Duration kAdmissionTime = 2ms;
+// A third of the time after which the controller gives a snapshot up.
+constexpr Duration kMarkerDelayMax = 10s;
 
 }  // namespace
 
@@ -62,11 +64,14 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
   set_exclusive_time(lease.is_takeover ? kNever : kImmediately);
   last_snapshot_id_ = {};
   update_grants(lease.stripes);
+  // A previous holder may have begun this snapshot, so its markers must precede every write.
+  if (marker_deadline_) queue_markers();
 }
 
 void LeasedVolume::stop_lease(bool is_standby) {
   for (Holder& holder : holders_) holder.stop();
   suspension_ = {holder_name_, is_standby};
+  marker_deadline_.reset();
   is_awaiting_takeover_ |= is_standby;
   if (is_standby) has_refused_request_ = false;
   if (is_awaiting_takeover_) handover_time_ = kNever;
@@ -149,13 +154,32 @@ void LeasedVolume::apply_settings(const wire::StripeGrant& grant) {
   if (is_handover_requested_) on_stripe_change();
 }
 
-// The markers are queued at one instant. So if a write is in the snapshot, so are all that
-// completed before its submission, on any stripe. A stripe that loses its marker loses all later
-// writes too, so the next holder's marker, which precedes its writes, completes the same snapshot.
+// A client may have died with writes that still wait here. Without any other, the snapshot must
+// equal the volume, so it includes them.
 void LeasedVolume::start_snapshot(const wire::StripeGrant& grant) {
   if (grant.last_snapshot_id <= last_snapshot_id_) return;
   last_snapshot_id_ = grant.last_snapshot_id;
+  marker_deadline_.reset();
   if (!grant.is_snapshot_pending || is_stopped()) return;
+  pipeline_.mark_mutations(timer_);
+  if (!pipeline_.has_marked_mutations()) return queue_markers();
+  marker_deadline_ = kNever;  // step_snapshot knows the time.
+  on_stripe_change();
+}
+
+void LeasedVolume::step_snapshot() {
+  if (!marker_deadline_) return;
+  const TimePoint now = context_.timers.get_time();
+  marker_deadline_ = std::min(*marker_deadline_, now + kMarkerDelayMax);
+  if (now >= *marker_deadline_ || !pipeline_.has_marked_mutations()) return queue_markers();
+  context_.timers.schedule(timer_, *marker_deadline_);
+}
+
+// The markers are queued at one instant. So if a write is in the snapshot, so are all that
+// completed before its submission, on any stripe. A stripe that loses its marker loses all later
+// writes too, so the next holder's marker, which precedes its writes, completes the same snapshot.
+void LeasedVolume::queue_markers() {
+  marker_deadline_.reset();
   for (Holder& holder : holders_) holder.start_snapshot(last_snapshot_id_);
 }
 
@@ -178,6 +202,7 @@ void LeasedVolume::advance_state() {
   } else if (suspension_) {
     suspension_->has_requests = state_ == VolumeState::kStandby && has_refused_request_;
   } else {
+    step_snapshot();
     step_lease();
   }
   if (state_ == VolumeState::kDetaching) continue_detach();

@@ -36,6 +36,8 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void stop_lease(bool is_standby);
   void apply_settings(const wire::StripeGrant& grant);
   void start_snapshot(const wire::StripeGrant& grant);
+  void step_snapshot();
+  void queue_markers();
   void set_exclusive_time(TimePoint time);
   void advance_state();
   void check_fencing();
@@ -70,6 +72,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   TimePoint exclusive_time_ = kNever;             // From then on, no previous holder reads.
   Revision settings_revision_{};
   SnapshotId last_snapshot_id_{};
+  std::optional<TimePoint> marker_deadline_;  // Set while its markers wait for earlier writes.
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
   Duration detach_timeout_{};
   std::optional<TimePoint> detach_deadline_;

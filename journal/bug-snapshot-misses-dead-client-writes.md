@@ -1,0 +1,21 @@
+# A snapshot lacked a dead client's writes
+
+Script: `snapshot_misses_dead_client_writes`. Admitted in the journal, and shown by a model that tested snapshots.
+
+**How it showed.** A client was killed with 8 MiB of writes waiting for its cap. A later snapshot had 870 of its blocks, and the
+volume ended with 2,048, although no client was left.
+
+**Cause.** The snapshot's markers went directly to the stripes, and passed the writes in the pipeline.
+
+**Fix.** The markers wait until the writes and trims that were accepted before the request have completed. Later writes do not
+pause, and do not extend the wait. At the start of a lease the markers still go first, because a previous holder may have begun
+that snapshot.
+
+Cancelling a dead client's requests was rejected. A connection that waits for memory is not read, so its end is noticed only at
+the next reply, and each front end would need its own cancellation.
+
+**Cost.** A snapshot takes longer by the latency of the writes in flight: about a second for a volume with a backlog at its cap.
+The wait ends after 10 s, so that the snapshot does not fail. Only a backlog beyond that still follows the snapshot, such as one
+write of 32 MiB under a cap of 1 MiB/s.
+
+**Tests.** `SnapshotOrderTest`.
