@@ -20,16 +20,19 @@ or of the agent's record. That record was saved after clients had seen the size,
 - An NBD handshake waits until the size that it reports is recorded. Sizes have a thread of their own, which skips a volume
   whose lock is taken. If the save fails, the handshake proceeds and the save is repeated; otherwise a full state directory
   would refuse all connections.
+- A handshake must not fetch the lease, so a standby asks a controller for the size about once a second.
 
 Two alternatives were rejected. Saving at a stop misses a crash. Publishing the size only after the save would let a
 connection that follows `keel volume resize` see the old size.
 
 ## Cost
 
-A handshake directly after a resize waits for up to 250 ms and one `fsync`.
+A handshake directly after a resize waits for up to 250 ms and one `fsync`. A standby's handshake can report the old size for
+about a second after a resize, and for as long as it reaches no controller.
 
 ## Tests
 
 `test_handshake_reports_only_a_recorded_size`, `test_request_beyond_the_recorded_size_waits_for_the_lease`,
-`test_request_in_a_range_that_was_added_since_the_attach`, `TransmissionTest.RangeIsValidatedAgainstTheSizeOfTheLease`,
+`test_request_in_a_range_that_was_added_since_the_attach`, `test_handshake_reports_a_resize_without_fetching_the_lease`,
+`TransmissionTest.RangeIsValidatedAgainstTheSizeOfTheLease`,
 `TransmissionTest.HandshakeWaitsUntilTheSizeIsRecorded` and `RequestTest.RequestBeyondTheSizeWaitsForTheLease`.

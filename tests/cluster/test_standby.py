@@ -3,7 +3,7 @@
 import os
 
 from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
-from harness import MIB
+from harness import MIB, wait_until
 
 
 def attach_standby(run_on_second_host, *flags):
@@ -44,3 +44,11 @@ def test_forced_attach_keeps_the_protocol(cluster, run_on_second_host):
     assert run_on_second_host(
         "volume", "attach", "data", "--force", "--vhost").stdout.strip() == socket_path
     assert "second-host" in cluster.query_json("volume", "show", "data")["holder"]
+
+
+def test_handshake_reports_a_resize_without_fetching_the_lease(cluster, run_on_second_host):
+    create_filled_volume(cluster)
+    uri = attach_standby(run_on_second_host)
+    cluster.run_keel("volume", "resize", "data", "--size=16MiB")
+    wait_until(lambda: CheckedDisk(uri).handle.get_size() == 16 * MIB, "the standby grows")
+    assert "second-host" in cluster.query_json("volume", "show", "data")["standby_holder"]

@@ -12,7 +12,7 @@ Attachment::Attachment(Core& core, CoreBooking booking, const AttachmentRecord& 
     : core_(core), record_(record) {
   core_.run_function([&] {
     volume_ = std::make_unique<ExportedVolume>(core, std::move(booking), record,
-                                               std::move(descriptors), environment, size_bytes_);
+                                               std::move(descriptors), environment, status_);
   });
 }
 
@@ -20,6 +20,13 @@ void Attachment::set_name(const std::string& volume_name) {
   record_.former_names.insert(std::exchange(record_.volume_name, volume_name));
   core_.run_function([&] {
     if (volume_) volume_->set_name(volume_name);
+  });
+}
+
+void Attachment::raise_size(std::uint64_t size_bytes) {
+  if (size_bytes <= status_.size_bytes) return;
+  core_.run_function([&] {
+    if (volume_) volume_->raise_size(size_bytes);
   });
 }
 
@@ -33,7 +40,7 @@ void Attachment::update_record(const AttachmentRecord& record) {
 }
 
 void Attachment::save_record(const StateStore& state_store) {
-  record_.size_bytes = std::max<std::uint64_t>(record_.size_bytes, size_bytes_);
+  record_.size_bytes = std::max<std::uint64_t>(record_.size_bytes, status_.size_bytes);
   // Also after a failure, or a full state directory would refuse all new connections.
   const absl::Cleanup release_handshakes = [this] {
     core_.run_function([this] {

@@ -24,10 +24,13 @@ class Attachment {
   VolumeId get_volume_id() const { return record_.volume_id; }
   VolumeId get_lineage_id() const { return record_.lineage_id; }
   void set_name(const std::string& volume_name);
+  bool is_standby() const { return status_.is_standby; }
+  // Any thread may call it.
+  void raise_size(std::uint64_t size_bytes);
   // Takes the fields that depend on the lease.
   void update_record(const AttachmentRecord& record);
   // Returns whether the volume has grown since the last call of save_record.
-  bool has_grown() const { return size_bytes_ > recorded_size_bytes_; }
+  bool has_grown() const { return status_.size_bytes > recorded_size_bytes_; }
   // Returns whether that call has failed.
   bool has_unsaved_record() const { return has_unsaved_record_; }
   void save_record(const StateStore& state_store);
@@ -51,7 +54,7 @@ class Attachment {
  private:
   Core& core_;
   AttachmentRecord record_;
-  std::atomic<std::uint64_t> size_bytes_{record_.size_bytes};
+  SharedStatus status_{record_.size_bytes};
   std::atomic<std::uint64_t> recorded_size_bytes_{record_.size_bytes};
   std::atomic<bool> has_unsaved_record_{false};
   std::atomic<bool> needs_lease_{true};

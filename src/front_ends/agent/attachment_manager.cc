@@ -22,6 +22,7 @@ constexpr std::size_t kResumeThreadCount = 8;
 
 constexpr Duration kRecordCheckInterval = 250ms;
 constexpr Duration kRecordRetryDelay = 10s;
+constexpr Duration kStandbyRefreshInterval = 700ms;
 
 // Also keeps the calling thread, and the threads that it starts later, off the cores' CPUs.
 std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
@@ -540,7 +541,12 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
 
 void AttachmentManager::save_records(const std::stop_token& stop_token) {
   TimePoint retry_time = kImmediately;
+  TimePoint refresh_time = kImmediately;
   while (!stop_token.stop_requested()) {
+    if (BootClock::now() >= refresh_time) {
+      refresh_standby_sizes();
+      refresh_time = BootClock::now() + kStandbyRefreshInterval;
+    }
     const bool repeats_failures = BootClock::now() >= retry_time;
     if (repeats_failures) retry_time = BootClock::now() + kRecordRetryDelay;
     for (const auto& attachment : get_attachments()) {
@@ -553,6 +559,20 @@ void AttachmentManager::save_records(const std::stop_token& stop_token) {
     }
     std::unique_lock lock(mutex_);
     condition_.wait_for(lock, stop_token, kRecordCheckInterval, [] { return false; });
+  }
+}
+
+void AttachmentManager::refresh_standby_sizes() {
+  for (const auto& attachment : get_attachments()) {
+    if (!attachment->is_standby()) continue;
+    const AttachmentRecord& record = attachment->get_record();
+    try {
+      if (const auto volume = lease_client_.find_volume(record.tenant, record.volume_id))
+        attachment->raise_size(volume->size_bytes);
+    } catch (const Error& error) {
+      // The lease reporter logs the outage.
+      if (error.get_code() == StatusCode::kUnavailable) return;
+    }
   }
 }
 

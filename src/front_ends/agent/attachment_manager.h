@@ -82,6 +82,8 @@ class AttachmentManager {
   void resume_attachment(Attachment& attachment);
   // Records new sizes, for which NBD handshakes wait, and repeats the saves that have failed.
   void save_records(const std::stop_token& stop_token);
+  // A standby gets no grants, but its NBD handshake needs the size.
+  void refresh_standby_sizes();
   // Only logs a failure.
   void try_save_record(Attachment& attachment);
 

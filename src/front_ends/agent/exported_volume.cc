@@ -1,5 +1,6 @@
 #include "front_ends/agent/exported_volume.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "front_ends/agent/export_address.h"
@@ -19,11 +20,11 @@ constexpr Duration kFailoverLogInterval = 10s;
 
 ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
                                ExportDescriptors descriptors, ExportEnvironment& environment,
-                               std::atomic<std::uint64_t>& size_bytes)
+                               SharedStatus& status)
     : core_(core),
       booking_(std::move(booking)),
       event_log_(environment.event_log),
-      shared_size_bytes_(size_bytes),
+      status_(status),
       recorded_size_bytes_(record.size_bytes),
       former_names_(record.former_names),
       is_read_only_(record.is_read_only),
@@ -72,6 +73,10 @@ bool ExportedVolume::has_name(std::string_view name) const {
   return name == info_.volume_name || former_names_.contains(std::string{name});
 }
 
+void ExportedVolume::raise_size(std::uint64_t size_bytes) {
+  status_.size_bytes = info_.size_bytes = std::max(info_.size_bytes, size_bytes);
+}
+
 void ExportedVolume::set_recorded_size(std::uint64_t size_bytes) {
   recorded_size_bytes_ = size_bytes;
   export_->on_volume_change();
@@ -101,7 +106,7 @@ Status ExportedVolume::submit(Request& request) {
 }
 
 void ExportedVolume::handle_lease_change() {
-  shared_size_bytes_ = info_.size_bytes = held_volume_->get_size_bytes();
+  raise_size(held_volume_->get_size_bytes());
   export_->set_qos(held_volume_->get_qos(), held_volume_->get_p99_budget());
   export_->on_volume_change();
   booking_->set_reservation(held_volume_->get_qos().reservation_iops);
@@ -127,6 +132,7 @@ void ExportedVolume::log_failovers() {
 void ExportedVolume::set_state(AttachmentState state) {
   if (state == AttachmentState::kFenced) booking_->set_reservation(0);
   if (state == info_.state) return;
+  status_.is_standby = state == AttachmentState::kStandby;
   if (std::exchange(info_.state, state) == AttachmentState::kAttaching) attach_promise_.set_value();
   if (state == AttachmentState::kAttaching)
     attach_completion_ = (attach_promise_ = {}).get_future();

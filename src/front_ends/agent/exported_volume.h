@@ -25,14 +25,20 @@ struct ExportEnvironment {
   EventLog event_log{};
 };
 
+// What an export tells the control threads without a call to its core.
+struct SharedStatus {
+  std::atomic<std::uint64_t> size_bytes;
+  std::atomic<bool> is_standby{false};
+};
+
 // Joins a volume's export to its lease. It accepts connections before it has a lease, and their
 // requests wait. Only the thread of `core` may construct, use and destroy it.
 class ExportedVolume final : private nbd::Volume {
  public:
-  // It stores each new size in `size_bytes`.
+  // It keeps `status` current.
   ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
                  ExportDescriptors descriptors, ExportEnvironment& environment,
-                 std::atomic<std::uint64_t>& size_bytes);
+                 SharedStatus& status);
 
   // Call at most one of these, once.
   void hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease);
@@ -43,6 +49,8 @@ class ExportedVolume final : private nbd::Volume {
 
   // Clients may reconnect to the NBD export with any of the volume's former names.
   void set_name(const std::string& volume_name);
+  // Ignores a smaller size.
+  void raise_size(std::uint64_t size_bytes);
   // Lets NBD handshakes report a size of up to `size_bytes`.
   void set_recorded_size(std::uint64_t size_bytes);
   AttachmentInfo get_info() const;
@@ -68,7 +76,7 @@ class ExportedVolume final : private nbd::Volume {
   Core& core_;
   CoreBooking booking_;
   EventLog& event_log_;
-  std::atomic<std::uint64_t>& shared_size_bytes_;
+  SharedStatus& status_;
   std::uint64_t recorded_size_bytes_;
   bool is_size_current_ = false;
   std::set<std::string> former_names_;
