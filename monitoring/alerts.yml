@@ -3,9 +3,10 @@ groups:
   - name: keel-promises
     rules:
       - alert: KeelRedundancyReduced
+        # The last values bridge a change of leader, which would restart the 15 minutes.
         expr: >
-          keel_cluster_degraded_stripes > 0
-          unless on () keel_cluster_node_up{state="maintenance"}
+          max(last_over_time(keel_cluster_degraded_stripes[1m])
+          - last_over_time(keel_cluster_maintained_stripes[1m])) > 0
         for: 15m
         labels: {severity: warning, promise: P1}
         annotations:

@@ -6,8 +6,8 @@ tests:
     input_series:
       - series: keel_cluster_degraded_stripes
         values: 3x60
-      - series: keel_cluster_node_up{state="maintenance"}
-        values: 0x20 stale
+      - series: keel_cluster_maintained_stripes
+        values: 3x20 0x40
     alert_rule_test:
       - {alertname: KeelRedundancyReduced, eval_time: 30m}
       - alertname: KeelRedundancyReduced
@@ -15,6 +15,26 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, promise: P1}
             exp_annotations: {summary: 3 stripes lack a current member}
+
+  # Neither the maintenance of other stripes nor a change of leader delays the alert.
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_degraded_stripes{instance="a"}
+        values: 3x9 stale
+      - series: keel_cluster_maintained_stripes{instance="a"}
+        values: 2x9 stale
+      - series: keel_cluster_degraded_stripes{instance="b"}
+        values: _x10 3x10
+      - series: keel_cluster_maintained_stripes{instance="b"}
+        values: _x10 2x10
+      - series: keel_cluster_node_up{state="maintenance"}
+        values: 0x20
+    alert_rule_test:
+      - alertname: KeelRedundancyReduced
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P1}
+            exp_annotations: {summary: 1 stripes lack a current member}
 
   - interval: 1m
     input_series:

@@ -5,6 +5,7 @@
 #include <prometheus/histogram.h>
 
 #include "control_plane/controller/control_plane_status.h"
+#include "control_plane/controller/logic/monitoring/maintained_stripes.h"
 #include "control_plane/http/server.h"
 
 namespace keel::controller {
@@ -84,6 +85,9 @@ void add_cluster_metrics(MetricSet& metrics, Database& database, const Context& 
   }
   const api::ClusterStatus status = get_status_with_control_plane(database, context);
   add_health_metrics(metrics, status);
+  metrics.add_gauge("keel_cluster_maintained_stripes",
+                    "Degraded stripes that lack only a member in maintenance.",
+                    count_maintained_stripes(context));
   add_capacity_metrics(metrics, status);
   for (const auto& [name, node] : context.state.get_nodes()) {
     if (node.record.state == api::NodeState::kRemoved) continue;
