@@ -184,6 +184,15 @@ TEST_F(SnapshotTest, AdmissionWaitsUntilNodesHaveFreedADeletion) {
   request_snapshot("first", "large");
   commit_transaction(plan_snapshot_deletion(get_context(), volume_id, SnapshotId{1}));
   EXPECT_ERROR(request_snapshot("second", "large"), kBusy, "still freeing");
+  // The nodes have not learned of the deletion yet.
+  advance_time(10s);
+  EXPECT_ERROR(request_snapshot("second", "large"), kBusy, "still freeing");
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].stores[0].reconciled_revision =
+        send_heartbeat(index).stores[0].members.value().revision;
+    send_new_report(index);
+  }
+  EXPECT_ERROR(request_snapshot("second", "large"), kBusy, "still freeing");
   advance_time(ReleasedSpace::kReclaimTime);
   request_snapshot("second", "large");
 }

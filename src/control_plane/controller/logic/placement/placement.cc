@@ -185,11 +185,13 @@ void Placer::require_reclaimed_space(const VolumeRecord& volume) {
       const StoreEntry& store = *target.store;
       const std::uint64_t bytes = target.get_booking().get_base_bytes();
       const std::uint64_t released_bytes = store.released_space.get_bytes(context_.now);
-      if (released_bytes > 0 && bytes > store.booking.get_base_bytes() &&
+      if (store.is_current && released_bytes > 0 && bytes > store.booking.get_base_bytes() &&
           bytes + released_bytes > get_bookable_bytes(context_.policy, store)) {
-        throw Error(StatusCode::kBusy, fmt::format("volume \"{}\" needs space that node \"{}\" is "
-                                                   "still freeing after a deletion; retry",
-                                                   volume.name, store.node_name));
+        throw Error(StatusCode::kBusy,
+                    fmt::format("volume \"{}\" needs space that node \"{}\" is "
+                                "still freeing after a deletion; retry{}",
+                                volume.name, store.node_name,
+                                context_.is_up(store) ? "" : " when that node is up"));
       }
     }
   }

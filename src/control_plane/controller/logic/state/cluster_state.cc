@@ -317,6 +317,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       if (now && stores == &record.stores && is_working) {
         store.heartbeat_revision = revision;
         store.heartbeat_time = now;
+        store.released_space.record_heartbeat(store_record.heartbeat.reconciled_revision, *now);
       }
       store.record = store_record;
       store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
@@ -354,7 +355,7 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
     const VolumeRecord* kept =
         next && next->volume_id == previous->volume_id ? next.get() : nullptr;
     drop_deleted_snapshots(*previous, kept);
-    if (now) record_released_space(*previous, kept, *now);
+    if (now) record_released_space(*previous, kept);
     volumes_by_id_.erase(previous->volume_id);
     volumes_.erase(entry);
   }
@@ -367,8 +368,7 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
   }
 }
 
-void ClusterState::record_released_space(const VolumeRecord& previous, const VolumeRecord* next,
-                                         TimePoint now) {
+void ClusterState::record_released_space(const VolumeRecord& previous, const VolumeRecord* next) {
   if (next != nullptr && next->snapshot_ids.size() >= previous.snapshot_ids.size()) return;
   for (std::size_t index = 0; index < previous.stripes.size(); ++index) {
     const StripeRecord& stripe = previous.stripes[index];
@@ -377,7 +377,8 @@ void ClusterState::record_released_space(const VolumeRecord& previous, const Vol
         next == nullptr ? 0 : get_demand(*next, next->stripes[index], 0).bytes;
     if (bytes <= kept_bytes) continue;
     for (const std::uint32_t slot : {0, 1})
-      stores_[stripe.members[slot].store_id].released_space.record_release(bytes - kept_bytes, now);
+      stores_[stripe.members[slot].store_id].released_space.record_release(bytes - kept_bytes,
+                                                                           revision_);
   }
 }
 

@@ -148,6 +148,15 @@ class ClusterState {
   const VolumeRecord& get_current_volume(const VolumeRecord& volume) const;
   // Returns the predecessors of `volume`, and then `volume`. A predecessor itself has none.
   std::vector<const VolumeRecord*> list_lineage(const VolumeRecord& volume) const;
+  bool has_lineage(VolumeId lineage_id) const {
+    return volumes_by_id_.contains(lineage_id) || successor_ids_.contains(lineage_id) ||
+           predecessor_ids_.contains(lineage_id);
+  }
+  // A database that has never had a volume may have replaced a lost one. That it lacks a volume
+  // then proves no deletion.
+  bool has_volume_history() const {
+    return !volumes_.empty() || !deletions_.empty() || restore_.base_revision != Revision{};
+  }
   // The number of volume keys that each cluster key wraps. No count is zero.
   const std::map<security::ClusterKeyId, std::uint64_t>& get_wrapped_key_counts() const {
     return wrapped_key_counts_;
@@ -210,7 +219,7 @@ class ClusterState {
   void apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now);
   void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision,
                     std::optional<TimePoint> now);
-  void record_released_space(const VolumeRecord& previous, const VolumeRecord* next, TimePoint now);
+  void record_released_space(const VolumeRecord& previous, const VolumeRecord* next);
   void index_volume(const VolumeRecord& volume, bool is_added);
   void index_usage(const VolumeRecord& volume, bool is_added);
   void index_lineage(const VolumeRecord& volume, bool is_added);

@@ -1,0 +1,17 @@
+# Space was sold again before a node had heard of its deletion
+
+Script: `missed_deletion_refuses_admitted_writes`, written by a model from a limit that this journal admitted.
+
+**Symptom.** A node reached clients but no controller. A volume was deleted, and another grew into its space. Writes failed with `ENOSPC`.
+
+**Cause.** Admission withheld a deletion's bytes for 3 s, whether or not the store had learned of it.
+
+**Fix.** They are withheld until 1.5 s after a heartbeat whose `reconciled_revision` includes the deletion.
+
+**Cost.** While a node is down, a request that needs space freed there since then gets `busy`, until the node returns or its members are replaced. The
+controller cannot tell a dead node from one that still serves.
+
+**What remains.** The withheld bytes are in the controllers' memory, so a controller that starts during the partition does not know them. Withholding all
+the used space of every store that is silent since a controller's start was rejected: it would refuse snapshots during each rolling restart.
+
+**Test.** `SnapshotTest.AdmissionWaitsUntilNodesHaveFreedADeletion`.
