@@ -54,6 +54,9 @@ void HeartbeatThread::send_heartbeats() {
     startup_delay =
         is_serving || has_progressed ? kStartupDelayMin : std::min(2 * startup_delay, interval_);
     delay = is_serving ? interval_ : startup_delay;
+    const auto has_next_page = [](const auto& page) { return page.next_member_id.has_value(); };
+    if (last_error_.empty() && std::ranges::any_of(heartbeat_.inventories, has_next_page))
+      delay = kStartupDelayMin;
   }
 }
 
@@ -70,7 +73,7 @@ bool HeartbeatThread::collect_reports() {
     if (report.offline) {
       heartbeat_.offline_shards.push_back(*report.offline);
     } else {
-      heartbeat_.stores.push_back(report.heartbeat);
+      api::truncate_lists(heartbeat_.stores.emplace_back(report.heartbeat), shards_.size());
       if (report.inventory) heartbeat_.inventories.push_back(*report.inventory);
     }
     is_serving &= report.is_serving;

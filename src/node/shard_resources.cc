@@ -9,6 +9,7 @@
 #include "common/logging/log.h"
 #include "common/reactor/thread.h"
 #include "data_plane/media/calibration.h"
+#include "keel/status.h"
 #include "node/cpu_calibration.h"
 
 namespace keel::node {
@@ -124,7 +125,13 @@ ShardResources ResourcePlanner::determine_resources(std::size_t shard_index) {
   if (node_.media == MediaKind::kFile) {
     const std::size_t shard_count = std::max(node_.disk_shard_count, devices.size());
     const std::scoped_lock lock(calibration->mutex);
-    if (!calibration->costs) calibration->costs = calibrate_disk(devices, shard_count);
+    try {
+      if (!calibration->costs) calibration->costs = calibrate_disk(devices, shard_count);
+    } catch (const Error&) {
+      // The fault may be another shard's, such as a partition that is mounted.
+      if (devices.size() == 1) throw;
+      calibration->costs = calibrate_disk({devices[device_index]}, shard_count);
+    }
     costs = media::split_costs(*calibration->costs, shard_count);
   }
   ShardResources resources = build_resources(node_, devices[device_index], cpu_costs_, costs);

@@ -20,6 +20,10 @@ constexpr std::size_t kPreallocatedBufferBytes = std::size_t{16} << 20;
 constexpr Duration kRetryDelayMin = 1s;
 constexpr Duration kRetryDelayMax = 1min;
 constexpr std::size_t kSurveyedMembersPerPoll = 8;
+// A controller writes a heartbeat's pages before it answers, 50 members in a transaction. With 256
+// shards and 256 snapshots of each member, they take about 10 MiB.
+constexpr std::size_t kNodeInventoryWeight = 400;
+constexpr std::size_t kShardInventoryWeightMin = 16;
 
 void add_survey(const shard::MemberSurvey& survey, ShardReport& report) {
   api::StoreHeartbeat& heartbeat = report.heartbeat;
@@ -82,7 +86,8 @@ void ShardRunner::apply_directive(const api::StoreDirective& directive,
     quarantine_store("the controller refused it: " + directive.refusal_reason);
     return;
   }
-  needs_inventory_ = directive.needs_inventory;
+  inventory_cursor_.reset();
+  if (directive.needs_inventory) inventory_cursor_ = directive.inventory_cursor;
   next_generation_ = directive.next_generation;
   if (shard_ == nullptr && !directive.may_start_serving) return;
 
@@ -165,6 +170,7 @@ void ShardRunner::close_store() {
   device_.reset();
   store_.reset();
   next_generation_ = 0;
+  inventory_cursor_.reset();
   survey_ = {};
   report_commit_index_.reset();
 }
@@ -241,8 +247,13 @@ void ShardRunner::send_report() {
                          {{"path", path_}});
   }
   if (shard_ != nullptr) add_survey(std::exchange(survey_, {}), report);
-  if (store_ != nullptr && needs_inventory_)
-    report.inventory = {store_->get_store_id(), shard::list_inventory(*store_)};
+  if (inventory_cursor_) {
+    shard::InventoryPage page = shard::list_inventory(
+        *store_, inventory_cursor_->first_member_id,
+        std::max(kNodeInventoryWeight / node_.shards.size(), kShardInventoryWeightMin));
+    report.inventory = {store_->get_store_id(), std::move(page.entries), *inventory_cursor_,
+                        page.next_member_id};
+  }
   report_promise_->set_value(std::move(report));
   report_promise_.reset();
   report_commit_index_.reset();
@@ -253,14 +264,16 @@ ShardReport ShardRunner::build_report() const {
   const store::StoreUsage usage = store_->get_usage();
   const ShardResources resources =
       shard_ != nullptr ? resources_.limit_capacity(shard_->get_sustained_iops()) : resources_;
+  // A capacity of 0, from a very slow or full disk, would invalidate the node's whole heartbeat.
   return {.heartbeat =
               {
                   .store_id = store_->get_store_id(),
                   .generation = store_->get_generation(),
                   .endpoint = endpoint_,
-                  .capacity_iops = resources.capacity_iops,
+                  .capacity_iops = std::max<std::uint64_t>(resources.capacity_iops, 1),
                   .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
-                  .capacity_bytes = usage.capacity_block_count * kBlockBytes,
+                  .capacity_bytes =
+                      std::max<std::uint64_t>(usage.capacity_block_count * kBlockBytes, 1),
                   .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
                   .reconciled_revision = store_->get_reconciled_revision(),
                   .statistics = shard_ != nullptr ? shard_->get_statistics() : ShardStatistics{},

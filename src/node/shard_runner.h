@@ -97,7 +97,7 @@ class ShardRunner final : public io::Poller {
   std::unique_ptr<shard::Shard> shard_;         // Null until the store is accepted.
   Formatting formatting_ = Formatting::kNever;  // That of the opening in progress.
   bool has_logged_slow_device_ = false;
-  bool needs_inventory_ = false;
+  std::optional<api::InventoryCursor> inventory_cursor_;  // Set while the controller needs a page.
   RecoveryBudget recovery_budget_;
   std::uint64_t next_generation_ = 0;
 

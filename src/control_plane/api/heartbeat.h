@@ -19,6 +19,9 @@ inline constexpr std::size_t kNodeShardCountMax = 256;
 // The controller keeps this many of a store's corrupt_member_ids.
 inline constexpr std::size_t kCorruptMemberCountMax = 64;
 
+// It keeps this many holder_silences of all stores of a node.
+inline constexpr std::size_t kHolderSilenceCountMax = 16'384;
+
 struct StoreHeartbeat {
   StoreId store_id{};
   // Must be durable. Only StoreDirective::next_generation changes it, so a store that was rolled
@@ -36,9 +39,22 @@ struct StoreHeartbeat {
   bool has_slow_device = false;          // See media::MonitoredDevice.
 };
 
+// Shortens the lists of one of a node's `store_count` stores, so that neither the heartbeat nor the
+// node's record exceeds a size limit. The shortest silences are kept.
+void truncate_lists(StoreHeartbeat& store, std::size_t store_count);
+
+// The start of a page of a store's inventory.
+struct InventoryCursor {
+  MemberId first_member_id{};
+  Revision base_revision{};  // That of the restore which asks for it, and has the earlier pages.
+};
+
+// One page of a store's members, in the order of their identifiers.
 struct StoreInventory {
   StoreId store_id{};
   std::vector<InventoryEntry> entries;
+  InventoryCursor cursor{};                  // That of the last directive.
+  std::optional<MemberId> next_member_id{};  // Absent in the last page.
 };
 
 // The space that one replica's data occupies.
@@ -92,6 +108,7 @@ struct StoreDirective {
   std::uint64_t witness_space_bytes = 0;       // For Shard::set_witness_space.
   std::vector<VolumeId> queried_volume_ids{};  // For Shard::set_queried_volumes.
   bool needs_inventory = false;  // The database was restored, so the store may know more than it.
+  InventoryCursor inventory_cursor{};
   // The recorded generation was issued to this process, so no other copy of the store has it. A
   // restored database lacks the generations that expose a rolled-back store, so one that does not
   // serve yet also waits until its members have been compared with the others.

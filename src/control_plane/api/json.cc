@@ -86,10 +86,11 @@ KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_e
 KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity, claim);
 KEEL_JSON_FIELDS(NextLease, lease_epoch, is_takeover);
 KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim, is_suspended,
-                 next_lease, is_io_recorded);
+                 next_lease, is_io_recorded, claim_error);
 
 KEEL_JSON_FIELDS(MemberAllocation, store_id, member_id, allocated_bytes);
-KEEL_JSON_FIELDS(StoreInventory, store_id, entries);
+KEEL_JSON_FIELDS(InventoryCursor, first_member_id, base_revision);
+KEEL_JSON_FIELDS(StoreInventory, store_id, entries, cursor, next_member_id);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
                  offline_shards, protocol_version, inventories, allocations);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
@@ -102,7 +103,7 @@ KEEL_JSON_FIELDS(MemberList, revision, records, deleted_member_ids, retentions);
 KEEL_JSON_FIELDS(RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
                  witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
-                 queried_volume_ids);
+                 queried_volume_ids, inventory_cursor);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,

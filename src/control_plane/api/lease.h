@@ -71,6 +71,7 @@ struct LeaseUpdate {
   // The attachment's next lease. `grants` then has all its stripes.
   std::optional<NextLease> next_lease{};
   bool is_io_recorded = false;  // The database has the report's io_totals.
+  std::string claim_error{};    // Why the report's claim is refused, if it is.
 };
 
 // Changes whenever a lease of one holder needs a report, or would get another answer to one.

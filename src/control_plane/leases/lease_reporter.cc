@@ -13,6 +13,12 @@ namespace {
 // A controller keeps I/O totals in memory before it writes them, and loses them if it restarts.
 constexpr Duration kIoTotalsRepeatInterval = 10s;
 
+// A claim or an answer takes about 1.3 KiB for each stripe, so this limit keeps both near 5 MiB.
+constexpr std::size_t kBatchStripeCountMax = 4096;
+static_assert(kBatchStripeCountMax <= api::kBatchReportCountMax);
+// A claim may take a transaction of its own, and all of a batch must end within the timeout.
+constexpr std::size_t kBatchClaimCountMax = 64;
+
 bool requests_swap(const wire::LeaseReport& report) {
   return std::ranges::any_of(report.stripes, [](const wire::StripeReport& stripe) {
     return stripe.swap_membership_version.has_value();
@@ -109,7 +115,11 @@ void LeaseReporter::apply_changes(std::vector<Change> changes) {
       reported_digests_.erase(change.listener->get_holder_name());
     Entry& entry = entries_[change.listener];
     entry.report.report = std::move(change.report->report);
-    if (change.report->claim) entry.report.claim = std::move(change.report->claim);
+    entry.stripe_count = std::max(entry.stripe_count, entry.report.report.stripes.size());
+    if (change.report->claim) {
+      entry.report.claim = std::move(change.report->claim);
+      entry.report.claim->base_snapshots.clear();  // They are large, and no controller needs them.
+    }
     entry.report.grants_revision =
         std::max(entry.report.grants_revision, change.report->grants_revision);
     entry.is_due = true;
@@ -136,7 +146,7 @@ void LeaseReporter::send_reports(bool is_periodic) {
     const TimePoint repeat_time = BootClock::now() - kIoTotalsRepeatInterval;
     for (auto& [listener, entry] : entries_) {
       entry.report.activity = listener->take_activity();
-      entry.is_due |= entry.report.activity || entry.report.report.suspension;
+      entry.is_due |= entry.report.activity || entry.report.report.suspension || entry.report.claim;
       entry.is_due |=
           entry.send_time <= repeat_time && listener->get_io_totals() != entry.recorded_io_totals;
       needs_digests |= !entry.is_due;
@@ -150,11 +160,25 @@ void LeaseReporter::send_reports(bool is_periodic) {
     if (entry.is_due) listeners.push_back(listener);
   }
   for (std::span remaining(listeners); !remaining.empty();) {
-    const std::size_t report_count = std::min(remaining.size(), api::kBatchReportCountMax);
+    const std::size_t report_count = count_batch_reports(remaining);
     send_batch(remaining.first(report_count));
     remaining = remaining.subspan(report_count);
   }
   if (needs_digests) reported_digests_ = std::move(digests);
+}
+
+std::size_t LeaseReporter::count_batch_reports(
+    std::span<const std::shared_ptr<LeaseListener>> listeners) const {
+  std::size_t report_count = 0;
+  std::size_t stripe_count = 0;
+  std::size_t claim_count = 0;
+  while (report_count < listeners.size() && stripe_count < kBatchStripeCountMax &&
+         claim_count < kBatchClaimCountMax) {
+    const Entry& entry = entries_.at(listeners[report_count++]);
+    stripe_count += entry.stripe_count;
+    claim_count += entry.report.claim.has_value();
+  }
+  return report_count;
 }
 
 void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners) {
@@ -187,7 +211,13 @@ void LeaseReporter::send_batch(std::span<const std::shared_ptr<LeaseListener>> l
     if (update.is_io_recorded)
       entry.recorded_io_totals = reports[index].report.io_totals.value_or(entry.recorded_io_totals);
     entry.report.activity.reset();
-    entry.report.claim.reset();
+    const bool was_refused = std::exchange(entry.is_claim_refused, !update.claim_error.empty());
+    if (!entry.is_claim_refused) {
+      entry.report.claim.reset();
+    } else if (!was_refused) {
+      logging::log_error("the controller refuses the claim of a volume, which is repeated",
+                         {{"volume_id", update.volume_id}, {"error", update.claim_error}});
+    }
     entry.report.report.stripes.clear();  // Repetitions omit the stripes, which are recorded.
     // The holder takes a next lease only from the first of several answers.
     if (!update.next_lease) {

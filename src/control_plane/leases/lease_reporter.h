@@ -57,7 +57,9 @@ class LeaseReporter {
   };
   struct Entry {
     api::HolderReport report;
+    std::size_t stripe_count = 1;
     bool is_due = false;
+    bool is_claim_refused = false;
     IoTotals recorded_io_totals;  // The controllers' database has these.
     TimePoint send_time;
   };
@@ -72,6 +74,8 @@ class LeaseReporter {
   bool try_send_reports(bool is_periodic);
   void send_reports(bool is_periodic);
   Digests fetch_digests();
+  // Returns how many of the first `listeners` fit one batch.
+  std::size_t count_batch_reports(std::span<const std::shared_ptr<LeaseListener>> listeners) const;
   void send_batch(std::span<const std::shared_ptr<LeaseListener>> listeners);
 
   // Only thread_ uses these members.

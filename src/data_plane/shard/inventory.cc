@@ -4,9 +4,14 @@
 
 namespace keel::shard {
 
-std::vector<InventoryEntry> list_inventory(store::Store& store) {
+InventoryPage list_inventory(store::Store& store, MemberId first_member_id,
+                             std::size_t weight_max) {
+  constexpr std::size_t kSnapshotsPerWeight = 8;
   std::vector<InventoryEntry> entries;
-  for (store::MemberStore* const member : store.list_members()) {
+  std::size_t weight = 0;
+  for (store::MemberStore* const member :
+       store.list_members_from(first_member_id, weight_max + 1)) {
+    if (weight >= weight_max) return {std::move(entries), member->get_record().member_id};
     entries.push_back({member->get_record(), member->get_state(),
                        replication::Member(*member).get_status().last_sequence,
                        member->get_allocated_block_count() * kBlockBytes});
@@ -22,8 +27,11 @@ std::vector<InventoryEntry> list_inventory(store::Store& store) {
            .added_block_count = member->get_allocated_block_count()});
     }
     entries.back().retention = member->get_retention();
+    weight += 1 + std::max(entries.back().snapshots.size(),
+                           entries.back().retention.kept_snapshot_ids.size()) /
+                      kSnapshotsPerWeight;
   }
-  return entries;
+  return {std::move(entries)};
 }
 
 }  // namespace keel::shard

@@ -12,6 +12,8 @@ using store::StoreStatus;
 
 // The time between heartbeats until the shard serves.
 constexpr Duration kStartupInterval = 50ms;
+// Many stores need several pages.
+constexpr std::size_t kInventoryPageWeight = 4;
 
 NodeProcess::NodeProcess(Context& context, ControlPlane& control_plane, HostId host,
                          std::uint16_t port, DiskImage& image, const NodeOptions& options,
@@ -86,6 +88,7 @@ void NodeProcess::close_store() {
   device_.reset();
   store_.reset();
   next_generation_ = 0;
+  inventory_cursor_.reset();
   generation_commit_index_.reset();
 }
 
@@ -128,8 +131,12 @@ void NodeProcess::send_heartbeat() {
     survey.fill_statistics(heartbeat_.stores[0].statistics);
   }
   heartbeat_.inventories.clear();
-  if (needs_inventory_)
-    heartbeat_.inventories = {{store_->get_store_id(), shard::list_inventory(*store_)}};
+  if (inventory_cursor_) {
+    shard::InventoryPage page =
+        shard::list_inventory(*store_, inventory_cursor_->first_member_id, kInventoryPageWeight);
+    heartbeat_.inventories = {
+        {store_->get_store_id(), std::move(page.entries), *inventory_cursor_, page.next_member_id}};
+  }
   heartbeat_.offline_shards.clear();
   if (is_unmounted_) {
     heartbeat_.offline_shards = {{.endpoint = heartbeat_.stores[0].endpoint}};
@@ -157,7 +164,8 @@ void NodeProcess::apply_directive(const api::StoreDirective& directive,
     context_.record_probe(Probe::kStoreRefused, host_);
     return format_store();
   }
-  needs_inventory_ = directive.needs_inventory;
+  inventory_cursor_.reset();
+  if (directive.needs_inventory) inventory_cursor_ = directive.inventory_cursor;
   if (std::exchange(next_generation_, directive.next_generation) == 0)
     heartbeat_time_ = kImmediately;
   if (!shard_ && !directive.may_start_serving) return;

@@ -74,7 +74,7 @@ class NodeProcess final : private io::Poller {
   TimePoint heartbeat_time_ = kImmediately;
   std::optional<store::CommitIndex> generation_commit_index_;
   std::uint64_t next_generation_ = 0;
-  bool needs_inventory_ = false;
+  std::optional<api::InventoryCursor> inventory_cursor_;
   bool is_unmounted_ = false;
   bool has_failed_ = false;
 };

@@ -71,6 +71,14 @@ TEST_F(ContinuousBackupTest, FileStaysBoundedAndHasTheLastChange) {
   }
 }
 
+TEST_F(ContinuousBackupTest, DatabaseWithOnlyNodesDoesNotReplaceAFileWithVolumes) {
+  Backup backup = base;
+  backup.records["volumes/default\ta"] = "1";
+  save_backup_file(backup, path);
+  ContinuousBackup{directory.get_path()}.replace_records(base);
+  EXPECT_EQ(load_backup_file(path).records, backup.records);
+}
+
 TEST_F(ContinuousBackupTest, EmptyDatabaseDoesNotReplaceTheFile) {
   save_backup_file(base, path);
   ContinuousBackup{directory.get_path()}.replace_records({Revision{1}, 0, {{"leader", "1"}}});

@@ -1,3 +1,4 @@
+#include "control_plane/controller/logic/monitoring/maintained_stripes.h"
 #include "control_plane/controller/logic/state/election.h"
 #include "unit/controller_logic/logic_fixture.h"
 
@@ -210,6 +211,17 @@ TEST_F(NodesTest, HungStoreIsAProblemAndPreventsTheMaintenanceOfOtherNodes) {
   EXPECT_TRUE(get_status().is_healthy);
 }
 
+TEST_F(NodesTest, MaintenanceExplainsOnlyTheStripesOfItsNode) {
+  add_nodes(1);
+  set_node_state(3, NodeState::kMaintenance);
+  silent_nodes = {0, 3};
+  advance_time(policy.node_timeout);
+  EXPECT_EQ(get_status().degraded_stripe_count, 1);
+  EXPECT_EQ(count_maintained_stripes(get_context()), 0);
+  set_node_state(0, NodeState::kMaintenance);
+  EXPECT_EQ(count_maintained_stripes(get_context()), 1);
+}
+
 TEST_F(NodesTest, FormatOfAnAddedShardDoesNotPermitThatOfAMissingOne) {
   api::StoreHeartbeat added = get_store();
   set_offline(0, OfflineCause::kBlank);
@@ -236,6 +248,16 @@ TEST_F(NodesTest, QuarantinedStoreOfAnUnknownNodeIsKept) {
   quarantine_store(3);
   advance_time(2s);
   EXPECT_FALSE(send_heartbeat(3).may_format_quarantined);
+}
+
+TEST_F(NodesTest, RecordKeepsOnlyTheShortestHolderSilences) {
+  for (std::uint64_t silence_ms = 200'000; silence_ms > 0; --silence_ms)
+    get_store().statistics.holder_silences.push_back({VolumeId{silence_ms}, silence_ms});
+  send_heartbeat(0);
+  const auto& silences =
+      state.get_node("node-0").record.stores[0].heartbeat.statistics.holder_silences;
+  ASSERT_EQ(silences.size(), api::kHolderSilenceCountMax);
+  EXPECT_EQ(silences.front().silence_ms, 1);
 }
 
 TEST_F(NodesTest, DelayedHeartbeatChangesNothing) {

@@ -11,6 +11,7 @@ using enum MemberRole;
 using testing::UnorderedElementsAre;
 
 constexpr Revision kBaseRevision{1'000'000};
+constexpr api::InventoryCursor kFirstPage{.base_revision = kBaseRevision};
 constexpr LeaseEpoch kEpoch{7};
 
 // The backup has five nodes and the volume "a", which was never attached.
@@ -38,7 +39,7 @@ class RestoreTest : public PlannerTest {
     state.finish_snapshot(get_successor(kBaseRevision), now);
     for (api::Heartbeat& node : nodes) {
       node.stores[0].reconciled_revision = Revision{500};
-      node.inventories = {{node.stores[0].store_id}};
+      node.inventories = {{.store_id = node.stores[0].store_id, .cursor = kFirstPage}};
     }
   }
 
@@ -80,17 +81,20 @@ class RestoreTest : public PlannerTest {
     }
   }
 
-  void send_claim(const wire::Lease& lease, std::optional<std::uint64_t> swap_version = {}) {
+  api::LeaseUpdate send_claim(const wire::Lease& lease,
+                              std::optional<std::uint64_t> swap_version = {}) {
     api::HolderReport report{.report = make_clean_report(lease, 1), .claim = lease};
     report.report.stripes[0].swap_membership_version = swap_version;
     execute_plan([&](const Context& context) { return plan_reports(context, {&report, 1}); });
+    return build_lease_update(get_context(), report);
   }
 
   void lose_store_after_inventory(std::size_t node_index) {
     advance_time(1s);
     wipe_node(node_index);
     nodes[node_index].stores[0].reconciled_revision = {};
-    nodes[node_index].inventories = {{nodes[node_index].stores[0].store_id}};
+    nodes[node_index].inventories = {
+        {.store_id = nodes[node_index].stores[0].store_id, .cursor = kFirstPage}};
   }
 
   void finish_restore() {
@@ -347,6 +351,27 @@ TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
     EXPECT_TRUE(send_heartbeat(node_index).stores[0].members.value().records.empty());
 }
 
+TEST_F(RestoreTest, StoreIsInventoriedOnlyWithTheLastPageOfThisRestore) {
+  restore_backup();
+  api::StoreInventory& page = nodes[0].inventories[0];
+  page.cursor = {MemberId{7}, Revision{1}};  // An earlier restore had asked for it.
+  api::StoreDirective directive = send_heartbeat(0).stores[0];
+  EXPECT_TRUE(directive.needs_inventory);
+  EXPECT_EQ(directive.inventory_cursor.first_member_id, MemberId{});
+
+  page.cursor = directive.inventory_cursor;
+  page.next_member_id = MemberId{200};
+  add_member(0, kReplica, 1, 10);
+  directive = send_heartbeat(0).stores[0];
+  EXPECT_EQ(directive.inventory_cursor.first_member_id, MemberId{200});
+  EXPECT_ERROR(finish_restore(), kConflict, "node-0");
+
+  page = {.store_id = page.store_id, .cursor = directive.inventory_cursor};
+  add_member(0, kWitness, 1, 10, MemberId{200});
+  EXPECT_FALSE(send_heartbeat(0).stores[0].needs_inventory);
+  EXPECT_EQ(state.get_orphans().get_records().size(), 2);
+}
+
 TEST_F(RestoreTest, ClaimedLeaseContinuesAndNoEpochIsIssuedTwice) {
   const wire::Lease lease = reach_epoch();
   const wire::Lease unused_lease =
@@ -399,7 +424,8 @@ TEST_F(RestoreTest, AlteredOrSupersededClaimIsRefused) {
   restore_backup();
   add_members_of(lease);
   ++lease.stripes[0].capability.qos.limit_iops;
-  EXPECT_ERROR(send_claim(lease), kInvalidArgument, "did not sign");
+  EXPECT_THAT(send_claim(lease).claim_error, testing::HasSubstr("did not sign"));
+  EXPECT_EQ(get_status().restore.claimed_volume_count, 0);
   send_claim(superseded_lease);
   finish_restore();
   EXPECT_TRUE(send_report(make_clean_report(superseded_lease, 1)).is_fenced);
@@ -421,6 +447,22 @@ TEST_F(RestoreTest, ClaimRecoversOnlyAVolumeThatIsNewerThanTheBackup) {
   EXPECT_EQ(state.find_volume(former_lease.volume_id), nullptr);
   EXPECT_TRUE(send_report(make_clean_report(former_lease, 1)).is_fenced);
   EXPECT_NE(state.find_volume(new_lease.volume_id), nullptr);
+}
+
+TEST_F(RestoreTest, InvalidClaimsDoNotBlockTheOthersOfTheirBatch) {
+  std::vector<api::HolderReport> reports;
+  for (const std::string name : {"altered", "long-name", "valid"}) {
+    create_small_volume(name);
+    const wire::Lease lease = attach_volume(name);
+    reports.push_back({.report = make_clean_report(lease, 1), .claim = lease});
+  }
+  ++reports[0].claim->stripes[0].capability.qos.limit_iops;
+  reports[1].claim->volume_name = std::string(200, 'a') + "@" + std::string(200, 'b');
+  restore_backup();
+  execute_plan([&](const Context& context) { return plan_reports(context, reports); });
+  EXPECT_EQ(state.find_volume(reports[0].report.volume_id), nullptr);
+  EXPECT_NE(state.find_volume(reports[1].report.volume_id), nullptr);
+  EXPECT_NE(state.find_volume("valid"), nullptr);
 }
 
 // The holder may write to any two of its members after their inventories.
@@ -476,6 +518,14 @@ TEST_F(RestoreTest, EmptyDatabaseFencesNoHolder) {
   state = {};
   state.finish_snapshot(kBaseRevision, now);
   EXPECT_FALSE(send_report(make_clean_report(lease, 1)).is_fenced);
+
+  add_nodes(1);
+  EXPECT_FALSE(send_report(make_clean_report(lease, 1)).is_fenced);
+  EXPECT_ERROR(attach_volume({.volume_name = "a",
+                              .holder = "host",
+                              .expected_lease_epoch = lease.lease_epoch,
+                              .expected_volume_id = lease.volume_id}),
+               kUnavailable, "keel controller restore");
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ class FakeController {
   struct State {
     bool is_available = true;
     bool is_fenced = false;
+    bool needs_claims = false;
+    std::string claim_error;
     std::vector<wire::StripeGrant> grants;
 
     unsigned refused_call_count = 0;
@@ -62,6 +64,8 @@ class FakeController {
     std::vector<api::LeaseUpdate> updates;
     for (const auto& [report, grants_revision, activity, claim] : state_.batches.back()) {
       updates.push_back({report.volume_id, report.lease_epoch, state_.is_fenced});
+      updates.back().needs_claim = state_.needs_claims && !claim;
+      if (claim) updates.back().claim_error = state_.claim_error;
       if (api::get_grants_revision(state_.grants) > grants_revision) {
         updates.back().grants = state_.grants;
       }

@@ -128,6 +128,35 @@ TEST_F(LeaseManagerTest, IdleVolumeIsNotReportedUntilTheDigestChanges) {
   wait_until([&] { return volume->get_state() == VolumeState::kFenced; });
 }
 
+TEST_F(LeaseManagerTest, DividesTheClaimsOfManyVolumes) {
+  controller_.set_field(&ControllerState::needs_claims, true);
+  std::vector<std::unique_ptr<HeldVolume>> volumes(300);
+  for (auto& volume : volumes) volume = hold_volume();
+  std::set<VolumeId> claimed_ids;
+  wait_until([&] {
+    for (const auto& batch : controller_.get_state().batches) {
+      std::size_t claim_count = 0;
+      for (const api::HolderReport& report : batch) {
+        if (report.claim) claimed_ids.insert(report.claim->volume_id);
+        claim_count += report.claim.has_value();
+      }
+      EXPECT_LE(claim_count, 64);
+    }
+    return claimed_ids.size() == volumes.size();
+  });
+}
+
+TEST_F(LeaseManagerTest, RepeatsARefusedClaim) {
+  controller_.set_field(&ControllerState::needs_claims, true);
+  controller_.set_field(&ControllerState::claim_error, std::string{"the reason"});
+  const auto volume = hold_volume();
+  const auto has_claim = [](const auto& batch) { return batch[0].claim.has_value(); };
+  wait_for_batch(has_claim);
+  controller_.set_field(&ControllerState::needs_claims, false);
+  controller_.set_field(&ControllerState::batches, {});
+  wait_for_batch(has_claim);
+}
+
 TEST_F(LeaseManagerTest, DeliversEachGrantOnce) {
   controller_.set_field(&ControllerState::grants, {make_grant(6, 2000)});
   const auto volume = hold_volume();

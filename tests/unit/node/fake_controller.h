@@ -20,6 +20,7 @@ class FakeController {
     bool is_available = true;
     bool may_format_quarantined = true;
     bool may_format_blank = true;
+    bool needs_inventory = false;
     std::optional<MemberList> members;  // Sent to every store.
     std::map<StoreId, std::uint64_t> generations;
     std::vector<api::Heartbeat> heartbeats;  // Also those that it did not answer.
@@ -63,6 +64,11 @@ class FakeController {
                                           .may_start_serving = store.generation>
                              recorded_generation,
            .next_generation = store.generation + 1});
+      reply.stores.back().needs_inventory = state_.needs_inventory;
+      for (const api::StoreInventory& page : heartbeat.inventories) {
+        reply.stores.back().inventory_cursor.first_member_id =
+            page.next_member_id.value_or(MemberId{});
+      }
       recorded_generation = std::max(recorded_generation, store.generation);
     }
     return {200, api::encode_json(reply)};

@@ -145,6 +145,40 @@ TEST_F(NodeDaemonTest, RestartKeepsTheStoreAndItsMembersRevision) {
   EXPECT_EQ(after.reconciled_revision, Revision{7});
 }
 
+TEST_F(NodeDaemonTest, LargeInventoryIsSentInPages) {
+  constexpr std::uint64_t kMemberCount = 1000;
+  MemberList list{.revision = Revision{7}};
+  for (std::uint64_t number = 1; number <= kMemberCount; ++number)
+    list.records.push_back({.member_id = MemberId{number}, .volume_id = VolumeId{number}});
+  controller.update_state([&](auto& state) { state.members = list; });
+  start_node();
+  wait_until_serving();
+  controller.update_state([](auto& state) {
+    state.members.reset();
+    state.needs_inventory = true;
+  });
+
+  std::set<MemberId> member_ids;
+  wait_for_heartbeat([&](const api::Heartbeat& heartbeat) {
+    for (const api::StoreInventory& page : heartbeat.inventories) {
+      EXPECT_LT(page.entries.size(), kMemberCount / 2);
+      for (const InventoryEntry& entry : page.entries) member_ids.insert(entry.record.member_id);
+    }
+    return member_ids.size() == kMemberCount;
+  });
+}
+
+// The controller refuses the whole heartbeat if one capacity is 0.
+TEST_F(NodeDaemonTest, VerySlowDiskReportsACapacityOfOne) {
+  use_directory(disk_directory, MediaKind::kFile);
+  std::ofstream{store_path.native() + ".calibration"} << R"({"read_ns": 1000000,
+      "write_ns": 1000000, "read_per_block_ns": 1000, "write_per_block_ns": 1000,
+      "idle_latency_ns": 2000000})";
+  config.disk_shard_count = 2000;  // Each gets half a request a second.
+  start_node();
+  EXPECT_EQ(wait_until_serving().capacity_iops, 1);
+}
+
 TEST_F(NodeDaemonTest, RolledBackStoreIsFormattedHoweverOftenTheNodeRestarts) {
   start_node();
   const StoreId original_id = wait_until_serving().store_id;

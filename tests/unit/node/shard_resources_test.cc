@@ -37,6 +37,13 @@ TEST_F(ShardResourcesTest, ShardsSplitTheirDiskAndItsFreeSpace) {
   EXPECT_EQ(get_resources().cost_model.get_capacity_iops(), 125);
 }
 
+TEST_F(ShardResourcesTest, FaultOfAnotherShardOnTheDiskDoesNotFailTheCalibration) {
+  rename(std::exchange(node_.calibration_file, {}).value(),
+         directory_.get_path() / "1.calibration");
+  create_directory(directory_.get_path() / "0.calibration");
+  EXPECT_EQ(get_resources().cost_model.get_capacity_iops(), 500);
+}
+
 TEST_F(ShardResourcesTest, MinimumRaisesOnlyAdmissionAndNotAboveAProfile) {
   node_.capacity_iops_min = 1'000'000;
   node_.device_profile = media::kNvmeProfile;

@@ -138,7 +138,7 @@ BackupSummary write_backup(const ControllerConfig& config, const std::filesystem
   RecordStore store(config);
   const Backup backup = store.read_records();
   // A periodic backup must not replace the last valid one after the database was lost.
-  if (!backup.has_complete_cluster()) {
+  if (!backup.has_complete_cluster() || backup.lacks_history_of_file(path)) {
     throw Error(StatusCode::kNotFound,
                 fmt::format("etcd has no complete cluster below {}; finish any restore, and check "
                             "etcd_urls and etcd_prefix",

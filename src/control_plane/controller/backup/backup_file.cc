@@ -70,6 +70,17 @@ std::optional<Backup> read_backup(const Json& header, std::istream& file) {
   return backup;
 }
 
+bool has_key_prefix(const Backup& backup, std::string_view prefix) {
+  const auto record = backup.records.lower_bound(std::string{prefix});
+  return record != backup.records.end() && record->first.starts_with(prefix);
+}
+
+// See ClusterState::has_volume_history.
+bool has_volume_history(const Backup& backup) {
+  return has_key_prefix(backup, kVolumeKeyPrefix) || has_key_prefix(backup, kDeletionsKeyPrefix) ||
+         has_key_prefix(backup, kRestoreKey);
+}
+
 }  // namespace
 
 void Backup::apply_increment(const Backup& increment) {
@@ -84,10 +95,15 @@ void Backup::apply_increment(const Backup& increment) {
   }
 }
 
+bool Backup::lacks_history_of_file(const std::filesystem::path& path) const try {
+  return !has_volume_history(*this) && has_volume_history(load_backup_file(path));
+} catch (const Error&) {
+  return false;
+}
+
 bool Backup::has_complete_cluster() const {
   const auto restore = records.find(std::string{kRestoreKey});
-  const auto node = records.lower_bound(std::string{kNodeKeyPrefix});
-  return node != records.end() && node->first.starts_with(kNodeKeyPrefix) &&
+  return has_key_prefix(*this, kNodeKeyPrefix) &&
          (restore == records.end() ||
           std::get<RestoreRecord>(decode_record(kRestoreKey, restore->second)).phase ==
               api::RestorePhase::kFinished);

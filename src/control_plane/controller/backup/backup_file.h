@@ -19,6 +19,9 @@ struct Backup {
   void apply_increment(const Backup& increment);
   // Returns false for an empty database, and for one that is being restored.
   bool has_complete_cluster() const;
+  // Returns whether the database has never had a volume, while that of the backup at `path` has.
+  // It has then replaced a lost one.
+  bool lacks_history_of_file(const std::filesystem::path& path) const;
 };
 
 // A file has a Backup and any number of increments. Each is two lines of JSON: a header with the

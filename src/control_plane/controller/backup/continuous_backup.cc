@@ -134,6 +134,7 @@ void ContinuousBackup::write_pending_changes() {
 void ContinuousBackup::rewrite_file() {
   lock_directory();
   const fs::path path = directory_ / kFileName;
+  if (backup_.lacks_history_of_file(path)) return;
   // The missing volume was either deleted unobserved, or lost with etcd.
   if (!continues_file_ && fs::exists(path) && !has_all_volumes_of_file(backup_, path)) {
     const fs::path kept_path = directory_ / absl::FormatTime("superseded-%Y%m%dT%H%M%E6SZ.backup",

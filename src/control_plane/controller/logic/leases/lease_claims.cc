@@ -13,10 +13,16 @@
 namespace keel::controller {
 namespace {
 
-void validate_claim(const Context& context, const wire::Lease& claim) {
-  api::validate_name("holder", claim.holder);
-  api::validate_name("volume_name", claim.volume_name);
-  api::validate_name("tenant", claim.tenant);
+std::optional<std::string> find_name_error(std::string_view parameter, std::string_view name) {
+  try {
+    api::validate_name(parameter, name);
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+bool is_authentic(const Context& context, const wire::Lease& claim) {
   bool is_valid = !claim.stripes.empty();
   for (std::uint32_t index = 0; index < claim.stripes.size(); ++index) {
     const wire::StripeGrant& grant = claim.stripes[index];
@@ -28,12 +34,7 @@ void validate_claim(const Context& context, const wire::Lease& claim) {
         capability.stripe_index == index && capability.stripe_count == claim.stripes.size() &&
         capability.volume_block_count == divide_rounding_up(grant.volume_size_bytes, kBlockBytes);
   }
-  if (is_valid) return;
-  throw Error(
-      StatusCode::kInvalidArgument,
-      fmt::format("the claim of volume \"{}\" has grants that this cluster did not sign; check the "
-                  "controller's cluster_secret_file",
-                  claim.volume_name));
+  return is_valid;
 }
 
 // A grant does not name the snapshot of a clone, only its volume and its sequence.
@@ -46,9 +47,18 @@ std::optional<OriginRecord> build_origin(const ClusterState& state, const wire::
                       .family_id = parent != nullptr ? parent->get_family_id() : parent_id};
 }
 
+// An export's path depends on the lineage_id. It is not signed, so it must join no other record.
+std::optional<LineageRecord> build_lineage(const ClusterState& state, const wire::Lease& claim) {
+  if (!claim.lineage_id || claim.lineage_id == claim.volume_id || !build_origin(state, claim) ||
+      state.has_lineage(*claim.lineage_id))
+    return std::nullopt;
+  return LineageRecord{*claim.lineage_id};
+}
+
 // The backup may have given the name to a volume that has been deleted since.
 VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
-  const bool is_name_free = context.state.find_volume(claim.volume_name, claim.tenant) == nullptr;
+  const bool is_name_free = !find_name_error("volume_name", claim.volume_name) &&
+                            context.state.find_volume(claim.volume_name, claim.tenant) == nullptr;
   const std::string restored_name = fmt::format("restored-{:016x}", to_integer(claim.volume_id));
   return {
       .name = is_name_free ? claim.volume_name : restored_name,
@@ -57,7 +67,8 @@ VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
       .tier = get_tier(context.policy, context.policy.default_tier),
       .volume_key = context.cluster_keys->wrap_key(claim.volume_key, get_current_key_id(context)),
       .create_request_id = restored_name,
-      .origin = build_origin(context.state, claim)};
+      .origin = build_origin(context.state, claim),
+      .lineage = build_lineage(context.state, claim)};
 }
 
 // A grant does not name its tier, but tiers differ in their budgets.
@@ -103,7 +114,8 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   // A holder that has not taken over could not tell a rolled-back member from a current one.
   if (claim.is_takeover) end_lease(volume, /*is_releasable=*/false);
   // The signed grants prove an assignment that the backup may lack.
-  if (context.host_name) set_assignment(volume, *context.host_name, /*is_assigned=*/true);
+  if (context.host_name && claim.tenant == volume.tenant)
+    set_assignment(volume, *context.host_name, /*is_assigned=*/true);
   copy_settings(context.policy, claim.stripes.front(), volume);
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {
@@ -137,8 +149,19 @@ Transaction plan_volume_recovery(const Context& context, const api::HolderReport
 bool needs_claim(const ClusterState& state, VolumeId volume_id, LeaseEpoch lease_epoch) {
   const VolumeRecord* volume = state.find_volume(volume_id);
   if (volume == nullptr) return state.is_restoring();
+  if (volume->is_predecessor()) return false;  // Its holders are from before the rollback.
   return (volume->provenance == Provenance::kBackup && lease_epoch >= volume->lease.epoch) ||
          (volume->provenance == Provenance::kClaim && lease_epoch > volume->lease.epoch);
+}
+
+std::optional<std::string> find_claim_error(const Context& context, const wire::Lease& claim) {
+  if (!needs_claim(context.state, claim.volume_id, claim.lease_epoch)) return std::nullopt;
+  if (!is_authentic(context, claim)) {
+    return "this cluster did not sign its grants; check the controller's cluster_secret_file";
+  }
+  if (auto error = find_name_error("holder", claim.holder)) return error;
+  if (context.state.get_tenants().contains(claim.tenant)) return std::nullopt;
+  return find_name_error("tenant", claim.tenant);
 }
 
 Transaction plan_claims(const Context& context, std::span<const api::HolderReport> reports) {
@@ -148,9 +171,8 @@ Transaction plan_claims(const Context& context, std::span<const api::HolderRepor
   for (const api::HolderReport& report : reports) {
     const std::optional<wire::Lease>& claim = report.claim;
     if (!claim || !needs_claim(state, claim->volume_id, claim->lease_epoch) ||
-        !volume_ids.insert(claim->volume_id).second)
+        find_claim_error(context, *claim) || !volume_ids.insert(claim->volume_id).second)
       continue;
-    validate_claim(context, *claim);
     const wire::Capability& capability = claim->stripes.front().capability;
     if (capability.is_read_only) continue;  // The reader of a snapshot is fenced.
     const VolumeRecord* volume = state.find_volume(claim->volume_id);

@@ -13,8 +13,10 @@ namespace keel::controller {
 
 bool needs_claim(const ClusterState& state, VolumeId volume_id, LeaseEpoch lease_epoch);
 
-// Returns the next writes for the claims among `reports`. Throws Error for one that is not
-// authentic.
+// Returns why `claim` is refused, if it is needed and invalid.
+std::optional<std::string> find_claim_error(const Context& context, const wire::Lease& claim);
+
+// Returns the next writes for the claims among `reports`, other than the refused ones.
 Transaction plan_claims(const Context& context, std::span<const api::HolderReport> reports);
 
 }  // namespace keel::controller

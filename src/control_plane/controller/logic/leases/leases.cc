@@ -11,6 +11,7 @@
 #include "control_plane/controller/logic/metering/io_account.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
@@ -204,6 +205,7 @@ Transaction plan_attach(const Context& context, const api::AttachRequest& reques
   api::validate_name("holder", request.holder);
   api::check_protocol_version(request.holder, request.protocol_version.value());
   api::validate_name("request_id", request.request_id.value_or(""));
+  if (request.expected_lease_epoch) check_volume_history(context.state);
   VolumeRecord volume = get_attachment_record(context, request);
   check_not_deleting(context.state, volume.is_reader
                                         ? *context.state.find_volume(volume.origin->volume_id)
@@ -301,14 +303,15 @@ api::LeaseUpdate build_lease_update(const Context& context, const api::HolderRep
   const ClusterState& state = context.state;
   api::LeaseUpdate update{report.report.volume_id, report.report.lease_epoch};
   // The holder knows a later revision than this state, which therefore proves nothing.
-  // Neither does an empty database, which has replaced a lost one.
-  if (report.grants_revision > state.get_revision() || state.get_nodes().empty()) return update;
+  // Neither does a database that may have replaced a lost one.
+  if (report.grants_revision > state.get_revision() || !state.has_volume_history()) return update;
   const std::optional<wire::Suspension>& suspension = report.report.suspension;
   const VolumeRecord* volume = state.find_volume(update.volume_id);
   const bool is_held = find_held_volume(context, report.report) != nullptr;
   if (state.is_restoring()) {
     update.needs_claim = !report.claim && !(suspension && suspension->is_standby) &&
                          needs_claim(state, update.volume_id, update.lease_epoch);
+    if (report.claim) update.claim_error = find_claim_error(context, *report.claim).value_or("");
     // A member that has lost its promise of that later lease serves as soon as the restore ends.
     update.is_suspended =
         !suspension &&

@@ -180,19 +180,18 @@ std::uint64_t get_first_generation(const ClusterState& state, const Heartbeat& h
   return std::max(store.generation, entry->record.get_next_generation()) + 1;
 }
 
-StoreRecord build_store_record(const ClusterState& state, const StoreHeartbeat& heartbeat,
-                               std::span<const api::StoreInventory> inventories) {
-  StoreRecord record{heartbeat};
-  std::vector<MemberId>& corrupt_ids = record.heartbeat.statistics.corrupt_member_ids;
-  absl::c_sort(corrupt_ids);
-  corrupt_ids.resize(std::min(corrupt_ids.size(), api::kCorruptMemberCountMax));
-  const StoreEntry* entry = state.find_store(heartbeat.store_id);
+StoreRecord build_store_record(const ClusterState& state, const Heartbeat& heartbeat,
+                               const StoreHeartbeat& store) {
+  StoreRecord record{store};
+  api::truncate_lists(record.heartbeat, heartbeat.stores.size());
+  const std::vector<MemberId>& corrupt_ids = record.heartbeat.statistics.corrupt_member_ids;
+  const StoreEntry* entry = state.find_store(store.store_id);
   if (entry == nullptr) return record;
   record.is_draining = entry->record.is_draining;
+  const api::StoreInventory* page = find_inventory_page(state, heartbeat, store.store_id);
   record.is_inventoried =
-      entry->record.is_inventoried ||
-      std::ranges::count(inventories, heartbeat.store_id, &api::StoreInventory::store_id) > 0;
-  if (entry->record.heartbeat.endpoint == heartbeat.endpoint &&
+      entry->record.is_inventoried || (page != nullptr && !page->next_member_id);
+  if (entry->record.heartbeat.endpoint == store.endpoint &&
       entry->record.heartbeat.statistics.corrupt_member_ids == corrupt_ids) {
     record.grant_revision = entry->record.grant_revision;
   }
@@ -207,7 +206,7 @@ std::vector<StoreRecord> build_store_records(const ClusterState& state,
     while (std::ranges::count(heartbeat.offline_shards, shard_index, &OfflineShard::shard_index) >
            0)
       ++shard_index;
-    records.push_back(build_store_record(state, store, heartbeat.inventories));
+    records.push_back(build_store_record(state, heartbeat, store));
     records.back().shard_index = shard_index++;
     records.back().first_generation = get_first_generation(state, heartbeat, store);
     const StoreEntry* entry = find_reported_store(state, store.store_id);
@@ -260,6 +259,7 @@ std::vector<StoreRecord> get_former_stores(const ClusterState& state, const Node
     StoreRecord& former = stores.emplace_back(record);
     former.grant_revision = kCommitRevision;
     former.is_inventoried = false;
+    former.heartbeat.statistics.holder_silences.clear();
   }
   // Stores that became former ones in this heartbeat may still receive members from a concurrent
   // transaction, so only earlier ones are dropped.
@@ -426,6 +426,9 @@ api::HeartbeatReply build_heartbeat_reply(const Context& context, const Heartbea
   for (const StoreHeartbeat& store : heartbeat.stores) {
     reply.stores.push_back(build_directive(context, store, is_recorded(context.state, heartbeat)));
     reply.stores.back().node_key = node_key;
+    if (is_latest_recorded(context.state, heartbeat))
+      reply.stores.back().inventory_cursor =
+          get_next_cursor(context.state, heartbeat, store.store_id);
   }
   return reply;
 }

@@ -71,17 +71,41 @@ void check_not_restoring(const ClusterState& state) {
               "the cluster is being restored from a backup; run `keel cluster finish-restore`");
 }
 
+void check_volume_history(const ClusterState& state) {
+  if (state.has_volume_history()) return;
+  throw Error(StatusCode::kUnavailable,
+              "the cluster's database has never had a volume; if etcd has lost its data, run `keel "
+              "controller restore`");
+}
+
 bool needs_inventory(const ClusterState& state, const StoreEntry& store) {
   return state.precedes_restore(store.record.heartbeat.reconciled_revision) &&
          !store.record.is_inventoried;
 }
 
+const api::StoreInventory* find_inventory_page(const ClusterState& state,
+                                               const api::Heartbeat& heartbeat, StoreId store_id) {
+  const auto page =
+      std::ranges::find(heartbeat.inventories, store_id, &api::StoreInventory::store_id);
+  const bool is_requested = page != heartbeat.inventories.end() &&
+                            page->cursor.base_revision == state.get_restore().base_revision;
+  return is_requested ? &*page : nullptr;
+}
+
+api::InventoryCursor get_next_cursor(const ClusterState& state, const api::Heartbeat& heartbeat,
+                                     StoreId store_id) {
+  const api::StoreInventory* page = find_inventory_page(state, heartbeat, store_id);
+  return {page != nullptr ? page->next_member_id.value_or(MemberId{}) : MemberId{},
+          state.get_restore().base_revision};
+}
+
 Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& heartbeat) {
   Transaction transaction;
-  for (const auto& [store_id, entries] : heartbeat.inventories) {
+  for (const auto& [store_id, entries, cursor, next_member_id] : heartbeat.inventories) {
     const StoreEntry* store = state.find_store(store_id);
     if (store == nullptr || store->node_name != heartbeat.node_name ||
-        !needs_inventory(state, *store))
+        !needs_inventory(state, *store) ||
+        find_inventory_page(state, heartbeat, store_id) == nullptr)
       continue;
     for (const InventoryEntry& entry : entries) {
       // With its snapshots, an entry may be as large as a volume's record.

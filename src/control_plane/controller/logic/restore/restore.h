@@ -17,8 +17,17 @@ Record prepare_restored_record(Record record, Revision backup_revision);
 // Throws Error with kUnavailable during a restore.
 void check_not_restoring(const ClusterState& state);
 
+// Throws Error with kUnavailable unless the state has_volume_history.
+void check_volume_history(const ClusterState& state);
+
 // Returns whether the store may have members that the database does not know.
 bool needs_inventory(const ClusterState& state, const StoreEntry& store);
+// Returns the heartbeat's page of the store's inventory, if this restore has requested it.
+const api::StoreInventory* find_inventory_page(const ClusterState& state,
+                                               const api::Heartbeat& heartbeat, StoreId store_id);
+// Returns the start of the page that follows a recorded `heartbeat`.
+api::InventoryCursor get_next_cursor(const ClusterState& state, const api::Heartbeat& heartbeat,
+                                     StoreId store_id);
 // Returns the next writes of the heartbeat's inventories, or nothing once they are recorded.
 Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& heartbeat);
 
