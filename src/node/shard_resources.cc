@@ -33,23 +33,6 @@ std::optional<std::string> identify_disk(const fs::path& path) {
   return (exists(entry / "partition") ? entry.parent_path() : entry).native();
 }
 
-// Without this split, each file without a size would offer all the free space to admission.
-void split_free_space(std::vector<media::DeviceOptions>& files) {
-  if (files.size() == 1 || is_block_file(files.front().path)) return;
-  const fs::path& path = files.front().path;
-  std::int64_t shared_bytes = space(exists(path) ? path : path.parent_path()).available;
-  std::int64_t sharing_count = 0;
-  for (const media::DeviceOptions& file : files) {
-    std::error_code error;
-    const std::uint64_t size_bytes = file_size(file.path, error);
-    shared_bytes += (error ? 0 : size_bytes) - file.size_limit_bytes.value_or(0);
-    sharing_count += !file.size_limit_bytes;
-  }
-  for (media::DeviceOptions& file : files)
-    if (!file.size_limit_bytes)
-      file.size_limit_bytes = std::max<std::int64_t>(shared_bytes / sharing_count, kShardBytesMin);
-}
-
 // Small group commits add a log block for about every three writes. See journal/file-media.md.
 std::uint64_t get_sustained_iops(qos::CostModel model, const media::MediaCosts& disk_costs) {
   model.media_write = std::max(model.media_write, disk_costs.write * 4 / 3);
@@ -118,7 +101,12 @@ ShardResources ResourcePlanner::determine_resources(std::size_t shard_index) {
     if (&other == &shard || identify_disk(other.path) == disk_id)
       devices.push_back({other.path, other.size_bytes, background_cpus_});
   }
-  split_free_space(devices);
+  // Without its siblings, each file without a size would offer all the free space to admission.
+  for (std::size_t index = 0; index < devices.size(); ++index) {
+    if (index != device_index)
+      devices[device_index].siblings.push_back(
+          {devices[index].path, devices[index].size_limit_bytes});
+  }
 
   const std::shared_ptr<DiskCalibration> calibration = get_calibration(*disk_id);
   media::MediaCosts costs;

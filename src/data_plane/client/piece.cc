@@ -106,6 +106,12 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
   take_cap_flags();  // It may complete without being sent.
   owner_.service_counters.record_completion(get_transfer_block_count(), phase);
   if (std::exchange(is_first_part_, false)) ++owner_.service_counters.request_count;
+  // The volume's last block may be partial. A piece that covers it needs none of its old bytes.
+  if (code == StatusCode::kCorrupt && is_read_modify_write_ && offset_bytes_ % kBlockBytes == 0 &&
+      end_bytes_ == owner_.get_size_bytes()) {
+    modify_block({});
+    code = StatusCode::kOk;
+  }
   if (code == StatusCode::kOk && is_read_modify_write_ && kind == Kind::kRead) {
     kind = Kind::kWrite;
     return holder_.submit(*this);

@@ -38,6 +38,7 @@ class PieceOwner {
         buffer_pool(core_buffer_pool) {}
   virtual ~PieceOwner() = default;
 
+  virtual std::uint64_t get_size_bytes() const = 0;
   virtual void on_piece_sent() = 0;
   // May destroy the piece.
   virtual void on_piece_completion(Piece& piece) = 0;

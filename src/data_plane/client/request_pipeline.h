@@ -27,7 +27,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
                   std::deque<replication::Holder>& holders, VolumeAccounting& accounting);
   ~RequestPipeline() override;
 
-  std::uint64_t get_size_bytes() const { return size_bytes_; }
+  std::uint64_t get_size_bytes() const final { return size_bytes_; }
   void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
   void set_settings(const qos::Settings& settings);
   void set_p99_budget(Duration budget);

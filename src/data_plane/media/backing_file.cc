@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
 #include <thread>
 
 #include "common/base/geometry.h"
@@ -111,10 +112,29 @@ BackingFile open_backing_file(const DeviceOptions& options, int open_flags) {
   return file;
 }
 
-std::uint64_t get_available_bytes(const BackingFile& file) {
+std::uint64_t compute_share_bytes(const BackingFile& file, std::uint64_t size_bytes,
+                                  std::span<const SiblingFile> siblings) {
+  std::vector<std::uint64_t> sizes{size_bytes};
+  std::uint64_t promised_bytes = 0;
+  for (const SiblingFile& sibling : siblings) {
+    std::error_code error;
+    std::uint64_t sibling_bytes = file_size(sibling.path, error);
+    if (error) sibling_bytes = 0;
+    if (sibling.size_limit_bytes) {
+      promised_bytes += std::max(*sibling.size_limit_bytes, sibling_bytes) - sibling_bytes;
+    } else {
+      sizes.push_back(sibling_bytes);
+    }
+  }
+  // It follows the sizes, so that a sibling's growth in between lowers the result.
   struct statvfs status {};
-  if (fstatvfs(file.descriptor.get(), &status) != 0) return 0;
-  return get_usable_bytes(status.f_bavail * status.f_frsize);
+  if (fstatvfs(file.descriptor.get(), &status) != 0) return size_bytes;
+  const std::uint64_t available_bytes = status.f_bavail * status.f_frsize;
+  std::uint64_t shared_bytes = std::accumulate(
+      sizes.begin(), sizes.end(), available_bytes - std::min(available_bytes, promised_bytes));
+  std::ranges::sort(sizes);
+  for (; sizes.back() > shared_bytes / sizes.size(); sizes.pop_back()) shared_bytes -= sizes.back();
+  return get_usable_bytes(std::max(size_bytes, shared_bytes / sizes.size()));
 }
 
 bool needs_cache_flush(int descriptor) {

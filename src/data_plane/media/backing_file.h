@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/base/time.h"
@@ -12,15 +13,22 @@ namespace keel::media {
 
 inline constexpr std::uint64_t kDeviceBytesMax = std::uint64_t{16} << 40;
 
+// Another shard's file on the same file system. It may be missing.
+struct SiblingFile {
+  std::filesystem::path path;
+  std::optional<std::uint64_t> size_limit_bytes;
+};
+
 struct DeviceOptions {
   std::filesystem::path path;
-  // How far a file may grow; by default, by the free space of its file system. A block device, and
+  // How far a file may grow; by default, to its share of the file system. A block device, and
   // a file that is already larger, are used whole. At most kDeviceBytesMax are used.
   std::optional<std::uint64_t> size_limit_bytes;
   // Where background threads run. If it is empty, they inherit the caller's CPUs.
   std::vector<unsigned> background_cpus;
   // A killed process holds its lock until the kernel has finished its writes.
   Duration lock_timeout = 5s;
+  std::vector<SiblingFile> siblings{};
 };
 
 // An open file or block device that no other BackingFile uses.
@@ -39,8 +47,10 @@ void check_durable_path(const std::filesystem::path& path);
 // added to those of open(2). Throws Error, with kConflict if the file is in use.
 BackingFile open_backing_file(const DeviceOptions& options, int open_flags);
 
-// Returns the free space of the file's file system, as a multiple of kBlockBytes.
-std::uint64_t get_available_bytes(const BackingFile& file);
+// Returns the size to which a file of `size_bytes` may grow now, as a multiple of kBlockBytes. The
+// siblings with a limit get that. The other files, which never shrink, get equal sizes if they can.
+std::uint64_t compute_share_bytes(const BackingFile& file, std::uint64_t size_bytes,
+                                  std::span<const SiblingFile> siblings);
 
 // Whether each durable write to the file's disk needs a flush of its cache, because that is
 // volatile and the disk has no FUA writes. It is also true if the kernel does not tell.

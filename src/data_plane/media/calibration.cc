@@ -134,9 +134,8 @@ OperationCosts measure_operation(LoadGenerator& generator, bool is_write) {
               kChunkBlockCount};
 }
 
-MediaCosts measure_file(const DeviceOptions& options, std::barrier<>& barrier) {
+MediaCosts measure_file(const DeviceOptions& options, bool is_scratch, std::barrier<>& barrier) {
   const absl::Cleanup leave_barrier = [&] { barrier.arrive_and_drop(); };
-  const bool is_scratch = !is_block_file(options.path);
   reactor::Reactor reactor;
   const std::unique_ptr<io::Device> device = open_file_device(reactor, options);
   reactor.add_poller(*device);
@@ -160,11 +159,12 @@ MediaCosts measure_file(const DeviceOptions& options, std::barrier<>& barrier) {
 }
 
 // Runs each workload on all files at once, and adds up their rates.
-MediaCosts measure_files(std::span<const DeviceOptions> files) {
+MediaCosts measure_files(std::span<const DeviceOptions> files, bool is_scratch) {
   std::barrier<> barrier(std::ssize(files));
   std::vector<std::future<MediaCosts>> results;
   for (const DeviceOptions& options : files)
-    results.push_back(std::async(std::launch::async, measure_file, options, std::ref(barrier)));
+    results.push_back(
+        std::async(std::launch::async, measure_file, options, is_scratch, std::ref(barrier)));
   MediaCosts total = results.front().get();
   for (std::future<MediaCosts>& result : std::span{results}.subspan(1)) {
     const MediaCosts costs = result.get();
@@ -239,7 +239,7 @@ MediaCosts measure_profile(const DeviceProfile& profile) {
 
 MediaCosts calibrate_disk(std::span<const DeviceOptions> shards, std::size_t shard_count,
                           const std::filesystem::path& cache_path) {
-  if (is_block_file(shards.front().path)) return measure_files(shards);
+  if (is_block_file(shards.front().path)) return measure_files(shards, /*is_scratch=*/false);
 
   const reactor::FileDescriptor lock{
       open(cache_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)};
@@ -252,7 +252,16 @@ MediaCosts calibrate_disk(std::span<const DeviceOptions> shards, std::size_t sha
     scratch_files[index].path += fmt::format(".calibration-scratch-{}", index);
     scratch_files[index].size_limit_bytes = kScratchBytes;
   }
-  const MediaCosts costs = measure_files(scratch_files);
+  const std::filesystem::path& store_path = shards.front().path;
+  std::error_code error;
+  const bool has_store = file_size(store_path, error) >= kScratchBytes && !error;
+  // A store may have grown to fill its file system.
+  if (has_store && space(store_path).available < (scratch_files.size() + 1) * kScratchBytes) {
+    logging::log_warning("the file system has no space for a calibration; measuring only reads",
+                         {{"path", store_path.native()}});
+    return measure_files(shards.first(1), /*is_scratch=*/false);
+  }
+  const MediaCosts costs = measure_files(scratch_files, /*is_scratch=*/true);
   save_costs(cache_path, costs);
   return costs;
 }

@@ -23,7 +23,8 @@ MediaCosts measure_profile(const DeviceProfile& profile);
 // Returns the costs of the whole disk that `shards` are on, with `shard_count` shards active,
 // without changing their contents. Block devices are measured with reads, and must not be open. For
 // files, the result comes from `cache_path`, or is measured on scratch files and saved there.
-// Processes that share that path measure once. Throws Error.
+// Processes that share that path measure once. Without space for that, the first shard's file is
+// measured like a block device. Throws Error.
 MediaCosts calibrate_disk(std::span<const DeviceOptions> shards, std::size_t shard_count,
                           const std::filesystem::path& cache_path);
 

@@ -12,6 +12,7 @@
 #include "common/base/geometry.h"
 #include "common/logging/log.h"
 #include "common/reactor/thread.h"
+#include "data_plane/media/file_allocation.h"
 
 namespace keel::media {
 namespace {
@@ -30,6 +31,8 @@ GrowingDevice::GrowingDevice(const DeviceOptions& options, int open_flags)
       size_limit_bytes_(file_.size_bytes),
       request_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   if (!request_event_.is_valid()) reactor::throw_system_error("create", "an eventfd");
+  // The holes come out of the free space. A RamDevice, which has no O_DIRECT, fills its own.
+  if ((open_flags & O_DIRECT) != 0) secure_overwrites(get_descriptor(), options.path);
   raise_size_limit();
 }
 
@@ -109,9 +112,9 @@ bool GrowingDevice::extend_file(std::uint64_t new_size_bytes, const Preparer& pr
 }
 
 void GrowingDevice::raise_size_limit() {
-  const std::uint64_t limit_bytes = options_.size_limit_bytes
-                                        ? get_size_bytes_max()
-                                        : get_size_bytes() + get_available_bytes(file_);
+  const std::uint64_t limit_bytes =
+      options_.size_limit_bytes ? get_size_bytes_max()
+                                : compute_share_bytes(file_, get_size_bytes(), options_.siblings);
   size_limit_bytes_ = std::clamp(limit_bytes, get_size_limit_bytes(), get_size_bytes_max());
 }
 

@@ -10,6 +10,9 @@ constexpr Duration kFullReportLifetime = 10ms;
 // A store frees a trim's blocks with its next checkpoint, which starts within a second. A write
 // that follows the trim waits for that.
 constexpr Duration kTrimReclaimTimeout = 1500ms;
+// A write waits this long for a full witness while no replica is catching up, which covers the
+// restart of a node.
+constexpr Duration kFullWitnessTimeout = 30s;
 
 }  // namespace
 
@@ -62,6 +65,7 @@ bool WritePath::start_next() {
 
   const Sequence previous_sequence =
       unsettled_.empty() ? group_.get_settled_through() : unsettled_.back().write.extent.sequence;
+  if (extent.kind == ExtentKind::kData) witness_wait_start_ = kNever;
   extent.sequence = last_assigned_ = get_successor(last_assigned_);
   operation.send_time = group_.get_time();
   unsettled_.push_back(take_front(queued_));
@@ -107,7 +111,11 @@ bool WritePath::handle_full_member(MemberLink& link) {
   if (is_witness && excluded.is_full && excluded.is_available()) {
     return handle_full_member(excluded);
   }
-  if (is_witness || link.is_reclaiming() ||
+  if (is_witness) witness_wait_start_ = std::min(witness_wait_start_, group_.get_time());
+  const bool awaits_rejoin =
+      is_witness && (recovery_.get_forward_target() != nullptr ||
+                     group_.get_time() - witness_wait_start_ < kFullWitnessTimeout);
+  if (awaits_rejoin || link.is_reclaiming() ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
     group_.schedule_step(expiry_time);
     return promote_trim();
@@ -157,6 +165,7 @@ Sequence WritePath::find_unacknowledged_sequence() const {
 // acknowledged.
 void WritePath::begin_view() {
   stored_through_ = {};
+  if (group_.get_pair().is_clean()) witness_wait_start_ = kNever;
   if (!std::exchange(has_refusal_, false)) return;
   const Sequence unacknowledged_sequence = find_unacknowledged_sequence();
   while (!unsettled_.empty()) {

@@ -78,6 +78,7 @@ class WritePath {
   std::array<Sequence, wire::kSlotCount> stored_through_{};
   TimePoint first_write_time_ = kNever;
   TimePoint last_trim_time_;
+  TimePoint witness_wait_start_ = kNever;  // A full witness has stopped all data since.
   std::list<AdoptedWrite> adopted_;
 };
 

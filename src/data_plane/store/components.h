@@ -13,10 +13,12 @@ namespace keel::store {
 // The parts and the state of one store, which recovery fills and checkpoints save.
 struct Components {
   Components(io::Device& device, BufferPool& pool, const StoreOptions& options)
-      : buffer_pool(pool),
+      : omits_empty_trims(options.omits_empty_trims),
+        buffer_pool(pool),
         io_queue(device, failure_latch, options.read_error_timeout),
         cache(io_queue, pool, failure_latch, options.map_cache_bytes) {}
 
+  const bool omits_empty_trims;
   BufferPool& buffer_pool;
   FailureLatch failure_latch;
   IoQueue io_queue;

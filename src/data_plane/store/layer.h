@@ -59,6 +59,8 @@ class Layer {
   // No map page tells whether a block below it is lost, so this is never cleared. A fork inherits
   // it with its base's tree.
   bool may_have_lost_blocks = false;
+  // The versions above it in the deltas came from the tail, and so after all earlier writes.
+  Sequence merged_through{};
 
  private:
   std::uint64_t count_delta_blocks() const;

@@ -258,6 +258,7 @@ void Member::apply_write(RecordType type, const StoredWrite& write, Sequence lay
   } else {
     Layer& target = layers_.select_layer(layer);
     dirtied_page_count_ += target.add_write(write, type == RecordType::kRepair);
+    target.merged_through = std::max(target.merged_through, write.extent.sequence);
     target.update_page_demand();
     if (type != RecordType::kRepair) return;
     target.has_repairs = true;

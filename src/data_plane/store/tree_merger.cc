@@ -29,6 +29,9 @@ Task TreeMerger::merge_member(Bucket& bucket, std::size_t member_index) {
   member_index_ = member_index;
   volume_id_ = member.get_record().volume_id;
   image_ = member.get_image();
+  omits_empty_trims_ = store_.omits_empty_trims &&
+                       member.get_record().role == MemberRole::kReplica &&
+                       store_.allocator.get_usage().free_block_count == 0;
 
   for (const auto& layer : image_->deleted_layers) {
     if (layer->has_forks()) co_await merge_layer(*layer, image_->dropped_through);
@@ -104,7 +107,24 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
     }
   }
   const bool has_block = delta_->find_next_block_key(first_key) < end_key;
+  if (has_trim && !has_block && can_omit_trims(subtree, first_key, end_key)) return false;
   return has_block || has_trim || (image_->has_new_drop && subtree.entry.has_address());
+}
+
+// The ends of a large trim need not take pages from the reserve if they change no block. Every
+// earlier write to them is then below another trim, which a stale replica copies instead. That does
+// not hold for a witness or for a trim from a sync, which may have missed those writes.
+bool TreeMerger::can_omit_trims(const Subtree& subtree, Key first_key, Key end_key) const {
+  if (!omits_empty_trims_ || subtree.entry.has_address() || subtree.entry.is_lost()) return false;
+  const auto& trims = delta_->get_trims();
+  for (auto trim = trims.upper_bound(first_key);
+       trim != trims.end() && trim->second.first_key < end_key; ++trim) {
+    if (trim->second.entry.sequence <= layer_->merged_through ||
+        trim->first - trim->second.first_key < kLeafEntryCount) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page) {

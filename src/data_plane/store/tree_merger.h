@@ -28,6 +28,7 @@ class TreeMerger {
   Task raise_root(Subtree& root, unsigned level);
 
   bool prune(Subtree& subtree, Key first_key);
+  bool can_omit_trims(const Subtree& subtree, Key first_key, Key end_key) const;
   // Sets `page` to the children of `subtree`, with references of its own. `old_page` pins the page
   // of `subtree`, if it has one. If no other tree shared that page, the caller must free or keep
   // it.
@@ -61,6 +62,7 @@ class TreeMerger {
   Bucket* bucket_ = nullptr;
   std::size_t member_index_ = 0;
   VolumeId volume_id_{};
+  bool omits_empty_trims_ = false;
   Member::Image* image_ = nullptr;
   // Of the layer that is being merged.
   Layer* layer_ = nullptr;

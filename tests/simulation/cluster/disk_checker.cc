@@ -10,6 +10,11 @@ namespace keel::simulation {
 constexpr std::uint32_t kBlockRegisterCount = RegisterLayout::kBlockRegisterCount;
 constexpr ContentId kGarbage{UINT64_MAX};  // No write has it.
 
+// A full store does not record a large trim of blocks that are already zero.
+static bool may_omit_trim(const TrackedVolume& volume, const BlockCopy& version) {
+  return volume.may_run_out_of_space && version.state == BlockState::kZero;
+}
+
 void DiskChecker::check_two_copies(const TrackedVolume& volume,
                                    const HistoryChecker::Operation& write) {
   // The disks are recovered on demand, so those of the first block's members come first.
@@ -112,7 +117,7 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
              address.stripe_block < extent.get_end_block();
     };
     const bool has_valid_sequences =
-        copies[0].sequence == copies[1].sequence ||
+        copies[0].sequence == copies[1].sequence || may_omit_trim(volume, copies[0]) ||
         std::ranges::any_of(cluster_.get_context().repaired_extents, has_raised_sequence);
     if (!has_valid_sequences || std::tie(copies[0].state, copies[0].ciphertext) !=
                                     std::tie(copies[1].state, copies[1].ciphertext)) {
@@ -205,6 +210,8 @@ std::array<std::byte, kBlockBytes> DiskChecker::decrypt_block(const TrackedVolum
 }
 
 bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
+  if (block.write.is_trim && !version.is_in_tail && may_omit_trim(block.volume, version))
+    return true;
   if (get_epoch(version.sequence) < block.write.order.lease_epoch) return false;
   const RegisterLayout& layout = block.volume.layout;
   const std::uint64_t volume_block = layout.get_volume_block(block.registers.first);

@@ -1,4 +1,4 @@
-// Syncs and reads whose only source has many corrupt blocks, or a device that hangs.
+// Requests and syncs whose only source has corrupt blocks, or a device that hangs.
 
 #include <gtest/gtest.h>
 
@@ -40,6 +40,25 @@ TEST_F(ManyCorruptBlocksTest, ReadFailsAndTheIntactBlocksRegainTheirRedundancy) 
   EXPECT_EQ(client_.requests.back().code, StatusCode::kCorrupt);
   cluster_.kill_node(0);
   EXPECT_TRUE(is_filled(client_.run(Operation::kRead, kCorruptBytes, kChunkBytes).bytes, 2));
+}
+
+TEST(CorruptLastBlockTest, WriteOrTrimOfAllItsSectorsClearsTheError) {
+  TestCluster cluster;
+  wire::Lease lease = TestCluster::make_lease(1);
+  const std::uint64_t offset = lease.size_bytes - kBlockBytes;
+  lease.size_bytes = offset + 1024;
+  TestClient client{cluster, lease};
+  for (const Operation operation : {Operation::kWrite, Operation::kTrim}) {
+    client.run(Operation::kWrite, offset, 1024, 1);
+    for (simulation::DiskImage& image : cluster.images) {
+      for (const std::uint64_t block : image.list_written_blocks())
+        if (image.has_dense_data(block)) image.flip_bit(block, to_integer(operation));
+    }
+    EXPECT_EQ(client.run(operation, offset, 512, 2).code, StatusCode::kCorrupt);
+    EXPECT_EQ(client.run(operation, offset, 1024, 2).code, StatusCode::kOk);
+    EXPECT_TRUE(is_filled(client.run(Operation::kRead, offset, 1024, 9).bytes,
+                          operation == Operation::kWrite ? 2 : 0));
+  }
 }
 
 // Node 1 has the second replica of each stripe, and `node_index` the other two members.

@@ -66,10 +66,36 @@ TEST(FullStoreTest, ScatteredTrimsFailWithoutAFailoverAndLeaveRoomForALargeOne) 
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
 }
 
+// Adds map pages to another member of each replica's store, as a sync of scattered trims does.
+void use_up_trim_reserves(TestCluster& cluster) {
+  for (const std::uint32_t index : {0, 1}) {
+    store::Store& store = *cluster.get_node(index).store;
+    if (store.get_usage().capacity_block_count > 16 * kMiB / kBlockBytes) continue;
+    store::MemberStore& member = store.create_member({.member_id = MemberId{1 << 20}});
+    std::uint64_t block = 0;
+    for (int count = 0; count < 8; ++count) {
+      while (member.merge({{Sequence{1}, block += 256, 1, ExtentKind::kTrim}})) continue;
+      store.request_commit();
+      cluster.loop.run_for(2s);
+    }
+  }
+}
+
+TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceLeaveTheReserveForATrimOfData) {
+  TestCluster cluster{16 << 20};
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  const std::uint64_t end_offset = fill_store(client);
+  for (std::uint64_t length = 4; length < 8; ++length)
+    EXPECT_EQ(trim_unwritten_space(cluster, client, length * kMiB), 0);
+  EXPECT_EQ(client.run(Operation::kTrim, 0, end_offset).code, StatusCode::kOk);
+  EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
+}
+
 TEST(FullStoreTest, LargeTrimsFailWithoutAFailoverOnceTheReserveIsUsed) {
   TestCluster cluster{16 << 20};
   TestClient client{cluster, TestCluster::make_lease(1)};
   fill_store(client);
+  use_up_trim_reserves(cluster);
   unsigned failed_count = 0;
   for (std::uint64_t length = 4; length < 8; ++length) {
     failed_count += trim_unwritten_space(cluster, client, length * kMiB);
@@ -134,6 +160,22 @@ TEST(FullStoreTest, ReadsAndTrimsOvertakeWritesThatWaitForAFullWitnessUnlessThey
   client.wait_for_requests();
   EXPECT_EQ(last_write.code, StatusCode::kOk);
   EXPECT_TRUE(is_filled(overlapping_read.bytes, 2));
+}
+
+TEST(FullStoreTest, AWriteFailsIfTheWitnessStaysFullWhileTheReplicaIsDown) {
+  TestCluster cluster;
+  install_small_disk(cluster, wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.kill_node(1);
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
+  cluster.loop.run_for(25s);
+  EXPECT_FALSE(client.requests.back().code);
+  client.wait_for_requests();
+  EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+
+  cluster.start_node(1);
+  client.wait_until_clean();
+  EXPECT_EQ(client.run(Operation::kWrite, 0, 24 * kMiB, 2).code, StatusCode::kOk);
 }
 
 TEST(FullStoreTest, AWriteFailsIfTheWitnessAndTheStaleReplicaAreBothFull) {
@@ -208,8 +250,7 @@ class AdoptedTailTest : public testing::Test {
 
     TestClient neighbor{cluster_, TestCluster::make_lease(1, {}, LeaseEpoch{1}, VolumeId{2})};
     fill_store(neighbor);
-    for (std::uint64_t length = 4; length < 8; ++length)
-      trim_unwritten_space(cluster_, neighbor, length * kMiB);
+    use_up_trim_reserves(cluster_);
   }
 
   TestClient take_over() {

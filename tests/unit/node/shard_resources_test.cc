@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "node/shard_device.h"
 #include "support/temporary_directory.h"
 
 namespace keel::node {
@@ -28,7 +29,8 @@ TEST_F(ShardResourcesTest, ShardsSplitTheirDiskAndItsFreeSpace) {
   const ShardResources resources = get_resources();
   EXPECT_EQ(resources.cost_model.get_capacity_iops(), 500);
   EXPECT_EQ(resources.cost_model.saturation_cost, 2ms);
-  EXPECT_LE(resources.device_options.size_limit_bytes.value(),
+  reactor::Reactor reactor;
+  EXPECT_LE(open_device(reactor, node_, resources.device_options)->get_size_limit_bytes(),
             space(directory_.get_path()).capacity / 2);
   EXPECT_GT(resources.cost_model.cpu_write.get_cost(16),
             resources.cost_model.cpu_write.get_cost(1));

@@ -59,7 +59,9 @@ DiskImage draw_image(Random& random) {
 StoreOptions draw_options(Random& random) {
   return {.new_store_id = StoreId{random.draw() | 1},
           .log_bytes = random.draw_from<std::uint64_t>({4, 16, 128}) * kBlockBytes,
-          .map_cache_bytes = random.draw_from<std::uint64_t>({1, 8, 1024}) * kBlockBytes};
+          .map_cache_bytes = random.draw_from<std::uint64_t>({1, 8, 1024}) * kBlockBytes,
+          // The reference cannot predict which sequences a checkpoint would omit.
+          .omits_empty_trims = false};
 }
 
 class ModelRun {
