@@ -71,6 +71,13 @@ def test_libnbd_sees_the_same_data_as_the_unix_socket(shared_cluster):
     disk.verify_volume()
 
 
+def test_only_snapshots_offer_multi_conn(shared_cluster):
+    assert not CheckedDisk(TcpExport(shared_cluster, "single").uri).handle.can_multi_conn()
+    shared_cluster.run_keel("snapshot", "create", "single", "first")
+    snapshot_uri = shared_cluster.attach_volume("single@first", "--tcp")
+    assert CheckedDisk(snapshot_uri).handle.can_multi_conn()
+
+
 @pytest.mark.parametrize("version", ["1.2", "1.3"])
 def test_qemu_writes_and_reads(export, tmp_path, version):
     shutil.copy(export.key_path, tmp_path / "keys.psk")

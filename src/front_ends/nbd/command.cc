@@ -11,9 +11,8 @@ namespace {
 // for the rest of its range.
 constexpr std::size_t kBlockStatusPayloadBytes = 16 << 10;
 
-// The source of the writes that fill a range with allocated zeros. It is never modified, so its
-// pages stay mapped to the kernel's zero page.
-std::array<std::byte, 4 << 20> zero_source;
+// The source of the writes that fill a range with allocated zeros. It is never modified.
+std::array<std::byte, kBlockBytes> zero_block;
 
 constexpr CommandError kFencedError{
     ErrorValue::kIo, "the volume's lease has moved to another holder; attach the volume again"};
@@ -106,8 +105,7 @@ std::optional<CommandError> validate_request(const RequestHeader& header,
   if (header.get_type() == CommandType::kBlockStatus && extensions.context_ids.empty()) {
     return CommandError{ErrorValue::kInvalid, "no metadata context was selected"};
   }
-  if (const Operation operation = get_operation(header);
-      (operation == Operation::kWrite || operation == Operation::kTrim) && volume.is_read_only()) {
+  if (changes_data(header) && volume.is_read_only()) {
     return CommandError{ErrorValue::kPermission, "a snapshot is read-only; clone it to write"};
   }
   const std::uint64_t size_bytes = volume.is_size_current() ? volume.get_size_bytes() : UINT64_MAX;
@@ -117,6 +115,11 @@ std::optional<CommandError> validate_request(const RequestHeader& header,
   }
   if (volume.is_fenced()) return kFencedError;
   return std::nullopt;
+}
+
+bool changes_data(const RequestHeader& header) {
+  const Operation operation = get_operation(header);
+  return operation == Operation::kWrite || operation == Operation::kTrim;
 }
 
 std::size_t get_payload_bytes(const RequestHeader& header) {
@@ -140,7 +143,7 @@ Command::Command(const RequestHeader& header, Payload payload, const Extensions&
     base_snapshot_id = extensions.context_ids.front();
   }
   if (is_zero_fill(header)) {
-    data = zero_source.data();
+    data = zero_block.data();
     advance_zero_fill();
   } else {
     data = get_payload().data();
@@ -156,9 +159,20 @@ std::optional<CommandError> Command::validate_again(const Volume& volume) const 
   return validate_request(header_, extensions_, volume);
 }
 
+bool Command::is_last_piece() const {
+  return offset_bytes + length_bytes == header_.offset_bytes + header_.length_bytes;
+}
+
+MutableBytes Command::get_data(std::uint64_t data_offset_bytes) const {
+  return is_zero_fill(header_) ? zero_block : Request::get_data(data_offset_bytes);
+}
+
 void Command::on_completion(Status status) {
   if (!status.is_ok()) return fail(translate_error(status.code));
-  if (is_zero_fill(header_) && advance_zero_fill()) return observer_.on_resubmission(*this);
+  if (!is_last_piece()) {
+    advance_zero_fill();
+    return observer_.on_resubmission(*this);
+  }
   if (operation != Operation::kBlockStatus) {
     encode_success();
   } else if (advance_block_status()) {
@@ -183,12 +197,13 @@ void Command::consume_reply(std::size_t byte_count) {
   part = part.subspan(byte_count);
 }
 
-// Moves the Request to the next piece of the range. Returns false if there is none.
-bool Command::advance_zero_fill() {
+// Moves the Request to the next piece of the range. No block is in two pieces.
+void Command::advance_zero_fill() {
   offset_bytes += length_bytes;
   const std::uint64_t remaining_bytes = header_.offset_bytes + header_.length_bytes - offset_bytes;
-  length_bytes = std::min<std::uint64_t>(remaining_bytes, zero_source.size());
-  return length_bytes > 0;
+  length_bytes = remaining_bytes <= kTransferBytesMax
+                     ? remaining_bytes
+                     : kTransferBytesMax - offset_bytes % kBlockBytes;
 }
 
 void Command::encode_success() {

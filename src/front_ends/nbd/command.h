@@ -21,6 +21,9 @@ struct CommandError {
 std::optional<CommandError> validate_request(const RequestHeader& header,
                                              const Extensions& extensions, const Volume& volume);
 
+// Whether `header` is that of a write, a trim or a zeroing.
+bool changes_data(const RequestHeader& header);
+
 // Returns the size of the Payload that a valid request needs.
 std::size_t get_payload_bytes(const RequestHeader& header);
 
@@ -48,6 +51,10 @@ class Command : public Request, public ListNode<> {
   // For a command that has waited, during which the volume's size may have become current.
   std::optional<CommandError> validate_again(const Volume& volume) const;
 
+  // False while a zero fill above kTransferBytesMax has further Requests.
+  bool is_last_piece() const;
+
+  MutableBytes get_data(std::uint64_t data_offset_bytes) const override;
   void on_completion(Status status) override;
   void fail(const CommandError& error);
 
@@ -58,7 +65,7 @@ class Command : public Request, public ListNode<> {
   void consume_reply(std::size_t byte_count);
 
  private:
-  bool advance_zero_fill();
+  void advance_zero_fill();
   void encode_success();
   bool advance_block_status();
   void append_block_status_chunk(bool is_last);

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "common/logging/log.h"
+
 namespace keel::nbd {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr std::size_t kSystemCallCostBytes = 4 << 10;
 
 // From this size, a system call of its own is cheaper than a copy through the buffers.
 constexpr std::size_t kDirectTransferBytesMin = 32 << 10;
+
+constexpr CommandError kStaleReadError{
+    ErrorValue::kIo, "a TCP client has changed data that this connection had read; read it again"};
 
 }  // namespace
 
@@ -55,7 +60,7 @@ void Connection::close() {
 }
 
 void Connection::resume_handshake() {
-  if (negotiation_.get_state() != Negotiation::State::kSucceeded) wake();
+  if (!is_negotiated()) wake();
 }
 
 bool Connection::is_finished() const {
@@ -76,6 +81,25 @@ bool Connection::may_submit() {
   return true;
 }
 
+void Connection::on_submission(const Command& command) {
+  context_.writer_exclusion.record_submission(*this, command);
+}
+
+bool Connection::is_negotiated() const {
+  return negotiation_.get_state() == Negotiation::State::kSucceeded;
+}
+
+void Connection::on_replacement() {
+  log_exclusion();
+  close();
+}
+
+void Connection::log_exclusion() const {
+  if (has_hung_up()) return;
+  logging::log_warning("closed an NBD connection over TCP, because another connection has written",
+                       {{"volume", context_.name}});
+}
+
 void Connection::on_readable() {
   is_readable_ = true;
   wake();
@@ -87,6 +111,7 @@ void Connection::on_writable() {
 }
 
 void Connection::on_reply(Command& command) {
+  if (incomplete_zero_fill_ == &command) incomplete_zero_fill_ = nullptr;
   if (socket_ == nullptr) {
     destroy_command(command);
     return wake();
@@ -99,7 +124,11 @@ void Connection::on_reply(Command& command) {
                                                                    : command.get_payload().size());
 }
 
-void Connection::on_resubmission(Command& command) { context_.flow_control.submit(*this, command); }
+void Connection::on_resubmission(Command& command) {
+  if (incomplete_zero_fill_ == &command && command.is_last_piece()) incomplete_zero_fill_ = nullptr;
+  context_.flow_control.submit(*this, command);
+  wake();  // The completion may also have ended a busy period of the volume.
+}
 
 std::size_t Connection::receive_slice(std::size_t slice_bytes) {
   is_readable_ = false;
@@ -127,7 +156,7 @@ std::size_t Connection::parse_input(std::size_t slice_bytes) {
   for (; cost < slice_bytes; cost += kMessageCostBytes) {
     if (incoming_write_.command != nullptr) {
       input_state_ = parse_write_payload();
-    } else if (negotiation_.get_state() == Negotiation::State::kSucceeded) {
+    } else if (is_negotiated()) {
       input_state_ = parse_request();
     } else {
       input_state_ = parse_handshake();
@@ -141,12 +170,15 @@ Connection::InputState Connection::parse_handshake() {
   if (has_output() || !context_.volume.is_size_recorded()) return InputState::kBlocked;
   if (!negotiation_.consume_message(input_)) return InputState::kIncomplete;
   copy_handshake_output();
-  if (negotiation_.get_state() == Negotiation::State::kSucceeded) negotiation_timer_.cancel();
+  if (negotiation_.is_relayed() && !context_.volume.is_read_only())
+    context_.writer_exclusion.add_relayed_member(*this);
+  if (is_negotiated()) negotiation_timer_.cancel();
   return negotiation_.get_state() == Negotiation::State::kEnded ? InputState::kEnded
                                                                 : InputState::kRunnable;
 }
 
 Connection::InputState Connection::parse_request() {
+  if (incomplete_zero_fill_ != nullptr) return InputState::kBlocked;
   Bytes remainder = input_;
   const auto header = take_object<RequestHeader>(remainder);
   if (!header) return InputState::kIncomplete;
@@ -155,7 +187,16 @@ Connection::InputState Connection::parse_request() {
     return InputState::kEnded;
   }
   const Extensions& extensions = negotiation_.get_extensions();
-  const auto error = validate_request(*header, extensions, context_.volume);
+  auto error = validate_request(*header, extensions, context_.volume);
+  if (!error && changes_data(*header)) {
+    const auto admission = context_.writer_exclusion.admit_write(*this);
+    if (admission == WriterExclusion::Admission::kStaleRead) error = kStaleReadError;
+    if (admission == WriterExclusion::Admission::kExcluded) {
+      log_exclusion();
+      end_input();
+      return InputState::kEnded;
+    }
+  }
   const std::size_t payload_bytes = error ? 0 : get_payload_bytes(*header);
   if (!context_.flow_control.try_reserve(*this, payload_bytes)) return InputState::kBlocked;
 
@@ -189,6 +230,7 @@ void Connection::start_command(Command& command, const std::optional<CommandErro
   if (error) {
     command.fail(*error);
   } else if (command.needs_submission()) {
+    if (!command.is_last_piece()) incomplete_zero_fill_ = &command;
     context_.flow_control.submit(*this, command);
   } else {
     command.on_completion({});

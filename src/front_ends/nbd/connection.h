@@ -14,6 +14,7 @@
 #include "front_ends/nbd/reply_batch.h"
 #include "front_ends/nbd/reply_gate.h"
 #include "front_ends/nbd/server.h"
+#include "front_ends/nbd/writer_exclusion.h"
 
 namespace keel::nbd {
 
@@ -27,6 +28,7 @@ struct ExportContext {
   Volume& volume;
   FlowControl flow_control{server, volume};
   ReplyGate reply_gate{server.get_timers()};
+  WriterExclusion writer_exclusion;
   ObjectPool<Command> commands;
   IntrusiveList<Connection, Connection> ready_connections;
   // The connection that was found alive after the last input of any other. It is only compared.
@@ -39,6 +41,7 @@ struct ExportContext {
 class Connection : public ListNode<Connection>,
                    private FlowControl::Account,
                    private ReplyGate::Waiter,
+                   private WriterExclusion::Member,
                    private io::SocketObserver,
                    private CommandObserver {
  public:
@@ -64,7 +67,7 @@ class Connection : public ListNode<Connection>,
   enum class InputState : std::uint8_t {
     kRunnable,    // The buffered input may allow progress.
     kIncomplete,  // Needs bytes from the socket.
-    kBlocked,     // Needs the output to drain, or FlowControl's permission.
+    kBlocked,     // Needs the output to drain, FlowControl's permission, or the end of a zero fill.
     kEnded,
   };
 
@@ -78,6 +81,10 @@ class Connection : public ListNode<Connection>,
   void wake() override;
   bool may_submit() override;
   void reset_verification() override { context_.verified_connection = nullptr; }
+  void on_submission(const Command& command) override;
+  bool is_negotiated() const override;
+  bool has_hung_up() const override { return socket_ == nullptr || socket_->has_hung_up(); }
+  void on_replacement() override;
   void on_readable() override;
   void on_writable() override;
   void on_reply(Command& command) override;
@@ -101,6 +108,7 @@ class Connection : public ListNode<Connection>,
   bool has_output() const { return !output_.empty() || !replies_.empty(); }
   bool can_send();
 
+  void log_exclusion() const;
   void destroy_command(Command& command);
 
   ExportContext& context_;
@@ -114,6 +122,8 @@ class Connection : public ListNode<Connection>,
   bool has_read_interest_ = true;
   Bytes input_;  // The unparsed part of input_storage_.
   IncomingWrite incoming_write_;
+  // A zero fill with pieces left to submit. Later requests wait, so that they follow all of it.
+  const Command* incomplete_zero_fill_ = nullptr;
 
   bool is_writable_ = true;
   TimePoint blocked_time_ = kNever;  // When the last send found the socket full.

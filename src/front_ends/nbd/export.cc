@@ -1,5 +1,6 @@
 #include "front_ends/nbd/export.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/base/assert.h"
@@ -23,6 +24,7 @@ Export::Export(Server& server, std::string name, Volume& volume,
 void Export::set_qos(const qos::Settings& settings, Duration p99_budget) {
   VolumeExport::set_qos(settings, p99_budget);
   context_.reply_gate.set_settings(settings);
+  context_.server.schedule(*this);  // The retry delay of deferred commands is from the old caps.
 }
 
 void Export::close() {
@@ -45,12 +47,20 @@ std::size_t Export::run_slice(std::size_t slice_bytes) {
   while (cost < slice_bytes && !context_.ready_connections.empty()) {
     Connection& connection = take_front(context_.ready_connections);
     cost += connection.serve(slice_bytes);
-    if (connection.is_finished()) {
-      connections_.remove_if([&](const Connection& other) { return &other == &connection; });
-    }
+    if (connection.is_finished()) remove_connection(connection);
   }
   if (!context_.ready_connections.empty()) context_.server.schedule(*this);
   return accept_cost + cost;
+}
+
+// After close(), no client may see the end of a connection while a write of another can take
+// effect.
+void Export::remove_connection(const Connection& connection) {
+  if (listener_ != nullptr) {
+    connections_.remove_if([&](const Connection& other) { return &other == &connection; });
+  } else if (std::ranges::all_of(connections_, &Connection::is_finished)) {
+    connections_.clear();
+  }
 }
 
 void Export::on_readable() {

@@ -28,6 +28,7 @@ class Export : public VolumeExport, private io::SocketObserver {
   std::size_t run_slice(std::size_t slice_bytes) override;
   void on_readable() override;
   void accept_connection();
+  void remove_connection(const Connection& connection);
 
   ExportContext context_;
   std::unique_ptr<io::Listener> listener_;

@@ -91,7 +91,11 @@ bool FlowControl::try_submit(Account& account, Command& command) {
     schedule_retry(server_.get_timers(), retry_timer_, status);
     return false;
   }
-  if (!status.is_ok()) command.on_completion(status);
+  if (status.is_ok()) {
+    account.on_submission(command);
+  } else {
+    command.on_completion(status);
+  }
   return true;
 }
 

@@ -29,6 +29,8 @@ class FlowControl {
     virtual bool may_submit() = 0;
     // A command must wait, so the next may_submit() cannot rely on an earlier result.
     virtual void reset_verification() = 0;
+    // The volume has accepted `command`.
+    virtual void on_submission(const Command& command) = 0;
 
     bool has_commands() const { return memory_bytes_ > 0; }
 

@@ -144,6 +144,9 @@ void Negotiation::handle_option(Bytes data) {
     case Option::kListMetaContext:
     case Option::kSetMetaContext:
       return handle_meta_context(data);
+    case Option::kRelayed:
+      is_relayed_ = true;
+      return send_reply(OptionReply::kAck);
   }
   send_error(OptionReply::kErrorUnsupported, "the option is not supported");
 }
@@ -216,8 +219,8 @@ void Negotiation::handle_meta_context(Bytes data) {
 }
 
 ExportDescription Negotiation::describe_export() const {
-  std::uint16_t flags =
-      kExportHasFlags | kExportSendFlush | kExportSendFua | kExportCanMultiConn | kExportSendCache;
+  std::uint16_t flags = kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendCache;
+  if (!is_relayed_ || volume_.is_read_only()) flags |= kExportCanMultiConn;
   flags |= volume_.is_read_only() ? kExportReadOnly
                                   : kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
   if (extensions_.has_structured_replies) flags |= kExportSendDontFragment;

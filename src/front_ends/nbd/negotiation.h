@@ -36,6 +36,7 @@ class Negotiation {
   std::vector<std::byte> take_output();
 
   State get_state() const { return state_; }
+  bool is_relayed() const { return is_relayed_; }
   const Extensions& get_extensions() const { return extensions_; }
 
  private:
@@ -62,6 +63,7 @@ class Negotiation {
   State state_ = State::kExpectingFlags;
   Extensions extensions_;
   bool is_padding_omitted_ = false;
+  bool is_relayed_ = false;
   Option option_{};  // The option being answered.
   std::size_t bytes_to_skip_ = 0;
   std::vector<std::byte> output_;

@@ -50,6 +50,8 @@ enum class Option : std::uint32_t {
   kStructuredReply = 8,
   kListMetaContext = 9,
   kSetMetaContext = 10,
+  // Not in the NBD specification. The agent's gateway sends it to mark a TCP client's connection.
+  kRelayed = 0x4b45454c,
 };
 
 enum class OptionReply : std::uint32_t {

@@ -31,6 +31,8 @@ class MemoryVolume : public Volume, public io::Poller {
     if (!has_lease) return {StatusCode::kBusy, 1ms};
     KEEL_ASSERT(request.length_bytes > 0 && request.offset_bytes < bytes.size());
     KEEL_ASSERT(request.length_bytes <= bytes.size() - request.offset_bytes);
+    KEEL_ASSERT(request.data == nullptr || request.length_bytes <= kTransferBytesMax ||
+                request.operation == Operation::kBlockStatus);
     if (is_fenced()) return {StatusCode::kFenced};
     if (requests.size() >= request_count_max) return {StatusCode::kBusy, 1ms};
     requests.push_back(&request);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "unit/nbd/client_messages.h"
 #include "unit/nbd/server_fixture.h"
 
 namespace keel::nbd {
@@ -10,38 +11,6 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::SizeIs;
 using enum CommandType;
-
-constexpr std::byte kPattern{0x5a};
-
-// A write carries `length_bytes` of kPattern.
-void write_request(Channel& channel, CommandType type, std::uint64_t offset_bytes,
-                   std::uint32_t length_bytes, std::uint16_t flags = 0) {
-  channel.write_object(RequestHeader{.flags = flags,
-                                     .type = static_cast<std::uint16_t>(type),
-                                     .offset_bytes = offset_bytes,
-                                     .length_bytes = length_bytes});
-  if (type == kWrite) channel.write(std::vector(length_bytes, kPattern));
-}
-
-void write_reads(Channel& channel, std::size_t request_count, std::uint32_t length_bytes) {
-  for (std::size_t index = 0; index < request_count; ++index) {
-    write_request(channel, kRead, 0, length_bytes);
-  }
-}
-
-// Removes the output, which must be simple replies, and returns their error fields.
-std::vector<int> take_errors(Channel& channel, std::size_t read_bytes = 0) {
-  std::vector<int> errors;
-  Bytes output = channel.output;
-  while (const auto reply = take_object<SimpleReply>(output)) {
-    EXPECT_EQ(reply->magic, kSimpleReplyMagic);
-    errors.push_back(reply->error);
-    output = output.subspan(std::min(output.size(), reply->error == 0 ? read_bytes : 0));
-  }
-  EXPECT_TRUE(output.empty());
-  channel.output.clear();
-  return errors;
-}
 
 class TransmissionTest : public ServerFixture {
  protected:
@@ -216,6 +185,69 @@ TEST_F(TransmissionTest, ClosingTheExportSendsNoErrorForIncompleteRequests) {
   EXPECT_THAT(client_.output, SizeIs(0));
   EXPECT_TRUE(client_.is_server_closed());
   EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, ClosingTheExportEndsNoConnectionBeforeTheWritesOfAll) {
+  const Channel& idle_client = connect_client(disk_);
+  volume_.is_paused = true;
+  write_request(client_, kWrite, 0, 4096);
+  run_until_idle();
+  disk_.nbd_export.close();
+  run_until_idle();
+  EXPECT_FALSE(idle_client.is_server_closed());
+
+  volume_.is_paused = false;
+  run_until_idle();
+  EXPECT_TRUE(idle_client.is_server_closed());
+  EXPECT_EQ(disk_.nbd_export.get_connection_count(), 0);
+}
+
+TEST_F(TransmissionTest, ZeroFillDoesNotOverwriteALaterWrite) {
+  volume_.resize(3 * kTransferBytesMax);
+  for (const std::uint32_t length_bytes : {8 * kMebibyte, 3 * kTransferBytesMax}) {
+    write_request(client_, kWriteZeroes, 0, length_bytes, kCommandNoHole);
+    write_request(client_, kWrite, length_bytes - 4096, 4096);
+    run_until_idle();
+    EXPECT_THAT(take_errors(client_), ElementsAre(0, 0));
+    EXPECT_EQ(volume_.bytes[length_bytes - 1], kPattern);
+  }
+}
+
+// The volume paces and completes one request as a whole.
+TEST_F(TransmissionTest, ZeroFillIsSplitOnlyAboveTheTransferLimitAndBetweenBlocks) {
+  volume_.resize(2 * kTransferBytesMax);
+  volume_.is_paused = true;
+  write_request(client_, kWriteZeroes, 512, kTransferBytesMax, kCommandNoHole);
+  write_request(client_, kWriteZeroes, 512, kTransferBytesMax + 1, kCommandNoHole);
+  run_until_idle();
+  ASSERT_THAT(volume_.requests, SizeIs(2));
+  EXPECT_EQ(volume_.requests[0]->length_bytes, kTransferBytesMax);
+  EXPECT_EQ(volume_.requests[1]->length_bytes, kTransferBytesMax - 512);
+}
+
+TEST_F(TransmissionTest, CompletedPieceOfAZeroFillEndsTheRetryDelay) {
+  volume_.resize(2 * kTransferBytesMax);
+  volume_.request_count_max = 1;
+  volume_.is_paused = true;
+  write_request(client_, kWriteZeroes, 0, kTransferBytesMax + 1, kCommandNoHole);
+  run_until_idle();
+  Channel& other_client = connect_client(disk_);
+  write_request(other_client, kTrim, 0, 4096);
+  run_until_idle();
+  volume_.is_paused = false;
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_), ElementsAre(0));
+  EXPECT_THAT(take_errors(other_client), ElementsAre(0));
+}
+
+TEST_F(TransmissionTest, ChangedCapsEndTheRetryDelay) {
+  volume_.request_count_max = 0;
+  write_request(client_, kWrite, 0, 4096);
+  run_until_idle();
+  volume_.request_count_max = 1;
+  disk_.nbd_export.set_qos({}, 5ms);
+  run_until_idle();
+  EXPECT_THAT(take_errors(client_), ElementsAre(0));
 }
 
 TEST_F(TransmissionTest, SmallRequestsShareSystemCalls) {

@@ -1,5 +1,6 @@
 #include "front_ends/agent/tls/gateway.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -7,6 +8,8 @@
 
 #include "common/logging/log.h"
 #include "common/reactor/socket_setup.h"
+#include "front_ends/nbd/server.h"
+#include "keel/status.h"
 
 namespace keel::agent::tls {
 namespace {
@@ -62,9 +65,11 @@ void Gateway::add_connection(reactor::FileDescriptor socket) {
 
 void Gateway::serve_connection(Connection& connection) {
   const std::string client = reactor::get_remote_address(connection.socket.get());
+  std::optional<std::multiset<std::string>::iterator> identity_entry;
   try {
-    run_session(connection.socket.get(), context_.get(), relays_, find_access_,
+    run_session(connection.socket.get(), context_.get(), find_access_,
                 [&](const std::string& identity) {
+                  identity_entry = add_identity(identity);
                   connection.state = Connection::State::kAuthenticated;
                   logging::log_info("accepted an NBD client",
                                     {{"client", client}, {"volume_id", identity}});
@@ -77,8 +82,22 @@ void Gateway::serve_connection(Connection& connection) {
                            {{"client", client}, {"error", error.what()}});
     }
   }
+  if (identity_entry) {
+    const std::lock_guard lock(mutex_);
+    identities_.erase(*identity_entry);
+  }
   shutdown(connection.socket.get(), SHUT_RDWR);
   connection.state = Connection::State::kEnded;
+}
+
+std::multiset<std::string>::iterator Gateway::add_identity(const std::string& identity) {
+  constexpr std::size_t kCountMax = nbd::ServerOptions{}.export_connection_count_max;
+  const std::lock_guard lock(mutex_);
+  if (identities_.count(identity) >= kCountMax) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("volume {} already has {} TCP connections", identity, kCountMax));
+  }
+  return identities_.insert(identity);
 }
 
 }  // namespace keel::agent::tls

@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <list>
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "common/base/endpoint.h"
@@ -36,12 +38,16 @@ class Gateway {
   void accept_connections(const std::stop_token& stop);
   void add_connection(reactor::FileDescriptor socket);
   void serve_connection(Connection& connection);
+  // Throws Error if `identity` has all the connections that a volume may have.
+  std::multiset<std::string>::iterator add_identity(const std::string& identity);
 
   const AccessLookup find_access_;
   const security::TlsContext context_ = create_nbd_context();
   const reactor::FileDescriptor listener_;
   std::atomic<TimePoint> next_warning_time_{};
-  RelaySet relays_;
+  std::mutex mutex_;
+  // The authenticated connections of each identity. A relay can outlast its export's connection.
+  std::multiset<std::string> identities_;
   std::list<Connection> connections_;  // The oldest first. Only thread_ changes the list.
   std::jthread thread_;
 };

@@ -6,6 +6,7 @@
 #include "common/base/ids.h"
 #include "common/reactor/socket_setup.h"
 #include "front_ends/agent/tls/channel.h"
+#include "front_ends/agent/tls/relay.h"
 #include "front_ends/nbd/tls_protocol.h"
 #include "keel/status.h"
 
@@ -126,7 +127,7 @@ security::TlsContext create_nbd_context() {
   return context;
 }
 
-void run_session(int socket, SSL_CTX* context, RelaySet& relays, const AccessLookup& find_access,
+void run_session(int socket, SSL_CTX* context, const AccessLookup& find_access,
                  const std::function<void(const std::string& identity)>& on_authenticated) {
   const TimePoint deadline = BootClock::now() + kNegotiationTimeout;
   Authentication authentication{find_access};
@@ -144,9 +145,10 @@ void run_session(int socket, SSL_CTX* context, RelaySet& relays, const AccessLoo
   Channel server{export_socket.get(), deadline};
   server.read_object<nbd::Greeting>();
   server.write_bytes(get_object_bytes(flags));
+  server.write_bytes(get_object_bytes(nbd::OptionHeader{.option = to_integer(Option::kRelayed)}));
+  server.read_object<nbd::OptionReplyHeader>();
   relay_options(client, server);
-  relays.verify_clients(authentication.access->socket_path, deadline);
-  relays.run_relay(authentication.access->socket_path, client, server);
+  run_relay(client, server);
 }
 
 }  // namespace keel::agent::tls

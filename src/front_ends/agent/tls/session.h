@@ -6,7 +6,6 @@
 #include <string>
 
 #include "control_plane/security/openssl.h"
-#include "front_ends/agent/tls/relay.h"
 
 namespace keel::agent::tls {
 
@@ -25,7 +24,7 @@ security::TlsContext create_nbd_context();
 
 // Serves a TCP client in the FORCEDTLS mode of NBD, as a client of the export that its key belongs
 // to. Returns when either side closes. Throws Error if that happens before the transmission phase.
-void run_session(int socket, SSL_CTX* context, RelaySet& relays, const AccessLookup& find_access,
+void run_session(int socket, SSL_CTX* context, const AccessLookup& find_access,
                  const std::function<void(const std::string& identity)>& on_authenticated);
 
 }  // namespace keel::agent::tls

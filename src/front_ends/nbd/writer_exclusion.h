@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/base/intrusive_list.h"
+#include "keel/request.h"
+
+namespace keel::nbd {
+
+// Keeps the writes of a dead TCP client from following those of its successor. They cannot be told
+// from a live client's, so at most one TCP connection of an export writes, and only until another
+// connection does. See journal/bug-delayed-tcp-write-replaces-successor.md.
+class WriterExclusion {
+ public:
+  struct CandidateTag;
+  struct ReaderTag;
+
+  // The state of one connection.
+  class Member : public ListNode<CandidateTag>, public ListNode<ReaderTag> {
+   public:
+    virtual ~Member() = default;
+
+    virtual bool is_negotiated() const = 0;
+    virtual bool has_hung_up() const = 0;
+    // Another connection has replaced this one as the writer. It must submit nothing more.
+    virtual void on_replacement() = 0;
+
+   private:
+    friend class WriterExclusion;
+
+    struct ReadRange {
+      std::uint64_t begin_bytes = 0;
+      std::uint64_t end_bytes = 0;
+      bool is_stale = false;  // A TCP connection has changed it since.
+    };
+
+    bool is_relayed_ = false;
+    bool has_written_ = false;
+    std::vector<ReadRange> read_ranges_;  // Empty after the first write.
+  };
+
+  enum class Admission : std::uint8_t {
+    kAdmitted,
+    kExcluded,   // Another connection has started to write. The connection must end.
+    kStaleRead,  // The write may depend on data that a dead client has changed since.
+  };
+
+  // Marks `member` as a TCP connection, during its handshake.
+  void add_relayed_member(Member& member);
+  // Call it when the header of a write or trim arrives. It may be repeated.
+  Admission admit_write(Member& member);
+  // Call it when the volume has accepted `request`.
+  void record_submission(Member& member, const Request& request);
+
+ private:
+  // Further reads extend the last range.
+  static constexpr std::size_t kReadRangeCountMax = 256;
+
+  void exclude_other_members(const Member& writer);
+  void record_read(Member& member, std::uint64_t begin_bytes, std::uint64_t end_bytes);
+
+  IntrusiveList<Member, CandidateTag> candidates_;  // TCP members that may write, the oldest first.
+  IntrusiveList<Member, ReaderTag> readers_;        // Those with read_ranges_.
+};
+
+}  // namespace keel::nbd

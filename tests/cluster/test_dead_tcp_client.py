@@ -1,0 +1,87 @@
+"""The agent cannot see that a TCP client has died or stopped. Neither may harm other clients."""
+
+import contextlib
+import os
+import select
+import socket
+import threading
+
+import nbd
+import pytest
+
+from checked_disk import BLOCK_BYTES, CheckedDisk
+from harness import KIB, MIB, TIMEOUT_SECONDS, wait_until
+from test_nbd_tls import TcpExport
+
+VOLUME_CONNECTION_COUNT_MAX = 128
+
+
+class PausingProxy:
+    """Forwards one TCP connection while is_forwarding is set."""
+
+    def __init__(self, target_address):
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.port = self.listener.getsockname()[1]
+        self.is_forwarding = threading.Event()
+        self.is_forwarding.set()
+        threading.Thread(target=self.forward_bytes, args=(target_address,), daemon=True).start()
+
+    def forward_bytes(self, target_address):
+        with (self.listener, self.listener.accept()[0] as client,
+              socket.create_connection(target_address) as server, contextlib.suppress(OSError)):
+            while True:
+                source = select.select([client, server], [], [])[0][0]
+                self.is_forwarding.wait(TIMEOUT_SECONDS)
+                if not (data := source.recv(MIB)):
+                    return
+                (server if source is client else client).sendall(data)
+
+
+@pytest.mark.parametrize("successor_kind", ["new_tcp", "open_tcp", "unix"])
+def test_delayed_write_does_not_replace_the_successors(shared_cluster, successor_kind):
+    export = TcpExport(shared_cluster, successor_kind)
+    uri = shared_cluster.attach_volume(successor_kind) if successor_kind == "unix" else export.uri
+    successor = CheckedDisk(uri)
+    proxy = PausingProxy(export.address)
+    dead_client = CheckedDisk(export.uri.replace(f":{export.address[1]}/", f":{proxy.port}/"))
+    proxy.is_forwarding.clear()
+    cookie = dead_client.handle.aio_pwrite(bytearray(b"A" * BLOCK_BYTES), 0)
+    if successor_kind == "new_tcp":
+        successor.connect(uri)
+    successor.write_range(0, BLOCK_BYTES)
+    proxy.is_forwarding.set()
+    with pytest.raises(nbd.Error):
+        dead_client.wait_for_request(cookie)
+    successor.verify_volume()
+
+
+def connect_with_small_window(export):
+    connection = socket.socket()
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 * KIB)
+    connection.connect(export.address)
+    handle = nbd.NBD()
+    handle.set_tls(nbd.TLS_REQUIRE)
+    handle.set_tls_username(export.identity)
+    handle.set_tls_psk_file(str(export.key_path))
+    handle.connect_socket(connection.detach())
+    return handle
+
+
+def test_clients_that_read_no_reply_are_limited_and_end_with_the_detach(cluster):
+    export = TcpExport(cluster, "data")
+    task_path = f"/proc/{cluster.get_processes()['agent']['pid']}/task"
+    # A relay is one thread. The margin is for the agent's other threads.
+    thread_count_max = len(os.listdir(task_path)) + 16
+    handles = [connect_with_small_window(export) for _ in range(VOLUME_CONNECTION_COUNT_MAX)]
+    for handle in handles:
+        handle.aio_pread(nbd.Buffer(256 * KIB), 0)
+    for handle in handles:
+        assert select.select([handle.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
+    with pytest.raises(nbd.Error):
+        connect_with_small_window(export)
+    log_path = cluster.directory / "agent/log"
+    wait_until(lambda: "already has 128 TCP connections" in log_path.read_text(), "the warning")
+    cluster.detach_volume("data", "--force")
+    wait_until(lambda: len(os.listdir(task_path)) <= thread_count_max, "the end of the relays")
