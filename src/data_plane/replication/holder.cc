@@ -444,7 +444,7 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
       repair_.handle_reply(frame);
       return request_step();
     case MessageType::kForward:
-      return;  // A forwarded write only shortens the next sync, so its failure does not matter.
+      return recovery_.handle_forward_reply(link, header);
     default:
       if (header.view_id != group_.get_view_id() || handle_view_reply(link, frame)) return;
       group_.penalize_link(link);

@@ -115,6 +115,7 @@ bool Recovery::continue_sync(MemberLink& target, std::uint32_t source_slot) {
   } else {
     start_time_ = {};
     target_ = &target;
+    forwards_.restart(group_.get_settled_through());
     start_next_sync(source_slot);
   }
   return false;
@@ -130,6 +131,7 @@ void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uin
   const MemberId source_id = group_.get_link(source_slot).member_id;
   if (std::exchange(source_id_, source_id) != source_id) corrupt_block_ = wire::kNoBlock;
   wire::PullRequest request = repair_.make_pull_request(target, source_slot);
+  if (&target == target_) request.forwarded_range = forwards_.get_stored_range();
   if (repair_.is_exhausted(corruption_round_)) {
     request.lost_block = corrupt_block_;
     request.lost_corruption_id = corruption_id_;
@@ -137,6 +139,22 @@ void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uin
   group_.send_request(
       target, {.type = wire::MessageType::kSync, .flags = flags, .request_id = ++sync_request_id_},
       {get_object_bytes(request)});
+}
+
+void Recovery::forward_write(const Write& write, Sequence snapshots_through) {
+  if (target_ == nullptr) return;
+  const Sequence sequence = write.extent.sequence;
+  if (write.extent.kind == ExtentKind::kSnapshot) return forwards_.restart(sequence);
+  forwards_.record_request(sequence);
+  group_.send_write(*target_,
+                    {.type = wire::MessageType::kForward, .request_id = to_integer(sequence)},
+                    write, snapshots_through);
+}
+
+// The next sync copies a write that was refused.
+void Recovery::handle_forward_reply(const MemberLink& link, const wire::FrameHeader& header) {
+  if (&link == target_)
+    forwards_.record_reply(Sequence{header.request_id}, header.result == wire::Result::kOk);
 }
 
 bool Recovery::handle_sync_reply(const wire::Frame& frame) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "data_plane/replication/block_repair.h"
+#include "data_plane/replication/forward_tracker.h"
 #include "data_plane/replication/stripe_group.h"
 
 namespace keel::replication {
@@ -29,6 +30,9 @@ class Recovery {
 
   // Returns the member that receives each write once it is settled, or null.
   MemberLink* get_forward_target() const { return target_; }
+  // Call it for each write once it is settled. `snapshots_through` is at least the last marker.
+  void forward_write(const Write& write, Sequence snapshots_through);
+  void handle_forward_reply(const MemberLink& link, const wire::FrameHeader& header);
 
  private:
   std::optional<Pair> rejoin_during_swap();
@@ -45,6 +49,7 @@ class Recovery {
   BlockRepair& repair_;
 
   MemberLink* target_ = nullptr;
+  ForwardTracker forwards_;  // Of target_.
   bool is_syncing_ = false;
   std::uint64_t sync_request_id_ = 0;
   std::uint32_t source_slot_ = 0;

@@ -198,12 +198,9 @@ void WritePath::acknowledge_writes(MemberId reply_member_id, qos::Phase phase,
     group_.settle_write(operation.write.extent.sequence);
     bypass_.record_settled_write(operation.write);
     has_trimmed |= operation.write.extent.kind == ExtentKind::kTrim;
-    if (operation.write.extent.kind == ExtentKind::kSnapshot) {
+    if (operation.write.extent.kind == ExtentKind::kSnapshot)
       snapshots_through_ = group_.get_settled_through();
-    } else if (MemberLink* const target = recovery_.get_forward_target()) {
-      group_.send_write(*target, {.type = wire::MessageType::kForward}, operation.write,
-                        snapshots_through_);
-    }
+    recovery_.forward_write(operation.write, snapshots_through_);
     operation.reply_member_id = reply_member_id;
     operation.shard_times = shard_times;
     operation.on_completion(StatusCode::kOk, phase);

@@ -108,7 +108,7 @@ void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
   transfer.state = Transfer::State::kWaiting;
   transfer.blocks.assign(blocks.begin(), blocks.end());
   transfer.body = body;
-  if ((header_.flags & wire::kFlagUrgent) != 0) return transfer.send_request();
+  if ((header_.flags & wire::kVolumeClassFlags) != 0) return transfer.send_request();
   get_context().pull_pacer.enqueue(transfer, blocks.size());
 }
 
@@ -126,7 +126,7 @@ void PullRequest::Transfer::send_request() {
 // The pull repeats the holder's header, so the source settles that far even if the holder's own
 // message to it is still on its way.
 void PullRequest::send_to_source(wire::FrameHeader header, std::initializer_list<Bytes> body) {
-  header.flags = header_.flags & wire::kFlagUrgent;
+  header.flags = header_.flags & wire::kVolumeClassFlags;
   header.view_id = header_.view_id;
   header.settled_through = header_.settled_through;
   header.delta_base = header_.delta_base;

@@ -19,8 +19,8 @@ bool is_ordered_change(MessageType type) {
 qos::Flow& Request::get_flow() const {
   const bool is_recovery = wire::is_pull(header_.type) || header_.type == MessageType::kSync ||
                            header_.type == MessageType::kRepair;
-  return is_recovery && (header_.flags & wire::kFlagUrgent) == 0 ? get_context().recovery_flow
-                                                                 : get_member().volume->flow;
+  return is_recovery && (header_.flags & wire::kVolumeClassFlags) == 0 ? get_context().recovery_flow
+                                                                       : get_member().volume->flow;
 }
 
 wire::Result Request::check_member() const {

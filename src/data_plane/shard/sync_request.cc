@@ -36,7 +36,13 @@ void SyncRequest::start(const wire::Frame& frame) {
 void SyncRequest::start_first_pass() {
   has_started_pass_ = true;
   fork_from_origin(get_context().store, get_member().get_store());
-  start_pass(get_member().get_protocol().get_state().settled_through);
+  store::MemberStore& member = get_member().get_store();
+  const auto [after_sequence, last_sequence] = body_.forwarded_range;
+  if (member.get_state().settled_through >= after_sequence &&
+      last_sequence <= header_.settled_through) {
+    member.advance(last_sequence);
+  }
+  start_pass(member.get_state().settled_through);
 }
 
 void SyncRequest::start_pass(Sequence after_sequence) {
@@ -68,6 +74,8 @@ void SyncRequest::advance() {
   if (snapshot_id_ != SnapshotId{}) {
     get_member().get_store().advance_to_snapshot(
         make_snapshot_marker(snapshot_id_, complete_through_));
+    // Within the recovery budget, the passes might never catch up with new snapshots.
+    if (complete_through_ > header_.settled_through) header_.flags |= wire::kFlagCatchUp;
     start_pass(complete_through_);
     return start_next_listing();
   }

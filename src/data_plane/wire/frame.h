@@ -68,6 +68,10 @@ inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member
 inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
 // kRenew: the holder has had an accepted view, and the member has all that it reported to it.
 inline constexpr std::uint8_t kFlagConfirm = 1U << 3;
+// A pull of writes that a new snapshot kept from being forwarded. It runs in the volume's class
+// too.
+inline constexpr std::uint8_t kFlagCatchUp = 1U << 4;
+inline constexpr std::uint8_t kVolumeClassFlags = kFlagUrgent | kFlagCatchUp;
 // Flags of replies, which also repeat kFlagCommit.
 inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
 inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.

@@ -111,6 +111,12 @@ struct ListReply {
 
 inline constexpr std::uint64_t kNoBlock = UINT64_MAX;
 
+// The writes above after_sequence, up to last_sequence.
+struct SequenceRange {
+  Sequence after_sequence{};
+  Sequence last_sequence{};
+};
+
 // kSync and kRepair.
 struct PullRequest {
   MemberId source_id{};
@@ -119,7 +125,8 @@ struct PullRequest {
   Endpoint source_endpoint;
   std::uint16_t reserved = 0;
   CorruptionId lost_corruption_id{};
-  Digest masked_ticket{};  // See mask_pull_ticket.
+  Digest masked_ticket{};           // See mask_pull_ticket.
+  SequenceRange forwarded_range{};  // kSync: the target has stored these, and none is a marker.
 };
 
 struct PullReply {

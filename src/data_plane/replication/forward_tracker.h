@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "data_plane/wire/messages.h"
+
+namespace keel::replication {
+
+// Finds the latest range of settled writes that a member has stored without a gap because they were
+// forwarded to it. Its next sync need not list them.
+class ForwardTracker {
+ public:
+  const wire::SequenceRange& get_stored_range() const { return stored_range_; }
+
+  // Every write after `settled_through` will be recorded.
+  void restart(Sequence settled_through) {
+    unanswered_.clear();
+    stored_range_ = {settled_through, settled_through};
+  }
+  void record_request(Sequence sequence) { unanswered_.push_back({sequence}); }
+  void record_reply(Sequence sequence, bool is_stored) {
+    const auto request = std::ranges::lower_bound(unanswered_, sequence, {}, &Request::sequence);
+    if (request == unanswered_.end() || request->sequence != sequence) return;
+    request->is_stored = is_stored;
+    for (; !unanswered_.empty() && unanswered_.front().is_stored; unanswered_.pop_front()) {
+      stored_range_.last_sequence = unanswered_.front().sequence;
+      if (!*unanswered_.front().is_stored)
+        stored_range_.after_sequence = stored_range_.last_sequence;
+    }
+  }
+
+ private:
+  struct Request {
+    Sequence sequence{};
+    std::optional<bool> is_stored{};
+  };
+
+  std::deque<Request> unanswered_;
+  wire::SequenceRange stored_range_;
+};
+
+}  // namespace keel::replication
