@@ -193,10 +193,17 @@ def test_overload_is_refused_or_held_back_without_an_error(
     assert report["error_count"] == 0
     assert (disk["busy_latency"]["sample_count"] > 0) == (interface == "native")
     # NBD replies accumulate in the socket of a slow generator, so a window of their arrival times
-    # says nothing about the gate. nbd_caps_test.cc checks those windows on simulated time.
+    # says nothing about the gate. The next test bounds that accumulation.
     assert disk["iops_cap_ratio"] > 0
     assert interface == "nbd" or disk["iops_cap_ratio"] <= 1.05
     assert neighbor["busy_count"] == 0 and neighbor["iops"] > 0
+
+
+def test_no_window_exceeds_the_cap_through_nbd(shared_cluster, write_scenario):
+    scenario = write_scenario(ONE_VOLUME, "limit_iops = 1000", SHORT_PHASE.replace("300ms", "2s"))
+    report = shared_cluster.query_json("bench", scenario, "--interface", "nbd")
+    # However slow the generator is, at most its depth of 32 replies waits when a window starts.
+    assert 0 < report["phases"][0]["groups"][0]["total"]["iops_cap_ratio"] <= 1.05 + 32 / 1000
 
 
 @pytest.mark.parametrize("interface", ["native", "nbd", "vhost"])

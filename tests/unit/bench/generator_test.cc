@@ -120,7 +120,7 @@ TEST_F(GeneratorTest, OpenLoopHasItsRateAndReadShareAndOmitsWarmUp) {
   EXPECT_NEAR(measurement.write_latency.get_sample_count(), 3000, 200);
   EXPECT_LE(measurement.read_latency.get_maximum(), kLatency + kTimeStep);
   EXPECT_LE(measurement.lateness.get_maximum(), kTimeStep);
-  EXPECT_EQ(measurement.window.get_backlogged_minimum(), std::nullopt);
+  EXPECT_EQ(measurement.windows.requests.get_backlogged_minimum(), std::nullopt);
 }
 
 TEST_F(GeneratorTest, OverloadDropsEachRefusedArrivalAndTimesItsRefusal) {
@@ -201,8 +201,17 @@ TEST_F(GeneratorTest, ClosedLoopKeepsItsDepthAndIsBacklogged) {
   const Measurement& measurement = add_load({.depth = 2, .read_share = 0.5});
   run_loads(1200ms);
   EXPECT_EQ(measurement.first_error, "");
-  EXPECT_EQ(measurement.window.get_maximum(), 2 * (1s / kLatency));
-  EXPECT_NEAR(measurement.window.get_backlogged_minimum().value_or(0), 2 * (1s / kLatency), 4);
+  EXPECT_EQ(measurement.windows.requests.get_maximum(), 2 * (1s / kLatency));
+  EXPECT_NEAR(measurement.windows.requests.get_backlogged_minimum().value_or(0),
+              2 * (1s / kLatency), 4);
+}
+
+TEST_F(GeneratorTest, WindowsCountTheBytesOfEachRequest) {
+  const Measurement& measurement =
+      add_load({.depth = 1, .size_mix = {.doubling_count = 3}, .read_share = 1});
+  run_loads(500ms);
+  EXPECT_NEAR(measurement.completed_bytes / kBlockBytes, measurement.checked_block_count, 8);
+  EXPECT_EQ(measurement.windows.bytes.get_maximum(), measurement.completed_bytes);
 }
 
 TEST_F(GeneratorTest, LargeRequestsDoNotDelayOtherVolumes) {

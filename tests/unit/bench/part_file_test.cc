@@ -75,7 +75,10 @@ class PartFileTest : public testing::Test {
         timeline.record(is_read ? Operation::kRead : Operation::kWrite, time, latency);
         measurement.lateness.record(latency / 10);
         measurement.busy_latency.record(latency / 20);
-        measurement.window.record_completion(TimePoint{time});
+        measurement.windows.requests.record_completion(TimePoint{time});
+        measurement.windows.bytes.record_completion(TimePoint{time}, kBlockBytes);
+        measurement.windows.blocks.record_completion(TimePoint{time}, 2);
+        measurement.completed_bytes += kBlockBytes;
         measurement.sent_half_blocks.record_completion(TimePoint{time}, 3);
         ++measurement.completion_count;
       }

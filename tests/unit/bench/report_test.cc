@@ -16,6 +16,11 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 
+struct Read final : Request {
+  explicit Read(std::uint64_t size_bytes) { length_bytes = size_bytes; }
+  void on_completion(Status /*status*/) override {}
+};
+
 class ReportTest : public testing::Test {
  protected:
   Measurement& add_volume(const Group& group, std::vector<std::string> node_names = {}) {
@@ -35,10 +40,12 @@ class ReportTest : public testing::Test {
   }
 
   // Returns the result of a volume that is backlogged for 2 s and completes `iops`.
-  LoadReport summarize_steady_volume(const Group& group, int iops) {
+  LoadReport summarize_steady_volume(const Group& group, int iops,
+                                     std::uint32_t size_multiple = 1) {
     Measurement& measurement = add_volume(group);
     for (int index = 0; index < 2 * iops; ++index) {
-      measurement.window.record_completion(TimePoint{Duration{1s} * index / iops});
+      measurement.windows.record_completion(TimePoint{Duration{1s} * index / iops},
+                                            Read{size_multiple * group.request_bytes});
     }
     return summarize_phase(phase, {&results.back(), 1}, nullptr).total;
   }
@@ -71,6 +78,14 @@ TEST_F(ReportTest, CapsAllowFivePercent) {
   const LoadReport over_bandwidth = summarize_steady_volume(large_requests, 110);
   EXPECT_EQ(over_bandwidth.bandwidth_cap_ratio, 1.1);
   EXPECT_THAT(over_bandwidth.list_missed_promises(), ElementsAre("cap"));
+}
+
+TEST_F(ReportTest, RatiosUseTheCompletedSizesAndNotTheMeanOfTheMix) {
+  Group mixed_requests = large_requests;
+  mixed_requests.size_mix.doubling_count = 2;
+  EXPECT_EQ(summarize_steady_volume(mixed_requests, 100).bandwidth_cap_ratio, 1);
+  EXPECT_EQ(summarize_steady_volume(mixed_requests, 30, 4).bandwidth_cap_ratio, 1.2);
+  EXPECT_EQ(summarize_steady_volume(mixed_requests, 2).reservation_ratio, 0.512);
 }
 
 TEST_F(ReportTest, ReservationCountsBlocksAndNeedsDemand) {

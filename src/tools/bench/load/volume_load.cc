@@ -50,10 +50,10 @@ void VolumeLoad::start(const Schedule& schedule, RandomEngine& random,
   if (workload_.action != PeriodicAction::kNone) {
     action_time_ = schedule.start + workload_.action_interval;
   }
-  measurement_.window = SlidingWindow{schedule.start};
+  measurement_.windows = CompletionWindows{schedule.start};
   measurement_.sent_half_blocks = SlidingWindow{schedule.start};
   transport_.count_sent_blocks(volume_index_, measurement_.sent_half_blocks);
-  measurement_.window.record_idle_until(std::max(schedule.measurement_start, next_arrival_));
+  measurement_.windows.record_idle_until(std::max(schedule.measurement_start, next_arrival_));
 }
 
 void VolumeLoad::Slot::on_completion(Status completion_status) {
@@ -267,10 +267,13 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
   if (slot.block_count <= workload_.request_block_count * workload_.size_mix.get_small_maximum())
     record_latency(slot, now);
   if (now < schedule_.end) {
-    measurement_.window.record_completion(now);
-    if (now >= schedule_.measurement_start) ++measurement_.completion_count;
+    measurement_.windows.record_completion(now, slot);
+    if (now >= schedule_.measurement_start) {
+      ++measurement_.completion_count;
+      measurement_.completed_bytes += CompletionWindows::get_transfer_bytes(slot);
+    }
   } else {
-    measurement_.window.advance(schedule_.end);
+    measurement_.windows.advance(schedule_.end);
   }
 
   if (slot.operation == Operation::kRead) {
@@ -328,7 +331,7 @@ void VolumeLoad::release_slot(Slot& slot, TimePoint now) {
   if (free_slots_.empty()) unblocked_time_ = now;
   free_slots_.push_front(slot);
   if (--used_slot_count_ == 0 && next_arrival_ > now) {
-    measurement_.window.record_idle_until(next_arrival_);
+    measurement_.windows.record_idle_until(next_arrival_);
   }
 }
 

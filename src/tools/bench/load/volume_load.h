@@ -11,11 +11,11 @@
 #include "common/base/geometry.h"
 #include "common/base/intrusive_list.h"
 #include "tools/bench/load/block_verifier.h"
+#include "tools/bench/load/completion_windows.h"
 #include "tools/bench/load/histogram.h"
 #include "tools/bench/load/hot_spot.h"
 #include "tools/bench/load/latency_timeline.h"
 #include "tools/bench/load/size_mix.h"
-#include "tools/bench/load/sliding_window.h"
 #include "tools/bench/load/transport.h"
 #include "tools/bench/load/zipf.h"
 
@@ -86,9 +86,10 @@ struct Measurement {
   // With Workload::drops_busy: from the intended send time to the refusal.
   Histogram busy_latency;
   // The maximum includes the warm-up, and the backlogged minimum does not.
-  SlidingWindow window;
+  CompletionWindows windows;
   SlidingWindow sent_half_blocks;         // See Transport::count_sent_blocks.
   std::uint64_t completion_count = 0;     // In [measurement_start, end).
+  std::uint64_t completed_bytes = 0;      // Of those completions.
   std::uint64_t changed_block_count = 0;  // Distinct blocks written, warm-up included.
   std::uint64_t action_count = 0;         // Periodic actions, warm-up included.
   std::uint64_t busy_count = 0;

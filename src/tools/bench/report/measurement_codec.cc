@@ -54,8 +54,9 @@ void visit_fields(auto& result, auto& plan, auto& measurement, auto&& visitor) {
           plan.qos.limit_bytes_per_second, plan.p99_budget, plan.replica_node_names,
           plan.scaled_rate_iops, plan.rate_share, result.failover_count, measurement.read_latency,
           measurement.write_latency, measurement.longest_stall, measurement.longest_stall_start,
-          measurement.lateness, measurement.busy_latency, measurement.window,
-          measurement.sent_half_blocks, measurement.completion_count,
+          measurement.lateness, measurement.busy_latency, measurement.windows.requests,
+          measurement.windows.bytes, measurement.windows.blocks, measurement.sent_half_blocks,
+          measurement.completion_count, measurement.completed_bytes,
           measurement.changed_block_count, measurement.action_count, measurement.busy_count);
 }
 

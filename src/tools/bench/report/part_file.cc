@@ -15,7 +15,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kFormat = "keel-bench-part-1";
+constexpr std::string_view kFormat = "keel-bench-part-2";
 
 // The results of all parts for one phase.
 struct PhaseResults {

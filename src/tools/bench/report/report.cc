@@ -38,30 +38,32 @@ void keep_highest(std::optional<double>& highest, std::optional<double> ratio) {
 }
 
 // Returns the ratio to the tighter cap, or nothing if `request_count` is zero.
-std::optional<double> get_cap_ratio(const VolumePlan& plan, double request_count) {
+std::optional<double> get_cap_ratio(const VolumePlan& plan, double request_count,
+                                    double byte_count) {
   if (request_count == 0) return std::nullopt;
   return std::max(get_ratio(request_count, plan.qos.limit_iops),
-                  get_ratio(request_count * plan.group->get_mean_request_bytes(),
-                            plan.qos.limit_bytes_per_second));
+                  get_ratio(byte_count, plan.qos.limit_bytes_per_second));
 }
 
 void add_window_ratios(const VolumeResult& result, LoadReport& report) {
   const VolumePlan& plan = *result.plan;
-  const SlidingWindow& window = result.measurement->window;
-  keep_highest(report.iops_cap_ratio, get_ratio(window.get_maximum(), plan.qos.limit_iops));
-  keep_highest(report.backlogged_cap_ratio, get_cap_ratio(plan, window.get_backlogged_maximum()));
+  const auto& [requests, bytes, blocks] = result.measurement->windows;
+  keep_highest(report.iops_cap_ratio, get_ratio(requests.get_maximum(), plan.qos.limit_iops));
+  keep_highest(report.backlogged_cap_ratio, get_cap_ratio(plan, requests.get_backlogged_maximum(),
+                                                          bytes.get_backlogged_maximum()));
+  // Requests are not counted where they are sent, but these bytes take at least so many.
+  const double sent_bytes = 0.5 * result.measurement->sent_half_blocks.get_maximum() * kBlockBytes;
+  const double request_bytes_max = plan.group->request_bytes * plan.group->size_mix.get_maximum();
   keep_highest(report.submission_cap_ratio,
-               get_cap_ratio(plan, 0.5 * result.measurement->sent_half_blocks.get_maximum() *
-                                       kBlockBytes / plan.group->get_mean_request_bytes()));
+               get_cap_ratio(plan, sent_bytes / request_bytes_max, sent_bytes));
   keep_highest(report.bandwidth_cap_ratio,
-               get_ratio(window.get_maximum() * plan.group->get_mean_request_bytes(),
-                         plan.qos.limit_bytes_per_second));
+               get_ratio(bytes.get_maximum(), plan.qos.limit_bytes_per_second));
 
   // A volume that offers less than its reservation cannot complete it, even if it is never idle.
   const double reserved_rate = plan.get_reserved_request_rate();
   if (plan.get_rate_iops() > 0 && plan.get_rate_iops() <= reserved_rate) return;
-  const auto minimum = window.get_backlogged_minimum();
-  if (const auto ratio = minimum ? get_ratio(*minimum, reserved_rate) : std::nullopt) {
+  const auto minimum = blocks.get_backlogged_minimum();
+  if (const auto ratio = minimum ? get_ratio(*minimum, plan.qos.reservation_iops) : std::nullopt) {
     report.reservation_ratio = std::min(report.reservation_ratio.value_or(*ratio), *ratio);
   }
 }
@@ -76,7 +78,7 @@ LoadReport summarize_load(std::string name, Results results, Duration duration) 
     const double iops = measurement.completion_count / get_seconds(duration);
     report.offered_iops += result.plan->get_rate_iops();
     report.iops += iops;
-    report.bytes_per_second += iops * result.plan->group->get_mean_request_bytes();
+    report.bytes_per_second += measurement.completed_bytes / get_seconds(duration);
     report.failover_count += result.failover_count;
     report.action_count += measurement.action_count;
     report.busy_count += measurement.busy_count;

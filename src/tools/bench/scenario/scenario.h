@@ -76,9 +76,6 @@ struct Group {
   std::uint32_t connection_count = 1;  // NBD: for each volume.
   bool sends_flushes = false;          // NBD: one after each write.
 
-  double get_mean_request_bytes() const {
-    return size_mix.compute_mean(std::identity{}) * request_bytes;
-  }
   // Returns the unit in which the volume's contents are generated and checked.
   std::uint32_t get_block_bytes() const {
     return std::min<std::uint64_t>(request_bytes, kBlockBytes);
