@@ -5,11 +5,18 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <iostream>
+#include <utility>
+#include <vector>
 
 namespace {
 
 constexpr std::size_t kBlockBytes = 4096;
+
+using Clock = std::chrono::steady_clock;
+
+class Reader;
 
 struct Scan {
   keel::Volume volume;
@@ -17,6 +24,8 @@ struct Scan {
   std::uint64_t zero_block_count = 0;
   unsigned incomplete_count = 0;
   keel::StatusCode error_code = keel::StatusCode::kOk;
+  std::vector<Reader*> busy_readers{};  // To be submitted again at retry_time.
+  Clock::time_point retry_time{};
 };
 
 // Each completion submits the next read, so a Reader keeps one request in flight.
@@ -31,8 +40,19 @@ class Reader final : public keel::Request {
     length_bytes = std::min(kBlockBytes, size_bytes - offset_bytes);
     data = buffer_.data();
     scan.next_offset_bytes += length_bytes;
-    scan.error_code = scan.volume.submit(*this).code;
-    if (scan.error_code == keel::StatusCode::kOk) ++scan.incomplete_count;
+    ++scan.incomplete_count;
+    submit_read();
+  }
+
+  // Any request above the volume's reservation can get kBusy, for example while a node is slow.
+  void submit_read() {
+    const keel::Status status = scan_->volume.submit(*this);
+    if (status.code == keel::StatusCode::kBusy) {
+      scan_->busy_readers.push_back(this);
+      scan_->retry_time = Clock::now() + status.retry_delay;
+    } else if (!status.is_ok()) {
+      on_completion(status);
+    }
   }
 
  private:
@@ -57,12 +77,16 @@ int main(int argc, char** argv) try {
   }
   keel::Client client;
   keel::IoContext context(client);
-  // With this deadline, requests wait for the volume's caps instead of failing with kBusy.
-  Scan scan{context.attach(argv[1], {.queue_deadline = std::chrono::hours{1}})};
+  Scan scan{context.attach(argv[1])};
 
   std::array<Reader, 16> readers;
   for (Reader& reader : readers) reader.read_next_block(scan);
-  while (scan.incomplete_count > 0) context.wait(std::chrono::seconds{1});
+  while (scan.incomplete_count > 0) {
+    context.wait(scan.busy_readers.empty() ? std::chrono::seconds{1}
+                                           : scan.retry_time - Clock::now());
+    if (Clock::now() < scan.retry_time) continue;
+    for (Reader* reader : std::exchange(scan.busy_readers, {})) reader->submit_read();
+  }
   scan.volume.detach();
 
   if (scan.error_code != keel::StatusCode::kOk) {

@@ -17,14 +17,16 @@
 // and each Volume belongs to one IoContext. Destroy them in the reverse order.
 //
 // An IoContext and its volumes take no locks, so only one thread at a time may use them; they may
-// be handed to another thread. Attach and detach are control operations: that same thread calls
-// them, and never from Request::on_completion. They block it, but keep polling its IoContext, so
-// the requests of its volumes continue to complete. They throw keel::Error.
-// Request::on_completion must not throw.
+// be handed to another thread. Attach, detach and create_snapshot are control operations: that same
+// thread calls them. They block it, but keep polling its IoContext, so the requests of its volumes
+// continue to complete. They throw keel::Error.
+//
+// Request::on_completion may call every function except the control operations, poll() and wait().
+// It must not throw, or destroy a Volume or its IoContext.
 
 namespace keel {
 
-// The connection to the controllers, and the thread that reports to them. Thread-safe.
+// The connection to the controllers, and the six threads that report to them. Thread-safe.
 class Client {
  public:
   // Reads the client configuration at `config_path`, or at $KEEL_CONFIG if that is empty.
@@ -51,7 +53,8 @@ struct AttachOptions {
   // submit() returns kBusy when this many requests are incomplete (1 to 1,048,576),
   std::uint32_t request_count_max = 4096;
   // or when the volume's caps would hold a new request for longer than this. Above its reservation,
-  // it also does so when the cluster would take more than about 15 ms for the volume's backlog.
+  // it also does so when the cluster would take more than about 10 ms for the volume's backlog,
+  // whatever this deadline is.
   std::chrono::milliseconds queue_deadline = std::chrono::seconds{1};
 };
 

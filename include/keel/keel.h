@@ -1,6 +1,7 @@
-/* The C API. It mirrors keel/client.h and has the same rules: a keel_client is thread-safe; a
- * keel_context and its volumes are used by one thread at a time; inside a callback, only
- * keel_submit and the keel_get_ functions may be called. */
+/* The C API. It has the reads, writes, trims and snapshots of keel/client.h, and the same rules: a
+ * keel_client is thread-safe; a keel_context and its volumes are used by one thread at a time; a
+ * callback may call keel_submit, keel_wake and the keel_get_ functions, but must not attach,
+ * detach, take a snapshot, poll, wait or destroy its context. */
 #ifndef KEEL_KEEL_H_
 #define KEEL_KEEL_H_
 
@@ -129,7 +130,8 @@ keel_code keel_create_snapshot(keel_volume* volume, const char* name, keel_error
 keel_volume_info keel_get_volume_info(const keel_volume* volume);
 keel_volume_statistics keel_get_volume_statistics(const keel_volume* volume);
 
-/* Never blocks. The callback is called, later and once, if and only if this returns KEEL_OK. */
+/* Never blocks. The callback is called, later and once, if and only if this returns KEEL_OK. Above
+ * its reservation, a volume also gets KEEL_BUSY once its backlog would take about 10 ms. */
 keel_status keel_submit(keel_volume* volume, const keel_request* request);
 
 /* Send submitted requests, run the callbacks that are ready, and return whether there was any work.

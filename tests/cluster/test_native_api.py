@@ -35,6 +35,19 @@ def test_cpp_example_sees_the_write_of_the_c_example(shared_cluster):
     assert run_program(shared_cluster, "examples/count_zero_blocks", "example").stdout == "255\n"
 
 
+def test_cpp_example_retries_busy_requests(shared_cluster):
+    # At this cap, the last of its 16 reads would wait beyond the queue_deadline of 1 s.
+    shared_cluster.create_volume("busy", "96KiB", stripes=1, limit_bandwidth="32KiB")
+    assert run_program(shared_cluster, "examples/count_zero_blocks", "busy").stdout == "24\n"
+
+
+def test_program_exits_with_an_attached_volume(shared_cluster):
+    for mode, is_attached in ("global", False), ("abandon", True):
+        shared_cluster.create_volume(mode, "1MiB")
+        run_program(shared_cluster, "test_bin/native_api_exit", mode, mode)
+        assert ("holder" in shared_cluster.query_json("volume", "show", mode)) == is_attached
+
+
 def test_examples_print_the_cause_of_a_failed_attach(shared_cluster):
     for command in (["examples/write_and_read", "absent", "text"],
                     ["examples/count_zero_blocks", "absent"]):

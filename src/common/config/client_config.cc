@@ -14,7 +14,8 @@ constexpr const char* kDefaultPath = "/etc/keel/client.toml";
 constexpr std::size_t kUrlLengthMax = 300;
 
 std::vector<std::string> read_controller_urls(const Table& table) {
-  static const std::regex kUrlPattern{R"((https?://([\w.-]+|\[[\da-fA-F:.]+\])(:\d{1,5})?)/?)"};
+  static const auto& kUrlPattern =
+      *new std::regex{R"((https?://([\w.-]+|\[[\da-fA-F:.]+\])(:\d{1,5})?)/?)"};
   std::vector<std::string> urls;
   for (const std::string& url : table.get_strings("controllers")) {
     std::smatch match;

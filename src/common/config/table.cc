@@ -219,7 +219,7 @@ std::size_t Table::find_choice(std::string_view key,
 }
 
 Table Table::get_table(std::string_view key) const {
-  static const toml::table kEmptyTable;
+  static const auto& kEmptyTable = *new toml::table;
   return scope_->get_value<Table>(
       key, scope_->make_child(kEmptyTable, key),
       [&](const toml::node& node) { return scope_->make_child(node, key); });

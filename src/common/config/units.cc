@@ -56,12 +56,12 @@ std::uint64_t parse_bytes(std::string_view kind, std::string_view text, const st
 }  // namespace
 
 std::uint64_t parse_size(std::string_view text) {
-  static const std::regex kPattern{R"((\d+(?:\.\d+)?)\s*(?:([kmgtp])i?)?b?)"};
+  static const auto& kPattern = *new std::regex{R"((\d+(?:\.\d+)?)\s*(?:([kmgtp])i?)?b?)"};
   return parse_bytes("size", text, kPattern, "50GiB");
 }
 
 std::uint64_t parse_bandwidth(std::string_view text) {
-  static const std::regex kPattern{R"((\d+(?:\.\d+)?)\s*(?:([kmgtp])i?)?b?(?:/s)?)"};
+  static const auto& kPattern = *new std::regex{R"((\d+(?:\.\d+)?)\s*(?:([kmgtp])i?)?b?(?:/s)?)"};
   for (const std::string_view bit_rate : {"Kb/s", "Mb/s", "Gb/s"}) {
     if (text.find(bit_rate) != std::string_view::npos) {
       reject_text("bandwidth", text, "the unit denotes bits; give bytes, such as 200MiB/s");
@@ -73,7 +73,7 @@ std::uint64_t parse_bandwidth(std::string_view text) {
 Duration parse_duration(std::string_view text) {
   constexpr absl::Duration kDurationMax = absl::Hours(24 * 365);
   // A space may stand beside a unit, but not inside a number.
-  static const std::regex kUnitSpace{R"( (?=[^\d.])|([a-z]) )"};
+  static const auto& kUnitSpace = *new std::regex{R"( (?=[^\d.])|([a-z]) )"};
   const std::string compact = std::regex_replace(
       absl::StrReplaceAll(strip_whitespace(text), {{"µs", "us"}, {"min", "m"}}), kUnitSpace, "$1");
   absl::Duration duration;

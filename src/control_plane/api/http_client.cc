@@ -35,9 +35,10 @@ HttpClient::HttpClient(HttpClientOptions options) : options_(std::move(options))
   if (options_.urls.empty())
     throw Error(StatusCode::kInvalidArgument, "the list of server URLs is empty");
   // Threads that compile a pattern concurrently race on a cache in libstdc++ (GCC bug 77704).
-  static const std::regex pattern(
-      R"(https?://(?:\[([0-9a-fA-F:]+)\]|([\w.-]{1,255}))(?::(\d{1,5}))?)");
-  static const std::regex loopback_pattern(R"(http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?)");
+  static const auto& pattern =
+      *new std::regex(R"(https?://(?:\[([0-9a-fA-F:]+)\]|([\w.-]{1,255}))(?::(\d{1,5}))?)");
+  static const auto& loopback_pattern =
+      *new std::regex(R"(http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?)");
   for (const std::string& url : options_.urls) {
     std::smatch parts;
     const bool uses_tls = url.starts_with("https:");

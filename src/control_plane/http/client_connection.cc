@@ -136,7 +136,12 @@ class TimedSocket {
 };
 
 asio::ssl::context load_client_context(const ClientOptions& options) try {
-  asio::ssl::context context{asio::ssl::context::tls_client};
+  // Asio's own call would not notice this failure, for which OpenSSL records no error.
+  SSL_CTX* const handle = SSL_CTX_new(TLS_client_method());
+  if (handle == nullptr)
+    throw Error(StatusCode::kUnavailable, "OpenSSL has been shut down, or has no memory");
+  asio::ssl::context context{handle};
+  context.set_options(asio::ssl::context::no_compression);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   context.set_verify_mode(asio::ssl::verify_peer);
   options.ca_file.empty() ? context.set_default_verify_paths()

@@ -1,6 +1,7 @@
 #include "keel/client.h"
 
 #include <fmt/format.h>
+#include <openssl/crypto.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -30,6 +31,12 @@ constexpr std::uint32_t kRequestCountMax = 1 << 20;
 constexpr std::chrono::hours kTimeoutMax{24 * 365};
 // How often a control operation checks a condition whose change does not wake the reactor.
 constexpr Duration kConditionCheckInterval = 1ms;
+
+// OpenSSL's exit handler would run before the destructors of a program's global objects, and while
+// the library's threads still call the controllers. Only OpenSSL's first use can disable it.
+[[gnu::constructor]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 template <typename Timeout>
 Duration clamp_timeout(Timeout timeout) {
@@ -112,9 +119,10 @@ struct IoContext::State {
 
   void check_outside_completion() const {
     if (!is_polling) return;
-    throw Error(StatusCode::kInvalidArgument,
-                "attach, detach, poll and wait are not allowed inside a completion callback; call "
-                "them after poll or wait has returned");
+    throw Error(
+        StatusCode::kInvalidArgument,
+        "attach, detach, create_snapshot, poll and wait are not allowed inside a completion "
+        "callback; call them after poll or wait has returned");
   }
 
   bool run_once(Duration max_wait) {
@@ -133,6 +141,7 @@ struct IoContext::State {
   reactor::Reactor reactor;
   std::unique_ptr<client::Engine> engine;
   bool is_polling = false;
+  bool is_woken = false;  // A wake() has arrived, and no wait() has returned since.
 };
 
 struct Volume::State {
@@ -303,14 +312,15 @@ bool IoContext::wait(std::chrono::nanoseconds timeout) {
   Duration remaining = clamp_timeout(timeout);
   const TimePoint deadline = BootClock::now() + remaining;
   do {
-    if (state_->run_once(remaining)) return true;
+    const bool has_work = state_->run_once(state_->is_woken ? Duration::zero() : remaining);
+    if (std::exchange(state_->is_woken, false) || has_work) return true;
     remaining = deadline - BootClock::now();
   } while (remaining > Duration::zero());
   return false;
 }
 
 void IoContext::wake() {
-  state_->reactor.post([] {});
+  state_->reactor.post([state = state_.get()] { state->is_woken = true; });
 }
 
 }  // namespace keel

@@ -190,5 +190,18 @@ TEST_F(CppApiTest, WaitEndsAtItsTimeoutOrOnWake) {
   EXPECT_TRUE(context_.wait(std::chrono::nanoseconds::max()));
 }
 
+TEST_F(CppApiTest, OnlyWaitConsumesAWake) {
+  context_.wake();
+  context_.poll();
+  EXPECT_TRUE(context_.wait(1ms));
+  EXPECT_FALSE(context_.wait(1ms));
+
+  context_.wake();
+  context_.attach("data").detach();
+  while (context_.poll()) {
+  }
+  EXPECT_TRUE(context_.wait(0ms));
+}
+
 }  // namespace
 }  // namespace keel
