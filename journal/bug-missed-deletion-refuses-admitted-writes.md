@@ -14,4 +14,6 @@ controller cannot tell a dead node from one that still serves.
 **What remains.** The withheld bytes are in the controllers' memory, so a controller that starts during the partition does not know them. Withholding all
 the used space of every store that is silent since a controller's start was rejected: it would refuse snapshots during each rolling restart.
 
-**Test.** `SnapshotTest.AdmissionWaitsUntilNodesHaveFreedADeletion`.
+Recording the booked bytes with each heartbeat would not be exact either, because a later growth hides a deletion.
+
+**Tests.** `SnapshotTest.AdmissionWaitsUntilNodesHaveFreedADeletion` and `ReleasedSpaceTest`, whose second test is the known issue.

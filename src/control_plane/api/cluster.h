@@ -32,6 +32,7 @@ struct StoreInfo {
   std::uint32_t shard_index = 0;   // The position of its [[shard]] table, from 0.
   std::uint64_t member_count = 0;  // Zero ends a drain.
   bool is_draining = false;        // Whatever the state of its node.
+  bool is_hung = false;            // Its node is up, and has no new report of it.
 };
 
 struct NodeInfo {

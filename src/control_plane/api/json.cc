@@ -107,7 +107,7 @@ KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, 
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
-                 shard_index, member_count, is_draining);
+                 shard_index, member_count, is_draining, is_hung);
 KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores,
                  dependent_stripe_count, offline_shards);
 KEEL_JSON_FIELDS(RecoveryProgress, remaining_bytes, bytes_per_second, remaining_seconds);

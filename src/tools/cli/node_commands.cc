@@ -72,10 +72,13 @@ void list_nodes(Format format) {
 void print_shard_table(const NodeInfo& node) {
   std::map<std::uint32_t, Row> rows_by_index;
   for (const api::StoreInfo& store : node.stores) {
-    rows_by_index[store.shard_index] = {
-        to_string(store.heartbeat.endpoint), format_count(store.member_count),
-        format_space(store.heartbeat),
-        (store.is_draining ? "draining" : "online") + format_slow_device_suffix(store)};
+    rows_by_index[store.shard_index] = {to_string(store.heartbeat.endpoint),
+                                        format_count(store.member_count),
+                                        format_space(store.heartbeat),
+                                        (store.is_hung       ? "hung"
+                                         : store.is_draining ? "draining"
+                                                             : "online") +
+                                            format_slow_device_suffix(store)};
   }
   for (const api::OfflineShard& shard : node.offline_shards)
     rows_by_index[shard.shard_index] = {to_string(shard.endpoint), "-", "-",

@@ -206,6 +206,7 @@ TEST_F(NodesTest, HungStoreIsAProblemAndPreventsTheMaintenanceOfOtherNodes) {
   EXPECT_THAT(get_status().problems,
               testing::ElementsAre("shard 0 of node \"node-0\" is hung; check its device",
                                    "volume \"a\" is degraded"));
+  EXPECT_TRUE(list_nodes(get_context()).at(0).stores.at(0).is_hung);
   EXPECT_ERROR(set_node_state(1, NodeState::kMaintenance), kConflict, "is down or lost");
   send_new_report(0);
   EXPECT_TRUE(get_status().is_healthy);
@@ -320,6 +321,31 @@ TEST_F(NodesTest, RemovedNodeRejoinsOnlyWithEmptyDevices) {
   EXPECT_ERROR(send_heartbeat(3), kConflict, "is removed");
   wipe_node(3);
   EXPECT_EQ(get_status().up_node_count, 4);
+}
+
+TEST_F(NodesTest, RemovedNodeWithoutAnOnlineStoreStaysRemoved) {
+  for (const OfflineCause cause : {OfflineCause::kBlank, OfflineCause::kFailed}) {
+    add_nodes(1);
+    const std::size_t index = nodes.size() - 1;
+    api::StoreHeartbeat store = nodes[index].stores[0];
+    set_offline(index, cause);
+    set_node_state(index, NodeState::kRemoved);
+    EXPECT_ERROR(send_heartbeat(index), kConflict, "is removed");
+    EXPECT_ERROR(restart_node(index), kConflict, "is removed");
+
+    store.store_id = StoreId{random()};  // The operator formats the shard.
+    nodes[index].stores = {store};
+    nodes[index].offline_shards.clear();
+    send_heartbeat(index);
+    EXPECT_EQ(state.get_node(nodes[index].node_name).record.state, NodeState::kActive);
+  }
+}
+
+TEST_F(NodesTest, RemovedNodeThatRestartsWithBlankDisksFormatsThem) {
+  add_nodes(1);
+  set_node_state(3, NodeState::kRemoved);
+  set_offline(3, OfflineCause::kBlank);
+  EXPECT_TRUE(send_heartbeat(3).may_format_blank);
 }
 
 TEST_F(NodesTest, HealthNeedsAReportThatIsNewerThanARestart) {

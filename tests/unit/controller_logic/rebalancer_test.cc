@@ -143,6 +143,21 @@ TEST_F(RebalancerTest, SlowDeviceLosesItsMembersAndGetsNoneUntilItRecovers) {
   EXPECT_GE(get_store(0).members.size(), member_count * 3 / 4);
 }
 
+TEST_F(RebalancerTest, ReplicaLeavesADeviceThatIsTooSlowToRejoin) {
+  add_nodes(5);
+  create_small_volume("a");
+  const Member slow_member = get_stripe().members[0];
+  nodes[get_node_index(slow_member.store_id)].stores[0].has_slow_device = true;
+  wire::LeaseReport report = make_clean_report(attach_volume(), 1);
+  report.stripes[0] = {.is_available = true};
+  report.stripes[0].excluded_slot = 0;
+  for (int count = 0; count < 30 && !get_stripe().candidate; ++count) {
+    send_report(report);
+    run_planner(1s);
+  }
+  EXPECT_TRUE(get_stripe().is_replacing(0));
+}
+
 TEST_F(RebalancerTest, NothingLeavesSlowDevicesIfManyAreSlow) {
   add_nodes(8);
   for (int index = 0; index < 10; ++index) create_small_volume(std::to_string(index), 8);

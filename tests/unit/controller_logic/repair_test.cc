@@ -75,6 +75,28 @@ TEST_F(RepairTest, SilentNodeIsReplacedAfterTheTimeoutUnlessItReturns) {
   EXPECT_FALSE(get_stripe().candidate);
 }
 
+// A replica's new failure domain changes what the other members of its stripe have booked.
+TEST_F(RepairTest, DrainOfANearlyFullClusterOverbooksNoStore) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    state = {};
+    nodes.clear();
+    planner = RepairPlanner{"leader"};
+    policy.is_rebalancing = false;
+    random.seed(seed);
+    add_nodes(6);
+    fill_cluster({.name = "a", .size_bytes = 100 * kGiB, .stripe_count = 1});
+    for (int count = 0; count < 4; ++count) {
+      const VolumeId volume_id = state.get_volumes().begin()->second->volume_id;
+      execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+    }
+    set_node_state(0, api::NodeState::kDraining);
+    for (int count = 0; count < 20; ++count)
+      for (const wire::Lease& lease : run_planner(1s)) finish_repair(lease);
+    SCOPED_TRACE(seed);
+    expect_bookings_within_capacity();
+  }
+}
+
 TEST_F(RepairTest, CandidateLeavesAHungStore) {
   add_nodes(5);
   create_small_volume("a");

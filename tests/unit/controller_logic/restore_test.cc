@@ -372,6 +372,67 @@ TEST_F(RestoreTest, StoreIsInventoriedOnlyWithTheLastPageOfThisRestore) {
   EXPECT_EQ(state.get_orphans().get_records().size(), 2);
 }
 
+TEST_F(RestoreTest, AdmissionDoesNotSellTheSpaceOfOrphans) {
+  restore_backup();
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    add_member(index, kReplica, 1, 10);
+    get_entry(index).record.volume_id = VolumeId{1};
+    get_entry(index).allocated_bytes = 600 * kGiB;
+  }
+  finish_restore();
+  const api::CreateVolumeRequest request{.name = "b", .size_bytes = 600 * kGiB, .stripe_count = 1};
+  EXPECT_ERROR(create_volume(request), kInsufficientCapacity, "discard-orphans");
+  const VolumeId volume_id = state.get_volume("a").volume_id;
+  execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+  execute_plan(plan_orphan_deletion);
+  EXPECT_ERROR(create_volume(request), kBusy, "still freeing");
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].stores[0].reconciled_revision =
+        send_heartbeat(index).stores[0].members.value().revision;
+  }
+  advance_time(1s + ReleasedSpace::kReclaimTime);
+  create_volume(request);
+}
+
+TEST_F(RestoreTest, ClaimTurnsNoPendingChangeOfTierIntoAnOverride) {
+  wire::Lease lease = reach_epoch();
+  VolumeRecord pending = state.get_volume("a");
+  pending.interim_allocation = pending.get_booked_allocation();
+  pending.tier = policy.tiers.back();
+  pending.qos = pending.tier.qos;
+  lease.stripes = build_lease(get_context(), pending).stripes;
+  restore_backup();
+  add_members_of(lease);
+  send_claim(lease);
+  finish_restore();
+  EXPECT_EQ(state.get_volume("a").get_granted_qos(), pending.tier.qos);
+  EXPECT_FALSE(state.get_volume("a").overrides.reservation_iops);
+}
+
+TEST_F(RestoreTest, DrainContinuesAndMaintenanceEnds) {
+  set_node_state(0, api::NodeState::kDraining);
+  set_node_state(1, api::NodeState::kMaintenance);
+  take_backup();
+  restore_backup();
+  EXPECT_EQ(state.get_node("node-0").record.state, api::NodeState::kDraining);
+  EXPECT_EQ(state.get_node("node-1").record.state, api::NodeState::kActive);
+}
+
+TEST_F(RestoreTest, ClaimTurnsNoInterimReservationIntoAnOverride) {
+  VolumeRecord pending = state.get_volume("a");
+  pending.interim_allocation = {.size_bytes = pending.size_bytes};
+  commit_transaction({state.make_write(pending)});
+  const wire::Lease lease = reach_epoch();
+  take_backup();
+  restore_backup();
+  add_members_of(lease);
+  send_claim(lease);
+  finish_restore();
+  const VolumeRecord& volume = state.get_volume("a");
+  EXPECT_EQ(volume.get_granted_qos(), pending.qos);
+  EXPECT_FALSE(volume.overrides.reservation_iops);
+}
+
 TEST_F(RestoreTest, ClaimedLeaseContinuesAndNoEpochIsIssuedTwice) {
   const wire::Lease lease = reach_epoch();
   const wire::Lease unused_lease =

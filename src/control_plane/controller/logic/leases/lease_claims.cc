@@ -71,13 +71,20 @@ VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
       .lineage = build_lineage(context.state, claim)};
 }
 
-// A grant does not name its tier, but tiers differ in their budgets.
+// A grant does not name its tier, but tiers differ in their budgets. While an increase waits for
+// moves, it has the previous reservation, which is no override.
 void copy_settings(const Policy& policy, const wire::StripeGrant& grant, VolumeRecord& volume) {
   volume.size_bytes = std::max(volume.size_bytes, grant.volume_size_bytes);
   const auto tier = std::ranges::find(policy.tiers, grant.p99_budget_us, &api::Tier::p99_budget_us);
-  if (volume.tier.p99_budget_us != grant.p99_budget_us && tier != policy.tiers.end())
-    volume.tier = *tier;
-  if (std::exchange(volume.qos, grant.capability.qos) == grant.capability.qos) return;
+  const bool has_new_tier =
+      volume.tier.p99_budget_us != grant.p99_budget_us && tier != policy.tiers.end();
+  if (has_new_tier) volume.tier = *tier;
+  const qos::Settings& granted = grant.capability.qos;
+  if (granted == volume.qos || granted == volume.get_granted_qos()) return;
+  const bool is_tier_pending = has_new_tier && !volume.stripes.empty() &&
+                               !volume.overrides.reservation_iops &&
+                               granted.reservation_iops == volume.qos.reservation_iops;
+  volume.qos = granted;
   const auto get_override = [&](auto rate) -> std::optional<std::uint64_t> {
     if (volume.qos.*rate == volume.tier.qos.*rate) return std::nullopt;
     return volume.qos.*rate;
@@ -86,6 +93,10 @@ void copy_settings(const Policy& policy, const wire::StripeGrant& grant, VolumeR
   volume.overrides = {
       get_override(&Settings::reservation_iops), get_override(&Settings::limit_iops),
       get_override(&Settings::limit_bytes_per_second), get_override(&Settings::weight)};
+  if (!is_tier_pending) return;
+  volume.overrides.reservation_iops.reset();
+  volume.interim_allocation = volume.get_booked_allocation();
+  volume.qos.reservation_iops = apply_overrides(volume.tier.qos, volume.overrides).reservation_iops;
 }
 
 // The lost database may have applied a swap without answering it.

@@ -255,7 +255,7 @@ api::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
     info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
                            store.booking.get_witness_count(), get_booked_iops(context, store),
                            store.booking.get_bytes(), store.shard_index, store.count_members(),
-                           store_record.is_draining});
+                           store_record.is_draining, info.is_up && context.is_down(store)});
   }
   return info;
 }

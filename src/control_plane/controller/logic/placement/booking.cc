@@ -102,12 +102,16 @@ void Booking::set_replica_cost_percent(std::uint64_t percent) {
     failover_cost_.set_factors(100 - percent, percent);
 }
 
+void Booking::add_failover_loads(const Demand& demand) {
+  failover_cost_.add_load(demand, demand.base_iops);
+  if (demand.is_witness) witness_bytes_.add_load(demand, demand.failover_bytes);
+}
+
 void Booking::add_demand(const Demand& demand) {
   bytes_ += demand.bytes;
-  failover_cost_.add_load(demand, demand.base_iops);
+  add_failover_loads(demand);
   if (demand.is_witness) {
     ++witness_count_;
-    witness_bytes_.add_load(demand, demand.failover_bytes);
     return;
   }
   ++replica_count_;
@@ -136,10 +140,13 @@ std::uint64_t Booking::get_bytes(const Demand& extra) const {
 }
 
 std::uint64_t Booking::get_iops(const Demand& extra) const {
+  return sum_iops(extra, extra.is_witness ? 0 : extra.base_iops);
+}
+
+std::uint64_t Booking::sum_iops(const Demand& extra, std::uint64_t extra_base_iops) const {
   const std::uint64_t shifted_iops =
       replica_counts_by_shifted_iops_.empty() ? 0 : replica_counts_by_shifted_iops_.rbegin()->first;
-  const std::uint64_t base_cost =
-      replica_cost_percent_ * (base_iops_ + (extra.is_witness ? 0 : extra.base_iops));
+  const std::uint64_t base_cost = replica_cost_percent_ * (base_iops_ + extra_base_iops);
   const std::uint64_t headroom =
       std::max(100 * std::max(shifted_iops, extra.shifted_iops) +
                    failover_cost_.get_maximum_with(extra, extra.base_iops),

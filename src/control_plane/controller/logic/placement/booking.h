@@ -14,7 +14,7 @@ namespace keel::controller {
 
 // The hash of a failure domain's name. A collision would only treat two domains as one.
 enum class DomainId : std::uint64_t {};
-using DomainList = boost::container::static_vector<DomainId, 2>;
+using DomainList = boost::container::static_vector<DomainId, 3>;
 
 // What one member needs from its store.
 struct Demand {
@@ -22,8 +22,9 @@ struct Demand {
   std::uint64_t base_iops = 0;     // The volume's reservation divided by its stripe count.
   std::uint64_t shifted_iops = 0;  // The rest of the reservation, which skew may bring here.
   std::uint64_t bytes = 0;         // Data, or a witness's quota, with metadata and reserves.
-  // The failure domains of the stripe's other replicas. When one fails, a replica takes all the
-  // stripe's reads. A witness takes its writes, and may then need failover_bytes more.
+  // The failure domains of the stripe's other replicas, and of a candidate for one. When one fails,
+  // a replica takes all the stripe's reads. A witness takes its writes, and may then need
+  // failover_bytes more.
   DomainList replica_domains;
   std::uint64_t failover_bytes = 0;
 };
@@ -67,6 +68,8 @@ class Booking {
   void set_replica_cost_percent(std::uint64_t percent);
   void add_demand(const Demand& demand);
   void remove_demand(const Demand& demand);
+  // Adds only the loads under the demand's replica_domains, for a member that is already booked.
+  void add_failover_loads(const Demand& demand);
 
   std::uint64_t get_replica_count() const { return replica_count_; }
   std::uint64_t get_witness_count() const { return witness_count_; }
@@ -81,6 +84,11 @@ class Booking {
   // reservation and the most that the loss of one failure domain adds; all times
   // qos::kReservationMargin, and as if `extra` were added.
   std::uint64_t get_iops(const Demand& extra = {}) const;
+  // Return the same as after add_failover_loads.
+  std::uint64_t get_iops_with_failover(const Demand& demand) const { return sum_iops(demand, 0); }
+  std::uint64_t get_bytes_with_failover(const Demand& demand) const {
+    return get_bytes(demand) - demand.bytes;
+  }
   std::uint64_t get_base_iops() const { return base_iops_; }
   // Returns what one reserved IOPS books in a cluster of such stores.
   double get_cost_per_reserved_iops(std::size_t domain_count) const;
@@ -94,6 +102,8 @@ class Booking {
   }
 
  private:
+  std::uint64_t sum_iops(const Demand& extra, std::uint64_t extra_base_iops) const;
+
   std::uint64_t replica_count_ = 0;
   std::uint64_t witness_count_ = 0;
   std::uint64_t base_iops_ = 0;

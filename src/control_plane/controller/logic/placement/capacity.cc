@@ -27,6 +27,10 @@ std::uint64_t get_bookable_iops(const Context& context, const StoreEntry& store)
 }
 
 double get_bookable_bytes(const Policy& policy, const StoreEntry& store) {
+  return std::max(get_usable_bytes(store) - store.orphan_bytes, 1.0) * policy.space_overcommit;
+}
+
+double get_rebuildable_bytes(const Policy& policy, const StoreEntry& store) {
   return get_usable_bytes(store) * policy.space_overcommit;
 }
 

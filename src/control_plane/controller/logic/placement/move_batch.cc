@@ -35,14 +35,15 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
       std::ranges::find(stripe.members, member_id, &Member::member_id) - stripe.members.begin();
   const auto last_move = move_times_.find(key);
   const bool has_moved = last_move != move_times_.end() && last_move->second.member_id != member_id;
-  if (has_moved || !is_movable(volume, stripe)) return nullptr;
+  if (has_moved || !is_movable(volume, stripe, key.slot)) return nullptr;
 
   ++search_count_;
   VolumeRecord moved_volume = volume;
   const StoreEntry* destination = placer_.plan_move(
       moved_volume, key.stripe_index, key.slot,
       [&](const StoreEntry& store) {
-        return is_eligible(store) && !is_full(store) && !store.record.heartbeat.has_slow_device;
+        return is_eligible(store) && !is_full(store) && !store.record.heartbeat.has_slow_device &&
+               placer_.is_failover_admitted(volume, stripe, key.slot, store, may_exceed_iops);
       },
       may_exceed_iops);
   if (destination == nullptr) return nullptr;
@@ -61,13 +62,18 @@ Transaction MoveBatch::build_transaction() const {
   return transaction;
 }
 
-bool MoveBatch::is_movable(const VolumeRecord& volume, const StripeRecord& stripe) const {
+bool MoveBatch::is_movable(const VolumeRecord& volume, const StripeRecord& stripe,
+                           std::uint32_t slot) const {
   const auto is_intact = [&](const Member& member) {
     const StoreEntry& store = context_.state.get_store(member.store_id);
     return context_.is_up(store) && get_urgency(context_, store) == Urgency::kNone;
   };
+  // A holder does not sync a replica whose device is very slow, so its stripe never becomes clean.
+  const bool is_left_out =
+      stripe.is_available && stripe.excluded_slot == slot &&
+      context_.state.get_store(stripe.members[slot].store_id).record.heartbeat.has_slow_device;
   return !volume.is_reader && !volume.interim_allocation && !volume.lease.is_report_requested &&
-         stripe.is_clean && !stripe.candidate && !stripe.has_destination() &&
+         (stripe.is_clean || is_left_out) && !stripe.candidate && !stripe.has_destination() &&
          !needs_inspection(context_.state, stripe) &&
          std::ranges::all_of(stripe.members, is_intact);
 }

@@ -51,7 +51,7 @@ class MoveBatch {
   Transaction build_transaction() const;
 
  private:
-  bool is_movable(const VolumeRecord& volume, const StripeRecord& stripe) const;
+  bool is_movable(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) const;
 
   const Context& context_;
   MoveTimes& move_times_;

@@ -70,7 +70,10 @@ void require_known_capacity(const Context& context) {
                                 std::string_view reason) {
   require_known_capacity(context);
   throw Error(StatusCode::kInsufficientCapacity,
-              fmt::format("insufficient capacity for volume \"{}\": {}", volume.name, reason));
+              fmt::format("insufficient capacity for volume \"{}\": {}{}", volume.name, reason,
+                          context.state.get_orphans().get_records().empty()
+                              ? ""
+                              : "; orphans take space too, until `keel cluster discard-orphans`"));
 }
 
 }  // namespace
@@ -302,12 +305,13 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   };
   const auto is_admitted = [&](const Target& option) {
     return is_booked(option) || (has_free_bytes(option, search.demand, get_freed_bytes(option)) &&
-                                 has_free_iops(option, search.demand));
+                                 has_free_iops(option, search.demand) &&
+                                 is_failover_admitted(volume, stripe, slot, *option.store));
   };
   // A second copy matters more than the space that is booked for the witnesses of another outage.
   const auto has_space = [&](const Target& option) {
     return option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) <=
-           get_bookable_bytes(context_.policy, *option.store);
+           get_rebuildable_bytes(context_.policy, *option.store);
   };
   const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
   const auto has_capacity = [&](const Target& option) {
@@ -327,7 +331,40 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   add_family_store(family_key, *target);
   add_host_member(search, *target);
   if (!is_booked(*target)) target->change_booking().add_demand(search.demand);
+  visit_added_failovers(volume, stripe, slot, *target->store,
+                        [](Target& other, const Demand& demand) {
+                          other.change_booking().add_failover_loads(demand);
+                        });
   return count_copy(stripe, slot, *target);
+}
+
+void Placer::visit_added_failovers(const VolumeRecord& volume, const StripeRecord& stripe,
+                                   std::uint32_t slot, const StoreEntry& store,
+                                   absl::FunctionRef<void(Target&, const Demand&)> visitor) {
+  if (slot == wire::kWitnessSlot) return;
+  for (const std::uint32_t other_slot : {1 - slot, wire::kWitnessSlot}) {
+    Demand demand = context_.state.get_member_demand(volume, stripe, other_slot);
+    if (std::ranges::count(demand.replica_domains, store.domain_id) > 0) continue;
+    demand.replica_domains = {store.domain_id};
+    visitor(get_target(stripe.members[other_slot].get_final_store_id()), demand);
+  }
+}
+
+bool Placer::is_failover_admitted(const VolumeRecord& volume, const StripeRecord& stripe,
+                                  std::uint32_t slot, const StoreEntry& store,
+                                  bool may_exceed_iops) {
+  bool is_admitted = true;
+  visit_added_failovers(volume, stripe, slot, store, [&](Target& other, const Demand& demand) {
+    if (!is_active(*other.store)) return;  // Its member will be replaced too.
+    const Booking& booking = other.get_booking();
+    is_admitted &=
+        booking.get_bytes_with_failover(demand) <=
+        std::max<double>(booking.get_bytes(), get_bookable_bytes(context_.policy, *other.store));
+    is_admitted &= may_exceed_iops ||
+                   booking.get_iops_with_failover(demand) <=
+                       std::max(booking.get_iops(), get_bookable_iops(context_, *other.store));
+  });
+  return is_admitted;
 }
 
 Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeRecord& stripe,

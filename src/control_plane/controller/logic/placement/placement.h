@@ -62,6 +62,12 @@ class Placer {
   // Returns the destination of the member in `slot`, or nothing if its copy must wait.
   std::optional<StoreId> start_move(const StripeRecord& stripe, std::uint32_t slot);
 
+  // Returns whether the stores of the stripe's other members have room for what they must take over
+  // if the failure domain of `store`, as that of the member in `slot`, fails.
+  bool is_failover_admitted(const VolumeRecord& volume, const StripeRecord& stripe,
+                            std::uint32_t slot, const StoreEntry& store,
+                            bool may_exceed_iops = false);
+
   // Returns the store's booking with the effect of the choices so far.
   const Booking& get_booking(const StoreEntry& store) {
     return get_target(store.get_id()).get_booking();
@@ -123,6 +129,11 @@ class Placer {
   Target& get_target(StoreId store_id);
   bool has_free_iops(const Target& target, const Demand& demand) const;
   bool has_free_bytes(const Target& target, const Demand& demand, std::uint64_t freed_bytes) const;
+  // Calls visitor(target, demand) for each other member that gains a failover load if the member in
+  // `slot` goes to `store`. `demand` has only the added domain.
+  void visit_added_failovers(const VolumeRecord& volume, const StripeRecord& stripe,
+                             std::uint32_t slot, const StoreEntry& store,
+                             absl::FunctionRef<void(Target&, const Demand&)> visitor);
   // Returns whether this transaction raises a booking of the store above its capacity.
   bool exceeds_iops(const Target& target) const;
   bool exceeds_bytes(const Target& target) const;

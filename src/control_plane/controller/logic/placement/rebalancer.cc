@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 
 namespace keel::controller {
@@ -66,6 +67,11 @@ std::vector<SampledMember> sample_low_demand_members(const Context& context,
                        make_family_key(volume, member.stripe_index, slot)});
   }
   return members;
+}
+
+void move_witnesses_last(std::vector<SampledMember>& members) {
+  std::stable_partition(members.begin(), members.end(),
+                        [](const SampledMember& member) { return !member.demand.is_witness; });
 }
 
 // Returns whether one more store leaves the family within 1.5 times the stores that it needs.
@@ -182,11 +188,16 @@ Transaction Rebalancer::plan_moves(const Context& context) {
 }
 
 void Rebalancer::observe_copies(const Context& context) {
-  const auto is_reachable = [&](const Member& member) { return context.is_reachable(member); };
+  // A holder may leave a slow member out, and leaves out one that is in maintenance.
+  const auto can_sync = [&](const Member& member) {
+    const StoreEntry& store = context.state.get_store(member.store_id);
+    return context.is_up(store) && !store.record.heartbeat.has_slow_device &&
+           !is_in_maintenance(store);
+  };
   for (const VolumeId volume_id : context.state.get_unsettled_volume_ids()) {
     for (const StripeRecord& stripe : context.state.find_volume(volume_id)->stripes) {
-      const bool is_syncing = stripe.is_repairing() ||
-                              (!stripe.is_clean && absl::c_all_of(stripe.members, is_reachable));
+      const bool is_syncing =
+          stripe.is_repairing() || (!stripe.is_clean && absl::c_all_of(stripe.members, can_sync));
       visit_members(stripe, [&](const Member& member, std::uint32_t) {
         if (is_syncing || member.destination) histories_[member.store_id].copy_time = context.now;
         if (member.destination) histories_[*member.destination].copy_time = context.now;
@@ -228,8 +239,7 @@ void Rebalancer::evacuate_slow_stores(const Context& context, Stores stores, Mov
       batch.move_member(*source, member.member_id, is_eligible);
     // Witnesses have no load, so they go last.
     std::vector<SampledMember> members = sample_low_demand_members(context, *source);
-    std::stable_partition(members.begin(), members.end(),
-                          [](const SampledMember& member) { return !member.demand.is_witness; });
+    move_witnesses_last(members);
     for (const SampledMember& member : members)
       batch.move_member(*source, member.member_id, is_eligible);
     if (!batch.has_moved(*source)) slow_time = {};
@@ -283,13 +293,14 @@ void Rebalancer::relieve_overbookings(const Context& context, Stores stores, Mov
   for (const StoreEntry* source : stores) {
     Duration& overbooked_time = histories_[source->get_id()].overbooked_time;
     if (overbooked_time < policy.rebalance_delay || batch.is_full()) continue;
-    for (const auto& [member_id, demand, family_key] :
-         sample_low_demand_members(context, *source)) {
+    std::vector<SampledMember> members = sample_low_demand_members(context, *source);
+    move_witnesses_last(members);
+    for (const auto& [member_id, demand, family_key] : members) {
       const Booking& booking = batch.get_booking(*source);
-      const bool is_needed =
-          (booking.get_iops() > get_bookable_iops(context, *source) && demand.base_iops > 0) ||
-          booking.get_bytes() > get_bookable_bytes(policy, *source);
-      if (is_needed && !demand.is_witness) batch.move_member(*source, member_id, is_eligible);
+      const bool is_needed = (booking.get_iops() > get_bookable_iops(context, *source) &&
+                              demand.base_iops > 0 && !demand.is_witness) ||
+                             booking.get_bytes() > get_bookable_bytes(policy, *source);
+      if (is_needed) batch.move_member(*source, member_id, is_eligible);
     }
     if (!batch.has_moved(*source)) overbooked_time = {};
   }

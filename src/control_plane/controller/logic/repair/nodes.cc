@@ -145,6 +145,24 @@ void check_duplicate_name(const Context& context, const NodeEntry& node,
   }
 }
 
+// Returns whether an operator has given a removed node new stores, or has emptied its devices and
+// started it again. A blank shard shows nothing if it was blank before, or if the process is the
+// same: its disk may be unmounted.
+bool is_emptied(const ClusterState& state, const NodeRecord& record, const Heartbeat& heartbeat) {
+  if (!heartbeat.stores.empty()) {
+    return absl::c_none_of(heartbeat.stores, [&](const StoreHeartbeat& store) {
+      return find_reported_store(state, store.store_id) != nullptr;
+    });
+  }
+  const auto is_blank = [](const OfflineShard& shard) {
+    return shard.cause == OfflineCause::kBlank;
+  };
+  return record.instance_id != heartbeat.instance_id &&
+         absl::c_all_of(heartbeat.offline_shards, is_blank) &&
+         std::ranges::count(record.offline_shards, OfflineCause::kMissing, &OfflineShard::cause) ==
+             0;
+}
+
 // Returns the state that a known node has after this heartbeat.
 NodeState check_known_node(const Context& context, const NodeEntry& node,
                            const Heartbeat& heartbeat) {
@@ -158,12 +176,11 @@ NodeState check_known_node(const Context& context, const NodeEntry& node,
                                          member_count, record.failure_domain));
   }
   if (record.state != NodeState::kRemoved) return record.state;
-  const bool is_emptied = absl::c_none_of(heartbeat.stores, [&](const StoreHeartbeat& store) {
-    return find_reported_store(context.state, store.store_id) != nullptr;
-  });
-  if (is_emptied) return NodeState::kActive;
+  if (is_emptied(context.state, record, heartbeat)) return NodeState::kActive;
   // A removed node that still has members may hold the last copy of a block.
-  if (member_count == 0) refuse_node(record.name, "is removed; empty its devices to add it again");
+  if (member_count == 0)
+    refuse_node(record.name,
+                "is removed; to add it again, empty its devices and run `keel node format`");
   return NodeState::kRemoved;
 }
 
@@ -227,8 +244,9 @@ void record_offline_shards(const ClusterState& state, const Heartbeat& heartbeat
   std::uint64_t expected_count = absl::c_count_if(heartbeat.stores, [&](const auto& store) {
     return find_reported_store(state, store.store_id) == nullptr;
   });
+  // A heartbeat changes the state only of a removed node that joins again.
   const NodeEntry* previous = state.find_node(heartbeat.node_name);
-  if (previous != nullptr && previous->record.state != NodeState::kRemoved) {
+  if (previous != nullptr && previous->record.state == record.state) {
     expected_count +=
         std::max(previous->record.expected_store_count, previous->record.stores.size());
   }
@@ -401,7 +419,6 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
                     .instance_id = heartbeat.instance_id,
                     .heartbeat_number = heartbeat.heartbeat_number,
                     .stores = build_store_records(state, heartbeat)};
-  record_offline_shards(state, heartbeat, record);
 
   Transaction transaction;
   if (const NodeEntry* node = state.find_node(record.name)) {
@@ -414,6 +431,7 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   } else if (state.get_nodes().size() >= kNodeCountMax) {
     refuse_node(record.name, fmt::format("exceeds the limit of {} nodes", kNodeCountMax));
   }
+  record_offline_shards(state, heartbeat, record);
   transaction.push_back(state.make_write(std::move(record)));
   return transaction;
 }

@@ -17,7 +17,6 @@ constexpr std::size_t kWriteCountMax = 100;
 // Moves are not resumed, because they may have ended. The rebalancer corrects any overbooking.
 void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
   volume.provenance = Provenance::kBackup;
-  volume.interim_allocation.reset();
   for (StripeRecord& stripe : volume.stripes) {
     stripe.candidate.reset();
     for (Member& member : stripe.members) member.destination.reset();
@@ -26,7 +25,8 @@ void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
 }
 
 void prepare_node(NodeRecord& node) {
-  if (node.state != NodeState::kRemoved) node.state = NodeState::kActive;
+  // A maintenance that has ended since would keep a dead node's members from being rebuilt.
+  if (node.state == NodeState::kMaintenance) node.state = NodeState::kActive;
   for (auto* stores : {&node.stores, &node.former_stores})
     for (StoreRecord& store : *stores) store.is_inventoried = false;
 }

@@ -330,6 +330,7 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   std::erase_if(transaction,
                 [](const Write& write) { return write.expected_revision == Revision{}; });
   volume.provenance = Provenance::kVerified;
+  volume.interim_allocation.reset();  // Its moves are not resumed.
   transaction.push_back(state.make_write(std::move(volume)));
   return transaction;
 }

@@ -250,6 +250,10 @@ Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeR
     const StoreEntry* replica = find_store(stripe.members[replica_slot].get_final_store_id());
     if (replica != nullptr && replica_slot != slot)
       demand.replica_domains.push_back(replica->domain_id);
+    if (replica_slot == slot || !stripe.is_replacing(replica_slot)) continue;
+    const StoreEntry* candidate = find_store(stripe.candidate->member.store_id);
+    if (candidate != nullptr && (replica == nullptr || candidate->domain_id != replica->domain_id))
+      demand.replica_domains.push_back(candidate->domain_id);
   }
   return demand;
 }
@@ -287,10 +291,15 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     restore_ = *restore;
   } else if (const auto* orphan = std::get_if<OrphanRecord>(&record)) {
     orphans_.insert_record(key, *orphan);
+    get_or_create_store(orphan->store_id).orphan_bytes += orphan->entry.allocated_bytes;
   } else if (key.starts_with(kOrphanKeyPrefix)) {
     const OrphanRecord erased = orphans_.erase_record(key);
-    get_or_create_store(erased.store_id)
-        .member_log.record_change(revision, erased.entry.record.member_id);
+    StoreEntry& store = get_or_create_store(erased.store_id);
+    store.member_log.record_change(revision, erased.entry.record.member_id);
+    store.orphan_bytes -= erased.entry.allocated_bytes;
+    // During a restore, the member has been adopted instead.
+    if (!is_restoring())
+      store.released_space.record_release(erased.entry.allocated_bytes, revision);
   } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
     leader_ = *leader;
   } else if (const auto* admission = std::get_if<AdmissionRecord>(&record)) {

@@ -43,6 +43,7 @@ struct StoreEntry {
   std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
   ReleasedSpace released_space;
+  std::uint64_t orphan_bytes = 0;  // What its OrphanRecords occupy.
   // These members have the store as their destination, and no candidate yet.
   std::uint32_t arriving_member_count = 0;
   // Replicas that are being copied to and from the store.

@@ -1,0 +1,12 @@
+# A restore cancelled drains
+
+Script: `restore_cancels_drain`, found by a model that tested the restore.
+
+**Symptom.** After a restore, a drained node was active, and the rebalancer filled it again.
+
+**Cause.** The restore made every node active that was not removed, because its drain might have ended since the backup.
+
+**Fix.** It ends only maintenances, which would otherwise keep a dead node's members from being rebuilt. A drain that continues by mistake loses
+nothing, and `keel node list` shows it. A drain or an activation since the backup must be repeated, as the guide says.
+
+**Test.** `RestoreTest.DrainContinuesAndMaintenanceEnds`.
