@@ -11,7 +11,7 @@ completed, and cut them at any offset. So later writes passed them, and the shor
 did not end the retry delay of refused commands, which came from the old cap.
 
 **Fix.** A zeroing of up to 32 MiB is one request, which repeats one block of zeros. A longer one is cut between blocks, and its connection
-starts no later request until the last piece is submitted. Each completed piece, and each change of the caps, retries refused commands.
+starts no later request until it has completed. Each completed piece, and each change of the caps, retries refused commands.
 
 **Cost.** Requests behind a zeroing above 32 MiB wait for it, as they do behind writes.
 

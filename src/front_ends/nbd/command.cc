@@ -136,17 +136,20 @@ std::size_t get_payload_bytes(const RequestHeader& header) {
 
 Command::Command(const RequestHeader& header, Payload payload, const Extensions& extensions,
                  CommandObserver& observer)
-    : header_(header), payload_(std::move(payload)), extensions_(extensions), observer_(observer) {
+    : header_(header),
+      payload_(std::move(payload)),
+      extensions_(extensions),
+      observer_(observer),
+      is_split_(!get_payload().empty() && get_payload().size() < get_payload_bytes(header)) {
   operation = get_operation(header);
   offset_bytes = header.offset_bytes;
   if (operation == Operation::kBlockStatus && !extensions.context_ids.empty()) {
     base_snapshot_id = extensions.context_ids.front();
   }
-  if (is_zero_fill(header)) {
-    data = zero_block.data();
-    advance_zero_fill();
+  data = is_zero_fill(header) ? zero_block.data() : get_payload().data();
+  if (is_split_ || is_zero_fill(header)) {
+    advance_piece();
   } else {
-    data = get_payload().data();
     length_bytes = header.length_bytes;
   }
 }
@@ -169,8 +172,8 @@ MutableBytes Command::get_data(std::uint64_t data_offset_bytes) const {
 
 void Command::on_completion(Status status) {
   if (!status.is_ok()) return fail(translate_error(status.code));
-  if (!is_last_piece()) {
-    advance_zero_fill();
+  if (!is_last_piece() && operation == Operation::kWrite) {
+    advance_piece();
     return observer_.on_resubmission(*this);
   }
   if (operation != Operation::kBlockStatus) {
@@ -182,10 +185,19 @@ void Command::on_completion(Status status) {
 }
 
 void Command::fail(const CommandError& error) {
+  if (is_split_write() && !is_last_piece()) {
+    piece_error_ = error;
+    offset_bytes += length_bytes;
+    extend_to_end();
+    return observer_.on_resubmission(*this);
+  }
+  extend_to_end();
+  if (is_reply_header_sent()) return observer_.on_reply(*this);
   const auto value = static_cast<std::uint32_t>(error.value);
   if (extensions_.has_structured_replies) {
     const ErrorChunkPrefix prefix{value, error.message.size()};
-    encode_chunk(kChunkError, get_object_bytes(prefix), std::as_bytes(std::span{error.message}));
+    encode_chunk(kChunkError, get_object_bytes(prefix), std::as_bytes(std::span{error.message}),
+                 error.message.size(), /*is_last=*/true);
   } else {
     encode_simple_reply(value, {});
   }
@@ -197,23 +209,39 @@ void Command::consume_reply(std::size_t byte_count) {
   part = part.subspan(byte_count);
 }
 
-// Moves the Request to the next piece of the range. No block is in two pieces.
-void Command::advance_zero_fill() {
+void Command::advance_piece() {
   offset_bytes += length_bytes;
-  const std::uint64_t remaining_bytes = header_.offset_bytes + header_.length_bytes - offset_bytes;
-  length_bytes = remaining_bytes <= kTransferBytesMax
-                     ? remaining_bytes
-                     : kTransferBytesMax - offset_bytes % kBlockBytes;
+  extend_to_end();
+  const std::uint64_t piece_bytes_max = is_split_ ? get_payload().size() : kTransferBytesMax;
+  if (length_bytes > piece_bytes_max) length_bytes = piece_bytes_max - offset_bytes % kBlockBytes;
+}
+
+void Command::extend_to_end() {
+  length_bytes = header_.offset_bytes + header_.length_bytes - offset_bytes;
+}
+
+bool Command::has_chunk_per_piece() const {
+  return extensions_.has_structured_replies && (header_.flags & kCommandDontFragment) == 0;
+}
+
+bool Command::is_reply_header_sent() const {
+  return operation == Operation::kRead && offset_bytes != header_.offset_bytes &&
+         !has_chunk_per_piece();
 }
 
 void Command::encode_success() {
   if (header_.get_type() != CommandType::kRead) {
     encode_simple_reply(0, {});
+  } else if (is_reply_header_sent()) {
+    reply_body_ = get_piece_data();
   } else if (extensions_.has_structured_replies) {
-    // A read is always one chunk, which satisfies kCommandDontFragment.
-    encode_chunk(kChunkOffsetData, get_object_bytes(header_.offset_bytes), get_payload());
+    const BigEndian64 offset = offset_bytes;
+    const bool is_partial = has_chunk_per_piece();
+    encode_chunk(kChunkOffsetData, get_object_bytes(offset), get_piece_data(),
+                 is_partial ? length_bytes : header_.length_bytes.value(),
+                 !is_partial || is_last_piece());
   } else {
-    encode_simple_reply(0, get_payload());
+    encode_simple_reply(0, get_piece_data());
   }
 }
 
@@ -257,9 +285,13 @@ void Command::encode_simple_reply(std::uint32_t error, Bytes body) {
   reply_body_ = body;
 }
 
-void Command::encode_chunk(std::uint16_t type, Bytes prefix, Bytes body) {
-  const ChunkHeader chunk{
-      .type = type, .cookie = header_.cookie, .length_bytes = prefix.size() + body.size()};
+// `body_bytes` exceeds the size of `body` if further pieces continue the chunk.
+void Command::encode_chunk(std::uint16_t type, Bytes prefix, Bytes body, std::size_t body_bytes,
+                           bool is_last) {
+  const ChunkHeader chunk{.flags = is_last ? kChunkDone : std::uint16_t{0},
+                          .type = type,
+                          .cookie = header_.cookie,
+                          .length_bytes = prefix.size() + body_bytes};
   std::memcpy(reply_header_storage_.data(), &chunk, sizeof(chunk));
   std::memcpy(&reply_header_storage_[sizeof(chunk)], prefix.data(), prefix.size());
   reply_header_ = Bytes{reply_header_storage_}.first(sizeof(chunk) + prefix.size());

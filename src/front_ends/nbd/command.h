@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string_view>
@@ -42,7 +43,8 @@ class CommandObserver {
 // One NBD request from its header to its reply: translates it to a Request, and encodes the result.
 class Command : public Request, public ListNode<> {
  public:
-  // `extensions` and `observer` must outlive the command.
+  // `extensions` and `observer` must outlive the command. A read or write whose `payload` is too
+  // small is split: it transfers one piece at a time.
   Command(const RequestHeader& header, Payload payload, const Extensions& extensions,
           CommandObserver& observer);
 
@@ -51,8 +53,13 @@ class Command : public Request, public ListNode<> {
   // For a command that has waited, during which the volume's size may have become current.
   std::optional<CommandError> validate_again(const Volume& volume) const;
 
-  // False while a zero fill above kTransferBytesMax has further Requests.
+  // False while a split transfer, or a zero fill above kTransferBytesMax, has further Requests.
   bool is_last_piece() const;
+  bool is_split_write() const { return is_split_ && operation == Operation::kWrite; }
+  // Moves the Request to the next piece of the range. No block is in two pieces.
+  void advance_piece();
+  // The error of a split write's earlier piece. The current piece is the rest, to be skipped.
+  const std::optional<CommandError>& get_piece_error() const { return piece_error_; }
 
   MutableBytes get_data(std::uint64_t data_offset_bytes) const override;
   void on_completion(Status status) override;
@@ -60,22 +67,34 @@ class Command : public Request, public ListNode<> {
 
   MutableBytes get_payload() const { return payload_.get_bytes(); }
 
+  // The part of the payload that the current piece of a read or write uses.
+  MutableBytes get_piece_data() const {
+    return get_payload().first(std::min<std::uint64_t>(length_bytes, get_payload().size()));
+  }
+
   // Returns the next contiguous part of the reply, or nothing when all of it has been consumed.
+  // It is empty from the start if a split read has failed after its reply had announced success.
   Bytes peek_reply() const { return reply_header_.empty() ? reply_body_ : reply_header_; }
   void consume_reply(std::size_t byte_count);
 
  private:
-  void advance_zero_fill();
+  void extend_to_end();
+  // Whether a read's reply has begun with a header that covers the current piece too.
+  bool is_reply_header_sent() const;
+  bool has_chunk_per_piece() const;
   void encode_success();
   bool advance_block_status();
   void append_block_status_chunk(bool is_last);
   void encode_simple_reply(std::uint32_t error, Bytes body);
-  void encode_chunk(std::uint16_t type, Bytes prefix, Bytes body);
+  void encode_chunk(std::uint16_t type, Bytes prefix, Bytes body, std::size_t body_bytes,
+                    bool is_last);
 
   RequestHeader header_;
   Payload payload_;
   const Extensions& extensions_;
   CommandObserver& observer_;
+  const bool is_split_;
+  std::optional<CommandError> piece_error_;
   std::uint32_t context_index_ = 0;  // In extensions_.context_ids.
 
   std::array<std::byte, sizeof(ChunkHeader) + sizeof(BigEndian64)> reply_header_storage_;

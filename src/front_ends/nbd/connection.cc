@@ -111,8 +111,9 @@ void Connection::on_writable() {
 }
 
 void Connection::on_reply(Command& command) {
-  if (incomplete_zero_fill_ == &command) incomplete_zero_fill_ = nullptr;
-  if (socket_ == nullptr) {
+  // Only the end of the stream can report an error in the middle of a reply.
+  if (socket_ == nullptr || command.peek_reply().empty()) {
+    end_input();
     destroy_command(command);
     return wake();
   }
@@ -125,8 +126,14 @@ void Connection::on_reply(Command& command) {
 }
 
 void Connection::on_resubmission(Command& command) {
-  if (incomplete_zero_fill_ == &command && command.is_last_piece()) incomplete_zero_fill_ = nullptr;
-  context_.flow_control.submit(*this, command);
+  if (!command.is_split_write()) {
+    context_.flow_control.submit(*this, command);
+  } else if (input_state_ == InputState::kEnded) {
+    destroy_command(command);
+  } else {
+    reply_batch_.cancel_command();
+    incoming_write_ = {&command, command.length_bytes, command.get_piece_error()};
+  }
   wake();  // The completion may also have ended a busy period of the volume.
 }
 
@@ -136,7 +143,7 @@ std::size_t Connection::receive_slice(std::size_t slice_bytes) {
   io::TransferResult result;
   if (incoming_write_.remaining_bytes >= kDirectTransferBytesMin && !incoming_write_.error) {
     const MutableBytes rest =
-        incoming_write_.command->get_payload().last(incoming_write_.remaining_bytes);
+        incoming_write_.command->get_piece_data().last(incoming_write_.remaining_bytes);
     result = socket_->receive(rest.first(std::min(rest.size(), slice_bytes)));
     incoming_write_.remaining_bytes -= result.byte_count;
   } else {
@@ -178,7 +185,7 @@ Connection::InputState Connection::parse_handshake() {
 }
 
 Connection::InputState Connection::parse_request() {
-  if (incomplete_zero_fill_ != nullptr) return InputState::kBlocked;
+  if (split_command_ != nullptr) return InputState::kBlocked;
   Bytes remainder = input_;
   const auto header = take_object<RequestHeader>(remainder);
   if (!header) return InputState::kIncomplete;
@@ -197,18 +204,23 @@ Connection::InputState Connection::parse_request() {
       return InputState::kEnded;
     }
   }
-  const std::size_t payload_bytes = error ? 0 : get_payload_bytes(*header);
-  if (!context_.flow_control.try_reserve(*this, payload_bytes)) return InputState::kBlocked;
+  std::size_t payload_bytes = error ? 0 : get_payload_bytes(*header);
+  while (!context_.flow_control.try_reserve(*this, payload_bytes)) {
+    if (payload_bytes <= kChunkBytes || !context_.flow_control.should_split_request(*this))
+      return InputState::kBlocked;
+    payload_bytes = kChunkBytes;
+  }
 
   input_ = remainder;
   CommandObserver& observer = *this;
   Command& command = context_.commands.create(
       *header, context_.server.get_payloads().allocate(payload_bytes), extensions, observer);
+  if (!command.is_last_piece()) split_command_ = &command;
   if (header->get_type() != CommandType::kWrite) {
     start_command(command, error);
     return InputState::kRunnable;
   }
-  incoming_write_ = {&command, header->length_bytes, error};
+  incoming_write_ = {&command, command.length_bytes, error};
   return parse_write_payload();
 }
 
@@ -216,7 +228,7 @@ Connection::InputState Connection::parse_write_payload() {
   auto& [command, remaining_bytes, error] = incoming_write_;
   const std::size_t byte_count = std::min(remaining_bytes, input_.size());
   if (!error && byte_count > 0) {
-    std::memcpy(command->get_payload().last(remaining_bytes).data(), input_.data(), byte_count);
+    std::memcpy(command->get_piece_data().last(remaining_bytes).data(), input_.data(), byte_count);
   }
   input_ = input_.subspan(byte_count);
   remaining_bytes -= byte_count;
@@ -230,7 +242,6 @@ void Connection::start_command(Command& command, const std::optional<CommandErro
   if (error) {
     command.fail(*error);
   } else if (command.needs_submission()) {
-    if (!command.is_last_piece()) incomplete_zero_fill_ = &command;
     context_.flow_control.submit(*this, command);
   } else {
     command.on_completion({});
@@ -312,7 +323,10 @@ void Connection::consume_reply(std::size_t byte_count) {
   command.consume_reply(byte_count);
   if (!command.peek_reply().empty()) return;
   is_first_reply_released_ = false;
-  destroy_command(command);
+  if (command.is_last_piece()) return destroy_command(command);
+  replies_.pop_front();
+  command.advance_piece();
+  start_command(command, std::nullopt);
 }
 
 void Connection::copy_handshake_output() {
@@ -322,6 +336,7 @@ void Connection::copy_handshake_output() {
 }
 
 void Connection::destroy_command(Command& command) {
+  if (split_command_ == &command) split_command_ = nullptr;
   context_.flow_control.release(*this, command.get_payload().size());
   context_.commands.destroy(command);
 }

@@ -67,7 +67,7 @@ class Connection : public ListNode<Connection>,
   enum class InputState : std::uint8_t {
     kRunnable,    // The buffered input may allow progress.
     kIncomplete,  // Needs bytes from the socket.
-    kBlocked,     // Needs the output to drain, FlowControl's permission, or the end of a zero fill.
+    kBlocked,  // Needs the output to drain, FlowControl's permission, or the end of split_command_.
     kEnded,
   };
 
@@ -122,8 +122,8 @@ class Connection : public ListNode<Connection>,
   bool has_read_interest_ = true;
   Bytes input_;  // The unparsed part of input_storage_.
   IncomingWrite incoming_write_;
-  // A zero fill with pieces left to submit. Later requests wait, so that they follow all of it.
-  const Command* incomplete_zero_fill_ = nullptr;
+  // Has several pieces. Later requests wait, so that they and their replies follow all of it.
+  const Command* split_command_ = nullptr;
 
   bool is_writable_ = true;
   TimePoint blocked_time_ = kNever;  // When the last send found the socket full.

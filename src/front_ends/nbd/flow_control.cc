@@ -10,6 +10,13 @@ namespace {
 // (journal/sustained-overload.md).
 constexpr std::size_t kChargeBytesMin = 16 << 10;
 
+// MemoryBudget wakes only an export that has borrowed nothing.
+constexpr Duration kMemoryRetryDelay = 50ms;
+// After waiting this long for shared memory, an export splits its requests for kSplitDuration. Then
+// it queues again, because busy exports leave room only for one that does.
+constexpr Duration kMemoryTimeout = 250ms;
+constexpr Duration kSplitDuration = 10s;
+
 std::size_t get_charge_bytes(std::size_t payload_bytes) {
   return std::bit_ceil(std::max<std::size_t>(payload_bytes, kChargeBytesMin));
 }
@@ -20,7 +27,10 @@ FlowControl::FlowControl(Server& server, Volume& volume)
     : server_(server),
       volume_(volume),
       memory_(server.get_memory_budget(), [this] { wake_next_memory_waiter(); }),
-      retry_timer_([this] { retry_deferred_commands(); }) {}
+      retry_timer_([this] { retry_deferred_commands(); }),
+      memory_timer_([this] {
+        for (Account& account : memory_waiters_) account.wake();
+      }) {}
 
 bool FlowControl::try_reserve(Account& account, std::size_t payload_bytes) {
   const ServerOptions& options = server_.get_options();
@@ -36,7 +46,7 @@ bool FlowControl::try_reserve(Account& account, std::size_t payload_bytes) {
   const bool is_guaranteed = !account.has_commands() && payload_bytes <= kChunkBytes;
   const bool is_next = memory_waiters_.empty() || &memory_waiters_.front() == &account;
   if (!is_guaranteed && !(is_next && memory_.get_used_bytes() < options.export_memory_bytes_max &&
-                          memory_.request_memory(get_charge_bytes(payload_bytes)))) {
+                          request_memory(get_charge_bytes(payload_bytes)))) {
     if (!waiter.is_linked()) memory_waiters_.push_back(account);
     return false;
   }
@@ -52,8 +62,15 @@ void FlowControl::release(Account& account, std::size_t payload_bytes) {
   wake_next_memory_waiter();
 }
 
+bool FlowControl::should_split_request(const Account& account) const {
+  return !account.has_commands() && server_.get_timers().get_time() < split_deadline_;
+}
+
 void FlowControl::cancel_reservation(Account& account) {
-  if (!memory_waiters_.empty() && &memory_waiters_.front() == &account) memory_.stop_waiting();
+  if (!memory_waiters_.empty() && &memory_waiters_.front() == &account) {
+    memory_.stop_waiting();
+    refusal_time_ = kNever;
+  }
   account.ListNode<MemoryTag>::unlink();
   wake_next_memory_waiter();
 }
@@ -97,6 +114,18 @@ bool FlowControl::try_submit(Account& account, Command& command) {
     command.on_completion(status);
   }
   return true;
+}
+
+bool FlowControl::request_memory(std::size_t size_bytes) {
+  if (memory_.request_memory(size_bytes)) return true;
+  TimerQueue& timers = server_.get_timers();
+  const TimePoint now = timers.get_time();
+  refusal_time_ = std::min(refusal_time_, now);
+  if (now - refusal_time_ >= kMemoryTimeout) split_deadline_ = now + kSplitDuration;
+  // The first export in the budget's queue keeps all others from borrowing.
+  if (now < split_deadline_) memory_.stop_waiting();
+  timers.schedule(memory_timer_, now + kMemoryRetryDelay);
+  return false;
 }
 
 void FlowControl::wake_next_memory_waiter() {

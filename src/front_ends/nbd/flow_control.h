@@ -48,6 +48,10 @@ class FlowControl {
   bool try_reserve(Account& account, std::size_t payload_bytes);
   void release(Account& account, std::size_t payload_bytes);
 
+  // Whether `account` should transfer its next request in pieces of kChunkBytes, for which
+  // try_reserve succeeds, because other exports keep the shared memory.
+  bool should_split_request(const Account& account) const;
+
   // Gives up the position of `account` among those that wait for memory.
   void cancel_reservation(Account& account);
 
@@ -59,6 +63,7 @@ class FlowControl {
 
  private:
   bool try_submit(Account& account, Command& command);
+  bool request_memory(std::size_t size_bytes);
   void wake_next_memory_waiter();
 
   Server& server_;
@@ -67,6 +72,9 @@ class FlowControl {
   IntrusiveList<Account, MemoryTag> memory_waiters_;
   IntrusiveList<Account, SubmissionTag> submission_waiters_;
   Timer retry_timer_;
+  Timer memory_timer_;
+  TimePoint refusal_time_ = kNever;  // When memory_ first refused the first of memory_waiters_.
+  TimePoint split_deadline_;         // Requests do not wait for memory_ until then.
 };
 
 }  // namespace keel::nbd

@@ -21,6 +21,8 @@ class ReplyBatch {
   explicit ReplyBatch(std::function<void()> on_release) : on_release_(std::move(on_release)) {}
 
   void record_command() { ++command_count_; }
+  // The command will be recorded again before its reply.
+  void cancel_command() { --command_count_; }
 
   // Holds replies until the core has no other work, or for about kDelayMax.
   void hold(qos::CoreScheduler& scheduler) {

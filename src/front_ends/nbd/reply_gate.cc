@@ -10,7 +10,7 @@ void ReplyGate::set_settings(const qos::Settings& settings) {
 bool ReplyGate::try_pass(Waiter& waiter, const Command& command) {
   if (!command.needs_submission()) return true;
   const std::uint32_t byte_count =
-      command.operation == Operation::kBlockStatus ? 0 : command.get_payload().size();
+      command.operation == Operation::kBlockStatus ? 0 : command.get_piece_data().size();
   if (waiters_.empty() || &waiters_.front() == &waiter) {
     const TimePoint release_time = gate_.get_release_time(1, byte_count);
     if (release_time <= timers_.get_time()) {

@@ -78,12 +78,15 @@ class Server {
   TimerQueue& get_timers() { return scheduler_.get_timers(); }
   PayloadPool& get_payloads() { return payloads_; }
   MemoryBudget& get_memory_budget() { return memory_budget_; }
+  // For vhost-user-blk, which cannot split its writes, and so must not wait for paused NBD clients.
+  MemoryBudget& get_ciphertext_budget() { return ciphertext_budget_; }
 
  private:
   qos::CoreScheduler& scheduler_;
   ServerOptions options_;
   PayloadPool payloads_;
   MemoryBudget memory_budget_{options_.shared_memory_bytes};
+  MemoryBudget ciphertext_budget_{options_.shared_memory_bytes};
 };
 
 }  // namespace keel::nbd

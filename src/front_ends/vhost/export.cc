@@ -10,7 +10,7 @@ Export::Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper,
                std::optional<SavedSession> saved_session)
     : context_{.poller = poller,
                .timers = server.get_timers(),
-               .memory_budget = server.get_memory_budget(),
+               .memory_budget = server.get_ciphertext_budget(),
                .unmapper = &unmapper,
                .volume = volume,
                .serial_number = std::move(serial_number),

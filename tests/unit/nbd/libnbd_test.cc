@@ -53,6 +53,12 @@ class LibnbdTest : public testing::Test {
     reactor_.call(add_snapshots).get();
   }
 
+  void exhaust_shared_memory() {
+    const std::size_t size_bytes =
+        MemoryBudget::kPrivateBytes + ServerOptions{}.shared_memory_bytes;
+    reactor_.call([&] { neighbor_.charge(size_bytes); }).get();
+  }
+
   void write_bytes(std::uint64_t offset, const std::vector<char>& bytes) {
     ASSERT_EQ(nbd_pwrite(handle_, bytes.data(), bytes.size(), offset, LIBNBD_CMD_FLAG_FUA), 0)
         << nbd_get_error();
@@ -96,12 +102,40 @@ class LibnbdTest : public testing::Test {
   reactor::Reactor reactor_;
   qos::CoreScheduler scheduler_;
   Server server_{scheduler_, {.preallocated_bytes = 0}};
+  MemoryBudget::Share neighbor_{server_.get_memory_budget(), [] {}};
   MemoryVolume volume_{kVolumeBytes};
   Export export_{server_, "disk é/1", volume_,
                  reactor_.adopt_listener(reactor::open_unix_listener(path_))};
   nbd_handle* handle_ = nbd_create();
   std::jthread thread_;
 };
+
+TEST_F(LibnbdTest, RoundTripsWithoutSharedMemory) {
+  exhaust_shared_memory();
+  connect();
+  const std::vector<char> expected_bytes = generate_bytes(2 << 20);
+  write_bytes(1, expected_bytes);
+  std::vector<char> bytes(expected_bytes.size());
+  int chunk_count = 0;
+  const auto count_chunk = [](void* count, const void*, std::size_t, std::uint64_t, unsigned,
+                              int*) {
+    ++*static_cast<int*>(count);
+    return 0;
+  };
+  EXPECT_EQ(nbd_pread_structured(handle_, bytes.data(), bytes.size(), 1,
+                                 {count_chunk, &chunk_count}, LIBNBD_CMD_FLAG_DF),
+            0);
+  EXPECT_EQ(chunk_count, 1);
+  EXPECT_TRUE(bytes == expected_bytes);
+  check_round_trips();
+}
+
+TEST_F(LibnbdTest, RoundTripsWithoutSharedMemoryOrStructuredReplies) {
+  exhaust_shared_memory();
+  nbd_set_request_structured_replies(handle_, false);
+  connect();
+  check_round_trips();
+}
 
 TEST_F(LibnbdTest, AdvertisesItsFeaturesAndBlockSizes) {
   connect();

@@ -144,9 +144,9 @@ TEST_F(RequestTest, BusyVolumeLeavesRequestsInTheRing) {
 }
 
 TEST_F(RequestTest, WritesBeyondThePrivateMemoryWaitForANeighborsRelease) {
-  nbd::MemoryBudget::Share neighbor(server.get_memory_budget(), [] {});
+  nbd::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
   neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
-  volume.bytes.resize(2 << 20);
+  volume.resize(2 << 20);
   volume.is_paused = true;
   for (int index = 0; index < 3; ++index) submit(Operation::kWrite, 0, 512 << 10);
   run_until_idle();
@@ -161,6 +161,15 @@ TEST_F(RequestTest, WritesBeyondThePrivateMemoryWaitForANeighborsRelease) {
   neighbor.release(neighbor.get_used_bytes());
   run_until_idle();
   EXPECT_EQ(volume.submission_count, 4);
+}
+
+TEST_F(RequestTest, WritesDoNotWaitForTheMemoryOfNbdClients) {
+  nbd::MemoryBudget::Share neighbor(server.get_memory_budget(), [] {});
+  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  volume.resize(2 << 20);
+  submit(Operation::kWrite, 0, 2 << 20);
+  run_until_idle();
+  EXPECT_EQ(volume.submission_count, 1);
 }
 
 TEST_F(RequestTest, ChangeToDescriptorsInFlightHasNoEffect) {
