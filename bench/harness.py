@@ -23,6 +23,8 @@ Json = dict[str, Any]
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SCENARIO_DIRECTORY = BENCH_DIRECTORY / "scenarios"
 AGENT_START_TIMEOUT_SECONDS = 30
+# The scenarios reserve up to 190,000 IOPS of four cores, twice what admission accepts by default.
+SCENARIO_CAPACITY_IOPS = 160_000
 CLONE_NEWNET = 0x40000000
 
 
@@ -97,6 +99,12 @@ def format_cpu_list(cpus: Sequence[int]) -> str:
     return ",".join(map(str, cpus))
 
 
+def add_capacity_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--default-capacity", action="store_true",
+                        help="run only the volumes that admission accepts by default, instead of "
+                             f"setting capacity_iops_min = {SCENARIO_CAPACITY_IOPS}")
+
+
 def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     """Adds the options that every benchmark has to `parser`, and parses the command line."""
     parser.add_argument("--cpus", type=parse_cpu_list, default=sorted(os.sched_getaffinity(0)),
@@ -162,11 +170,17 @@ def apply_node_settings(keel: Path, directory: Path, settings: Json,
 @contextlib.contextmanager
 def run_cluster(keel: Path, cpu_plan: CpuPlan, *, media: str = "ram", profile: str = "nvme",
                 cores_per_node: int = 1, up_options: Sequence[str] = (),
-                node_settings: Json | None = None) -> Iterator[Path]:
+                node_settings: Json | None = None,
+                has_default_capacity: bool = False) -> Iterator[Path]:
     """Yields the directory of a cluster with cpu_plan.node_count storage cores in all.
 
     `up_options` are further options of `keel dev up`, and `node_settings` keys of node.toml.
+    Unless `has_default_capacity` is set, admission books SCENARIO_CAPACITY_IOPS of a shard whose
+    capacity only its core limits.
     """
+    if (not has_default_capacity and media == "ram" and profile != "flash"
+            and not any(option.startswith("--capacity-iops-min") for option in up_options)):
+        up_options = [*up_options, f"--capacity-iops-min={SCENARIO_CAPACITY_IOPS}"]
     with exclude_other_runs(), tempfile.TemporaryDirectory(prefix="keel-bench-") as directory:
         try:
             subprocess.run(

@@ -17,10 +17,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The calibration has warm caches and several requests in each packet. Admission keeps a third of a
-// shard's capacity for failures, so this bound leaves about 100,000 requests a second, which a core
-// serves even if each arrives alone. See journal/capacity-calibration.md.
-constexpr std::uint64_t kCoreIopsMax = 160'000;
+// The calibration has warm caches and several requests in each packet. With hundreds of clients,
+// each request arrives alone and takes about 14 us, and a core keeps every budget with a node down
+// only up to this capacity. See journal/bug-fully-booked-cluster-misses-budget.md.
+constexpr std::uint64_t kCoreIopsMax = 72'000;
 
 // Returns the same value for the files of one file system, and for the partitions of one disk.
 std::optional<std::string> identify_disk(const fs::path& path) {

@@ -33,3 +33,8 @@ def test_default_cluster_admits_a_few_premium_volumes(cluster):
     disk = CheckedDisk(cluster.attach_volume(cluster.create_volume("small", "1MiB")["name"]))
     disk.fill_volume()
     disk.verify_volume()
+
+
+def test_four_cores_sell_only_what_keeps_the_budgets_with_hundreds_of_clients(start_cluster):
+    cluster = start_cluster(media="ram")
+    assert cluster.query_json("cluster", "status")["reservable_iops"] <= 90_000

@@ -77,6 +77,13 @@ TEST_F(RebalancerTest, FullyBookedClusterExchangesBusyMembersForQuietOnes) {
     EXPECT_LE(get_booked_iops(get_context(), state.get_store(store_id)), kCapacityIops + 2 * 2500);
 }
 
+TEST_F(RebalancerTest, NothingMovesWhenEveryStoreBecomesOverbooked) {
+  add_nodes(8);
+  fill_cluster({"quiet", kGiB, "performance"});
+  for (api::Heartbeat& node : nodes) node.stores[0].capacity_iops = kCapacityIops * 45 / 100;
+  EXPECT_EQ(run_cluster(15min), 0);
+}
+
 TEST_F(RebalancerTest, MovesOfALostTransactionArePlannedAgainWithinSeconds) {
   add_nodes(8);
   for (int index = 0; index < 6; ++index) create_skewed_volume(std::to_string(index), 40'000);

@@ -69,7 +69,7 @@ TEST_F(ShardResourcesTest, LearnedCapacityLowersAdmissionToTheConfiguredMinimum)
 
 TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
   node_.media = MediaKind::kRam;
-  EXPECT_LE(get_resources().capacity_iops, 160'000);
+  EXPECT_LE(get_resources().capacity_iops, 72'000);
   node_.capacity_iops = 300'000;
   EXPECT_EQ(get_resources().capacity_iops, 300'000);
 }
