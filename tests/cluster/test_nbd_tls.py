@@ -128,12 +128,18 @@ def test_detach_ends_connections_and_revokes_the_key(shared_cluster, tmp_path):
         CheckedDisk(uri).verify_volume()
 
 
-def test_key_survives_a_new_attach_of_a_fenced_volume(cluster, run_on_second_host, tmp_path):
+def test_key_survives_a_new_attach_of_a_fenced_volume_only_on_request(
+        cluster, run_on_second_host, tmp_path):
     export = TcpExport(cluster, "data")
     key = export.read_key()
     run_on_second_host("volume", "attach", "data", "--force")
-    cluster.attach_volume("data", "--force")
+    cluster.attach_volume("data", "--force", "--allow-reconnect")
     export.connect_with_key(export.identity, key, tmp_path).pread(BLOCK_BYTES, 0)
+
+    run_on_second_host("volume", "attach", "data", "--force")
+    CheckedDisk(cluster.attach_volume("data", "--force", "--tcp")).verify_volume()
+    with pytest.raises(nbd.Error):
+        export.connect_with_key(export.identity, key, tmp_path)
 
 
 def test_idle_handshakes_displace_only_each_other(export, exit_stack):

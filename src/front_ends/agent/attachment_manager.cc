@@ -350,13 +350,17 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
     // Only the lease shows that a rollback has given the volume the socket of another identifier.
     if (lease.lineage_id && !is_continued)
       check_former_clients(volume_name, *lease.lineage_id, options);
+    // A fenced TCP client could reconnect with the key.
+    if (!is_continued && !options.allows_reconnect &&
+        !lease.stripes.front().capability.is_read_only)
+      state_store_.remove_pre_shared_key(lease.volume_id);
   } catch (const Error&) {
     lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
     throw;
   }
   disconnected_clients_.remove_clients(lease.lineage_id.value_or(lease.volume_id),
                                        options.protocol);
-  close_attachment(lease.volume_id);  // Its pre-shared key stays valid.
+  close_attachment(lease.volume_id);
   close_predecessors(lease);
   std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
   for (const VolumeId deleted_id : recorded_ids) {

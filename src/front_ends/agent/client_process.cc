@@ -80,7 +80,8 @@ std::vector<ClientProcess> list_client_processes(const std::filesystem::path& so
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
     const std::optional<pid_t> peer = find_peer(std::stoi(entry.path().filename()), socket_path);
-    if (!peer || *peer == getpid()) continue;  // A relay for TCP, whose key ends with a detach.
+    if (!peer || *peer == getpid())
+      continue;  // A relay for TCP, whose key ends with the attachment.
     if (const auto status = read_process_status(*peer))
       processes.push_back({*peer, status->start_time});
   }

@@ -94,11 +94,17 @@ void StateStore::save_record(const AttachmentRecord& record) const {
 
 void StateStore::remove_record(VolumeId volume_id) const {
   // The key goes first, so that a crash cannot leave it to the next attachment.
-  for (const std::string_view extension : {kKeyExtension, kRecordExtension}) {
-    const std::filesystem::path path = get_path(volume_id, extension);
-    if (unlink(path.c_str()) == 0 ? fsync(directory_descriptor_.get()) != 0 : errno != ENOENT)
-      reactor::throw_system_error("remove", path.native());
-  }
+  remove_pre_shared_key(volume_id);
+  remove_file(get_path(volume_id, kRecordExtension));
+}
+
+void StateStore::remove_pre_shared_key(VolumeId volume_id) const {
+  remove_file(get_path(volume_id, kKeyExtension));
+}
+
+void StateStore::remove_file(const std::filesystem::path& path) const {
+  if (unlink(path.c_str()) == 0 ? fsync(directory_descriptor_.get()) != 0 : errno != ENOENT)
+    reactor::throw_system_error("remove", path.native());
 }
 
 std::filesystem::path StateStore::create_pre_shared_key(VolumeId volume_id) const {

@@ -61,8 +61,10 @@ class StateStore {
   std::filesystem::path create_pre_shared_key(VolumeId volume_id) const;
   // Returns the key's bytes. It does not throw.
   std::optional<std::string> find_pre_shared_key(VolumeId volume_id) const;
+  void remove_pre_shared_key(VolumeId volume_id) const;
 
  private:
+  void remove_file(const std::filesystem::path& path) const;
   std::filesystem::path get_path(VolumeId volume_id, std::string_view extension) const;
 
   std::filesystem::path directory_;
