@@ -36,7 +36,7 @@ write arrives, the agent receives the same bytes whether A is dead and B its suc
 first, which is every failover, so it cannot protect A in the second. A's connection then closes.
 
 **Cost.** Writable volumes have no multi-conn over TCP, and a TCP writer cannot share a volume with another writer. If a dead client's very
-first write arrives between its successor's handshake and first write, the successor must reconnect. A connection remembers 255 read ranges
+first write arrives between its successor's handshake and first write, the successor must reconnect. A connection remembers 1,024 read ranges
 exactly and the rest as one, so after more reads a first write can fail needlessly.
 
 **Tests.** `WriterExclusionTest`, `test_delayed_write_does_not_replace_the_successors` and `test_only_snapshots_offer_multi_conn`.

@@ -1,6 +1,5 @@
 #include "front_ends/nbd/writer_exclusion.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace keel::nbd {
@@ -14,10 +13,11 @@ void WriterExclusion::add_relayed_member(Member& member) {
 WriterExclusion::Admission WriterExclusion::admit_write(Member& member) {
   if (member.is_relayed_ && !member.ListNode<CandidateTag>::is_linked())
     return Admission::kExcluded;
-  if (std::ranges::any_of(member.read_ranges_, &Member::ReadRange::is_stale))
-    return Admission::kStaleRead;
-  member.read_ranges_.clear();
-  member.ListNode<ReaderTag>::unlink();
+  if (member.ListNode<ReaderTag>::is_linked()) {
+    if (member.reads_.is_stale()) return Admission::kStaleRead;
+    member.reads_ = {};
+    member.ListNode<ReaderTag>::unlink();
+  }
   const bool is_first_write = !std::exchange(member.has_written_, true);
   if (candidates_.empty() || (member.is_relayed_ && !is_first_write)) return Admission::kAdmitted;
   if (!member.has_hung_up()) {
@@ -32,13 +32,12 @@ WriterExclusion::Admission WriterExclusion::admit_write(Member& member) {
 void WriterExclusion::record_submission(Member& member, const Request& request) {
   const std::uint64_t end_bytes = request.offset_bytes + request.length_bytes;
   if (request.operation == Operation::kRead || request.operation == Operation::kBlockStatus) {
-    if (!member.has_written_ && !candidates_.empty())
-      record_read(member, request.offset_bytes, end_bytes);
+    const bool is_reader = member.ListNode<ReaderTag>::is_linked();
+    if (member.has_written_ || (!is_reader && candidates_.empty())) return;
+    member.reads_.record_read(request.offset_bytes, end_bytes);
+    if (!is_reader) readers_.push_back(member);
   } else if (member.is_relayed_) {
-    for (Member& reader : readers_) {
-      for (Member::ReadRange& range : reader.read_ranges_)
-        range.is_stale |= range.begin_bytes < end_bytes && request.offset_bytes < range.end_bytes;
-    }
+    for (Member& reader : readers_) reader.reads_.record_write(request.offset_bytes, end_bytes);
   }
 }
 
@@ -54,21 +53,6 @@ void WriterExclusion::exclude_other_members(const Member& writer) {
       if (member.has_written_) member.on_replacement();
     }
   }
-}
-
-void WriterExclusion::record_read(Member& member, std::uint64_t begin_bytes,
-                                  std::uint64_t end_bytes) {
-  std::vector<Member::ReadRange>& ranges = member.read_ranges_;
-  std::erase_if(ranges, [&](const Member::ReadRange& range) {
-    return begin_bytes <= range.begin_bytes && range.end_bytes <= end_bytes;
-  });
-  if (ranges.size() < kReadRangeCountMax) {
-    ranges.push_back({begin_bytes, end_bytes});
-  } else {
-    ranges.back().begin_bytes = std::min(ranges.back().begin_bytes, begin_bytes);
-    ranges.back().end_bytes = std::max(ranges.back().end_bytes, end_bytes);
-  }
-  if (!member.ListNode<ReaderTag>::is_linked()) readers_.push_back(member);
 }
 
 }  // namespace keel::nbd

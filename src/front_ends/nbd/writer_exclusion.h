@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "common/base/intrusive_list.h"
+#include "front_ends/nbd/read_set.h"
 #include "keel/request.h"
 
 namespace keel::nbd {
@@ -29,15 +29,9 @@ class WriterExclusion {
    private:
     friend class WriterExclusion;
 
-    struct ReadRange {
-      std::uint64_t begin_bytes = 0;
-      std::uint64_t end_bytes = 0;
-      bool is_stale = false;  // A TCP connection has changed it since.
-    };
-
     bool is_relayed_ = false;
     bool has_written_ = false;
-    std::vector<ReadRange> read_ranges_;  // Empty after the first write.
+    ReadSet reads_;  // Empty after the first write.
   };
 
   enum class Admission : std::uint8_t {
@@ -54,14 +48,10 @@ class WriterExclusion {
   void record_submission(Member& member, const Request& request);
 
  private:
-  // Further reads extend the last range.
-  static constexpr std::size_t kReadRangeCountMax = 256;
-
   void exclude_other_members(const Member& writer);
-  void record_read(Member& member, std::uint64_t begin_bytes, std::uint64_t end_bytes);
 
   IntrusiveList<Member, CandidateTag> candidates_;  // TCP members that may write, the oldest first.
-  IntrusiveList<Member, ReaderTag> readers_;        // Those with read_ranges_.
+  IntrusiveList<Member, ReaderTag> readers_;        // Those with reads_.
 };
 
 }  // namespace keel::nbd

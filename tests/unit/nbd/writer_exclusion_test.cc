@@ -118,13 +118,34 @@ TEST_F(WriterExclusionTest, SuccessorCannotWriteWhileItsReadIsStale) {
   expect_exclusion(dead_client);
 }
 
-TEST_F(WriterExclusionTest, StaleReadIsFoundAmongManyRanges) {
+TEST_F(WriterExclusionTest, StaleReadIsFoundAmongManyRangesAndEndsWhenAllAreReadAgain) {
+  constexpr std::uint64_t kStrideBytes = 2 * kBlockBytes;
+  for (const std::uint64_t range_count : {300, 3000}) {
+    disk_.volume.resize(range_count * kStrideBytes);
+    Channel& dead_client = connect_tcp_client();
+    Channel& successor = connect_client(disk_);
+    const auto read_all_ranges = [&] {
+      for (std::uint64_t index = 0; index < range_count; ++index)
+        EXPECT_EQ(run_request(successor, kRead, index * kStrideBytes), 0);
+    };
+    read_all_ranges();
+    EXPECT_EQ(run_request(dead_client, kTrim, (range_count - 2) * kStrideBytes), 0);
+    dead_client.is_input_closed = dead_client.is_output_closed = true;
+    EXPECT_EQ(run_request(successor, kWrite), EIO);
+    read_all_ranges();
+    EXPECT_EQ(run_request(successor, kWrite), 0);
+  }
+}
+
+TEST_F(WriterExclusionTest, StaleRangeMayBeReadAgainInParts) {
   Channel& dead_client = connect_tcp_client();
   Channel& successor = connect_client(disk_);
-  for (std::uint64_t offset = 0; offset < kVolumeBytes; offset += kBlockBytes)
-    EXPECT_EQ(run_request(successor, kRead, offset), 0);
-  EXPECT_EQ(run_request(dead_client, kTrim, 3 * kMebibyte), 0);
+  EXPECT_EQ(run_request(successor, kRead, 512), 0);
+  EXPECT_EQ(run_request(dead_client, kWrite, 512), 0);
+  EXPECT_EQ(run_request(successor, kRead), 0);
   EXPECT_EQ(run_request(successor, kWrite), EIO);
+  EXPECT_EQ(run_request(successor, kRead, kBlockBytes), 0);
+  EXPECT_EQ(run_request(successor, kWrite), 0);
 }
 
 }  // namespace
