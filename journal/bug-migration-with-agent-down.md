@@ -36,3 +36,10 @@ and `RequestTest.GuestCannotSubmitMoreRequestsThanItsRingHas`.
 
 The script no longer has requests in flight at the crash, because it waits for the last ones to complete first. A variant that
 interleaves slow and fast writes lost 13 of 42 acknowledged writes before the fix, and none after it, with 76 in flight.
+
+## A bug of the fix
+
+In order, a whole queue can complete behind one slow request and then reach the guest at once. A cluster test on a busy
+machine saw 1.06 times the bandwidth cap after a node's pause. The dispatcher now passes completions to the used ring
+through a cap gate, as the NBD server does with its replies. `SessionTest.CompletionsBehindASlowRequestKeepTheCap` shows
+it.

@@ -19,3 +19,11 @@ The wait ends after 10 s, so that the snapshot does not fail. Only a backlog bey
 write of 32 MiB under a cap of 1 MiB/s.
 
 **Tests.** `SnapshotOrderTest`.
+
+## A bug of the fix
+
+`snapshot_has_writes_beyond_its_size`, found by a model that tested this change. If the volume grew while the markers
+waited, a write beyond the snapshot's size preceded them. The snapshot then lacked it but had later ones, and a grown
+clone read it instead of zeros. A resize now ends the markers' wait; the snapshot is still crash-consistent. The first
+attempt kept the old size until the markers were queued, but then a confirmed resize was invisible for up to 10 s.
+`SnapshotOrderTest.MarkersPrecedeTheGrowthOfTheVolume` shows it.

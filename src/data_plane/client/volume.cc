@@ -210,6 +210,8 @@ void LeasedVolume::advance_state() {
   const bool has_report_changed = update_report();
   const std::uint64_t size_bytes = std::ranges::min(granted_sizes_bytes_);
   const bool has_grown = size_bytes > pipeline_.get_size_bytes();
+  // A snapshot has the size at its request, so no write beyond that may precede its markers.
+  if (has_grown && marker_deadline_) queue_markers();
   pipeline_.set_size_bytes(size_bytes);
   if (std::exchange(notified_state_, state_) != state_ || has_report_changed || has_grown) {
     observer_.on_volume_change();

@@ -18,6 +18,7 @@ class CapGate {
   // The burst of each gate, as a share of one second's cap.
   static constexpr double kSubmissionBurst = 0.02;
   static constexpr double kCompletionBurst = 0.035;
+  static constexpr double kForwardingBurst = kCompletionBurst + 0.005;  // Of an export's replies.
 
   CapGate(const Settings& settings, double burst);
   void set_settings(const Settings& settings);

@@ -32,14 +32,13 @@ class ReplyGate {
   void record_blocked_output(TimePoint start_time);
 
  private:
-  static constexpr double kBurst = qos::CapGate::kCompletionBurst + 0.005;
   // The replies of a shorter wait and the burst together stay within 5% of a second.
   static constexpr Duration kBlockedTimeMin = 10ms;
 
   void wake_first_waiter();
 
   TimerQueue& timers_;
-  qos::CapGate gate_{{}, kBurst};
+  qos::CapGate gate_{{}, qos::CapGate::kForwardingBurst};
   IntrusiveList<Waiter, Waiter> waiters_;
   Timer release_timer_{[this] { wake_first_waiter(); }};
 };

@@ -21,6 +21,11 @@ Export::Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper,
   if (saved_session) start_session(*std::move(saved_session));
 }
 
+void Export::set_qos(const qos::Settings& settings, Duration p99_budget) {
+  Task::set_qos(settings, p99_budget);
+  context_.completion_gate.set_settings(settings);
+}
+
 void Export::close() {
   listener_.reset();
   is_listener_ready_ = false;

@@ -21,6 +21,7 @@ class Export final : public nbd::VolumeExport, private io::SocketObserver {
          nbd::Volume& volume, std::unique_ptr<io::Listener> listener, SessionStore session_store,
          std::optional<SavedSession> saved_session);
 
+  void set_qos(const qos::Settings& settings, Duration p99_budget) override;
   void close() override;
   void on_volume_change() override { context_.request_slice(); }
   std::size_t get_connection_count() const override { return session_ ? 1 : 0; }

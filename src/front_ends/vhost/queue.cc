@@ -32,8 +32,9 @@ void Queue::wake() {
   on_ready_(*this);
 }
 
-void Queue::complete_request(std::uint16_t index, std::uint32_t written_bytes) {
-  if (ring->complete_request(index, written_bytes)) link_once(poller_.unpublished_queues_, *this);
+void Queue::use_next_completion() {
+  ring->use_next_completion();
+  link_once(poller_.unpublished_queues_, *this);
 }
 
 void Queue::publish_completions() {
@@ -48,6 +49,7 @@ void Queue::stop() {
   has_failed = is_stopping = false;
   kick_watch_.reset();
   ListNode<>::unlink();
+  ListNode<CompletionTag>::unlink();
   ListNode<PublicationTag>::unlink();
 }
 

@@ -12,6 +12,7 @@
 namespace keel::vhost {
 
 class QueuePoller;
+struct CompletionTag;
 struct PublicationTag;
 
 // A ring with its notifications. A running queue is in one of three states:
@@ -19,7 +20,10 @@ struct PublicationTag;
 //   ready    It may have a request, and is in its device's list.
 //   polled   It is empty, and in the QueuePoller's list. The guest does not kick.
 //   waiting  It is empty and in no list, until the guest kicks.
-class Queue : public ListNode<>, public ListNode<PublicationTag>, private io::SocketObserver {
+class Queue : public ListNode<>,
+              public ListNode<CompletionTag>,
+              public ListNode<PublicationTag>,
+              private io::SocketObserver {
  public:
   // The queue calls `on_ready` with itself, after it has left any list.
   Queue(QueuePoller& poller, std::function<void(Queue&)> on_ready)
@@ -32,7 +36,7 @@ class Queue : public ListNode<>, public ListNode<PublicationTag>, private io::So
   // Makes the queue ready if it is running.
   void wake();
   // See Ring. The completions are published by the end of the reactor's iteration.
-  void complete_request(std::uint16_t index, std::uint32_t written_bytes);
+  void use_next_completion();
   // Shows the guest any completions now.
   void publish_completions();
   // Drops the ring. Requests whose completion is not published stay in the InflightLog.

@@ -49,6 +49,8 @@ void RequestDispatcher::pause() {
 void RequestDispatcher::close() {
   is_closed_ = is_paused_ = true;
   ciphertext_memory_.stop_waiting();
+  completing_queues_.clear();
+  request_count_ -= std::exchange(held_completion_count_, 0);
 }
 
 // A front end enables a queue after it has sent the dirty log, which recovered requests need too.
@@ -82,10 +84,11 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
     return descriptor_count;
   }
   request.index = ring.take_request(*head);
+  request.is_submitted = !result && status.is_ok();
   ++request_count_;
   ciphertext_memory_.charge(get_ciphertext_bytes(request));
   ready_queues_.push_back(queue);
-  if (result || !status.is_ok()) complete_request(request, status.code);
+  if (!request.is_submitted) complete_request(request, status.code);
   return descriptor_count;
 }
 
@@ -103,15 +106,46 @@ void RequestDispatcher::end_memory_wait() {
 }
 
 void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code) {
-  if (!is_closed_) {
-    const std::uint32_t written_bytes = request.write_status(memory_, code);
-    // After a fault, the session ends, and the next one repeats the request.
-    memory_.has_faulted() ? context_.request_slice()
-                          : request.queue.complete_request(request.index, written_bytes);
-  }
+  Queue& queue = request.queue;
+  const std::uint16_t index = request.index;
+  Ring::Completion completion;
+  if (request.is_submitted)
+    completion.capped_bytes = request.operation == Operation::kTrim ? 0 : request.length_bytes;
+  if (!is_closed_) completion.written_bytes = request.write_status(memory_, code);
   ciphertext_memory_.release(get_ciphertext_bytes(request));
   end_memory_wait();
   requests_.destroy(request);
+  if (is_closed_) return finish_request();
+  // After a fault, the session ends, and the next one repeats the request.
+  if (memory_.has_faulted()) {
+    context_.request_slice();
+    return finish_request();
+  }
+  queue.ring->complete_request(index, completion);
+  ++held_completion_count_;
+  if (queue.ring->find_next_completion() != nullptr) link_once(completing_queues_, queue);
+  release_completions();
+}
+
+// A whole queue may have completed behind one slow request, and must not reach the guest at once.
+void RequestDispatcher::release_completions() {
+  const TimePoint now = context_.timers.get_time();
+  while (!completing_queues_.empty()) {
+    Queue& queue = completing_queues_.front();
+    if (const auto byte_count = queue.ring->find_next_completion()->capped_bytes) {
+      const TimePoint release_time = context_.completion_gate.get_release_time(1, *byte_count);
+      if (release_time > now) return context_.timers.schedule(release_timer_, release_time);
+      context_.completion_gate.charge(1, *byte_count, now);
+    }
+    completing_queues_.pop_front();
+    queue.use_next_completion();
+    if (queue.ring->find_next_completion() != nullptr) completing_queues_.push_back(queue);
+    --held_completion_count_;
+    finish_request();
+  }
+}
+
+void RequestDispatcher::finish_request() {
   const bool was_full = request_count_-- == kRequestCountMax;
   if (was_full || (is_paused_ && request_count_ == 0)) context_.request_slice();
 }

@@ -5,6 +5,7 @@
 
 #include "common/base/object_pool.h"
 #include "common/base/timer_queue.h"
+#include "data_plane/qos/cap_gate.h"
 #include "front_ends/nbd/memory_budget.h"
 #include "front_ends/vhost/block_request.h"
 #include "front_ends/vhost/queue.h"
@@ -20,6 +21,8 @@ struct DeviceContext {
   nbd::Volume& volume;
   std::string serial_number;
   std::function<void()> request_slice;  // Called when the device has work.
+  // The volume has paced its completions, so this delays only those that waited for an earlier one.
+  qos::CapGate completion_gate{{}, qos::CapGate::kForwardingBurst};
 };
 
 // Moves the requests of one device from its queues to the volume, one from each queue in turn, and
@@ -58,6 +61,7 @@ class RequestDispatcher {
     RequestDispatcher& dispatcher;
     Queue& queue;
     std::uint16_t index = 0;  // From Ring::take_request.
+    bool is_submitted = false;
   };
 
   bool can_take_request() const {
@@ -67,6 +71,8 @@ class RequestDispatcher {
   bool may_serve(const Queue& queue) const;
   std::size_t serve_queue(Queue& queue);
   void complete_request(QueuedRequest& request, StatusCode code);
+  void release_completions();
+  void finish_request();
   Status submit_request(QueuedRequest& request);
   void end_memory_wait();
 
@@ -75,6 +81,9 @@ class RequestDispatcher {
   IntrusiveList<Queue> ready_queues_;
   ObjectPool<QueuedRequest> requests_;
   std::size_t request_count_ = 0;
+  std::size_t held_completion_count_ = 0;  // Of those, the ones that only wait for the used ring.
+  IntrusiveList<Queue, CompletionTag> completing_queues_;  // Each has a next completion.
+  Timer release_timer_{[this] { release_completions(); }};
   Timer retry_timer_;  // Scheduled while the volume is busy.
   nbd::MemoryBudget::Share ciphertext_memory_;
   bool needs_memory_ = false;  // For the next request of the first ready queue.

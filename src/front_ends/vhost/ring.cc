@@ -131,17 +131,21 @@ void Ring::mark_used_field_dirty(const T& field) const {
   memory_.mark_dirty(used_guest_address_ + offset_bytes, sizeof(field));
 }
 
-bool Ring::complete_request(std::uint16_t index, std::uint32_t written_bytes) {
-  taken_requests_[get_slot(index)].written_bytes = written_bytes;
-  taken_requests_[get_slot(index)].is_complete = true;
-  if (index != used_index_) return false;
-  for (; std::exchange(taken_requests_[get_slot(used_index_)].is_complete, false); ++used_index_) {
-    const TakenRequest& request = taken_requests_[get_slot(used_index_)];
-    vring_used_elem& entry = used_->ring[get_slot(used_index_)];
-    entry = {.id = request.head, .len = request.written_bytes};
-    mark_used_field_dirty(entry);
-  }
-  return true;
+void Ring::complete_request(std::uint16_t index, const Completion& completion) {
+  taken_requests_[get_slot(index)].completion = completion;
+}
+
+const Ring::Completion* Ring::find_next_completion() const {
+  const std::optional<Completion>& completion = taken_requests_[get_slot(used_index_)].completion;
+  return completion ? &*completion : nullptr;
+}
+
+void Ring::use_next_completion() {
+  TakenRequest& request = taken_requests_[get_slot(used_index_)];
+  vring_used_elem& entry = used_->ring[get_slot(used_index_++)];
+  entry = {.id = request.head, .len = request.completion.value().written_bytes};
+  request.completion.reset();
+  mark_used_field_dirty(entry);
 }
 
 bool Ring::publish_completions() {

@@ -24,6 +24,11 @@ static_assert(sizeof(InflightLog) == 1026);
 // complete, and a migration needs no state but the guest's memory.
 class Ring {
  public:
+  struct Completion {
+    std::uint32_t written_bytes = 0;
+    std::optional<std::uint32_t> capped_bytes{};  // Set if the volume's caps count the request.
+  };
+
   // Continues where `log` and the used ring say that the previous Ring ended, even if its process
   // crashed. Throws Error for an invalid size or address. `memory` and `log` must outlive the ring.
   Ring(const GuestMemory& memory, std::uint32_t size, const vhost_vring_addr& addresses,
@@ -45,9 +50,11 @@ class Ring {
   // Consumes the result of peek_request(). Returns the request's index in the used ring.
   std::uint16_t take_request(std::uint16_t head);
 
-  // Once all earlier requests have completed too, the next publish_completions() includes it.
-  // Returns whether that holds for any request now.
-  bool complete_request(std::uint16_t index, std::uint32_t written_bytes);
+  void complete_request(std::uint16_t index, const Completion& completion);
+  // Returns the completion of the oldest request that is not in the used ring, or null.
+  const Completion* find_next_completion() const;
+  // Adds that completion to the used ring, so the next publish_completions() includes it.
+  void use_next_completion();
   // Returns whether the guest asks for an interrupt.
   bool publish_completions();
 
@@ -56,9 +63,8 @@ class Ring {
 
  private:
   struct TakenRequest {
-    std::uint32_t written_bytes = 0;
     std::uint16_t head = 0;
-    bool is_complete = false;
+    std::optional<Completion> completion{};
   };
 
   std::uint16_t load_guest_index() const { return std::atomic_ref{available_->idx}.load(); }

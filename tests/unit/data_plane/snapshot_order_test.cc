@@ -43,6 +43,15 @@ TEST_F(SnapshotOrderTest, SnapshotWaitsOnlyForTheEarlierWrites) {
   EXPECT_GE(client_.get_volume().get_statistics().write_count, 99);
 }
 
+TEST_F(SnapshotOrderTest, MarkersPrecedeTheGrowthOfTheVolume) {
+  submit_writes(100);
+  request_snapshot();
+  for (wire::StripeGrant& grant : lease_.stripes) grant.volume_size_bytes = 2 * lease_.size_bytes;
+  client_.get_volume().update_grants(lease_.stripes);
+  ASSERT_TRUE(wait_for_snapshot(10ms));
+  EXPECT_EQ(client_.get_volume().get_size_bytes(), 2 * lease_.size_bytes);
+}
+
 TEST_F(SnapshotOrderTest, LongBacklogDoesNotFailTheSnapshot) {
   submit_writes(4000);
   request_snapshot();

@@ -36,6 +36,18 @@ TEST_F(SessionTest, NextExportRepeatsExactlyTheRequestsInFlight) {
 }
 
 // QEMU migrates no InflightLog.
+TEST_F(SessionTest, CompletionsBehindASlowRequestKeepTheCap) {
+  volume_export->set_qos({.limit_iops = 10}, 1ms);
+  volume.is_paused = true;
+  for (std::uint64_t index = 0; index < 4; ++index) submit(Operation::kWrite, index * 512, 512);
+  run_until_idle();
+  const TimePoint start_time = BootClock::now();
+  for (; !volume.requests.empty(); volume.requests.pop_back())
+    volume.requests.back()->on_completion({});
+  wait_for(requests.back());
+  EXPECT_GE(BootClock::now() - start_time, 200ms);
+}
+
 TEST_F(SessionTest, UsedIndexAloneShowsWhichRequestsToRepeat) {
   // The heads of the later requests are not in the order of their submission.
   for (std::uint64_t index = 0; index < 3; ++index) submit(Operation::kWrite, index * 512, 512);
