@@ -194,12 +194,30 @@ def test_edits_are_kept_when_a_machine_is_added(deployment, has_applied_settings
     node_path.write_text(node_path.read_text().replace("1.store", "edited.store"))
     etcd_path.write_text(json.dumps(json.loads(etcd_path.read_text()) | {"log-outputs": ["log"]}))
     deployment.hosts["control"].append(4)
-    assert "Kept the edit" in deployment.write_files().stdout
+    settings = None if has_applied_settings else SETTINGS
+    assert "Kept the edit" in deployment.write_files(settings).stdout
 
     node, etcd = deployment.read_config(11, "node"), json.loads(etcd_path.read_text())
     assert (node["shard"][1]["path"], len(node["controllers"])) == ("edited.store", 4)
     assert (etcd["log-outputs"], etcd["data-dir"]) == (["log"], "etcd")
     assert deployment.get_address(4) in etcd["initial-cluster"]
+
+
+@pytest.mark.parametrize("kind, host, role, key", [
+    ("storage", 14, "node", "capacity_iops"), ("control", 4, "controller", "audit_log"),
+    ("compute", 22, "agent", "state_directory")])
+def test_added_machine_needs_the_settings_that_were_not_recorded(deployment, kind, host, role, key):
+    deployment.write_files(SETTINGS)
+    (deployment.directory / "applied-settings.toml").unlink()  # As in version 0.1.0.
+    deployment.write_files()
+    files = deployment.read_files()
+    deployment.hosts[kind].append(host)
+    assert "--settings" in deployment.write_files(expected_exit_code=1).stderr
+    assert deployment.read_files() == files
+
+    deployment.write_files(SETTINGS)
+    assert (deployment.read_config(host, role)[key]
+            == deployment.read_config(host - 1, role)[key])
 
 
 @pytest.mark.parametrize("settings, message", [

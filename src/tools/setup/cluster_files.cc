@@ -57,7 +57,7 @@ void write_credentials(const ClusterFilesOptions& options, const AddressList& ma
                        ClusterFilesResult& result) {
   const fs::path& root = options.output_directory;
   Credentials credentials{root};
-  // A limited token cannot attach the volumes of a cluster that has not assigned them yet.
+  // A token with a host_name gets no grants for attached volumes that are not assigned yet.
   result.has_unlimited_host_tokens =
       !options.limits_host_tokens && credentials.has_unlimited_host_token();
   if (options.adds_cluster_key) credentials.add_cluster_key();
@@ -104,6 +104,52 @@ std::vector<fs::path> merge_existing_files(const fs::path& root, const ConfigFil
   return paths;
 }
 
+// Returns whether `settings` give `key` a value, or remove it, in the machine's file at `path`.
+bool has_setting(const Settings& settings, const fs::path& path, const std::string& key) {
+  const Machine machine{.name = path.parent_path()};
+  const toml::table placeholder{{key, toml::table{}}};
+  return settings.apply_section(path.stem().native(), machine, placeholder) != placeholder ||
+         (path.stem() == "agent" &&
+          settings.apply_section("client", machine, placeholder) != placeholder);
+}
+
+// Returns the keys that are edited in every existing machine's file with this name.
+std::vector<std::string> list_common_edits(const fs::path& root, const fs::path& file_name,
+                                           const ConfigFiles& files,
+                                           const ClusterFilesResult& result) {
+  std::optional<std::vector<std::string>> common_keys;
+  for (const auto& [path, table] : files) {
+    if (!path.has_parent_path() || path.filename() != file_name || !fs::exists(root / path))
+      continue;
+    const auto edits = result.edited_keys.find(root / path);
+    if (edits == result.edited_keys.end()) return {};
+    if (!common_keys) common_keys = edits->second;
+    std::erase_if(*common_keys, [&](const std::string& key) {
+      return std::ranges::count(edits->second, key) == 0;
+    });
+  }
+  return common_keys.value_or(std::vector<std::string>{});
+}
+
+// Such an edit is probably a setting that was not recorded, as version 0.1.0 recorded none.
+void check_added_files(const fs::path& root, const ConfigFiles& files, const Settings& settings,
+                       const ClusterFilesResult& result) {
+  std::map<fs::path, std::vector<std::string>> common_edits;  // By file name.
+  for (const auto& [path, table] : files) {
+    if (!path.has_parent_path() || fs::exists(root / path)) continue;
+    const auto [entry, is_new] = common_edits.try_emplace(path.filename());
+    if (is_new) entry->second = list_common_edits(root, path.filename(), files, result);
+    std::vector<std::string> keys = entry->second;
+    std::erase_if(keys, std::bind_front(has_setting, std::cref(settings), path));
+    if (keys.empty()) continue;
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("every other {} has its own value of {}, which the new {} would lack; "
+                    "pass the cluster's settings, or this machine's, with --settings",
+                    path.filename().native(), fmt::join(keys, ", "), (root / path).native()));
+  }
+}
+
 }  // namespace
 
 ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
@@ -126,6 +172,7 @@ ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
   add_metrics_token_hash(metrics_token, files);
   const std::vector<fs::path> paths =
       merge_existing_files(root, generate_config_files(machines, previous_settings), files, result);
+  check_added_files(root, files, settings, result);
   check_config_files(files);
 
   write_credentials(options, machines, result);
