@@ -238,6 +238,21 @@ TEST_F(DaemonTest, SnapshotSpansSeveralPages) {
   EXPECT_EQ(start_controller().list_volumes().size(), 1);
 }
 
+TEST_F(DaemonTest, TimeAtTheQuotaOfEtcdIsNoSilenceOfNodes) {
+  config.policy.node_timeout = 5s;
+  controllers.clear();
+  start_controller();
+  send_heartbeats();
+  ASSERT_EQ(api::HttpClient({{etcd.get_url()}, "", {}, 60s})
+                .send_request({"POST", "/v3/maintenance/alarm",
+                               R"({"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"})"})
+                .status,
+            200);
+  std::this_thread::sleep_for(config.policy.node_timeout + 1s);
+  EXPECT_THAT(get_client().get_cluster_status().problems,
+              testing::Not(testing::Contains(HasSubstr("node \"node-0\" is down"))));
+}
+
 // To the cache, this transaction looks like one whose deletion event the watch has lost.
 TEST_F(DaemonTest, IncompleteRevisionReloadsTheCache) {
   ASSERT_TRUE(get_client().get_cluster_status().is_healthy);

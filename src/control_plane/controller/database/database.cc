@@ -276,7 +276,17 @@ std::optional<Revision> Database::commit_pipelined(std::vector<EtcdWrite> writes
 
 std::optional<Revision> Database::commit_with_head(std::vector<EtcdWrite> writes) {
   writes.push_back({head_key_, std::to_string(writes.size())});
-  return etcd_.commit_writes(writes);
+  try {
+    return etcd_.commit_writes(writes);
+  } catch (const Error&) {
+    // At its quota, etcd serves reads but records no heartbeat and no report.
+    if (const TimePoint now = BootClock::now();
+        now - last_commit_time_.load() > kObservationGapMax) {
+      const std::unique_lock lock(mutex_);
+      state_.restart_observation(now);
+    }
+    throw;
+  }
 }
 
 Context Database::get_context() {
@@ -395,6 +405,7 @@ void Database::apply_revisions(const std::vector<DecodedRevision>& revisions) {
         controllers_.apply_heartbeat(key, value, revision, BootClock::now());
     }
   }
+  last_commit_time_ = BootClock::now();
   state_changed_.notify_all();
   if (!on_writes_) return;
   for (const DecodedRevision& decoded : revisions) on_writes_(decoded.writes);

@@ -140,6 +140,7 @@ class Database {
   std::string load_error_;  // Why the last snapshot could not be loaded.
   std::atomic<bool> needs_snapshot_{true};
   std::atomic<TimePoint> last_synchronization_time_{};
+  std::atomic<TimePoint> last_commit_time_{};  // When the cache last applied any controller's.
 
   std::uint64_t head_version_ = 0;  // Used by follower_ only.
   std::jthread follower_;

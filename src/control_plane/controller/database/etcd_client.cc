@@ -19,6 +19,11 @@ using Json = nlohmann::json;
 // cut off or paused.
 constexpr Duration kTimeout = 2s;
 
+// The gateway of some versions, such as 3.4.16, refuses a reply above 4 MiB.
+bool reports_oversized_message(std::string_view text) {
+  return text.find("larger than max") != text.npos;
+}
+
 [[noreturn]] void reject_response(std::string_view reason) {
   throw Error(StatusCode::kUnavailable, fmt::format("unexpected reply from etcd: {:.200}", reason));
 }
@@ -66,7 +71,8 @@ auto parse_response(std::string_view body, const auto& read) {
 std::optional<std::vector<EtcdEntry>> read_events(Revision base_revision, const Json& message) {
   std::vector<EtcdEntry> entries;
   // A message without a result reports a transport error, and the stream then ends.
-  if (!message.contains("result")) return entries;
+  if (!message.contains("result"))
+    return reports_oversized_message(message.dump()) ? std::nullopt : std::optional{entries};
   const Json& result = message["result"];
   if (result.value("canceled", false) || result.contains("compact_revision")) return std::nullopt;
   for (const Json& event : get_array(result, "events")) {
@@ -130,16 +136,26 @@ EtcdRange EtcdClient::read_range(const std::string& key, const std::string& end_
 
 Revision EtcdClient::read_prefix(const std::string& prefix,
                                  const std::function<void(const EtcdEntry&)>& on_entry) {
-  constexpr std::uint32_t kPageKeyCount = 1000;
   const std::string end_key = get_end_key(prefix);
-  EtcdRange page = read_range(prefix, end_key, kPageKeyCount);
+  // etcd limits a page by keys and not by bytes, and counts all remaining keys for each page.
+  std::uint32_t page_key_count = 1000;
+  const auto read_page = [&](const std::string& key, Revision page_revision) {
+    for (;; page_key_count /= 2) {
+      try {
+        return read_range(key, end_key, page_key_count, page_revision);
+      } catch (const Error& error) {
+        if (page_key_count == 1 || !reports_oversized_message(error.what())) throw;
+      }
+    }
+  };
+  EtcdRange page = read_page(prefix, Revision{});
   const Revision revision = page.revision;
   while (true) {
     // etcd prepares the next page while this one is processed.
     std::future<EtcdRange> next_page;
     if (page.has_more && !page.entries.empty()) {
-      next_page = std::async(std::launch::async, &EtcdClient::read_range, this,
-                             page.entries.back().key + '\0', end_key, kPageKeyCount, revision);
+      next_page =
+          std::async(std::launch::async, read_page, page.entries.back().key + '\0', revision);
     }
     std::ranges::for_each(page.entries, on_entry);
     if (!next_page.valid()) return revision;
@@ -197,6 +213,8 @@ EtcdClient::WatchEnd EtcdClient::watch_range(
   };
   watches_.send_request({"POST", "/v3/watch", request.dump(), {}, on_data});
   if (exception) std::rethrow_exception(exception);
+  // The gateway ends an error without a newline.
+  is_rejected |= reports_oversized_message(line);
   return is_rejected ? WatchEnd::kRejected : WatchEnd::kInterrupted;
 }
 

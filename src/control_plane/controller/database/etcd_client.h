@@ -72,7 +72,8 @@ class EtcdClient {
   enum class WatchEnd : std::uint8_t { kInterrupted, kRejected };
   // Calls `on_revision` with the changes of each revision from `first_revision` on. Returns
   // kInterrupted if the connection ends or is silent for a few seconds. Returns kRejected if etcd
-  // has compacted the revisions, or if `on_revision` returns false.
+  // has compacted the revisions or cannot send them in one message, or if `on_revision` returns
+  // false.
   WatchEnd watch_range(const std::string& key, const std::string& end_key, Revision first_revision,
                        const std::function<bool(std::span<const EtcdEntry>)>& on_revision);
 
