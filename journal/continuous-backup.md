@@ -24,8 +24,8 @@ Heartbeats are most of the transactions, and a restore does not need them. They 
 next other change. The file is rewritten from memory when its increments outgrow its first part, so it stays near twice the
 records' size. The cost is a second copy of the encoded records in each controller's memory.
 
-A request does not wait for the file, because a full disk would then stop every attach. To lose data, a volume must be created,
-attached, written and detached, and etcd and every controller lost, before any controller has appended one increment.
+Only a creation waits for the file, because a full disk would otherwise stop every attach. At first
+[no request waited](bug-creation-precedes-backup.md).
 
 The dangerous moment is a controller's start on a database that is empty or rolled back. The first idea was to keep the last N files,
 but a crash loop would push the good one out. Revisions cannot tell a continued history from a replaced one, since an empty etcd counts up too. So

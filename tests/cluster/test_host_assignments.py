@@ -143,21 +143,38 @@ def test_documented_evacuation_fails_no_request(deployment, start_hosts):
 
 
 def test_upgrade_limits_the_tokens_of_running_hosts(deployment, start_hosts):
-    # Version 0.1.0 wrote no host_name.
-    for path in deployment.directory.glob("**/tokens.toml"):
-        path.write_text(re.sub(r"host_name = .*\n", "", path.read_text()))
-    assert "--limit-host-tokens" in deployment.write_files().stdout
+    def edit_tokens(pattern, replacement):
+        for path in deployment.directory.glob("**/tokens.toml"):
+            path.write_text(re.sub(pattern, replacement, path.read_text()))
+    # Version 0.1.0 wrote no host_name, and treated each token like one with another name.
+    edit_tokens(r"host_name = .*\n", "")
+    edit_tokens("host@", "unlimited@")
     host, other = start_hosts()
-    for name in "data", "other":
+    for name in "data", "detached", "other":
         deployment.run_keel("volume", "create", name, "--size=1MiB")
-    disk = CheckedDisk(host.attach_volume("data"))
+    host.attach_volume("detached")
+    disk = CheckedDisk(uri := host.attach_volume("data"))
     disk.fill_volume()
+
+    # Without any step of the operator, a host keeps its attachments, and gets no other volume.
+    edit_tokens("unlimited@", "host@")
+    wait_until(lambda: not other.list_volume_names(), "the controller has read tokens.toml")
+    assert "not assigned" in other.get_error("volume", "attach", "data", "--force")
+    assert "not assigned" in host.get_error("volume", "attach", "other")
+    host.run_keel("volume", "detach", "detached")
+    deployment.kill_daemon(21, "agent")
+    deployment.get_path(21).joinpath(deployment.read_config(21, "client")["agent_socket"]).unlink()
+    deployment.start_daemon(21, "agent")
+    wait_until(lambda: has_agent_socket(deployment, 21), "the agent listens")
+    assert host.attach_volume("data") == uri
+    disk.connect(uri)
+    disk.verify_volume()
+    assert "--limit-host-tokens" in deployment.write_files().stdout
 
     deployment.run_keel("host", "assign", host.name)
     deployment.run_keel("cluster", "init", "machines", ".", "--limit-host-tokens",
                         cwd=deployment.directory)
     assert "--limit-host-tokens" not in deployment.write_files().stdout
-    wait_until(lambda: not other.list_volume_names(), "the controller has read tokens.toml")
     assert "not assigned" in host.get_error("volume", "attach", "other")
     # Only a holder that gets grants takes a snapshot.
     deployment.run_keel("snapshot", "create", "data@first")

@@ -23,6 +23,9 @@ std::string_view to_string(Role role);
 Role parse_role(std::string_view text);
 std::string format_roles(const std::vector<Role>& roles, std::string_view separator);
 
+// `keel cluster init` names the token of a host with this prefix and the host's name.
+inline constexpr std::string_view kHostTokenPrefix = "host@";
+
 // What controllers know about a token. They never store the token itself.
 struct TokenInfo {
   std::string name;  // A label for operators, which need not be unique.
@@ -32,6 +35,9 @@ struct TokenInfo {
   std::optional<std::string> tenant;
   std::optional<std::string> node_name;  // A kNode token is valid only for this node.
   std::optional<std::string> host_name;  // With kHost alone: the host whose volumes it reaches.
+  // host_name comes from the name of a generated token, so its volumes may lack assignments. This
+  // field has no JSON form.
+  bool has_implied_host = false;
 
   bool has_role(Role role) const { return std::ranges::count(roles, role) > 0; }
   std::string get_id() const { return security::format_hex(std::span{sha256}.first(8)); }

@@ -31,7 +31,7 @@ void initialize_cluster(const setup::ClusterFilesOptions& options, Format format
         "Generated the credentials of a new cluster. Do not install them in an existing one.\n");
   if (result.has_unlimited_host_tokens)
     fmt::print(
-        "Each host's token can attach every volume. Run `keel host assign` for each host, then "
+        "The hosts' tokens lack a host_name. Run `keel host assign` for each host, then "
         "repeat this command with --limit-host-tokens.\n");
   for (const auto& [path, keys] : result.changed_keys)
     fmt::print("Changed {} in {}.\n", fmt::join(keys, ", "), path);

@@ -19,7 +19,6 @@ using config::read_text_file;
 using config::write_private_file;
 
 constexpr char kAuthorityKeyFileName[] = "ca.key";
-constexpr char kHostTokenPrefix[] = "host@";
 
 }  // namespace
 
@@ -68,7 +67,7 @@ void Credentials::issue_admin_token(std::vector<api::Role> roles) {
 
 void Credentials::issue_host_token(const std::string& host_name, const fs::path& output_directory,
                                    bool is_limited) {
-  issue_token({.name = kHostTokenPrefix + host_name,
+  issue_token({.name = std::string{api::kHostTokenPrefix} + host_name,
                .roles = {api::Role::kHost},
                .host_name = is_limited ? std::optional{host_name} : std::nullopt},
               output_directory / kHostTokenFileName);
@@ -106,7 +105,7 @@ bool Credentials::has_unlimited_host_token() const {
   return fs::exists(path) &&
          std::ranges::any_of(config::Table::load_file(path).get_tables("token"),
                              [](const config::Table& token) {
-                               return token.get_string("name").starts_with(kHostTokenPrefix) &&
+                               return token.get_string("name").starts_with(api::kHostTokenPrefix) &&
                                       !token.has_key("host_name");
                              });
 }

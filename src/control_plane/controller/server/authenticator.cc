@@ -21,6 +21,23 @@ api::TokenInfo read_token(const config::Table& table) {
   return token;
 }
 
+// Version 0.1.0 generated the tokens of hosts without a host_name. A cluster's only host keeps
+// access to all volumes, because they are all its own.
+void imply_host_names(ConfiguredTokens& tokens) {
+  const auto is_generated = [](const auto& entry) {
+    const api::TokenInfo& token = entry.second;
+    return token.name.starts_with(api::kHostTokenPrefix) &&
+           token.roles == std::vector{api::Role::kHost};
+  };
+  if (std::ranges::count_if(tokens, is_generated) < 2) return;
+  for (auto& entry : tokens) {
+    api::TokenInfo& token = entry.second;
+    if (!is_generated(entry) || token.host_name) continue;
+    token.host_name = token.name.substr(api::kHostTokenPrefix.size());
+    token.has_implied_host = true;
+  }
+}
+
 }  // namespace
 
 ConfiguredTokens load_tokens(const std::filesystem::path& path) {
@@ -32,6 +49,7 @@ ConfiguredTokens load_tokens(const std::filesystem::path& path) {
       table.reject_value("sha256", "another entry has this value");
   }
   root.reject_unknown_keys();
+  imply_host_names(tokens);
   return tokens;
 }
 

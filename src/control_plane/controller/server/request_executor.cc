@@ -15,6 +15,7 @@ Context scope_context(const Context& context, const ApiRequest& request) {
   Context scoped = context.with_tenant(request.tenant);
   scoped.may_override_rates = !request.token.tenant || context.policy.tenants_override_rates;
   scoped.host_name = request.token.host_name;
+  scoped.sees_attached_volumes = request.token.has_implied_host;
   return scoped;
 }
 

@@ -3,9 +3,15 @@
 #include <fmt/format.h>
 
 #include "control_plane/api/snapshot.h"
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "keel/status.h"
 
 namespace keel::controller {
+
+bool Context::is_visible(const VolumeRecord& volume) const {
+  return !host_name || state.get_current_volume(volume).is_assigned_to(*host_name) ||
+         (sees_attached_volumes && is_attached_on_host(volume.lease, *host_name));
+}
 
 const VolumeRecord& Context::get_volume(std::string_view name) const {
   if (!host_name || find_volume(name) != nullptr) return state.get_volume(name, tenant);

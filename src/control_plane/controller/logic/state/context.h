@@ -29,6 +29,7 @@ struct Context {
   std::string_view tenant = api::kDefaultTenant;  // The one whose volumes a request names.
   bool may_override_rates = true;
   std::optional<std::string_view> host_name{};  // That of the request's token.
+  bool sees_attached_volumes = false;  // Also those on host_name that are not assigned to it.
 
   Context with_tenant(std::string_view name) const {
     Context context = *this;
@@ -36,9 +37,7 @@ struct Context {
     return context;
   }
   // Returns whether the request's token may reach `volume`, apart from its tenant.
-  bool is_visible(const VolumeRecord& volume) const {
-    return !host_name || state.get_current_volume(volume).is_assigned_to(*host_name);
-  }
+  bool is_visible(const VolumeRecord& volume) const;
   // Requests must look up volumes with these, which treat those of other tenants and those that are
   // not visible as absent.
   const VolumeRecord& get_volume(std::string_view name) const;
