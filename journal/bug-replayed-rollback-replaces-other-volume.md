@@ -38,6 +38,18 @@ Taking the last state was at first wrong for a second restore. After the restore
 higher revisions and an older state than a newer backup. They are therefore ignored for that backup. If the same backup
 is restored twice and the first restore lacked a rollback, either history may be the intended one, so the restore refuses.
 
+A later model found two more cases. In restore_reassigns_released_host, a released and unassigned host claimed its old
+lease, and got its assignment back. In released_host_claims_predecessor, it wrote to the predecessor of a replayed
+rollback. A release is therefore an effect too, and each effect has the volume's lease epoch, which excludes older claims.
+No predecessor accepts a claim. In a log of requests, a confirmed unassignment ends that host's attachment.
+
+## In the simulator
+
+Three in four rollbacks now follow the run's backup, and the restore replays the real effects. With a restore in every
+run, 7 of 12,000 seeds failed: a predecessor that had been deleted since the backup came back without its members. The
+replay now removes it, and those seeds pass. Skipping the rollback is detected by seed 66, and dating its members by
+the backup by seed 3,281.
+
 ## Logs of earlier releases
 
 These have only requests (`backup/request_replay.cc`). As in the controller, a rollback's snapshot and tenant select
@@ -50,7 +62,7 @@ than the backup, and the members of a rollback that no node had received. The gu
 
 ## Cost
 
-One `fsync` for each batch of such changes. A checkpoint has about 170 bytes for each volume, plus the records of
+One `fsync` for each batch of such changes. A checkpoint has about 230 bytes for each volume, plus the records of
 rolled-back volumes. The effect log has wrapped volume keys, so it needs the care of a backup.
 
 ## Tests

@@ -2,12 +2,17 @@
 
 import json
 import os
+import re
 import secrets
+import shutil
 import signal
+import time
 
+import nbd
 import pytest
 
 from api_client import ApiClient, create_tenant
+from checked_disk import BLOCK_BYTES, CheckedDisk
 from harness import MIB, wait_until
 from restore_operator import Operator
 from test_rollback import create_history, list_snapshot_names, roll_back_and_write
@@ -121,6 +126,56 @@ def test_newer_volume_keeps_its_rollback_snapshots_and_socket(operator, is_attac
 
 
 @with_both_logs
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_released_host_that_returns_gets_nothing_back(operator, has_effect_log, is_rolled_back):
+    cluster = operator.cluster
+    tokens_path = cluster.directory / "credentials/tokens.toml"
+    create_history(cluster)
+    cluster.run_keel("volume", "assign", "data", "agent")
+    if is_rolled_back:  # The backup precedes the attachment, and the host's token is unlimited.
+        operator.run_controller("backup")
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    disk.fill_volume()
+    if not is_rolled_back:
+        operator.run_controller("backup")
+        tokens_path.write_text(re.sub(r"name = .host@agent.", r'\g<0>\nhost_name = "agent"',
+                                      tokens_path.read_text()))
+    cluster.run_dev("pause", "agent")
+    cluster.run_keel("host", "release", "agent")
+    cluster.run_keel("volume", "unassign", "data", "agent")
+    if is_rolled_back:
+        cluster.run_keel("volume", "rollback", "data@first")
+    if not has_effect_log:
+        operator.remove_effect_log()
+
+    operator.restore_database()
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_dev("resume", "agent")
+    time.sleep(3)  # An accepted claim would arrive meanwhile.
+    assert cluster.query_json("cluster", "status")["restore"]["claimed_volume_count"] == 0
+    cluster.run_keel("cluster", "finish-restore")
+    wait_until(lambda: cluster.list_attachments()[0]["state"] == "fenced", "the host is fenced")
+    assert cluster.query_json("volume", "show", "data")["host_names"] == []
+    with pytest.raises(nbd.Error):
+        disk.write_range(0, BLOCK_BYTES)
+
+
+def test_deleted_predecessor_stays_deleted(operator):
+    cluster = operator.cluster
+    contents = create_history(cluster)
+    operator.run_controller("backup")
+    roll_back_and_write(cluster, contents, "data@first")
+    cluster.detach_and_wait_until_clean("data")
+    for name in "data@first", "data@second":
+        cluster.run_keel("snapshot", "delete", name)
+
+    operator.restore_and_finish()
+    cluster.wait_until_healthy()
+    assert list_snapshot_names(cluster) == []
+    verify_contents(cluster, {"data": contents["data"]})
+
+
+@with_both_logs
 def test_key_rotation_is_kept(operator, has_effect_log):
     cluster = operator.cluster
     operator.create_disk("data")
@@ -155,6 +210,30 @@ def test_one_controllers_log_has_the_changes_of_all(start_cluster, tmp_path):
     operator.run_restore("--force")
     cluster.run_dev("start", "controller-0")
     assert operator.get_volumes()["data"]["size_bytes"] == 2 * MIB
+
+
+def test_disk_image_from_after_the_backup_is_refused(operator, tmp_path):
+    cluster = operator.cluster
+    operator.create_disk("data")
+    operator.run_controller("backup")
+
+    def get_generation():
+        node = cluster.query_json("node", "show", "node-0")
+        return node["stores"][0]["heartbeat"]["generation"]
+    cluster.run_dev("kill", "node-0")
+    shutil.copy(cluster.get_store_path("node-0"), tmp_path / "old.store")
+    generation = get_generation()
+    cluster.run_dev("start", "node-0")
+    wait_until(lambda: get_generation() > generation + 2, "the store has a later generation")
+    cluster.reconfigure_process("controller-0")  # Otherwise it logs generations once a minute.
+    cluster.run_keel("tenant", "create", "later")
+    cluster.run_dev("kill", "node-0")
+    shutil.move(tmp_path / "old.store", cluster.get_store_path("node-0"))
+
+    operator.restore_database()
+    cluster.run_dev("start", "node-0")
+    wait_until(lambda: "rolled back" in cluster.run_keel("node", "show", "node-0").stdout,
+               "the store is refused")
 
 
 def test_incomplete_logs_are_refused(operator):

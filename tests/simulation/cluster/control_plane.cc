@@ -5,6 +5,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/repair/nodes.h"
+#include "control_plane/controller/logic/restore/effect_replay.h"
 #include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "keel/status.h"
@@ -123,20 +124,28 @@ void ControlPlane::submit_transaction(controller::Transaction transaction,
       });
 }
 
-void ControlPlane::restore_backup(const Backup& backup) {
+void ControlPlane::restore_backup(const Backup& backup, bool replays_effects) {
   context_.trace("controller: restored");
   context_.record_probe(Probe::kDatabaseRestored, kControllerHost);
   assignments_.record_restore();
   const Revision base_revision = get_successor(state_.get_revision());
-  records_ = {
-      {std::string{controller::kRestoreKey},
-       controller::RestoreRecord{base_revision, api::RestorePhase::kCollecting, backup.revision}}};
-  for (const auto& [key, record] : backup.records) {
-    controller::Record restored = controller::prepare_restored_record(record, backup.revision);
-    if (!std::holds_alternative<std::monostate>(restored)) records_[key] = std::move(restored);
+  controller::RestoredRecords restored{backup.records, backup.revision};
+  if (replays_effects) {
+    for (const std::string& problem : controller::replay_effects(effect_log_, restored).problems)
+      context_.report_violation("incomplete effect log: " + problem);
   }
+  records_ = std::move(restored).finish_records(*cluster_keys_);
+  std::erase_if(records_, [](const auto& entry) {
+    return std::holds_alternative<std::monostate>(entry.second);
+  });
+  records_[std::string{controller::kRestoreKey}] =
+      controller::RestoreRecord{base_revision, api::RestorePhase::kCollecting, backup.revision};
   state_ = {};
-  for (const auto& [key, record] : records_) state_.load_record(key, base_revision, record);
+  effect_tracker_ = {};
+  for (const auto& [key, record] : records_) {
+    state_.load_record(key, base_revision, record);
+    effect_tracker_.load_record(key, base_revision, record);
+  }
   state_.finish_snapshot(base_revision, context_.loop.get_time());
 }
 
@@ -185,6 +194,8 @@ void ControlPlane::commit(const controller::Transaction& transaction) {
   }
   const bool was_restoring = state_.is_restoring();
   state_.apply_writes(get_successor(state_.get_revision()), transaction, context_.loop.get_time());
+  if (auto effects = effect_tracker_.apply_writes(state_.get_revision(), transaction))
+    effect_log_.push_back(*std::move(effects));
   if (was_restoring && !state_.is_restoring())
     context_.loop.schedule(kAssignmentReviewDelay, [this] { assignments_.repeat_assignments(); });
 }

@@ -8,6 +8,7 @@
 
 #include "control_plane/api/lease.h"
 #include "control_plane/controller/logic/repair/repair_planner.h"
+#include "control_plane/controller/logic/restore/effects.h"
 #include "simulation/cluster/host_assignments.h"
 
 namespace keel::simulation {
@@ -78,7 +79,8 @@ class ControlPlane {
     return standby_attach_epochs_[volume_id].contains(attach_epoch);
   }
   // Replaces the database, as `keel controller restore` does. Replies in flight still arrive.
-  void restore_backup(const Backup& backup);
+  // Without `replays_effects`, the logs are lost.
+  void restore_backup(const Backup& backup, bool replays_effects = false);
 
   void set_faults(const ControlFaults& faults) { faults_ = faults; }
   // Transactions in flight when the controller goes down still reach the database.
@@ -108,6 +110,8 @@ class ControlPlane {
       std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});
   controller::ClusterState state_;
   Records records_;
+  controller::EffectTracker effect_tracker_;
+  std::vector<controller::Effects> effect_log_;
   std::map<VolumeId, LeaseEpoch> issued_epochs_;
   std::map<VolumeId, LeaseEpoch> issued_attach_epochs_;
   std::map<VolumeId, std::set<LeaseEpoch>> standby_attach_epochs_;

@@ -73,9 +73,11 @@ class Run {
     cluster_.get_clients().front().create_session(volume).request_lease();
   }
 
-  // A restore recovers only the volumes in its backup.
+  // A restore recovers only the volumes in its backup, and those whose rollbacks it replays.
   void add_clone(TrackedVolume& clone) {
-    backup_ = cluster_.get_control_plane().take_backup();
+    const controller::VolumeRecord& record = cluster_.get_record(clone);
+    precedes_rollback_ = record.lineage && to_integer(record.volume_id) % 4 != 0;
+    if (!precedes_rollback_) backup_ = cluster_.get_control_plane().take_backup();
     attach_volume(clone);
   }
 
@@ -115,7 +117,7 @@ class Run {
     for (SimulatedClient& client : cluster_.get_clients())
       if (random.draw_chance(0.5)) client.crash(CrashKind::kPowerLoss);
     cluster_.set_controller_available(false);
-    control_plane.restore_backup(backup_);
+    control_plane.restore_backup(backup_, /*replays_effects=*/precedes_rollback_);
     disk_faults_.accept_rollbacks_after(backup_);
     cluster_.set_controller_available(true);
     workload_.submit_burst();
@@ -196,6 +198,7 @@ class Run {
   FaultInjector fault_injector_;
   ProgressChecker progress_checker_;
   ControlPlane::Backup backup_;
+  bool precedes_rollback_ = false;  // Refers to backup_.
 };
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A line without a change shows a restore how recent a copy of the file is.
+// A periodic line has the stores' generations, and shows how recent a copy of the file is.
 constexpr Duration kLineIntervalMax = 1min;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kRequestDelayMax = 1s;
@@ -40,7 +40,9 @@ void EffectLog::replace_state(EffectTracker tracker) {
 
 void EffectLog::record_writes(Revision revision, const Transaction& writes) {
   const std::scoped_lock lock(mutex_);
-  const bool is_line_due = BootClock::now() - last_time_ >= kLineIntervalMax;
+  const TimePoint now = BootClock::now();
+  const bool is_line_due = now - periodic_time_ >= kLineIntervalMax;
+  if (is_line_due) periodic_time_ = now;
   enqueue_effects(tracker_.apply_writes(revision, writes, is_line_due));
   if (queue_.size() <= kQueuedEntryCountMax) return;
   queue_.resize(1);
@@ -50,8 +52,7 @@ void EffectLog::record_writes(Revision revision, const Transaction& writes) {
 void EffectLog::enqueue_effects(std::optional<Effects> effects) {
   if (!effects) return;
   if (effects->has_change()) change_revision_ = effects->revision;
-  last_time_ = BootClock::now();
-  queue_.push_back({++last_number_, last_time_, *std::move(effects)});
+  queue_.push_back({++last_number_, BootClock::now(), *std::move(effects)});
   signal_.notify();
 }
 

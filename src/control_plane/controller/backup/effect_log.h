@@ -57,7 +57,7 @@ class EffectLog {
   };
   std::vector<Entry> queue_;  // An entry stays until it is durable.
   std::uint64_t last_number_ = 0;
-  TimePoint last_time_;
+  TimePoint periodic_time_ = BootClock::now();
   Revision change_revision_{};
   std::optional<std::string> error_;
 

@@ -6,6 +6,7 @@
 #include "control_plane/api/json.h"
 #include "control_plane/api/protocol.h"
 #include "control_plane/controller/logic/access/assignments.h"
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
@@ -232,6 +233,9 @@ class RequestReplay {
         // If this attempt timed out, its retry may be the one that was applied.
         set_assignment(volume, update.host_name, /*is_assigned=*/false);
         if (!line.is_confirmed) continue;
+        // A host is unassigned only after its attachment has ended.
+        if (!volume.lease.standby && is_attached_on_host(volume.lease, update.host_name))
+          revoke_attachment(volume);
       } else if (!is_confirmed) {
         unconfirmed_bytes = std::max(unconfirmed_bytes, update.size_bytes.value_or(0));
         continue;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/leases/leases.h"
+
 namespace keel::controller {
 namespace {
 
@@ -48,8 +50,7 @@ std::vector<VolumeEffect> list_last_effects(std::vector<VolumeEffect> effects,
     last = std::move(effect);
   }
   effects.clear();
-  for (auto& [volume_id, effect] : last_effects)
-    if (!effect.is_deleted) effects.push_back(std::move(effect));
+  for (auto& [volume_id, effect] : last_effects) effects.push_back(std::move(effect));
   std::ranges::stable_sort(effects, {}, &VolumeEffect::revision);
   return effects;
 }
@@ -58,6 +59,7 @@ std::vector<VolumeEffect> list_last_effects(std::vector<VolumeEffect> effects,
 void add_rolled_back_volumes(const std::vector<VolumeEffect>& effects, RestoredRecords& records) {
   std::map<VolumeId, const VolumeEffect*> current_effects;  // By lineage_id.
   for (const VolumeEffect& effect : effects) {
+    if (effect.is_deleted) continue;
     if (is_predecessor(effect)) {
       records.add_volume(*effect.record, effect.revision);
     } else {
@@ -68,10 +70,18 @@ void add_rolled_back_volumes(const std::vector<VolumeEffect>& effects, RestoredR
     if (effect->record) records.add_volume(*effect->record, effect->revision);
 }
 
-void apply_settings(const VolumeEffect& effect, VolumeRecord& volume) {
+void apply_state(const VolumeEffect& effect, VolumeRecord& volume) {
   volume.size_bytes = std::max(
       {volume.get_granted_allocation().size_bytes, effect.granted_size_bytes, effect.size_bytes});
   if (!volume.is_predecessor()) volume.host_names = effect.host_names;
+  LeaseRecord& lease = volume.lease;
+  if (std::pair{effect.lease_epoch, effect.has_attachment_ended} <=
+      std::pair{lease.epoch, lease.has_attachment_ended})
+    return;
+  end_lease(volume, /*is_releasable=*/false);
+  lease.epoch = effect.lease_epoch;
+  lease.attach_epoch = effect.attach_epoch;
+  lease.has_attachment_ended = effect.has_attachment_ended;
 }
 
 }  // namespace
@@ -82,20 +92,30 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
 
   std::ranges::sort(log, {}, &Effects::revision);
   std::vector<VolumeEffect> volume_effects;
+  std::map<StoreId, std::uint64_t> generations;
   for (Effects& effects : log) {
     for (const security::Sha256& sha256 : effects.revoked_tokens) records.revoke_token(sha256);
     if (effects.revision <= backup_revision || restates_older_backup(effects, backup_revision))
       continue;
+    for (const auto& [store_id, generation] : effects.generations)
+      generations[store_id] = generation;
     if (effects.cluster_key_id) records.set_cluster_key(*effects.cluster_key_id);
     for (VolumeEffect& effect : effects.volumes)
       if (effect.revision > backup_revision) volume_effects.push_back(std::move(effect));
   }
 
+  records.raise_generations(generations);
   volume_effects = list_last_effects(std::move(volume_effects), result.problems);
   add_rolled_back_volumes(volume_effects, records);
-  for (const VolumeEffect& effect : volume_effects)
-    if (VolumeRecord* volume = records.find_volume(effect.volume_id, effect.tenant))
-      apply_settings(effect, *volume);
+  for (const VolumeEffect& effect : volume_effects) {
+    VolumeRecord* volume = records.find_volume(effect.volume_id, effect.tenant);
+    if (volume == nullptr) continue;
+    if (!effect.is_deleted) {
+      apply_state(effect, *volume);
+    } else if (volume->is_predecessor()) {
+      records.remove_predecessor(effect.volume_id);
+    }
+  }
   return result;
 }
 

@@ -16,6 +16,9 @@ VolumeEffect make_effect(Revision revision, const VolumeRecord& volume) {
           .size_bytes = volume.size_bytes,
           .granted_size_bytes = volume.get_granted_allocation().size_bytes,
           .host_names = volume.host_names,
+          .lease_epoch = volume.lease.epoch,
+          .attach_epoch = volume.lease.attach_epoch,
+          .has_attachment_ended = volume.lease.has_attachment_ended,
           .record = volume.lineage ? std::make_shared<VolumeRecord>(volume) : nullptr};
 }
 
@@ -23,7 +26,12 @@ bool describes_volume(const VolumeEffect& effect, const VolumeRecord& volume) {
   // A volume that becomes a predecessor gets another name.
   const bool has_same_role =
       effect.record ? effect.record->name == volume.name : !volume.lineage.has_value();
-  return has_same_role && effect.size_bytes == volume.size_bytes &&
+  // Unlike a holder that has detached, one that was released may still claim its lease.
+  const LeaseRecord& lease = volume.lease;
+  const bool has_new_release =
+      lease.has_attachment_ended && lease.needs_fencing() &&
+      !(effect.has_attachment_ended && effect.attach_epoch == lease.attach_epoch);
+  return has_same_role && !has_new_release && effect.size_bytes == volume.size_bytes &&
          effect.granted_size_bytes == volume.get_granted_allocation().size_bytes &&
          effect.host_names == volume.host_names;
 }
@@ -39,13 +47,14 @@ void EffectTracker::load_record(const std::string& key, Revision key_revision,
 }
 
 std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Transaction& writes,
-                                                   bool accepts_empty) {
+                                                   bool is_periodic) {
   const bool was_restoring = is_restoring();
   revision_ = revision;
   Effects effects{reported_revision_, revision, apply_volume_writes(writes)};
   for (const Write& write : writes) apply_other_record(write.record, effects);
   if (was_restoring || reported_revision_ == Revision{}) return make_checkpoint();
-  if (!effects.has_change() && !accepts_empty) return std::nullopt;
+  if (!effects.has_change() && !is_periodic) return std::nullopt;
+  if (is_periodic) effects.generations = list_generations();
   reported_revision_ = revision;
   return effects;
 }
@@ -56,6 +65,7 @@ std::optional<Effects> EffectTracker::make_checkpoint() {
   Effects checkpoint{.revision = revision_,
                      .revoked_tokens = {revoked_tokens_.begin(), revoked_tokens_.end()},
                      .cluster_key_id = cluster_key_id_,
+                     .generations = list_generations(),
                      .backup_revision = restore_.backup_revision};
   if (restore_.base_revision != Revision{}) checkpoint.base_revision = restore_.base_revision;
   for (const auto& [key, effect] : volumes_) checkpoint.volumes.push_back(effect);
@@ -102,6 +112,20 @@ void EffectTracker::apply_other_record(const Record& record, Effects& effects) {
   if (const auto* cluster_key = std::get_if<ClusterKeyRecord>(&record))
     effects.cluster_key_id = cluster_key_id_ = cluster_key->current_id;
   if (const auto* restore = std::get_if<RestoreRecord>(&record)) restore_ = *restore;
+  if (const auto* node = std::get_if<NodeRecord>(&record)) {
+    std::vector<StoreGeneration>& generations = generations_[node->name];
+    generations.clear();
+    for (const auto* stores : {&node->stores, &node->former_stores})
+      for (const StoreRecord& store : *stores)
+        generations.push_back({store.heartbeat.store_id, store.heartbeat.generation});
+  }
+}
+
+std::vector<StoreGeneration> EffectTracker::list_generations() const {
+  std::vector<StoreGeneration> all;
+  for (const auto& [name, generations] : generations_)
+    all.insert(all.end(), generations.begin(), generations.end());
+  return all;
 }
 
 }  // namespace keel::controller

@@ -7,8 +7,9 @@
 #include "control_plane/controller/logic/state/records.h"
 
 // Effects are the committed changes that nodes cannot report after a restore, and whose loss would
-// be unsafe: revocations, key rotations, and the sizes, hosts and rollbacks of volumes. Each states
-// a result and not a request. See journal/bug-replayed-rollback-replaces-other-volume.md.
+// be unsafe: revocations, key rotations, and the sizes, hosts, releases and rollbacks of volumes.
+// Each states a result and not a request. See
+// journal/bug-replayed-rollback-replaces-other-volume.md.
 
 namespace keel::controller {
 
@@ -20,9 +21,19 @@ struct VolumeEffect {
   std::uint64_t size_bytes = 0;
   std::uint64_t granted_size_bytes = 0;  // Below size_bytes while an increase is pending.
   std::vector<std::string> host_names;
+  // These exclude the claims of former holders, which would bring their assignments back.
+  LeaseEpoch lease_epoch{};
+  LeaseEpoch attach_epoch{};
+  bool has_attachment_ended = false;
   bool is_deleted = false;
   // Only the records of a rolled-back volume are kept whole, because a backup may lack them.
   std::shared_ptr<const VolumeRecord> record;
+};
+
+// A store with a lower generation was rolled back.
+struct StoreGeneration {
+  StoreId store_id{};
+  std::uint64_t generation = 0;
 };
 
 // The effects after previous_revision and up to `revision`.
@@ -32,6 +43,8 @@ struct Effects {
   std::vector<VolumeEffect> volumes;
   std::vector<security::Sha256> revoked_tokens;
   std::optional<security::ClusterKeyId> cluster_key_id;
+  // Every heartbeat changes these, so only checkpoints and periodic results have them.
+  std::vector<StoreGeneration> generations;
   // In the checkpoint of a restored database, the fields of its RestoreRecord.
   std::optional<Revision> base_revision;
   std::optional<Revision> backup_revision;
@@ -50,21 +63,24 @@ class EffectTracker {
   void load_record(const std::string& key, Revision key_revision, const Record& record);
   void finish_snapshot(Revision revision) { revision_ = revision; }
 
-  // Returns nothing if `writes` has no effect, unless `accepts_empty` is set.
+  // Returns nothing if `writes` has no effect, unless `is_periodic` is set.
   std::optional<Effects> apply_writes(Revision revision, const Transaction& writes,
-                                      bool accepts_empty = false);
+                                      bool is_periodic = false);
   std::optional<Effects> make_checkpoint();
 
  private:
   bool is_restoring() const { return restore_.phase != api::RestorePhase::kFinished; }
   std::vector<VolumeEffect> apply_volume_writes(const Transaction& writes);
   void apply_other_record(const Record& record, Effects& effects);
+  std::vector<StoreGeneration> list_generations() const;
 
   Revision revision_{};
   Revision reported_revision_{};                 // That of the last result.
   std::map<std::string, VolumeEffect> volumes_;  // By record key.
   std::set<security::Sha256> revoked_tokens_;
   std::optional<security::ClusterKeyId> cluster_key_id_;
+  // By node name.
+  std::map<std::string, std::vector<StoreGeneration>> generations_;
   RestoreRecord restore_;
 };
 

@@ -47,10 +47,8 @@ void RestoredRecords::add_volume(VolumeRecord volume, Revision revision) {
   if (volumes_.contains(volume_id)) return;
   if (!volume.is_predecessor()) {
     // The predecessor stays even without snapshots, because the backup may lack some.
-    if (VolumeRecord* replaced = find_current_volume(volume.get_lineage_id(), volume.tenant)) {
+    if (VolumeRecord* replaced = find_current_volume(volume.get_lineage_id(), volume.tenant))
       volume.name = split_lineage(*replaced, volume_id, "").name;
-      replaced->lease.has_attachment_ended = true;
-    }
     current_ids_[volume.get_lineage_id()] = volume_id;
   }
   volume.snapshot_ids.clear();
@@ -60,6 +58,26 @@ void RestoredRecords::add_volume(VolumeRecord volume, Revision revision) {
     records_.try_emplace(std::string{kTenantKeyPrefix} + volume.tenant, TenantRecord{});
   added_revisions_[volume_id] = revision;
   volumes_[volume_id] = std::move(volume);
+}
+
+void RestoredRecords::remove_predecessor(VolumeId volume_id) {
+  for (const SnapshotId snapshot_id : volumes_.at(volume_id).snapshot_ids)
+    records_.erase(get_record_key(SnapshotRecord{volume_id, snapshot_id}));
+  volumes_.erase(volume_id);
+}
+
+void RestoredRecords::raise_generations(const std::map<StoreId, std::uint64_t>& generations) {
+  for (auto& [key, record] : records_) {
+    auto* node = std::get_if<NodeRecord>(&record);
+    if (node == nullptr) continue;
+    for (auto* stores : {&node->stores, &node->former_stores}) {
+      for (StoreRecord& store : *stores) {
+        if (const auto entry = generations.find(store.heartbeat.store_id);
+            entry != generations.end())
+          store.heartbeat.generation = std::max(store.heartbeat.generation, entry->second);
+      }
+    }
+  }
 }
 
 void RestoredRecords::revoke_token(const security::Sha256& sha256) {

@@ -27,6 +27,9 @@ class RestoredRecords {
   // snapshots. Unless it is a predecessor, it takes the name of its lineage's current volume, which
   // becomes a predecessor.
   void add_volume(VolumeRecord volume, Revision revision);
+  // Also removes its snapshots. Any members that nodes still have become orphans.
+  void remove_predecessor(VolumeId volume_id);
+  void raise_generations(const std::map<StoreId, std::uint64_t>& generations);
   void revoke_token(const security::Sha256& sha256);
   void set_cluster_key(security::ClusterKeyId id);
 
