@@ -61,6 +61,8 @@ void VolumeAccounting::record_service(RequestTimeline& timeline,
   if (round_trip > p99_budget_) record_slow_round_trip(last_piece.reply_member_id, times);
 
   view_start_time_ = std::max(view_start_time_, view_start_time);
+  // The gate may have held back later slices while this piece was in flight.
+  times.own_cap = std::min(times.own_cap, send_time - timeline.arrival_time);
   const Duration client_wait = send_time - timeline.arrival_time - times.own_cap;
   times.failover = std::min(std::max(view_start_time_ - timeline.arrival_time, 0ns), client_wait);
   times.client_queue = client_wait - times.failover;

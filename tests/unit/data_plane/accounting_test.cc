@@ -44,6 +44,20 @@ TEST_P(AccountingTest, NamesTheOwnCap) {
   EXPECT_NEAR(measure_share(client, 500, &RequestTimes::own_cap), 1, 0.02);
 }
 
+// The first piece of the request completes after the gate has released the last one.
+TEST_P(AccountingTest, CountsNoFailoverForALargeRequestAtItsCap) {
+  TestClient client{cluster, TestCluster::make_lease(3, {.limit_bytes_per_second = 20 << 20})};
+  client.run(Operation::kWrite, 0, 12UL * kChunkBytes, 1);
+  cluster.get_node(1).device.set_options({.latency = {.minimum = 8ms, .maximum = 8ms}});
+  for (int count = 0; count < 10; ++count) {
+    const RequestTimes before = client.get_volume().get_statistics().times;
+    client.run(GetParam(), 0, 12UL * kChunkBytes, 1);
+    const RequestTimes after = client.get_volume().get_statistics().times;
+    EXPECT_GE(after.failover, before.failover);
+    EXPECT_GT(after.own_cap, before.own_cap);
+  }
+}
+
 TEST_P(AccountingTest, NamesTheClientQueueForRequestsBeyondTheCreditWindow) {
   TestClient client{cluster, TestCluster::make_lease(1)};
   EXPECT_NEAR(measure_share(client, 4000, &RequestTimes::client_queue), 0.9, 0.1);
