@@ -73,9 +73,11 @@ bool WritePath::start_next() {
   unsettled_block_count_ += extent.get_data_block_count();
   const std::uint8_t flags = operation.take_cap_flags();
   for (const std::uint32_t slot : slots) {
+    // Each member counts half of a write against the caps, so the third of a joint view counts
+    // none.
     group_.send_write(group_.get_link(slot),
                       {.type = wire::MessageType::kAppend,
-                       .flags = flags,
+                       .flags = slot == wire::kCandidateSlot ? std::uint8_t{0} : flags,
                        .request_id = wire::to_nanoseconds(operation.send_time),
                        .priority = operation.priority,
                        .slack_us = operation.slack_us},

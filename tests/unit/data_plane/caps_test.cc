@@ -195,6 +195,36 @@ TEST_F(CapsTest, AClientAtItsCapIsNeverConfinedThroughStallsFailoversAndSkew) {
   EXPECT_LE(count_busiest_second(), 157);
 }
 
+// No controller answers the swap request, so every write goes to three members. Two of them are on
+// one shard, whose limit tag would count the write twice.
+TEST_F(CapsTest, WritesOfAJointViewDoNotConfine) {
+  wire::Lease lease = TestCluster::make_lease(1, {.limit_iops = 1000});
+  TestClient& client =
+      clients_.emplace_back(cluster_, lease, client::VolumeOptions{.queue_deadline = 1min});
+  wire::StripeGrant& grant = lease.stripes.front();
+  wire::Capability& capability = grant.capability;
+  capability.issued_revision = get_successor(capability.issued_revision);
+  capability.replaced_slot = 1;
+  capability.members[wire::kCandidateSlot] = {MemberId{9}, capability.members[2].store_id};
+  grant.endpoints[wire::kCandidateSlot] = grant.endpoints[2];
+  ++grant.membership_version;
+  grant.member_signatures.fill(wire::sign_capability(kNodeKey, capability));
+  client.get_volume().update_grants(lease.stripes);
+  ASSERT_TRUE(cluster_.loop.run_until(
+      [&] {
+        return static_cast<bool>(
+            client.get_volume().get_report().stripes.front().swap_membership_version);
+      },
+      10s));
+
+  set_paused(0, true);
+  for (std::uint64_t index = 0; index < 4000; ++index)
+    ASSERT_TRUE(client.submit(Operation::kWrite, index * kBlockBytes, kBlockBytes).is_ok());
+  run_with_audits(4s);
+  EXPECT_GE(count_busiest_second(), 950);
+  EXPECT_EQ(confinement_count_, 0);
+}
+
 TEST_F(CapsTest, ABacklogFromBeforeALoweredCapDoesNotConfine) {
   TestClient& client = attach_client({.limit_iops = 1'000'000});
   for (std::uint32_t index = 0; index < 3; ++index) set_paused(index, true);
