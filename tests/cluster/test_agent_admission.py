@@ -31,6 +31,21 @@ def test_refused_attach_gives_the_numbers_and_keeps_the_holder(cluster, run_on_s
                "the restarted agent has resumed both volumes")
 
 
+def test_raised_reservation_is_booked_only_as_far_as_the_core_has_room(cluster):
+    set_core_capacity(cluster, "core_capacity_iops = 1200")
+    for name in "raised", "neighbor":
+        cluster.create_volume(name, "1MiB", reservation_iops=250)
+        cluster.attach_volume(name)
+    log_path = cluster.directory / "agent/log"
+
+    cluster.run_keel("volume", "update", "raised", "--reservation-iops", "500")
+    wait_until(lambda: "reservation_iops=500 booked_iops=350" in log_path.read_text(),
+               "the agent has booked a part of the reservation")
+    cluster.detach_volume("neighbor")
+    wait_until(lambda: "reservation_iops=500 booked_iops=500" in log_path.read_text(),
+               "the agent has booked the rest")
+
+
 def test_measured_capacity_admits_a_premium_volume(start_cluster):
     cluster = start_cluster(media="ram")
     set_core_capacity(cluster, "")

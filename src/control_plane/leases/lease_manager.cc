@@ -225,6 +225,10 @@ const ActivityHistory& HeldVolume::get_activity_history() const {
   return holder_->get_activity_history();
 }
 
+void HeldVolume::limit_reservation(std::uint64_t reservation_iops_max) {
+  holder_->get_volume().limit_reservation(reservation_iops_max);
+}
+
 wire::LeaseReport HeldVolume::get_report() const { return holder_->get_volume().get_report(); }
 
 std::uint64_t HeldVolume::get_size_bytes() const { return holder_->get_volume().get_size_bytes(); }

@@ -1,6 +1,7 @@
 #include "data_plane/client/allocation_map.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace keel::client {
 namespace {
@@ -8,14 +9,15 @@ namespace {
 // For one listing. Data extents stay within it; a trim, which is a run for each chunk, may not.
 constexpr std::size_t kRunCountMax = 2 * kListedExtentCountMax;
 
+constexpr auto kGetLowestBlock = [](const auto& runs) { return runs.back().first_block; };
+
 }  // namespace
 
 void AllocationMap::add_listing(StripeLayout layout, std::uint32_t stripe_index,
                                 const wire::ReceivedList& list, std::uint64_t end_stripe_block) {
-  if (list.next_block < end_stripe_block) {
-    end_block_ = std::min(end_block_, layout.get_volume_block(stripe_index, list.next_block));
-  }
-  std::size_t run_count = 0;
+  if (list.next_block < end_stripe_block)
+    limit_range(layout.get_volume_block(stripe_index, list.next_block));
+  std::vector<Run> runs;
   for (const Extent& extent : list.extents) {
     const bool is_allocated = extent.kind == ExtentKind::kData;
     if (!is_allocated && !lists_changes_) continue;
@@ -24,37 +26,55 @@ void AllocationMap::add_listing(StripeLayout layout, std::uint32_t stripe_index,
       const std::uint64_t run_end =
           std::min(end, (block / kChunkBlockCount + 1) * kChunkBlockCount);
       const std::uint64_t volume_block = layout.get_volume_block(stripe_index, block);
-      if (++run_count > kRunCountMax) {
-        end_block_ = std::min(end_block_, volume_block);
-        return;
+      if (runs.size() == kRunCountMax) {
+        limit_range(volume_block);
+        break;
       }
-      runs_.push_back({volume_block, volume_block + run_end - block, is_allocated});
+      runs.push_back({volume_block, volume_block + run_end - block, is_allocated});
       block = run_end;
     }
   }
+  if (runs.empty()) return;
+  std::ranges::reverse(runs);
+  listings_.push_back(std::move(runs));
+  std::ranges::push_heap(listings_, std::greater{}, kGetLowestBlock);
 }
 
-std::vector<VolumeExtent> AllocationMap::get_extents(std::uint64_t offset_bytes,
-                                                     std::uint64_t length_bytes) {
-  const std::uint64_t end_bytes = std::min(offset_bytes + length_bytes, end_block_ * kBlockBytes);
-  std::vector<VolumeExtent> extents;
-  const auto extend_to = [&](std::uint64_t block, bool is_allocated, bool is_changed) {
-    const std::uint64_t next_offset = std::clamp(block * kBlockBytes, offset_bytes, end_bytes);
-    if (next_offset == offset_bytes) return;
-    if (extents.empty() || extents.back().is_allocated != is_allocated ||
-        extents.back().is_changed != is_changed) {
-      extents.push_back({.is_allocated = is_allocated, .is_changed = is_changed});
+std::size_t AllocationMap::merge_runs(std::size_t run_count_max) {
+  std::size_t run_count = 0;
+  for (; run_count < run_count_max && !listings_.empty(); ++run_count) {
+    std::ranges::pop_heap(listings_, std::greater{}, kGetLowestBlock);
+    std::vector<Run>& runs = listings_.back();
+    extend_to(runs.back().first_block * kBlockBytes, false, false);
+    extend_to(runs.back().end_block * kBlockBytes, runs.back().is_allocated, lists_changes_);
+    runs.pop_back();
+    if (runs.empty() || offset_bytes_ >= end_bytes_) {
+      listings_.pop_back();
+    } else {
+      std::ranges::push_heap(listings_, std::greater{}, kGetLowestBlock);
     }
-    extents.back().length_bytes += next_offset - offset_bytes;
-    offset_bytes = next_offset;
-  };
-  std::ranges::sort(runs_, {}, &Run::first_block);
-  for (const Run& run : runs_) {
-    extend_to(run.first_block, false, false);
-    extend_to(run.end_block, run.is_allocated, lists_changes_);
   }
-  extend_to(end_block_, false, false);
-  return extents;
+  return run_count;
+}
+
+std::vector<VolumeExtent> AllocationMap::take_extents() {
+  extend_to(end_bytes_, false, false);
+  return std::move(extents_);
+}
+
+void AllocationMap::limit_range(std::uint64_t end_block) {
+  end_bytes_ = std::min(end_bytes_, end_block * kBlockBytes);
+}
+
+void AllocationMap::extend_to(std::uint64_t end_bytes, bool is_allocated, bool is_changed) {
+  const std::uint64_t next_offset = std::min(end_bytes, end_bytes_);
+  if (next_offset <= offset_bytes_) return;
+  if (extents_.empty() || extents_.back().is_allocated != is_allocated ||
+      extents_.back().is_changed != is_changed) {
+    extents_.push_back({.is_allocated = is_allocated, .is_changed = is_changed});
+  }
+  extents_.back().length_bytes += next_offset - offset_bytes_;
+  offset_bytes_ = next_offset;
 }
 
 }  // namespace keel::client

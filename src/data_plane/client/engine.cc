@@ -42,8 +42,9 @@ class PollingEngine final : public Engine {
  private:
   void schedule_issue_job() {
     const TimePoint now = context_.core.get_time();
+    // Conforming requests that wait for overdue reservations lend the job their priority.
     if (context_.scheduler.get_next_dispatch_time() <= now)
-      context_.core.schedule(issue_job_, context_.scheduler.get_first_priority(now));
+      context_.core.schedule(issue_job_, context_.scheduler.get_waiting_priority());
   }
 
   // One step issues slices of one priority, so that their frames need not wait for less urgent
@@ -55,8 +56,8 @@ class PollingEngine final : public Engine {
     const Duration cost_max = context_.core.get_step_scale() * qos::CoreScheduler::kStepCost;
     Duration cost{};
     while (cost < cost_max && scheduler.get_first_priority(now) == priority) {
-      qos::ScheduledRequest* slice = scheduler.dispatch_conforming(now);
-      if (slice == nullptr) slice = scheduler.dispatch_starved(now);
+      qos::ScheduledRequest* slice = scheduler.dispatch_starved(now);
+      if (slice == nullptr) slice = scheduler.dispatch_conforming(now);
       if (slice == nullptr) slice = scheduler.dispatch(now);
       if (slice == nullptr) break;
       cost += slice->cost;

@@ -59,6 +59,7 @@ enum class VolumeState : std::uint8_t {
 struct HolderStatistics : VolumeStatistics {
   std::uint64_t hedged_read_count = 0;  // Late reads that were also sent to the other replica.
   std::uint64_t bypass_count = 0;  // How often a witness has taken the writes of a stalled replica.
+  std::uint64_t overlap_comparison_count = 0;  // Of two pieces, in search of a conflict.
   bool is_report_delayed = false;  // Not a total: get_report() does not show a current bypass.
 };
 
@@ -87,6 +88,9 @@ class AttachedVolume {
   // Refuses new requests and completes the accepted ones. Those still incomplete after `timeout`
   // fail with kDetached. Then the state becomes kDetached.
   virtual void start_detach(Duration timeout) = 0;
+
+  // On this core, only that much of the volume's reservation goes ahead of other volumes' work.
+  virtual void limit_reservation(std::uint64_t reservation_iops_max) = 0;
 
   virtual VolumeState get_state() const = 0;
   // It rises once the grants of all stripes have a larger size.

@@ -35,7 +35,7 @@ struct EngineContext {
   replication::HolderContext holders;
   const Duration read_lease_duration;
   // Tenants share the core's time for encrypting and sending, as they share a shard.
-  qos::SelectableScheduler scheduler;
+  qos::SelectableScheduler scheduler{qos::SchedulerRole::kClient};
   // Since then, the scheduler has had more slices than the core can issue.
   TimePoint saturation_start = kNever;
   // Pipelines that may have a piece to schedule. A submission does not know the time.

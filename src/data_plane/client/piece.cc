@@ -104,7 +104,9 @@ void Piece::on_list(const wire::ReceivedList& list) {
 
 void Piece::on_completion(StatusCode code, qos::Phase phase) {
   take_cap_flags();  // It may complete without being sent.
-  owner_.service_counters.record_completion(get_transfer_block_count(), phase);
+  // A partial write counts once. See qos::Scheduler::take_prepaid_read.
+  if (!is_read_modify_write_ || kind == Kind::kWrite)
+    owner_.service_counters.record_completion(get_transfer_block_count(), phase);
   if (std::exchange(is_first_part_, false)) ++owner_.service_counters.request_count;
   // The volume's last block may be partial. A piece that covers it needs none of its old bytes.
   if (code == StatusCode::kCorrupt && is_read_modify_write_ && offset_bytes_ % kBlockBytes == 0 &&

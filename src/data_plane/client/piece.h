@@ -91,7 +91,8 @@ class Piece : public replication::StripeOperation,
   void follow(Piece& write_piece) { write_piece.followers_.push_back(*this); }
   std::uint32_t get_stripe_index() const { return stripe_index_; }
 
-  std::uint64_t number = 0;  // Rises with the order of submission.
+  std::uint64_t number = 0;            // Rises with the order of submission.
+  replication::OperationList waiters;  // The pieces whose latest conflict is this one.
 
  private:
   std::uint8_t take_cap_flags() final;

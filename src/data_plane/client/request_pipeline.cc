@@ -13,6 +13,19 @@ namespace {
 constexpr Duration kSliceCost = 1us;
 constexpr Duration kReadBlockCost = 1us;
 constexpr Duration kWriteBlockCost = 2us;
+// For each run of a block status.
+constexpr Duration kMergeCost = 40ns;
+
+// A small conforming request passes at most this many queued requests,
+constexpr std::size_t kOvertakenRequestCountMax = 128;
+// and a large request issues a slice after this many have passed it.
+constexpr std::uint32_t kOvertakeCountMax = 64;
+// A stripe completes writes in order. So for this long after a small conforming request,
+constexpr Duration kShortWindowDuration = 500ms;
+// large conforming writes have only this much in flight for each stripe,
+constexpr std::uint32_t kShortWindowBlockCount = 2 * kChunkBlockCount;
+// unless they have waited this long, which shows that the window is too short for the reservation.
+constexpr Duration kShortWindowDelayMax = 20ms;
 
 // Pieces that have passed the submission gate and wait for credit or a view leave together after a
 // stall. With the gate's burst, this much of the caps stays within 5% of a second.
@@ -36,6 +49,10 @@ std::uint32_t count_blocks(std::uint32_t transfer_bytes) {
 bool is_small(const Request& request) {
   return request.length_bytes <=
          (qos::ArrivalCurve::kSmallBlockCountMax - 1) * std::uint64_t{kBlockBytes};
+}
+
+bool is_budgeted(const PendingRequest& pending) {
+  return pending.is_conforming && is_small(pending.request);
 }
 
 // Interleaving keeps a range contiguous within each stripe, so each needs at most one piece.
@@ -107,7 +124,6 @@ RequestPipeline::~RequestPipeline() {
 }
 
 void RequestPipeline::set_settings(const qos::Settings& settings) {
-  arrival_curve_.set_settings(settings);
   backlog_limit_.set_reservation(settings.reservation_iops);
   for (qos::CapGate* gate : {&submission_gate_, &completion_gate_}) {
     gate->set_settings(options_.skips_pacing ? qos::Settings{} : settings);
@@ -117,6 +133,18 @@ void RequestPipeline::set_settings(const qos::Settings& settings) {
     // These passed the gate at the old caps, so no shard may count them against the new ones.
     for (Piece& piece : active_pieces_) piece.clear_cap_flags();
   }
+  apply_reservation();
+}
+
+void RequestPipeline::limit_reservation(std::uint64_t reservation_iops_max) {
+  reservation_iops_max_ = reservation_iops_max;
+  apply_reservation();
+}
+
+void RequestPipeline::apply_reservation() {
+  qos::Settings settings = settings_;
+  settings.reservation_iops = std::min(settings.reservation_iops, reservation_iops_max_);
+  arrival_curve_.set_settings(settings);
   // The gates enforce the caps, so the core's scheduler only orders.
   context_.scheduler.set_policy(
       flow_,
@@ -154,7 +182,8 @@ Status RequestPipeline::submit(Request& request) {
   PendingRequest& pending = context_.requests.create(request);
   if (request.operation == Operation::kBlockStatus) {
     pending.base_snapshot = find_base_snapshot(request);
-    pending.allocation_map = std::make_unique<AllocationMap>(pending.base_snapshot != nullptr);
+    pending.allocation_map = std::make_unique<AllocationMap>(
+        request.offset_bytes, request.length_bytes, pending.base_snapshot != nullptr);
   }
   queued_.push_back(pending);
   const std::uint32_t request_block_count = count_blocks(layout, request);
@@ -214,6 +243,20 @@ bool RequestPipeline::has_filled_windows(unsigned window_count) const {
              window_count * kUnsentTimeMax;
 }
 
+// Makes a queued request the first, unless it overlaps one that it would pass. Returns whether it
+// did.
+bool RequestPipeline::move_to_front(PendingRequest& pending) {
+  const Request& request = pending.request;
+  const auto overlaps_request = [&](const PendingRequest& earlier) {
+    return earlier.request.offset_bytes < request.offset_bytes + request.length_bytes &&
+           request.offset_bytes < earlier.request.offset_bytes + earlier.request.length_bytes;
+  };
+  const auto position = queued_.iterator_to(pending);
+  if (std::any_of(queued_.begin(), position, overlaps_request)) return false;
+  queued_.splice(queued_.begin(), queued_, position);
+  return true;
+}
+
 // Blocked writes fill the window, so the first request that is not a write gets a second window.
 // Returns whether that request is now the first in the queue.
 bool RequestPipeline::overtake_blocked_writes() {
@@ -221,14 +264,33 @@ bool RequestPipeline::overtake_blocked_writes() {
   const auto next = std::find_if(queued_.begin(), queued_.end(), [](const PendingRequest& pending) {
     return pending.request.operation != Operation::kWrite;
   });
-  const auto overlaps_next = [&](const PendingRequest& earlier) {
-    const Request& write = earlier.request;
-    return write.offset_bytes < next->request.offset_bytes + next->request.length_bytes &&
-           next->request.offset_bytes < write.offset_bytes + write.length_bytes;
-  };
-  if (next == queued_.end() || std::any_of(queued_.begin(), next, overlaps_next)) return false;
-  queued_.splice(queued_.begin(), queued_, next);
-  return true;
+  return next != queued_.end() && move_to_front(*next);
+}
+
+// The p99 budget also covers the small requests of a volume that sends large ones.
+void RequestPipeline::overtake_large_request() {
+  if (queued_budgeted_count_ == 0 || is_small(queued_.front().request) || are_writes_blocked_ ||
+      overtake_count_ >= kOvertakeCountMax) {
+    return;
+  }
+  std::size_t index = 0;
+  for (PendingRequest& pending : queued_) {
+    if (index++ > kOvertakenRequestCountMax) return;
+    if (!is_budgeted(pending)) continue;
+    if (move_to_front(pending)) ++overtake_count_;
+    return;
+  }
+}
+
+// It is false while a small request waits behind the large one.
+bool RequestPipeline::must_leave_room_for_small_requests() const {
+  const PendingRequest& first = queued_.front();
+  const TimePoint now = context_.timers.get_time();
+  return active_block_count_ >= kShortWindowBlockCount * layout.stripe_count &&
+         queued_budgeted_count_ == 0 && first.is_conforming &&
+         first.request.operation == Operation::kWrite && !are_writes_blocked_ &&
+         now < budgeted_arrival_time_ + kShortWindowDuration &&
+         now < first.timeline.arrival_time + kShortWindowDelayMax;
 }
 
 // Returns whether the next slice must wait. A conforming one never does.
@@ -246,14 +308,18 @@ void RequestPipeline::record_arrivals() {
     next->is_conforming = arrival_curve_.record_request(
         count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
     if (next->is_conforming) context_.core.request_short_steps();
+    if (!is_budgeted(*next)) continue;
+    ++queued_budgeted_count_;
+    budgeted_arrival_time_ = context_.core.get_time();
   }
 }
 
 void RequestPipeline::schedule_next_slice() {
   record_arrivals();
   if (is_scheduled_ || queued_.empty()) return;
+  overtake_large_request();
   if (has_filled_windows(1) && !overtake_blocked_writes()) return;
-  if (must_wait_for_network()) return;
+  if (must_wait_for_network() || must_leave_room_for_small_requests()) return;
   const TimePoint now = context_.timers.get_time();
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
@@ -265,7 +331,7 @@ void RequestPipeline::schedule_next_slice() {
   const Request& request = queued_.front().request;
   block_count = has_data(request) ? count_blocks(slice.transfer_bytes)
                                   : count_pieces(layout, slice.offset_bytes, slice.length_bytes);
-  cost = kSliceCost +
+  cost = kSliceCost + std::exchange(uncharged_search_cost_, {}) +
          block_count * (request.operation == Operation::kRead ? kReadBlockCost : kWriteBlockCost);
   priority = queued_.front().is_conforming ? tier_priority_ : qos::Priority::kBulk;
   is_scheduled_ = true;
@@ -294,14 +360,16 @@ void RequestPipeline::issue_slice() {
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
-    overlaps_.add(piece);
+    uncharged_search_cost_ += overlaps_.add(piece);
   }
+  if (!is_small(pending.request)) overtake_count_ = 0;
   pending.issued_bytes += slice.length_bytes;
   queued_bytes_ -= slice.transfer_bytes;
   if (pending.issued_bytes == pending.request.length_bytes) {
     accounting_.record_issue(pending.timeline);
     issued_.push_back(take_front(queued_));
     --queued_request_count_;
+    queued_budgeted_count_ -= is_budgeted(pending);
     ++issued_request_count_;
   }
   schedule_next_slice();
@@ -340,7 +408,7 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
   if (is_last_piece) {
     accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
     update_backlog_limit(pending);
-    if (pending.is_conforming && is_small(pending.request)) {
+    if (is_budgeted(pending)) {
       const RequestTimes& times = pending.timeline.times;
       overhead_us_ = std::min<Duration::rep>(
           (times.client_queue + times.network + times.shard_queue) / 1us, UINT16_MAX);
@@ -353,8 +421,29 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
     context_.timers.schedule(*mark_timer_, kImmediately);
   pending.unlink();
   --issued_request_count_;
+  if (pending.allocation_map) {
+    merging_.push_back(pending);
+    return schedule_merge_job();
+  }
   gated_.push_back(pending);
   release_completions();
+}
+
+void RequestPipeline::schedule_merge_job() {
+  if (merging_.empty()) return;
+  context_.core.schedule(merge_job_,
+                         merging_.front().is_conforming ? tier_priority_ : qos::Priority::kBulk);
+}
+
+Duration RequestPipeline::merge_listings() {
+  if (merging_.empty()) return {};
+  AllocationMap& map = *merging_.front().allocation_map;
+  const auto run_count =
+      static_cast<Duration::rep>(map.merge_runs(qos::CoreScheduler::kStepCost / kMergeCost));
+  if (map.is_merged()) gated_.push_back(take_front(merging_));
+  schedule_merge_job();
+  release_completions();
+  return kSliceCost + run_count * kMergeCost;
 }
 
 // After a stall, the requests in flight complete together. This gate spreads them, so that no
@@ -378,10 +467,8 @@ void RequestPipeline::release_completions() {
 void RequestPipeline::complete_request(PendingRequest& pending) {
   Request& request = pending.request;
   const Status status{pending.code};
-  if (pending.allocation_map && status.is_ok()) {
-    request.extents =
-        pending.allocation_map->get_extents(request.offset_bytes, request.length_bytes);
-  }
+  if (pending.allocation_map && status.is_ok())
+    request.extents = pending.allocation_map->take_extents();
   context_.requests.destroy(pending);
   backlog_block_count_ -= count_blocks(layout, request);
   if (--request_count_ == 0 && idle_timer_ != nullptr) {
@@ -421,6 +508,7 @@ void RequestPipeline::discard_pieces() {
     context_.scheduler.cancel(flow_, *this, context_.timers.get_time());
   }
   while (!active_pieces_.empty()) context_.pieces.destroy(active_pieces_.front());
+  issued_.splice(issued_.begin(), merging_);
   issued_.splice(issued_.begin(), gated_);
   issued_.splice(issued_.end(), queued_);
 }

@@ -30,6 +30,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::uint64_t get_size_bytes() const final { return size_bytes_; }
   void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
   void set_settings(const qos::Settings& settings);
+  // See AttachedVolume::limit_reservation.
+  void limit_reservation(std::uint64_t reservation_iops_max);
   void set_p99_budget(Duration budget);
   // The previous holder may have used the gates' bursts until now.
   void discard_bursts();
@@ -38,6 +40,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   Status submit(Request& request);
   std::uint32_t get_request_count() const { return request_count_; }
+  std::uint64_t get_overlap_comparison_count() const { return overlaps_.get_comparison_count(); }
   bool is_idle() const { return request_count_ == 0; }
   // Schedules `timer` when the pipeline next becomes idle.
   void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
@@ -58,16 +61,22 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void on_piece_sent() override;
   void on_piece_completion(Piece& piece) override;
 
+  void apply_reservation();
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
   Status check_backlog(const Request& request) const;
   bool is_overloaded(const Request& request) const;
   void record_arrivals();
   bool has_filled_windows(unsigned window_count) const;
+  bool move_to_front(PendingRequest& pending);
   bool overtake_blocked_writes();
+  void overtake_large_request();
+  bool must_leave_room_for_small_requests() const;
   bool must_wait_for_network() const;
   void record_reply(const Piece& piece);
   void update_backlog_limit(const PendingRequest& completed);
+  void schedule_merge_job();
+  Duration merge_listings();
   void release_completions();
   void complete_request(PendingRequest& pending);
   void discard_pieces();
@@ -84,14 +93,19 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   IntrusiveList<PendingRequest, PendingRequest> queued_;  // Not yet split completely.
   IntrusiveList<PendingRequest, PendingRequest> issued_;
-  IntrusiveList<PendingRequest, PendingRequest> gated_;  // Waiting for the completion gate.
+  IntrusiveList<PendingRequest, PendingRequest> merging_;  // Block status with all its listings.
+  IntrusiveList<PendingRequest, PendingRequest> gated_;    // Waiting for the completion gate.
   std::uint32_t request_count_ = 0;
   std::uint32_t queued_request_count_ = 0;
   std::uint32_t issued_request_count_ = 0;
+  std::uint32_t queued_budgeted_count_ = 0;         // Of the requests that are small and conform.
+  TimePoint budgeted_arrival_time_ = kImmediately;  // Of the last such request.
+  std::uint32_t overtake_count_ = 0;                // Since a large request last issued a slice.
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t backlog_block_count_ = 0;  // Of all incomplete requests.
 
   qos::Settings settings_;
+  std::uint64_t reservation_iops_max_ = UINT64_MAX;
   qos::CapGate submission_gate_;
   Timer submission_timer_;
   qos::Flow flow_;
@@ -106,7 +120,9 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   IntrusiveList<Piece, Piece> active_pieces_;
   std::uint32_t active_block_count_ = 0;
-  OverlapTracker overlaps_{layout.stripe_count};
+  OverlapTracker overlaps_{context_.core, layout.stripe_count};
+  Duration uncharged_search_cost_{};  // The next slice pays for it.
+  qos::Job merge_job_{[this] { return merge_listings(); }};
 
   qos::CapGate completion_gate_;
   Duration excluded_stall_time_{};

@@ -124,6 +124,7 @@ HolderStatistics LeasedVolume::get_statistics() const {
   statistics.failover_count = counters.failover_count;
   statistics.hedged_read_count = counters.hedged_read_count;
   statistics.bypass_count = counters.bypass_count;
+  statistics.overlap_comparison_count = pipeline_.get_overlap_comparison_count();
   statistics.is_report_delayed = std::ranges::any_of(holders_, &Holder::is_report_delayed);
   return statistics;
 }

@@ -18,6 +18,9 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void start_detach(Duration timeout) override;
   VolumeState get_state() const override { return state_; }
   std::uint64_t get_size_bytes() const override { return pipeline_.get_size_bytes(); }
+  void limit_reservation(std::uint64_t reservation_iops_max) override {
+    pipeline_.limit_reservation(reservation_iops_max);
+  }
   Duration get_p99_budget() const override { return accounting_.get_p99_budget(); }
   HolderStatistics get_statistics() const override;
   wire::LeaseReport get_report() const override { return report_; }

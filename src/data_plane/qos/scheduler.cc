@@ -25,6 +25,8 @@ constexpr Duration kScaledPauseMax = 50ms;
 constexpr Duration kShiftedDebtMax = 20ms;
 constexpr Duration kShiftedDebtMin = 5ms;
 constexpr std::uint64_t kShiftedDebtRequestCount = 64;
+// Bounds Flow::total_service_tag_, which only orders.
+constexpr Duration kTotalServiceDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 
 // Shifted reservations can exceed a shard's capacity. One dispatch by weight follows this many of
@@ -42,6 +44,9 @@ constexpr std::uint64_t kTurnMask = (std::uint64_t{1} << kTurnBitCount) - 1;
 // most of a second, so this much of it is not charged to the reservation.
 constexpr double kViewChangeBlocksPerSecond = 128;
 constexpr Duration kViewChangeCredit = 4s;
+
+// Covers the partial writes that a holder has in flight.
+constexpr std::uint32_t kPrepaidReadCountMax = 128;
 
 // The dispatches of one iteration share `now`. They get distinct times in this range before it,
 // because a heap does not keep equal tags in order.
@@ -63,6 +68,16 @@ constexpr Duration kTurnLeadMax = 20ms;
 Duration get_shifted_debt_max(const RateTag& tag, const ScheduledRequest& request) {
   return std::clamp(tag.get_duration(kShiftedDebtRequestCount * request.block_count),
                     kShiftedDebtMin, kShiftedDebtMax);
+}
+
+// Remote service arrives only with a request. So the bound must cover the time between two requests
+// of a volume that reads uniformly at its reservation, or every shard would owe it the whole.
+Duration get_total_service_debt_max(const RateTag& tag, const ScheduledRequest& request,
+                                    const FlowPolicy& policy) {
+  const auto block_count =
+      static_cast<std::uint64_t>(2 * request.block_count / policy.stripe_share);
+  return std::clamp(tag.get_duration(block_count), get_shifted_debt_max(tag, request),
+                    kTotalServiceDebtMax);
 }
 
 UsageMeter::Charge get_charge(const ScheduledRequest& request) {
@@ -91,7 +106,8 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
   const Settings& settings = policy.settings;
   flow.policy_ = policy;
   flow.base_tag_.set_rate(kReservationMargin * policy.base_iops * policy.replica_cost_percent);
-  flow.shifted_tag_.set_rate(kReservationMargin * settings.reservation_iops);
+  for (RateTag* tag : {&flow.shifted_tag_, &flow.total_service_tag_})
+    tag->set_rate(kReservationMargin * settings.reservation_iops);
   flow.view_change_tag_.set_rate(kViewChangeBlocksPerSecond);
   flow.request_limit_tag_.set_rate(settings.limit_iops);
   flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second + policy.padding_bytes_per_second);
@@ -99,8 +115,8 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
   flow.weight_scale_ = get_weight_scale(settings);
 
   // Debts were computed at the previous rates.
-  for (RateTag* tag :
-       {&flow.base_tag_, &flow.shifted_tag_, &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
+  for (RateTag* tag : {&flow.base_tag_, &flow.shifted_tag_, &flow.total_service_tag_,
+                       &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
     tag->cancel_debt_after(now);
   }
   flow.weight_tag_ = virtual_time_;
@@ -122,14 +138,17 @@ void Scheduler::set_restriction(Flow& flow, const Restriction& restriction, Time
 
 void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   KEEL_ASSERT(flow.weight_scale_ != 0);
-  check_base_shares(now);
+  check_guarantees(now);
   flow.get_queue(request).push_back(request);
   add_queued_blocks(flow, request.block_count);
   flow.meter_.record_arrival(get_charge(request));
   // The last request carries the freshest counters, so they are charged now and not at its
   // dispatch. A flow that is already in the heaps moves at its next dispatch.
   charge_remote_service(flow, request, now);
-  if (&flow.get_first_request() == &request) schedule_flow(flow, now - kCredit, now);
+  if (&flow.get_first_request() != &request) return;
+  // A client's flow is empty after each dispatch, even if its volume has a backlog.
+  const TimePoint turn_time = role_ == SchedulerRole::kClient ? flow.turn_time_ : kImmediately;
+  schedule_flow(flow, std::max(now - kCredit, turn_time), now);
 }
 
 void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
@@ -172,8 +191,9 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
   }
   if (get_first_time(surplus_heap_) <= now) {
     Flow& flow = select_flow(surplus_heap_, turn_tag_max);
-    const Phase phase = flow.restriction_.is_demoted ? Phase::kShifted : Phase::kBase;
-    return dispatch_first_request(flow, phase, now);
+    const bool is_base = !flow.restriction_.is_demoted && flow.base_tag_.has_rate() &&
+                         flow.base_tag_.get_time() <= std::max(now, flow.shifted_tag_.get_time());
+    return dispatch_first_request(flow, is_base ? Phase::kBase : Phase::kShifted, now);
   }
   return last_phase == Phase::kWeight ? dispatch_by_weight(now) : nullptr;
 }
@@ -193,7 +213,7 @@ ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
 }
 
 Priority Scheduler::get_first_priority(TimePoint now) const {
-  if (now - base_served_time_ > kBaseDelayMax && get_first_time(base_heap_) <= now)
+  if (now - guarantees_met_time_ > kBaseDelayMax && get_guarantee_time() <= now)
     return Priority::kBulk;
   return get_waiting_priority();
 }
@@ -213,8 +233,13 @@ ScheduledRequest* Scheduler::dispatch_conforming(TimePoint now) {
   return dispatch_first_request(flow, is_due(flow.base_tag_) ? Phase::kBase : shared_phase, now);
 }
 
-void Scheduler::check_base_shares(TimePoint now) {
-  if (get_first_time(base_heap_) > now) base_served_time_ = now;
+TimePoint Scheduler::get_guarantee_time() const {
+  return role_ == SchedulerRole::kShard ? get_first_time(base_heap_)
+                                        : get_first_time(shifted_heap_);
+}
+
+void Scheduler::check_guarantees(TimePoint now) {
+  if (get_guarantee_time() > now) guarantees_met_time_ = now;
 }
 
 TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
@@ -255,9 +280,25 @@ void Scheduler::charge_remote_service(Flow& flow, const ScheduledRequest& reques
   // volume what it already gets by weight elsewhere. See journal/reservable-iops.md.
   flow.shifted_tag_.charge_until(block_count,
                                  now + get_shifted_debt_max(flow.shifted_tag_, request));
+  flow.total_service_tag_.charge_until(
+      block_count, now + get_total_service_debt_max(flow.shifted_tag_, request, flow.policy_));
   // The volume's remote blocks are assumed to cost as much as those of this request.
   const Duration cost_per_block = request.cost / std::max(request.block_count, 1U);
   add_weight_debt(flow, cost_per_block * static_cast<std::int64_t>(block_count), request.cost);
+}
+
+// A write of part of a block counts as one block, although it is a read and then an append. That
+// append has no flags for the caps, and pays for one later read of part of a block.
+bool Scheduler::take_prepaid_read(Flow& flow, const ScheduledRequest& request) {
+  if (request.block_count > 1 || request.has_whole_blocks || request.is_view_change) return false;
+  if (request.is_replicated) {
+    if (!request.is_first_part && flow.prepaid_read_count_ < kPrepaidReadCountMax)
+      ++flow.prepaid_read_count_;
+    return false;
+  }
+  if (flow.prepaid_read_count_ == 0) return false;
+  --flow.prepaid_read_count_;
+  return true;
 }
 
 ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, TimePoint now) {
@@ -268,8 +309,11 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   const std::uint32_t block_count = request.block_count;
   const TimePoint earliest_start = now - kCredit;
 
-  const bool is_exempt = request.is_view_change && flow.view_change_tag_.get_time() <= now;
-  if (is_exempt) flow.view_change_tag_.charge(block_count, now - kViewChangeCredit);
+  const bool is_exempt_view_change =
+      request.is_view_change && flow.view_change_tag_.get_time() <= now;
+  if (is_exempt_view_change) flow.view_change_tag_.charge(block_count, now - kViewChangeCredit);
+  const bool is_prepaid = take_prepaid_read(flow, request);
+  const bool is_exempt = is_exempt_view_change || is_prepaid;
   if (phase == Phase::kBase && !is_exempt) {
     const std::uint64_t cost_percent =
         request.is_replicated ? flow.policy_.replica_cost_percent : 100;
@@ -277,24 +321,29 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
     // The base share is part of the reservation, but is served even while the shifted tag is ahead.
     flow.shifted_tag_.cancel_debt_after(now + get_shifted_debt_max(flow.shifted_tag_, request));
   }
-  if (phase != Phase::kWeight && !is_exempt) flow.shifted_tag_.charge(block_count, earliest_start);
+  if (phase != Phase::kWeight && !is_exempt) {
+    flow.shifted_tag_.charge(block_count, earliest_start);
+    flow.total_service_tag_.cancel_debt_after(
+        now + get_total_service_debt_max(flow.shifted_tag_, request, flow.policy_));
+    flow.total_service_tag_.charge(block_count, earliest_start);
+  }
   if (phase == Phase::kShifted) {
     ++shifted_run_length_;
-    flow.meter_.record_shifted_service(block_count, request.is_replicated);
+    if (!is_prepaid) flow.meter_.record_shifted_service(block_count, request.is_replicated);
   }
   if (flow.restriction_.is_confined) flow.meter_.charge_share(get_charge(request), now);
   flow.request_limit_tag_.charge(request.is_first_part, earliest_start);
   flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes,
                               now - flow.policy_.limit_credit);
-  flow.delta_.record_local_service(block_count);
+  if (!is_prepaid) flow.delta_.record_local_service(block_count);
   // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
   add_weight_debt(flow, request.cost, request.cost);
 
   turn_block_count_ =
       (std::exchange(turn_flow_, &flow) == &flow ? turn_block_count_ : 0) + block_count;
-  turn_time_ = std::clamp(turn_time_ + 1ns, now - kTurnTimeRange, now);
+  flow.turn_time_ = turn_time_ = std::clamp(turn_time_ + 1ns, now - kTurnTimeRange, now);
   schedule_flow(flow, turn_time_, now);
-  check_base_shares(now);
+  check_guarantees(now);
   // Service that nobody competed for leaves no debt.
   if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_;
   return &request;
@@ -352,8 +401,14 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
   }
   schedule_reserved(base_heap_, &flow.base_tag_,
                     std::max(earliest_time, flow.shifted_tag_.get_time()));
-  schedule_reserved(shifted_heap_, is_demoted ? nullptr : &flow.shifted_tag_, earliest_time);
-  schedule_reserved(surplus_heap_, is_demoted ? &flow.shifted_tag_ : &flow.base_tag_,
+  schedule_reserved(shifted_heap_, is_demoted ? nullptr : &flow.shifted_tag_,
+                    std::max(earliest_time, flow.total_service_tag_.get_time()));
+  const TimePoint shifted_time = flow.shifted_tag_.get_time();
+  const bool has_shifted_surplus =
+      flow.total_service_tag_.get_time() > shifted_time &&
+      (!flow.base_tag_.has_rate() || shifted_time < flow.base_tag_.get_time());
+  schedule_reserved(surplus_heap_,
+                    is_demoted || has_shifted_surplus ? &flow.shifted_tag_ : &flow.base_tag_,
                     earliest_time);
 }
 

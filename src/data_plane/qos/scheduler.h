@@ -96,12 +96,17 @@ class Flow {
   // large one never has to accumulate credit.
   RateTag base_tag_;
   RateTag shifted_tag_;
+  // Like shifted_tag_, but remembers more remote service. Before its time, Phase::kShifted serves
+  // the flow only after those that still lack their reservations.
+  RateTag total_service_tag_;
   RateTag view_change_tag_;
   RateTag request_limit_tag_;
   RateTag byte_limit_tag_;
-  std::uint64_t weight_tag_ = 0;    // In the scheduler's virtual time.
-  std::uint64_t weight_scale_ = 0;  // Virtual time per nanosecond of cost.
-  TimePoint pause_end_;             // It is not served in Phase::kWeight before this time.
+  std::uint64_t weight_tag_ = 0;          // In the scheduler's virtual time.
+  std::uint64_t weight_scale_ = 0;        // Virtual time per nanosecond of cost.
+  TimePoint pause_end_;                   // It is not served in Phase::kWeight before this time.
+  TimePoint turn_time_ = kImmediately;    // Of its last dispatch.
+  std::uint32_t prepaid_read_count_ = 0;  // See Scheduler::take_prepaid_read.
 
   RemoteCounter delta_;
   Restriction restriction_;
@@ -109,11 +114,19 @@ class Flow {
   FlowPolicy policy_;
 };
 
+enum class SchedulerRole : std::uint8_t {
+  kShard,
+  // Flows have no base shares, their reservations may exceed the core's capacity, and each has one
+  // request queued at a time.
+  kClient,
+};
+
 // Orders the requests of many flows in the phases of docs/design/qos.md. Performs no I/O, reads no
 // clock, and allocates only when the number of non-empty flows reaches a new maximum. All
 // operations take amortized O(log flow_count).
 class Scheduler {
  public:
+  explicit Scheduler(SchedulerRole role = SchedulerRole::kShard) : role_(role) {}
   virtual ~Scheduler() = default;
 
   // Must precede the flow's first request. It may be repeated while requests are queued.
@@ -146,7 +159,7 @@ class Scheduler {
   ScheduledRequest* dispatch_conforming(TimePoint now);
   // Returns the priority of that request, or Priority::kBulk if there is none.
   Priority get_first_priority(TimePoint now) const;
-  // Likewise, but also while overdue base shares make conforming requests wait for dispatch().
+  // Likewise, but also while overdue reservations make conforming requests wait for dispatch().
   Priority get_waiting_priority() const;
 
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
@@ -164,18 +177,23 @@ class Scheduler {
   ScheduledRequest* dispatch_by_weight(TimePoint now);
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
   static TimePoint get_limit_time(Flow& flow);
-  void check_base_shares(TimePoint now);
+  static bool take_prepaid_read(Flow& flow, const ScheduledRequest& request);
+  // Returns when a flow is next due for the service that conforming requests must not take away:
+  // its base share on a shard, and its reservation on a client core.
+  TimePoint get_guarantee_time() const;
+  void check_guarantees(TimePoint now);
   void schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now);
   void schedule_by_weight(Flow& flow);
   void add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const;
 
+  const SchedulerRole role_;
   // The flows whose first request conforms and is within their limits, by priority and turn.
   TagHeap<Flow, &Flow::conforming_position_> conforming_heap_;
   // The non-empty flows, by the time at which they may be dispatched in a reserved phase.
   TagHeap<Flow, &Flow::base_position_> base_heap_;
   TagHeap<Flow, &Flow::shifted_position_> shifted_heap_;
   // Follows shifted_heap_ with the service that no reservation needs: the base share of a flow that
-  // is ahead of its whole reservation, and the shifted phase of a demoted flow.
+  // is ahead of its whole reservation, and the shifted phase of such a flow or of a demoted one.
   TagHeap<Flow, &Flow::surplus_position_> surplus_heap_;
   // Each non-empty flow is in one of these: by weight tag, or by the time that its limits allow.
   TagHeap<Flow, &Flow::weight_position_> weight_heap_;
@@ -190,7 +208,7 @@ class Scheduler {
   Flow* turn_flow_ = nullptr;             // Of the last dispatch, while it has requests.
   std::uint32_t turn_block_count_ = 0;
   std::uint64_t conforming_turn_count_ = 0;
-  TimePoint base_served_time_;             // When no flow was last due in Phase::kBase.
+  TimePoint guarantees_met_time_;          // When get_guarantee_time() was last in the future.
   std::uint64_t paused_weight_scale_ = 0;  // Of the heaviest flow that scale_pause has seen,
   TimePoint paused_weight_end_;            // until this time.
 };

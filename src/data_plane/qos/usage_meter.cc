@@ -22,6 +22,10 @@ constexpr double kBlockRateMin = kRequestRateMin * kChunkBlockCount;
 constexpr double kConfinedCapFraction = 0.8;
 constexpr Duration kConfinedCredit = 10ms;
 
+// A shard can learn of a lowered cap on one connection, before it reads what the holder has sent at
+// the former cap on another. The grace period counts reports, so that a stall does not use it up.
+constexpr std::uint32_t kGraceReportCount = 10;
+
 std::uint64_t count_halves(std::uint32_t unit_count, bool is_replicated) {
   return is_replicated ? unit_count : 2 * unit_count;
 }
@@ -34,18 +38,35 @@ std::uint32_t take_microseconds(Duration& time) {
 
 }  // namespace
 
+// A rate of zero is unlimited.
+void UsageMeter::Counter::set_rate(double rate) {
+  const auto is_below = [](double left, double right) {
+    return left > 0 && (right == 0 || left < right);
+  };
+  if (is_below(rate, units_per_second)) {
+    if (grace_report_count == 0 || is_below(former_units_per_second, units_per_second))
+      former_units_per_second = units_per_second;
+    grace_report_count = kGraceReportCount;
+  } else if (!is_below(rate, former_units_per_second)) {
+    grace_report_count = 0;
+  }
+  units_per_second = rate;
+}
+
 void UsageMeter::Counter::convert_count() {
   const auto unit_count = static_cast<double>(std::exchange(half_count, 0)) / 2;
-  if (units_per_second > 0)
-    time += std::chrono::floor<Duration>(unit_count / units_per_second * 1s);
+  const double rate = grace_report_count > 0 ? former_units_per_second : units_per_second;
+  if (rate > 0) time += std::chrono::floor<Duration>(unit_count / rate * 1s);
 }
 
 void UsageMeter::set_settings(const Settings& settings, double stripe_share, TimePoint now) {
   for (Counter* counter : {&requests_, &blocks_, &shifted_blocks_}) counter->convert_count();
   const auto request_rate = static_cast<double>(settings.limit_iops);
   const double block_rate = static_cast<double>(settings.limit_bytes_per_second) / kBlockBytes;
-  requests_.units_per_second = raise_rate(request_rate, kRequestRateMin);
-  blocks_.units_per_second = raise_rate(block_rate, kBlockRateMin);
+  requests_.set_rate(raise_rate(request_rate, kRequestRateMin));
+  blocks_.set_rate(raise_rate(block_rate, kBlockRateMin));
+  if (!std::exchange(has_settings_, true))
+    requests_.grace_report_count = blocks_.grace_report_count = 0;
   shifted_blocks_.units_per_second = raise_rate(settings.reservation_iops, kBlockRateMin);
   report_threshold_ =
       std::chrono::ceil<Duration>(kUnreportedTimeMax * stripe_share / kStripeShareSumMax);
@@ -67,7 +88,10 @@ void UsageMeter::record_shifted_service(std::uint32_t block_count, bool is_repli
 }
 
 std::optional<Usage> UsageMeter::take_usage() {
-  for (Counter* counter : {&requests_, &blocks_, &shifted_blocks_}) counter->convert_count();
+  for (Counter* counter : {&requests_, &blocks_, &shifted_blocks_}) {
+    counter->convert_count();
+    if (counter->grace_report_count > 0) --counter->grace_report_count;
+  }
   if (std::max({requests_.time, blocks_.time, shifted_blocks_.time}) <= report_threshold_) {
     return std::nullopt;
   }

@@ -38,9 +38,13 @@ class UsageMeter {
  private:
   // Counts in halves of a unit.
   struct Counter {
+    void set_rate(double rate);
     void convert_count();
 
     double units_per_second = 0;
+    // After the rate is lowered, this many reports still measure against former_units_per_second.
+    std::uint32_t grace_report_count = 0;
+    double former_units_per_second = 0;
     std::uint64_t half_count = 0;  // Since the last conversion to `time`.
     Duration time{};
   };
@@ -48,6 +52,7 @@ class UsageMeter {
   Counter requests_;
   Counter blocks_;
   Counter shifted_blocks_;
+  bool has_settings_ = false;
   Duration report_threshold_{};
   RateTag request_share_tag_;
   RateTag block_share_tag_;

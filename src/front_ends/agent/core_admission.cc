@@ -39,11 +39,19 @@ std::uint64_t measure_core_capacity() {
 
 }  // namespace
 
+std::uint64_t CoreAdmission::Load::get_free_iops() const {
+  const std::uint64_t iops_max = capacity_iops;
+  return iops_max - std::min(booked_iops.load(), iops_max);
+}
+
 CoreAdmission::Booking::Booking(Load& load, std::size_t core_index, Protocol protocol,
                                 std::uint64_t reservation_iops)
-    : load_(load), core_index_(core_index), protocol_(protocol) {
+    : load_(load),
+      core_index_(core_index),
+      protocol_(protocol),
+      booked_iops_(get_booked_iops(reservation_iops, protocol)) {
   ++load_.volume_count;
-  set_reservation(reservation_iops);
+  load_.booked_iops += booked_iops_;
 }
 
 CoreAdmission::Booking::~Booking() {
@@ -51,32 +59,28 @@ CoreAdmission::Booking::~Booking() {
   --load_.volume_count;
 }
 
-void CoreAdmission::Booking::set_reservation(std::uint64_t reservation_iops) {
-  const std::uint64_t booked_iops = get_booked_iops(reservation_iops, protocol_);
+std::uint64_t CoreAdmission::Booking::set_reservation(std::uint64_t reservation_iops) {
+  const std::uint64_t granted_iops = std::min(
+      reservation_iops, (booked_iops_ + load_.get_free_iops()) / get_booked_iops(1, protocol_));
+  const std::uint64_t booked_iops = get_booked_iops(granted_iops, protocol_);
   load_.booked_iops += booked_iops - std::exchange(booked_iops_, booked_iops);
+  return granted_iops;
+}
+
+CoreAdmission::CoreAdmission(std::size_t core_count,
+                             std::optional<std::uint64_t> core_capacity_iops)
+    : is_capacity_known_(core_capacity_iops.has_value()), loads_(core_count) {
+  set_core_capacity(core_capacity_iops.value_or(kMeasuredIopsMax));
 }
 
 CoreBooking CoreAdmission::admit_volume(std::uint64_t reservation_iops, Protocol protocol) {
   const std::lock_guard lock(mutex_);
-  if (!core_capacity_iops_) core_capacity_iops_ = measure_core_capacity();
-  return book_core(reservation_iops, protocol, *core_capacity_iops_);
-}
-
-CoreBooking CoreAdmission::restore_volume(std::uint64_t reservation_iops, Protocol protocol) {
-  const std::lock_guard lock(mutex_);
-  return book_core(reservation_iops, protocol, UINT64_MAX);
-}
-
-CoreBooking CoreAdmission::book_core(std::uint64_t reservation_iops, Protocol protocol,
-                                     std::uint64_t capacity_iops) {
-  const auto get_free_iops = [&](std::size_t core_index) {
-    return capacity_iops - std::min(loads_[core_index].booked_iops.load(), capacity_iops);
-  };
+  if (!is_capacity_known_) set_core_capacity(measure_core_capacity());
+  is_capacity_known_ = true;
+  const std::size_t index = select_core(reservation_iops, protocol);
+  Load& load = loads_[index];
   const std::uint64_t required_iops = get_booked_iops(reservation_iops, protocol);
-  std::size_t index = find_least_loaded_core(&Load::volume_count);
-  if (reservation_iops >= kLargeReservationIops || required_iops > get_free_iops(index))
-    index = find_least_loaded_core(&Load::booked_iops);
-  if (required_iops > get_free_iops(index)) {
+  if (required_iops > load.get_free_iops()) {
     throw Error(
         StatusCode::kInsufficientCapacity,
         fmt::format("this host has no room for reservation_iops={}, which needs {} IOPS of one "
@@ -84,9 +88,27 @@ CoreBooking CoreAdmission::book_core(std::uint64_t reservation_iops, Protocol pr
                     "{} are free on a core; attach the volume on another host, lower its "
                     "reservation, or give the agent more cores",
                     reservation_iops, required_iops, protocol == Protocol::kNbd ? "NBD" : "vhost",
-                    loads_.size(), capacity_iops, get_free_iops(index)));
+                    loads_.size(), load.capacity_iops.load(), load.get_free_iops()));
   }
+  return std::make_unique<Booking>(load, index, protocol, reservation_iops);
+}
+
+CoreBooking CoreAdmission::restore_volume(std::uint64_t reservation_iops, Protocol protocol) {
+  const std::lock_guard lock(mutex_);
+  const std::size_t index = select_core(reservation_iops, protocol);
   return std::make_unique<Booking>(loads_[index], index, protocol, reservation_iops);
+}
+
+void CoreAdmission::set_core_capacity(std::uint64_t capacity_iops) {
+  for (Load& load : loads_) load.capacity_iops = capacity_iops;
+}
+
+std::size_t CoreAdmission::select_core(std::uint64_t reservation_iops, Protocol protocol) const {
+  const std::size_t index = find_least_loaded_core(&Load::volume_count);
+  const bool fits = get_booked_iops(reservation_iops, protocol) <= loads_[index].get_free_iops();
+  return fits && reservation_iops < kLargeReservationIops
+             ? index
+             : find_least_loaded_core(&Load::booked_iops);
 }
 
 std::size_t CoreAdmission::find_least_loaded_core(std::atomic<std::uint64_t> Load::*key) const {

@@ -17,6 +17,9 @@ namespace keel::agent {
 class CoreAdmission {
  private:
   struct Load {
+    std::uint64_t get_free_iops() const;
+
+    std::atomic<std::uint64_t> capacity_iops;
     std::atomic<std::uint64_t> booked_iops;
     std::atomic<std::uint64_t> volume_count;
   };
@@ -31,8 +34,8 @@ class CoreAdmission {
 
     std::size_t get_core_index() const { return core_index_; }
     Protocol get_protocol() const { return protocol_; }
-    // Follows an update of the volume, even beyond the core's capacity.
-    void set_reservation(std::uint64_t reservation_iops);
+    // Follows an update of the volume as far as the core has room. Returns the booked part.
+    std::uint64_t set_reservation(std::uint64_t reservation_iops);
 
    private:
     Load& load_;
@@ -42,8 +45,7 @@ class CoreAdmission {
   };
 
   // Without a `core_capacity_iops`, the first admission measures it. It must outlive its bookings.
-  CoreAdmission(std::size_t core_count, std::optional<std::uint64_t> core_capacity_iops)
-      : core_capacity_iops_(core_capacity_iops), loads_(core_count) {}
+  CoreAdmission(std::size_t core_count, std::optional<std::uint64_t> core_capacity_iops);
 
   // Throws Error with kInsufficientCapacity if the reservation fits on no core.
   std::unique_ptr<Booking> admit_volume(std::uint64_t reservation_iops, Protocol protocol);
@@ -51,12 +53,13 @@ class CoreAdmission {
   std::unique_ptr<Booking> restore_volume(std::uint64_t reservation_iops, Protocol protocol);
 
  private:
-  std::unique_ptr<Booking> book_core(std::uint64_t reservation_iops, Protocol protocol,
-                                     std::uint64_t capacity_iops);
+  void set_core_capacity(std::uint64_t capacity_iops);
+  // Returns the index of a core with room for the reservation, or else of the least booked one.
+  std::size_t select_core(std::uint64_t reservation_iops, Protocol protocol) const;
   std::size_t find_least_loaded_core(std::atomic<std::uint64_t> Load::*key) const;
 
-  std::mutex mutex_;  // Serializes new bookings.
-  std::optional<std::uint64_t> core_capacity_iops_;
+  std::mutex mutex_;        // Serializes new bookings.
+  bool is_capacity_known_;  // Until then, the cores have the largest that a measurement can give.
   std::vector<Load> loads_;
 };
 

@@ -26,6 +26,22 @@ void EventLog::log_state(const AttachmentInfo& info, LeaseEpoch lease_epoch) {
   });
 }
 
+void EventLog::log_booking(const AttachmentInfo& info, std::uint64_t reservation_iops,
+                           std::uint64_t booked_iops) {
+  reactor_.post([=] {
+    const std::initializer_list<logging::Field> fields{{"tenant", info.tenant},
+                                                       {"volume", info.volume_name},
+                                                       {"reservation_iops", reservation_iops},
+                                                       {"booked_iops", booked_iops}};
+    if (booked_iops == reservation_iops)
+      return logging::log_info("a volume's core has booked its whole reservation", fields);
+    logging::log_warning(
+        "a volume's core has no room for its raised reservation; lower it, or attach the volume "
+        "again on a host with room",
+        fields);
+  });
+}
+
 void EventLog::log_failover(const AttachmentInfo& info) {
   reactor_.post([info] {
     logging::log_warning("a volume has failed over; `keel volume show` names the stale members",

@@ -18,6 +18,8 @@ class EventLog {
   // `info` has the state that the attachment has just entered.
   void log_state(const AttachmentInfo& info, LeaseEpoch lease_epoch);
   void log_failover(const AttachmentInfo& info);
+  void log_booking(const AttachmentInfo& info, std::uint64_t reservation_iops,
+                   std::uint64_t booked_iops);
 
  private:
   reactor::Reactor reactor_;

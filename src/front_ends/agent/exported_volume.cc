@@ -14,6 +14,7 @@ namespace {
 constexpr auto kLeaseRetryDelay = 10ms;
 // How long a detach waits for requests in flight. They get no reply.
 constexpr Duration kDetachTimeout = 5s;
+constexpr Duration kBookingRetryInterval = 1s;
 constexpr Duration kFailoverLogInterval = 10s;
 
 }  // namespace
@@ -107,9 +108,8 @@ Status ExportedVolume::submit(Request& request) {
 
 void ExportedVolume::handle_lease_change() {
   raise_size(held_volume_->get_size_bytes());
-  export_->set_qos(held_volume_->get_qos(), held_volume_->get_p99_budget());
+  book_reservation();
   export_->on_volume_change();
-  booking_->set_reservation(held_volume_->get_qos().reservation_iops);
   const client::VolumeState state = held_volume_->get_state();
   if (state != client::VolumeState::kAttaching)
     is_size_current_ = state != client::VolumeState::kStandby;
@@ -118,6 +118,21 @@ void ExportedVolume::handle_lease_change() {
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
   if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);
   log_failovers();
+}
+
+// The part of a raised reservation that does not fit the core competes by weight until it does.
+void ExportedVolume::book_reservation() {
+  qos::Settings settings = held_volume_->get_qos();
+  const std::uint64_t reservation_iops = is_fenced() ? 0 : settings.reservation_iops;
+  settings.reservation_iops = booking_->set_reservation(reservation_iops);
+  export_->set_qos(settings, held_volume_->get_p99_budget());
+  held_volume_->limit_reservation(settings.reservation_iops);
+  const std::uint64_t unbooked_iops = reservation_iops - settings.reservation_iops;
+  if (std::exchange(unbooked_iops_, unbooked_iops) != unbooked_iops && !is_fenced())
+    event_log_.log_booking(info_, reservation_iops, settings.reservation_iops);
+  if (unbooked_iops == 0) return;
+  TimerQueue& timers = core_.get_engine().get_core_scheduler().get_timers();
+  timers.schedule(booking_timer_, timers.get_time() + kBookingRetryInterval);
 }
 
 void ExportedVolume::log_failovers() {

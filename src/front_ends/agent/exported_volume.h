@@ -70,6 +70,7 @@ class ExportedVolume final : private nbd::Volume {
   Status submit(Request& request) override;
 
   void handle_lease_change();
+  void book_reservation();
   void log_failovers();
   void set_state(AttachmentState state);
 
@@ -84,6 +85,8 @@ class ExportedVolume final : private nbd::Volume {
   std::vector<Snapshot> recorded_base_snapshots_;
   AttachmentInfo info_;
   TimePoint next_failover_log_time_;
+  std::uint64_t unbooked_iops_ = 0;  // The part of the reservation for which the core has no room.
+  Timer booking_timer_{[this] { book_reservation(); }};
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};
   std::unique_ptr<nbd::VolumeExport> export_;

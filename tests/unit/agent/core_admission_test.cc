@@ -35,10 +35,28 @@ TEST_F(CoreAdmissionTest, RefusesOnlyWhatFitsOnNoCore) {
   EXPECT_EQ(admit_volume(1000), 1);
 }
 
-TEST_F(CoreAdmissionTest, RestartAndUpdateMayOverbook) {
-  admit_volume(1);
-  bookings.back()->set_reservation(200'000);
-  bookings.push_back(admission.restore_volume(200'000, Protocol::kVhost));
+TEST_F(CoreAdmissionTest, UpdateBooksOnlyWhatFitsTheCore) {
+  for (const std::uint64_t reservation_iops : {10'000, 90'000, 20'000})
+    admit_volume(reservation_iops);
+  ASSERT_EQ(admit_volume(5000, Protocol::kNbd), 0);
+  EXPECT_EQ(bookings[3]->set_reservation(50'000), 35'000);
+  EXPECT_EQ(bookings[0]->set_reservation(20'000), 10'000);
+  bookings[2].reset();
+  EXPECT_EQ(bookings[3]->set_reservation(50'000), 45'000);
+}
+
+TEST_F(CoreAdmissionTest, RestartAvoidsAFullCore) {
+  bookings.push_back(admission.restore_volume(100'000, Protocol::kVhost));
+  for (int count = 0; count < 3; ++count) {
+    bookings.push_back(admission.restore_volume(250, Protocol::kVhost));
+    EXPECT_EQ(bookings.back()->get_core_index(), 1);
+  }
+}
+
+TEST_F(CoreAdmissionTest, RestartMayOverbook) {
+  for (int count = 0; count < 2; ++count)
+    bookings.push_back(admission.restore_volume(200'000, Protocol::kVhost));
+  EXPECT_EQ(bookings.back()->set_reservation(200'000), 200'000);
   EXPECT_ERROR(admit_volume(1), kInsufficientCapacity, "at most 0 are free");
   EXPECT_NO_THROW(admit_volume(0));
 }

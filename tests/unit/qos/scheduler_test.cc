@@ -161,6 +161,54 @@ TEST_F(SchedulerTest, ShiftedReservationsAboveCapacityDoNotStallOtherFlows) {
   EXPECT_EQ(scheduler_.dispatch_starved(now_), nullptr);
 }
 
+// The shard serves 12,000 blocks a second. Each neighbor has as much service on seven other shards.
+TEST_F(SchedulerTest, LargeRequestsOfUniformVolumesLeaveASkewedOneItsReservation) {
+  constexpr Duration kBlockCost = 83us;
+  for (int index = 0; index < 80; ++index)
+    add_backlogged_flow(make_shard_policy({.reservation_iops = 250}, 0.25), kChunkBlockCount);
+  Flow& skewed = add_backlogged_flow(make_shard_policy({.reservation_iops = 4000}, 0.25));
+  std::map<const Flow*, std::uint32_t> block_counts;
+  const auto count_skewed_blocks = [&](Duration duration) {
+    const std::uint32_t previous_count = block_counts[&skewed];
+    for (const TimePoint end = now_ + duration; now_ < end;) {
+      TestRequest& request = *dispatch_request();
+      now_ += request.block_count * kBlockCost;
+      block_counts[request.flow] += request.block_count;
+      request.counters.delta = block_counts[request.flow] * (request.flow == &skewed ? 1 : 8);
+      scheduler_.enqueue(*request.flow, request, now_);
+    }
+    return block_counts[&skewed] - previous_count;
+  };
+  count_skewed_blocks(1s);
+  for (int second = 0; second < 3; ++second) EXPECT_GE(count_skewed_blocks(1s), 4000);
+}
+
+TEST_F(SchedulerTest, ReadOfAPartialWriteIsNotChargedToTheReservation) {
+  for (const bool has_whole_blocks : {false, true}) {
+    Flow& flow = add_flow(make_shard_policy({.reservation_iops = 1000}, 1));
+    TestRequest& read = enqueue_request(flow);
+    TestRequest& write = enqueue_request(flow);
+    write.is_replicated = true;
+    write.is_first_part = write.has_whole_blocks = has_whole_blocks;
+    serve_backlog(1s, Phase::kShifted);
+    EXPECT_NEAR(serve_backlog(1s, Phase::kShifted)[&flow], has_whole_blocks ? 1050 : 2100, 5);
+    for (TestRequest* request : {&read, &write}) scheduler_.cancel(flow, *request, now_);
+  }
+}
+
+TEST_F(SchedulerTest, ABacklogIsMeasuredAgainstALoweredCapOnlyAfterSomeReports) {
+  Flow& flow = add_flow({.settings = {.limit_iops = 2000}});
+  scheduler_.set_policy(flow, {.settings = {.limit_iops = 200}}, now_);
+  const auto measure_usage_ms = [&] {
+    for (int count = 0; count < 200; ++count) enqueue_request(flow);
+    return flow.take_usage().value_or(Usage{}).request_us / 1000.0;
+  };
+  now_ += 1min;  // The shard has stalled before it read the backlog.
+  EXPECT_NEAR(measure_usage_ms(), 100, 1);
+  for (int count = 0; count < 10; ++count) flow.take_usage();
+  EXPECT_NEAR(measure_usage_ms(), 1000, 1);
+}
+
 TEST_F(SchedulerTest, ABoundedViewChangeDoesNotWaitForTheReservation) {
   Flow& flow = add_flow(make_shard_policy({.reservation_iops = 100}, 1));
   for (int index = 0; index < 1000; ++index) enqueue_request(flow).is_view_change = true;

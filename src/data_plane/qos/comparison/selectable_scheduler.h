@@ -11,6 +11,8 @@ namespace keel::qos {
 // Algorithm. See journal/weaker-policies.md.
 class SelectableScheduler final : public Scheduler {
  public:
+  using Scheduler::Scheduler;
+
   // A weaker algorithm is replaced only if it has no queued request.
   void select_algorithm(Algorithm algorithm) {
     if (textbook_ && (textbook_->get_algorithm() == algorithm || !textbook_->is_empty())) return;

@@ -1,0 +1,16 @@
+# Small writes waited behind their volume's large writes
+
+Script: `small_requests_wait_behind_own_large_write`. Found by a model that tested isolation.
+
+**Symptom.** Beside six writes of 4 MiB a second, within the reservation, a premium volume's 4 KiB writes had a p99 of 2.6 to 4.5 ms.
+
+**Cause.** The pipeline issued all slices of a request before the next request, and a stripe completes writes in order.
+
+**Fix.** A small conforming request passes queued large ones that it does not overlap. A large request issues a slice after 64 have passed it, so it cannot starve.
+For 500 ms after a small request, large conforming writes keep only two chunks for each stripe in flight. That limit ends for a write that has waited 20 ms, so it
+cannot take the reservation on slow disks.
+
+**Cost.** Such a large write takes up to 20 ms longer. A small request still waits for the bytes of a large one ahead of it on the same NBD connection, and behind
+large completions that the completion gate holds.
+
+**Test.** `ClientCoreTest.SmallWriteOvertakesOnlyTheLargeWritesThatItDoesNotOverlap`. Before, the small write completed with the large one.
