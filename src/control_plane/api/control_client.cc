@@ -423,8 +423,12 @@ NodeInfo ControlClient::remove_node(const std::string& name) {
   return transport_->change_node(kRemovePath, name);
 }
 
-void ControlClient::finish_restore() {
-  transport_->send_with_retries({"POST", kFinishRestorePath, "{}"});
+void ControlClient::finish_restore(bool omits_offline_shards) {
+  transport_->send_with_retries(
+      {"POST",
+       kFinishRestorePath,
+       "{}",
+       {{"without_offline_shards", fmt::to_string(omits_offline_shards)}}});
 }
 
 void ControlClient::discard_orphans() { transport_->send_with_retries({"DELETE", kOrphansPath}); }

@@ -135,7 +135,7 @@ class ControlClient {
 
   ClusterStatus get_cluster_status();
   // Returns at once. Throws kConflict while a node has not reported its members.
-  void finish_restore();
+  void finish_restore(bool omits_offline_shards);
   // Throws kConflict while a restored volume lacks a member.
   void discard_orphans();
 

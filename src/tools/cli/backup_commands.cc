@@ -45,8 +45,8 @@ CLI::App& add_file_command(
   return command;
 }
 
-void finish_restore(Duration timeout, Format format) {
-  connect_to_controllers().finish_restore();
+void finish_restore(Duration timeout, bool omits_offline_shards, Format format) {
+  connect_to_controllers().finish_restore(omits_offline_shards);
   api::ClusterStatus status;
   const bool is_finished = poll_controllers(timeout, [&](api::ControlClient& client) -> Pending {
     status = client.get_cluster_status();
@@ -89,10 +89,15 @@ void add_backup_commands(CLI::App& controller) {
 
 void add_restore_commands(CLI::App& cluster) {
   const auto timeout = std::make_shared<std::optional<Duration>>();
+  const auto omits_offline_shards = std::make_shared<bool>();
   CLI::App& finish =
       add_command(cluster, "finish-restore", "Confirm that all nodes are present after a restore",
-                  [timeout](Format format) { finish_restore(timeout->value_or(10min), format); });
+                  [timeout, omits_offline_shards](Format format) {
+                    finish_restore(timeout->value_or(10min), *omits_offline_shards, format);
+                  });
   add_seconds_option(finish, "--wait", *timeout, "Fail after this long; 10 minutes by default");
+  finish.add_flag("--without-offline-shards", *omits_offline_shards,
+                  "Give up the stores of the shards that are offline");
 
   add_command(cluster, "discard-orphans", "Delete the data for which a restore found no volume",
               [](Format format) {

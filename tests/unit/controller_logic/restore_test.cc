@@ -303,19 +303,21 @@ TEST_F(RestoreTest, SnapshotOfTheOnlySurvivorIsListedAndKeepsItsId) {
   EXPECT_GT(state.get_volume("a").last_snapshot_id, SnapshotId{1000});
 }
 
-TEST_F(RestoreTest, ConfirmationWaitsForAnOfflineShard) {
-  restore_backup();
-  const api::Heartbeat mounted = nodes[1];
-  nodes[1].offline_shards = {{.endpoint = mounted.stores[0].endpoint, .reason = "the reason"}};
-  nodes[1].stores.clear();
-  nodes[1].inventories.clear();
-  EXPECT_ERROR(finish_restore(), kConflict, "shard 0 of node \"node-1\" is offline: the reason");
-  EXPECT_EQ(get_status().restore.unreported_node_count, 1);
-
-  nodes[1] = mounted;
-  restart_node(1);
-  finish_restore();
-  EXPECT_FALSE(state.is_restoring());
+TEST_F(RestoreTest, OfflineShardIsAwaitedOnlyIfItMayHaveAMemberOfALastPair) {
+  for (const std::uint64_t witness_view_number : {0, 1, 2, 3}) {
+    restore_backup();
+    add_member(0, kReplica, 2, 10);
+    add_member(2, kWitness, witness_view_number, 10);
+    if (witness_view_number == 0) get_entry(0).state = get_entry(2).state = {};  // Both are empty.
+    nodes[1].offline_shards = {{.shard_index = 1, .reason = "the reason"}};
+    advance_time(1s);
+    if (witness_view_number == 2) {
+      check_offline_shards(state);
+    } else {
+      EXPECT_ERROR(check_offline_shards(state), kConflict,
+                   "shard 1 of node \"node-1\": the reason");
+    }
+  }
 }
 
 TEST_F(RestoreTest, VolumeWithoutMembersIsEmptyOnlyIfNoStoreCanHaveDeletedThem) {

@@ -18,7 +18,11 @@ bool is_served_during_restore(const Route& route) {
 std::vector<Route> RestoreApi::add_routes(std::vector<Route> routes) {
   routes.push_back(
       {Route::Method::kPost, api::kFinishRestorePath, [this](const ApiRequest& request) {
-         return execute_plan(request, plan_restore_confirmation);
+         return execute_plan(request, [&](const Context& context) {
+           if (get_parameter(request, "without_offline_shards") != "true")
+             check_offline_shards(context.state);
+           return plan_restore_confirmation(context);
+         });
        }});
   routes.push_back({Route::Method::kDelete, api::kOrphansPath, [this](const ApiRequest& request) {
                       return execute_plan(request, plan_orphan_deletion);

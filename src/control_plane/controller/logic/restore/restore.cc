@@ -34,10 +34,8 @@ void prepare_node(NodeRecord& node) {
 std::vector<std::string> list_unreported_nodes(const ClusterState& state) {
   std::vector<std::string> names;
   for (const auto& [name, node] : state.get_nodes()) {
-    // An offline shard may have any member, including ones that are newer than the backup.
     if (node.record.state != NodeState::kRemoved &&
-        (!node.record.offline_shards.empty() ||
-         !std::ranges::all_of(node.record.stores, &StoreRecord::is_inventoried)))
+        !std::ranges::all_of(node.record.stores, &StoreRecord::is_inventoried))
       names.push_back(name);
   }
   return names;
@@ -122,19 +120,32 @@ Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& he
   return transaction;
 }
 
+void check_offline_shards(const ClusterState& state) {
+  if (state.get_restore().phase != RestorePhase::kCollecting ||
+      !list_unreported_nodes(state).empty())
+    return;
+  const auto node = std::ranges::find_if(state.get_nodes(), [](const auto& entry) {
+    const NodeRecord& record = entry.second.record;
+    return record.state != NodeState::kRemoved && !record.offline_shards.empty();
+  });
+  if (node == state.get_nodes().end()) return;
+  for (const VolumeId volume_id : state.get_unverified_volume_ids()) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    if (has_reported_pairs(state, volume)) continue;
+    const api::OfflineShard& shard = node->second.record.offline_shards.front();
+    throw Error(StatusCode::kConflict,
+                fmt::format("volume {} may need an offline shard, such as shard {} of node \"{}\": "
+                            "{}. Bring the shards online or, if their stores will not return, add "
+                            "--without-offline-shards",
+                            api::format_volume_name(volume.tenant, volume.name), shard.shard_index,
+                            node->first, shard.reason));
+  }
+}
+
 Transaction plan_restore_confirmation(const Context& context) {
   if (context.state.get_restore().phase != RestorePhase::kCollecting) return {};
   const std::vector<std::string> names = list_unreported_nodes(context.state);
   if (names.empty()) return plan_phase(context.state, RestorePhase::kVerifying);
-  const NodeEntry& node = context.state.get_node(names.front());
-  if (context.is_up(node) && !node.record.offline_shards.empty()) {
-    const api::OfflineShard& shard = node.record.offline_shards.front();
-    throw Error(StatusCode::kConflict,
-                fmt::format("{} nodes have not reported their members; shard {} of node \"{}\" is "
-                            "offline: {}. Bring it online or, if its store will not return, delete "
-                            "it from the node's configuration",
-                            names.size(), shard.shard_index, names.front(), shard.reason));
-  }
   throw Error(
       StatusCode::kConflict,
       fmt::format("{} nodes have not reported their members, such as \"{}\"; start each, or "

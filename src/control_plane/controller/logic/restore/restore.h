@@ -31,7 +31,10 @@ api::InventoryCursor get_next_cursor(const ClusterState& state, const api::Heart
 // Returns the next writes of the heartbeat's inventories, or nothing once they are recorded.
 Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& heartbeat);
 
-// Starts the verification. Throws Error with kConflict while a shard has not reported.
+// Throws Error with kConflict if only the confirmation is missing, and an offline shard may have a
+// member that a volume needs.
+void check_offline_shards(const ClusterState& state);
+// Starts the verification. Throws Error with kConflict while a node has not reported.
 Transaction plan_restore_confirmation(const Context& context);
 // The leader's next step while the state is_restoring.
 Transaction plan_restore_step(const Context& context);

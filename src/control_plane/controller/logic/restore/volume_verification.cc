@@ -273,6 +273,25 @@ bool verify_lease(const Context& context, VolumeRecord& volume) {
 
 }  // namespace
 
+// The view after a pair's includes one of that pair. Without any view, the recorded members must
+// all be there, because two empty ones may be a witness and a candidate.
+bool has_reported_pairs(const ClusterState& state, const VolumeRecord& restored) {
+  for (std::uint32_t index = 0; index < restored.stripes.size(); ++index) {
+    const StripeRecord& stripe = restored.stripes[index];
+    const Orphans found = state.get_orphans().list_stripe_records(restored.volume_id, index);
+    ViewId view_id{};
+    for (const OrphanRecord* member : found)
+      view_id = std::max(view_id, get_accepted_view_id(member));
+    const bool is_complete = view_id != ViewId{}
+                                 ? std::ranges::count(found, view_id, get_accepted_view_id) >= 2
+                                 : list_claimed_members(found, stripe).size() +
+                                           list_uncreated_members(state, stripe).size() ==
+                                       wire::kMemberCount;
+    if (!is_complete) return false;
+  }
+  return true;
+}
+
 Transaction plan_verification(const Context& context, const VolumeRecord& restored) {
   const ClusterState& state = context.state;
   VolumeRecord volume = restored;
