@@ -1,6 +1,8 @@
 #include "common/reactor/reactor.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <fstream>
@@ -10,6 +12,20 @@
 #include "common/reactor/socket_setup.h"
 
 namespace keel::reactor {
+namespace {
+
+constexpr rlim_t kDescriptorTableSize = 65'536;
+
+// Linux doubles the table when it is full, and in a process with threads that call waits about 30
+// ms for a grace period. It must not be the accept or the connect of a polling thread.
+void grow_descriptor_table(const FileDescriptor& descriptor) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const FileDescriptor highest{
+      fcntl(descriptor.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kDescriptorTableSize) - 1)};
+}
+
+}  // namespace
 
 Reactor::Reactor(const ReactorOptions& options)
     : spin_policy_(options.is_spinning, options.idle_spin),
@@ -21,6 +37,7 @@ Reactor::Reactor(const ReactorOptions& options)
   if (!wake_descriptor_.is_valid() || !wake_watch_.set_events(EPOLLIN)) {
     throw_system_error("create", "an eventfd");
   }
+  grow_descriptor_table(wake_descriptor_);
 }
 
 Reactor::~Reactor() = default;

@@ -58,6 +58,7 @@ class HostedMember {
   bool is_importing = false;        // See store::ImportOperation.
   Ancestors ancestors{};            // According to the capability that last opened it.
   bool is_writable = false;         // Likewise.
+  bool is_read_only = false;        // Likewise. Neither is set before the first open.
   CorruptBlocks corrupt_blocks;
   UnwrittenRanges unwritten_ranges;  // From the last repair, for the next.
   std::uint64_t stripe_block_count = 0;

@@ -42,6 +42,8 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   fork_from_origin(store_, member->get_store());
   member->ancestors = capability.ancestors;
   member->is_writable = capability.is_read_only == 0;
+  read_only_member_count_ -= std::exchange(member->is_read_only, !member->is_writable) ? 1 : 0;
+  read_only_member_count_ += member->is_read_only ? 1 : 0;
 
   if (!member->volume) {
     auto& entry = volumes_[capability.volume_id];
@@ -147,6 +149,7 @@ void MemberTable::delete_member(MemberId member_id) {
     const VolumeId volume_id = member.get_store().get_record().volume_id;
     set_serving(member, false);
     witness_block_count_ -= member.excess_block_count;
+    read_only_member_count_ -= member.is_read_only ? 1 : 0;
     member.mark_deleted();
     if (member.volume.use_count() == 1) volumes_.erase(volume_id);
   }
@@ -209,7 +212,8 @@ bool MemberTable::is_full(HostedMember& member, std::uint64_t freed_block_count)
   if (member.excess_block_count > 0 && witness_block_count_ > witness_block_count_max_) return true;
   const store::StoreUsage usage = store_.get_usage();
   std::uint64_t reserved_block_count =
-      std::min(members_.size() * kReservedBlocksPerMember, usage.capacity_block_count / 4);
+      std::min((members_.size() - read_only_member_count_) * kReservedBlocksPerMember,
+               usage.capacity_block_count / 4);
   if (member.get_protocol().is_witness() &&
       member.get_store().get_allocated_block_count() > kSmallWitnessBlockCount) {
     reserved_block_count += usage.capacity_block_count / kHeadroomDivisor / 2;

@@ -71,7 +71,8 @@ class MemberTable {
   std::map<MemberId, std::shared_ptr<HostedMember>> members_;
   std::map<VolumeId, std::weak_ptr<HostedVolume>> volumes_;
   IntrusiveList<HostedVolume, HostedVolume> used_volumes_;  // Since the last take_usage().
-  std::uint32_t busy_member_count_ = 0;                     // Those with unanswered credit.
+  std::size_t read_only_member_count_ = 0;  // They get no writes, and admission books no space.
+  std::uint32_t busy_member_count_ = 0;     // Those with unanswered credit.
   TimePoint measurement_time_;
   std::uint64_t witness_block_count_ = 0;  // The sum of excess_block_count.
   std::uint64_t witness_block_count_max_ = UINT64_MAX;

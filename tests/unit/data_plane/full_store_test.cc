@@ -293,5 +293,22 @@ TEST(FullStoreTest, AReplicaWithSlowMediaRejoinsOnceTheWitnessIsFull) {
   EXPECT_EQ(write.code, StatusCode::kOk);
 }
 
+TEST(FullStoreTest, AttachedSnapshotsReserveNoSpace) {
+  const auto measure_space = [](std::uint32_t reader_count) {
+    TestCluster cluster{16 << 20};
+    std::deque<TestClient> readers;
+    for (std::uint32_t index = 0; index < reader_count; ++index) {
+      wire::Lease lease = TestCluster::make_lease(1, {}, LeaseEpoch{1}, VolumeId{2 + index});
+      wire::StripeGrant& grant = lease.stripes.front();
+      grant.capability.is_read_only = 1;
+      grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));
+      readers.emplace_back(cluster, lease);
+    }
+    TestClient client{cluster, TestCluster::make_lease(1)};
+    return fill_store(client);
+  };
+  EXPECT_GE(measure_space(3) + kMiB / 2, measure_space(0));
+}
+
 }  // namespace
 }  // namespace keel::data_plane_test

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
+#include <fstream>
+
 #include "common/reactor/thread.h"
 #include "keel/status.h"
 
@@ -137,6 +139,16 @@ TEST(ThreadTest, BackgroundCpusExcludePollingCpusUnlessNoneIsLeft) {
   const std::vector<unsigned> cpus = get_allowed_cpus();
   EXPECT_THAT(get_background_cpus(std::span{cpus}.subspan(1)), ElementsAre(cpus[0]));
   EXPECT_EQ(get_background_cpus(cpus), cpus);
+}
+
+TEST(ReactorDescriptorTableTest, HasRoomForManyConnectionsBeforeTheFirst) {
+  const Reactor reactor;
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "FDSize:") continue;
+  std::size_t table_size = 0;
+  status >> table_size;
+  EXPECT_GE(table_size, 1024);
 }
 
 }  // namespace

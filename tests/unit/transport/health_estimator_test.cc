@@ -5,6 +5,8 @@
 #include <deque>
 #include <vector>
 
+#include "support/known_issue.h"
+
 namespace keel::transport {
 namespace {
 
@@ -190,6 +192,14 @@ TEST(AdaptiveTimeoutTest, OnlyMoreThanOneFailureDomainRaisesIt) {
   EXPECT_EQ(learn_timeout(100, 1000), 40ms);
   EXPECT_EQ(learn_timeout(9, 24), 320ms);
   EXPECT_EQ(learn_timeout(200, 1000), 320ms);
+}
+
+TEST_F(HealthEstimatorTest, ShardThatIsCutOffDuringAStallOfItsStreamIsSilentSoon) {
+  estimator.expect_reply(now);
+  for (const TimePoint end_time = now + 200ms; now < end_time;)
+    if (wait_for(estimator, 1ms) > 0) estimator.record_echo();
+  wait_for(estimator, 200ms);
+  test::expect_known_issue([&] { EXPECT_EQ(estimator.get_health(), Health::kSilent); });
 }
 
 }  // namespace
