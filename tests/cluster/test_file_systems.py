@@ -8,10 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from checked_disk import create_filled_volume
-from harness import run_command, wait_until
+from checked_disk import CheckedDisk, create_filled_volume
+from harness import MIB, run_command, wait_until
 
-MIB = 1 << 20
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/loop-control").exists(),
                                 reason="mounting a loop device needs root")
 
@@ -95,6 +94,27 @@ def test_store_opens_on_a_full_file_system_without_a_calibration(mount_file_syst
                "both stores serve")
     cluster.wait_until_healthy()
     cluster.run_dev("kill", "node-1")
+    disk.verify_volume()
+
+
+def test_stale_replica_that_cannot_catch_up_is_moved(mount_file_system, start_cluster):
+    cluster = start_cluster(media="file", nodes=4)
+    cluster.create_volume("data", "64MiB", stripes=1)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    cluster.wait_until_healthy()
+    full_replica, other_replica, _ = cluster.get_stripe_nodes("data")
+    directory = mount_file_system("ext4")
+    cluster.run_dev("kill", full_replica)
+    shutil.move(cluster.get_store_path(full_replica), directory)
+    config_path = cluster.get_config_path(full_replica)
+    config_path.write_text(config_path.read_text().replace("'stores/", f"'{directory}/"))
+    fill_file_system(directory)
+    disk.fill_volume()
+
+    cluster.run_dev("start", full_replica)
+    wait_until(lambda: full_replica not in cluster.get_stripe_nodes("data"), "the replica moves")
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
     disk.verify_volume()
 
 

@@ -3,10 +3,6 @@
 namespace keel::replication {
 namespace {
 
-// A member that is being drained may hold the only good copy of a block. Giving it up is final, so
-// it must first be silent for as long as the controller by default waits for any node.
-constexpr Duration kReplacedMemberTimeout = 10min;
-
 // This ignores penalties. A stale replica is penalized nearly all the time while its syncs fail on
 // the very blocks that await the repair.
 bool is_reachable(const MemberLink& link) {
@@ -17,11 +13,6 @@ bool is_reachable(const MemberLink& link) {
 
 bool BlockRepair::advance_round() {
   const TimePoint now = group_.get_time();
-  const wire::Capability& capability = group_.get_grant().capability;
-  const bool is_replaced_silent =
-      capability.has_candidate() &&
-      group_.get_link(capability.replaced_slot).channel.get_health() >= Health::kSilent;
-  replaced_silence_start_ = is_replaced_silent ? std::min(replaced_silence_start_, now) : kNever;
   if (!is_running_) {
     if (!has_corrupt_member()) return true;
     if (now < next_round_time_) {
@@ -83,10 +74,10 @@ bool BlockRepair::has_corrupt_member() const {
   return false;
 }
 
+// A refusal proves nothing, because another store may be at the member's former endpoint.
 bool BlockRepair::is_permanently_unavailable(const MemberLink& link) const {
-  return link.is_lost || link.channel.get_health() == Health::kRefused ||
-         (link.slot == group_.get_grant().capability.replaced_slot &&
-          replaced_silence_start_ <= group_.get_time() - kReplacedMemberTimeout);
+  const bool is_given_up = (group_.get_grant().given_up_slot_mask >> link.slot & 1) != 0;
+  return link.is_lost || (is_given_up && !is_reachable(link));
 }
 
 void BlockRepair::start_attempt() {

@@ -49,8 +49,6 @@ class BlockRepair {
   std::uint64_t started_round_count_ = 0;
   std::uint64_t last_exhaustive_round_ = 0;
   TimePoint next_round_time_;
-  // The member that the candidate replaces has been silent since this time.
-  TimePoint replaced_silence_start_ = kNever;
   Backoff round_backoff_{20ms, 2s};
 };
 

@@ -69,6 +69,8 @@ struct StripeGrant {
   std::vector<AbsentMember> abandoned_members{};
   // By slot. Each changes when the store is opened again. An idle holder then confirms its member.
   std::array<std::uint64_t, kSlotCount> first_generations{};
+  // A bit for each slot whose member the controller no longer expects to return.
+  std::uint32_t given_up_slot_mask = 0;
 
   bool operator==(const StripeGrant&) const = default;
 };

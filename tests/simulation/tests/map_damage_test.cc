@@ -53,7 +53,7 @@ TEST_F(MapDamageTest, ReadOfALostBlockFailsOnceTheSilentReplicaIsGivenUp) {
   cluster_.run_for(9min);
   EXPECT_FALSE(outcome->has_value());
   volume_.has_lost_blocks = true;
-  cluster_.run_for(12min);
+  cluster_.run_for(90s);
   ASSERT_TRUE(outcome->has_value());
   EXPECT_EQ((*outcome)->code, StatusCode::kCorrupt);
 }

@@ -51,5 +51,25 @@ TEST_F(ReadErrorTest, SnapshotCompletesAlthoughTheFirstBlockIsLost) {
   EXPECT_EQ(cluster_.get_record(volume_).snapshot_ids.size(), 1);
 }
 
+TEST_F(ReadErrorTest, ReadOfACorruptBlockFailsOnceANodeInMaintenanceIsGivenUp) {
+  read(holder_, kX);
+  wait_until([&] { return get_stripe().is_clean; });
+  cluster_.run_for(3s);
+  cluster_.set_node_state(b_, api::NodeState::kMaintenance);
+  cluster_.run_for(3s);
+  b_.crash(CrashKind::kKill);
+  corrupt_data_blocks(a_);
+  volume_.has_lost_blocks = true;
+  const PendingOutcome outcome = start_request(holder_, Operation::kRead, kX);
+  cluster_.run_for(11min);
+  ASSERT_TRUE(outcome->has_value());
+  EXPECT_EQ((*outcome)->code, StatusCode::kCorrupt);
+
+  b_.start();
+  cluster_.set_node_state(b_, api::NodeState::kActive);
+  wait_until([&] { return get_stripe().is_clean && !get_stripe().members[1].is_given_up; });
+  EXPECT_EQ(read(holder_, kX), x1_);
+}
+
 }  // namespace
 }  // namespace keel::simulation

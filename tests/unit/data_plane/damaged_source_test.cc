@@ -42,6 +42,28 @@ TEST_F(ManyCorruptBlocksTest, ReadFailsAndTheIntactBlocksRegainTheirRedundancy) 
   EXPECT_TRUE(is_filled(client_.run(Operation::kRead, kCorruptBytes, kChunkBytes).bytes, 2));
 }
 
+TEST(RefusedMemberTest, IsAwaitedUntilTheControllerGivesItUp) {
+  TestCluster cluster;
+  wire::Lease lease = TestCluster::make_lease(1);
+  TestClient client{cluster, lease};
+  client.run(Operation::kWrite, 0, kBlockBytes, 1);
+  cluster.loop.run_for(40s);  // An idle holder has its members settle everything.
+  for (const std::uint64_t block : cluster.images[0].list_written_blocks())
+    if (cluster.images[0].has_dense_data(block)) cluster.images[0].flip_bit(block, 0);
+  // Another store answers at the second replica's endpoint.
+  wire::StripeGrant& grant = lease.stripes.front();
+  grant.endpoints[1] = TestCluster::get_endpoint(2);
+  client.get_volume().update_grants(lease.stripes);
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+  cluster.loop.run_for(60s);
+  EXPECT_FALSE(client.requests.back().code);
+
+  grant.given_up_slot_mask = 1U << 1;
+  client.get_volume().update_grants(lease.stripes);
+  client.wait_for_requests();
+  EXPECT_EQ(client.requests.back().code, StatusCode::kCorrupt);
+}
+
 TEST(CorruptLastBlockTest, WriteOrTrimOfAllItsSectorsClearsTheError) {
   TestCluster cluster;
   wire::Lease lease = TestCluster::make_lease(1);

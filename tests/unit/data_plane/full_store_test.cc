@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -194,6 +195,18 @@ TEST(FullStoreTest, AWriteFailsIfTheWitnessAndTheStaleReplicaAreBothFull) {
   EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
   EXPECT_EQ(client.run(Operation::kTrim, 8 * kMiB, 24 * kMiB).code, StatusCode::kOk);
   client.wait_until_clean();
+}
+
+TEST(FullStoreTest, AFullStaleReplicaAndTheWitnessServeReadsTogether) {
+  TestCluster cluster;
+  install_small_disk(cluster, 1);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.kill_node(1);
+  client.run(Operation::kWrite, 0, 24 * kMiB, 1);
+  cluster.start_node(1);
+  cluster.kill_node(0);
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+  test::expect_known_issue([&] { client.wait_for_requests(); });
 }
 
 // Only the end of the sync frees the tail, although its writes have been trimmed since.

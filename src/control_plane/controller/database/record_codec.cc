@@ -12,7 +12,7 @@ KEEL_JSON_ENUMERATORS(controller::Provenance, "verified", "backup", "claim");
 KEEL_JSON_ENUMERATORS(controller::HolderKind, "none", "client", "repair");
 
 KEEL_JSON_FIELDS(security::WrappedKey, cluster_key_id, ciphertext);
-KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination);
+KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination, is_given_up);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
                  is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,

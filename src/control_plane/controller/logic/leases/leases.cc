@@ -72,6 +72,8 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.abandoned_members = stripe.abandoned_members;
   grant.membership_version = stripe.membership_version;
   grant.needs_inspection = needs_inspection(context.state, stripe);
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    grant.given_up_slot_mask |= stripe.members[slot].is_given_up ? 1U << slot : 0;
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
   grant.p99_budget_us = volume.tier.p99_budget_us;
   if (volume.lease.attach_epoch != volume.lease.epoch)

@@ -1,7 +1,5 @@
 #include "control_plane/controller/logic/repair/absent_members.h"
 
-#include "control_plane/controller/logic/repair/replacement.h"
-
 namespace keel::controller {
 namespace {
 
@@ -28,8 +26,7 @@ std::optional<StripeRecord> abandon_awaited_member(const Context& context,
   // A maintenance prevents a rebuild, but must not block I/O for ever.
   const Duration silence =
       context.get_observed_time(context.state.get_store(member->store_id).heartbeat_time);
-  if (get_member_urgency(context, *member) != Urgency::kLoss &&
-      silence < context.policy.replacement_timeout) {
+  if (!member->is_given_up && !member->is_lost && silence < context.policy.replacement_timeout) {
     return std::nullopt;
   }
   StripeRecord changed = stripe;

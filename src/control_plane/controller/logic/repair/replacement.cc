@@ -4,6 +4,8 @@
 
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
+#include "control_plane/controller/logic/repair/full_members.h"
+#include "control_plane/controller/logic/repair/given_up_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 
@@ -180,6 +182,10 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
       cancel_candidate(changed_stripe.emplace(stripe));
     }
     if (!changed_stripe) changed_stripe = abandon_awaited_member(context, stripe);
+    if (!changed_stripe)
+      changed_stripe = move_full_stale_replica(context, changed ? *changed : volume, index, placer);
+    if (auto updated = update_given_up_members(context, changed_stripe ? *changed_stripe : stripe))
+      changed_stripe = std::move(updated);
     if (!changed_stripe) continue;
     if (!changed) changed = volume;
     changed->stripes[index] = *changed_stripe;

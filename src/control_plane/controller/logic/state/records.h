@@ -30,6 +30,7 @@ struct Member {
   bool is_lost = false;  // A holder reported it. A later holder could not tell, so it stays set.
   // The store that is to receive this member's replacement, and has booked its demand.
   std::optional<StoreId> destination;
+  bool is_given_up = false;  // See given_up_members.h.
 
   StoreId get_final_store_id() const { return destination.value_or(store_id); }
   bool operator==(const Member&) const = default;

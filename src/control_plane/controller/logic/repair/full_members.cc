@@ -1,0 +1,41 @@
+#include "control_plane/controller/logic/repair/full_members.h"
+
+#include "control_plane/controller/logic/repair/maintenance.h"
+#include "data_plane/shard/space_limits.h"
+
+namespace keel::controller {
+namespace {
+
+// A sync leaves the room for each member's writes in flight.
+std::uint64_t get_syncable_bytes(const StoreEntry& store) {
+  const api::StoreHeartbeat& heartbeat = store.record.heartbeat;
+  const std::uint64_t unusable_bytes =
+      heartbeat.used_bytes +
+      std::min(store.members.size() * shard::kReservedBlocksPerMember * kBlockBytes,
+               heartbeat.capacity_bytes / 4);
+  return heartbeat.capacity_bytes - std::min(heartbeat.capacity_bytes, unusable_bytes);
+}
+
+}  // namespace
+
+std::optional<StripeRecord> move_full_stale_replica(const Context& context,
+                                                    const VolumeRecord& volume,
+                                                    std::size_t stripe_index, Placer& placer) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  const std::uint32_t slot = stripe.excluded_slot;
+  if (stripe.is_clean || slot == wire::kWitnessSlot || volume.is_reader || stripe.candidate ||
+      stripe.has_destination() || find_avoided_slot(context.state, stripe) ||
+      !std::ranges::all_of(stripe.members,
+                           [&](const Member& member) { return context.is_live(member); }) ||
+      get_syncable_bytes(context.state.get_store(stripe.members[slot].store_id)) > 0) {
+    return std::nullopt;
+  }
+  VolumeRecord changed = volume;
+  const auto has_space = [&](const StoreEntry& store) {
+    return get_syncable_bytes(store) > stripe.allocated_bytes;
+  };
+  if (placer.plan_move(changed, stripe_index, slot, has_space) == nullptr) return std::nullopt;
+  return changed.stripes[stripe_index];
+}
+
+}  // namespace keel::controller

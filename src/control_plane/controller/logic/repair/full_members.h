@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control_plane/controller/logic/placement/placement.h"
+
+namespace keel::controller {
+
+// A stale replica in a full store cannot catch up, so the stripe would stay degraded, and stop at
+// the next failure. Returns the stripe with a destination for that replica, if one has space.
+std::optional<StripeRecord> move_full_stale_replica(const Context& context,
+                                                    const VolumeRecord& volume,
+                                                    std::size_t stripe_index, Placer& placer);
+
+}  // namespace keel::controller
