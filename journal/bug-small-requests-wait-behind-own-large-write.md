@@ -14,3 +14,4 @@ cannot take the reservation on slow disks.
 large completions that the completion gate holds.
 
 **Test.** `ClientCoreTest.SmallWriteOvertakesOnlyTheLargeWritesThatItDoesNotOverlap`. Before, the small write completed with the large one.
+The budget itself is not confirmed on real processes: no idle CPUs were available, and the script's control missed it too (6 ms).
