@@ -19,24 +19,25 @@ The order of writes no longer depends on time.
 | A TCP connection's first write excludes earlier TCP connections | Opens a new TCP connection |
 | It also excludes later ones that have finished their handshake | Had connected first, but not written |
 | Every write on the Unix socket excludes all of them, since a hangup is visible there | Uses the Unix socket, however early it connected |
-| A first write fails if a TCP connection has changed what was read before it | Reads, such as a file system's journal, and then writes |
+| A first write closes its connection if a TCP connection has changed what was read before it | Reads, such as a file system's journal, and then writes |
 
-**Rejected**, without building them:
+**Rejected.** Only the third was built:
 
 | Option | Why not |
 |---|---|
 | Every TCP write excludes | The dead client's backlog would exclude each new successor, and a live writer could never be replaced |
 | A read excludes, or holds back overlapping writes | `nbdinfo` or a backup would disconnect or stall a running guest |
-| Close the connection whose read is stale | QEMU would reconnect and write with the same view. An error is visible |
+| `EIO` for a write after a stale read | It [broke live migrations](bug-migration-on-tcp-export-fails-writes.md) |
 | Forget stale reads at the writer's `NBD_CMD_DISC` | The relay can see the end of the stream first, so the result would depend on timing |
 | A longer timeout, keepalive or a probe | A proxy answers them |
 
-**What remains.** A successor that only reads can see the dead client's writes arrive. And if A has written, B connects, and then B's first
+**What remains.** A successor that only reads can see the dead client's writes arrive, and one that reconnects by itself keeps its
+stale view. And if A has written, B connects, and then B's first
 write arrives, the agent receives the same bytes whether A is dead and B its successor, or B is dead and A its successor. It must serve the
 first, which is every failover, so it cannot protect A in the second. A's connection then closes.
 
 **Cost.** Writable volumes have no multi-conn over TCP, and a TCP writer cannot share a volume with another writer. If a dead client's very
 first write arrives between its successor's handshake and first write, the successor must reconnect. A connection remembers 1,024 read ranges
-exactly and the rest as one, so after more reads a first write can fail needlessly.
+exactly and the rest as one, so after more reads a first write can close it needlessly.
 
 **Tests.** `WriterExclusionTest`, `test_delayed_write_does_not_replace_the_successors` and `test_only_snapshots_offer_multi_conn`.

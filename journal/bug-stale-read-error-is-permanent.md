@@ -7,7 +7,7 @@ which had caused it.
 
 **Cause.** Only one read that covered a whole recorded range cleared it, and the reads beyond the 255th were merged into one long range.
 
-**Fix.** `ReadSet` keeps exact interval sets, so any reads that cover the changed bytes clear them. Beyond 1,024 ranges, a possible conflict
-fails writes only until the next read, since the agent cannot know which read to wait for.
+**Fix.** `ReadSet` keeps exact interval sets, so any reads that cover the changed bytes clear them. A stale read also no longer causes errors:
+it [closes the connection](bug-migration-on-tcp-export-fails-writes.md) once.
 
-**Tests.** `StaleReadIsFoundAmongManyRangesAndEndsWhenAllAreReadAgain` and `StaleRangeMayBeReadAgainInParts` in `WriterExclusionTest`.
+**Tests.** `StaleReadIsFoundAmongManyRanges` and `StaleRangeMayBeReadAgainInParts` in `WriterExclusionTest`.

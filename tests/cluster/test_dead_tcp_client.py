@@ -3,7 +3,9 @@
 import contextlib
 import os
 import select
+import shutil
 import socket
+import subprocess
 import threading
 
 import nbd
@@ -53,6 +55,27 @@ def test_delayed_write_does_not_replace_the_successors(shared_cluster, successor
     with pytest.raises(nbd.Error):
         dead_client.wait_for_request(cookie)
     successor.verify_volume()
+
+
+def test_qemu_takes_over_from_a_writer_that_changed_what_it_had_read(
+        shared_cluster, start_process, tmp_path):
+    """The destination of a live migration reads sector 0 long before its first write."""
+    export = TcpExport(shared_cluster, "migrated")
+    source = CheckedDisk(export.uri)
+    source.write_range(0, BLOCK_BYTES)
+    shutil.copy(export.key_path, tmp_path / "keys.psk")
+    destination = start_process(
+        "qemu-io", "--object",
+        f"tls-creds-psk,id=key,endpoint=client,dir={tmp_path},username={export.identity}",
+        "--image-opts",
+        "driver=nbd,host={},port={},tls-creds=key,reconnect-delay=600".format(*export.address),
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    print("read 0 512", file=destination.stdin, flush=True)
+    assert "read 512/512" in destination.stdout.readline()
+    source.write_range(0, BLOCK_BYTES)
+    output, _ = destination.communicate("write -P 7 1M 4k\n", TIMEOUT_SECONDS)
+    assert "wrote 4096/4096" in output
+    assert source.expected_data[:512] == CheckedDisk(export.uri).read_range(0, 512)
 
 
 def connect_with_small_window(export):

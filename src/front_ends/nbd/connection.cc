@@ -16,9 +16,6 @@ constexpr std::size_t kSystemCallCostBytes = 4 << 10;
 // From this size, a system call of its own is cheaper than a copy through the buffers.
 constexpr std::size_t kDirectTransferBytesMin = 32 << 10;
 
-constexpr CommandError kStaleReadError{
-    ErrorValue::kIo, "a TCP client has changed data that this connection had read; read it again"};
-
 }  // namespace
 
 Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socket)
@@ -90,14 +87,18 @@ bool Connection::is_negotiated() const {
 }
 
 void Connection::on_replacement() {
-  log_exclusion();
+  log_exclusion(WriterExclusion::Admission::kExcluded);
   close();
 }
 
-void Connection::log_exclusion() const {
+void Connection::log_exclusion(WriterExclusion::Admission admission) const {
   if (has_hung_up()) return;
-  logging::log_warning("closed an NBD connection over TCP, because another connection has written",
-                       {{"volume", context_.name}});
+  logging::log_warning(
+      admission == WriterExclusion::Admission::kStaleRead
+          ? "closed an NBD connection at its first write, because a TCP client has changed data "
+            "that it had read"
+          : "closed an NBD connection over TCP, because another connection has written",
+      {{"volume", context_.name}});
 }
 
 void Connection::on_readable() {
@@ -194,12 +195,11 @@ Connection::InputState Connection::parse_request() {
     return InputState::kEnded;
   }
   const Extensions& extensions = negotiation_.get_extensions();
-  auto error = validate_request(*header, extensions, context_.volume);
+  const auto error = validate_request(*header, extensions, context_.volume);
   if (!error && changes_data(*header)) {
     const auto admission = context_.writer_exclusion.admit_write(*this);
-    if (admission == WriterExclusion::Admission::kStaleRead) error = kStaleReadError;
-    if (admission == WriterExclusion::Admission::kExcluded) {
-      log_exclusion();
+    if (admission != WriterExclusion::Admission::kAdmitted) {
+      log_exclusion(admission);
       end_input();
       return InputState::kEnded;
     }

@@ -108,7 +108,7 @@ class Connection : public ListNode<Connection>,
   bool has_output() const { return !output_.empty() || !replies_.empty(); }
   bool can_send();
 
-  void log_exclusion() const;
+  void log_exclusion(WriterExclusion::Admission admission) const;
   void destroy_command(Command& command);
 
   ExportContext& context_;

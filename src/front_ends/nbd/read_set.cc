@@ -4,7 +4,6 @@ namespace keel::nbd {
 
 void ReadSet::record_read(std::uint64_t begin_bytes, std::uint64_t end_bytes) {
   const Range range{begin_bytes, end_bytes};
-  is_possibly_stale_ = false;
   stale_ranges_ -= range;
   limit_stale_ranges();
   if (current_ranges_.iterative_size() < kRangeCountMax) {

@@ -25,9 +25,8 @@ class ReadSet {
 
   Ranges current_ranges_;
   Ranges stale_ranges_;
-  Range overflow_range_;  // Covers the reads for which current_ranges_ had no room.
-  // No particular read could end this state, so any does.
-  bool is_possibly_stale_ = false;
+  Range overflow_range_;            // Covers the reads for which current_ranges_ had no room.
+  bool is_possibly_stale_ = false;  // The ranges are no longer known, so no read ends this state.
 };
 
 }  // namespace keel::nbd

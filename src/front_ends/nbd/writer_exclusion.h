@@ -34,9 +34,10 @@ class WriterExclusion {
     ReadSet reads_;  // Empty after the first write.
   };
 
+  // Unless its write is admitted, the connection must end.
   enum class Admission : std::uint8_t {
     kAdmitted,
-    kExcluded,   // Another connection has started to write. The connection must end.
+    kExcluded,   // Another connection has started to write.
     kStaleRead,  // The write may depend on data that a dead client has changed since.
   };
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "support/known_issue.h"
 #include "unit/nbd/client_messages.h"
 #include "unit/nbd/server_fixture.h"
 
@@ -105,47 +106,59 @@ TEST_F(WriterExclusionTest, ReadersAndTheWriterDoNotDisconnectEachOther) {
   }
 }
 
-TEST_F(WriterExclusionTest, SuccessorCannotWriteWhileItsReadIsStale) {
+TEST_F(WriterExclusionTest, FirstWriteAfterAStaleReadEndsTheConnectionWithoutAnErrorReply) {
   Channel& dead_client = connect_tcp_client();
   EXPECT_EQ(run_request(dead_client, kWrite), 0);
   Channel& successor = connect_tcp_client();
   EXPECT_EQ(run_request(successor, kRead), 0);
-  EXPECT_EQ(run_request(successor, kRead, kBlockBytes), 0);
   EXPECT_EQ(run_request(dead_client, kWrite), 0);
-  EXPECT_EQ(run_request(successor, kWrite, kMebibyte), EIO);
-  EXPECT_EQ(run_request(successor, kRead), 0);
-  EXPECT_EQ(run_request(successor, kWriteZeroes), 0);
+  EXPECT_EQ(run_request(successor, kWriteZeroes), std::nullopt);
+  EXPECT_TRUE(successor.is_server_closed());
+  EXPECT_EQ(disk_.volume.bytes.front(), kPattern);
+
+  EXPECT_EQ(run_request(connect_tcp_client(), kWriteZeroes), 0);
   expect_exclusion(dead_client);
 }
 
-TEST_F(WriterExclusionTest, StaleReadIsFoundAmongManyRangesAndEndsWhenAllAreReadAgain) {
+TEST_F(WriterExclusionTest, StaleReadIsFoundAmongManyRanges) {
   constexpr std::uint64_t kStrideBytes = 2 * kBlockBytes;
   for (const std::uint64_t range_count : {300, 3000}) {
     disk_.volume.resize(range_count * kStrideBytes);
     Channel& dead_client = connect_tcp_client();
     Channel& successor = connect_client(disk_);
-    const auto read_all_ranges = [&] {
-      for (std::uint64_t index = 0; index < range_count; ++index)
-        EXPECT_EQ(run_request(successor, kRead, index * kStrideBytes), 0);
-    };
-    read_all_ranges();
+    for (std::uint64_t index = 0; index < range_count; ++index)
+      EXPECT_EQ(run_request(successor, kRead, index * kStrideBytes), 0);
     EXPECT_EQ(run_request(dead_client, kTrim, (range_count - 2) * kStrideBytes), 0);
-    dead_client.is_input_closed = dead_client.is_output_closed = true;
-    EXPECT_EQ(run_request(successor, kWrite), EIO);
-    read_all_ranges();
-    EXPECT_EQ(run_request(successor, kWrite), 0);
+    EXPECT_EQ(run_request(successor, kWrite), std::nullopt);
   }
 }
 
 TEST_F(WriterExclusionTest, StaleRangeMayBeReadAgainInParts) {
   Channel& dead_client = connect_tcp_client();
+  Channel& partial_reader = connect_client(disk_);
   Channel& successor = connect_client(disk_);
-  EXPECT_EQ(run_request(successor, kRead, 512), 0);
+  for (Channel* reader : {&partial_reader, &successor})
+    EXPECT_EQ(run_request(*reader, kRead, 512), 0);
+  EXPECT_EQ(run_request(successor, kRead, kMebibyte), 0);
   EXPECT_EQ(run_request(dead_client, kWrite, 512), 0);
-  EXPECT_EQ(run_request(successor, kRead), 0);
-  EXPECT_EQ(run_request(successor, kWrite), EIO);
+  for (Channel* reader : {&partial_reader, &successor}) EXPECT_EQ(run_request(*reader, kRead), 0);
+  EXPECT_EQ(run_request(partial_reader, kWrite), std::nullopt);
   EXPECT_EQ(run_request(successor, kRead, kBlockBytes), 0);
   EXPECT_EQ(run_request(successor, kWrite), 0);
+}
+
+TEST_F(WriterExclusionTest, DelayedWriteDoesNotFollowTheSuccessorsRead) {
+  Channel& dead_client = connect_tcp_client();
+  EXPECT_EQ(run_request(connect_tcp_client(), kRead), 0);
+  test::expect_known_issue([&] { expect_exclusion(dead_client); });
+}
+
+TEST_F(WriterExclusionTest, DelayedFirstWriteDoesNotReplaceThatOfAnEarlierTcpWriter) {
+  Channel& successor = connect_tcp_client();
+  EXPECT_EQ(run_request(successor, kWriteZeroes), 0);
+  Channel& dead_client = connect_tcp_client();
+  EXPECT_EQ(run_request(successor, kWriteZeroes), 0);
+  test::expect_known_issue([&] { expect_exclusion(dead_client); });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "support/known_issue.h"
 #include "unit/vhost/export_fixture.h"
 
 namespace keel::vhost {
@@ -161,6 +162,15 @@ TEST_F(RequestTest, WritesBeyondThePrivateMemoryWaitForANeighborsRelease) {
   neighbor.release(neighbor.get_used_bytes());
   run_until_idle();
   EXPECT_EQ(volume.submission_count, 4);
+}
+
+TEST_F(RequestTest, LargeWriteDoesNotWaitForStalledVolumesWithoutLimit) {
+  nbd::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
+  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  volume.resize(2 << 20);
+  submit(Operation::kWrite, 0, 2 << 20);
+  run_until_idle();
+  test::expect_known_issue([&] { EXPECT_GT(volume.submission_count, 0); });
 }
 
 TEST_F(RequestTest, WritesDoNotWaitForTheMemoryOfNbdClients) {
