@@ -7,6 +7,7 @@ Script: `restore_cancels_drain`, found by a model that tested the restore.
 **Cause.** The restore made every node active that was not removed, because its drain might have ended since the backup.
 
 **Fix.** It ends only maintenances, which would otherwise keep a dead node's members from being rebuilt. A drain that continues by mistake loses
-nothing, and `keel node list` shows it. A drain or an activation since the backup must be repeated, as the guide says.
+nothing, and `keel node list` shows it. Later drains and activations come from the effect log. A later removal counts as a drain, because
+the node may return with members that the restore needs. Nodes and stores that the backup lacks have no record to carry a drain, and start as active.
 
-**Test.** `RestoreTest.DrainContinuesAndMaintenanceEnds`.
+**Tests.** `RestoreTest.DrainContinuesAndMaintenanceEnds` and `AuditReplayTest.DrainsAndActivationsAreReplayed`.

@@ -116,6 +116,38 @@ TEST_F(AuditReplayTest, CancelledIncreaseIsUndoneAlsoIfTheBackupHasIt) {
   EXPECT_THAT(problems, IsEmpty());
 }
 
+TEST_F(AuditReplayTest, DrainsAndActivationsAreReplayed) {
+  NodeRecord node{.name = "n", .state = api::NodeState::kDraining, .stores = {{{StoreId{1}}}}};
+  backup["nodes/n"] = node;
+  {
+    EffectLog log{path};
+    start_log(log, 50);
+    log.record_writes(Revision{60}, {{.key = "nodes/n", .record = node}});
+    node.state = api::NodeState::kActive;
+    node.stores[0].is_draining = true;
+    log.record_writes(Revision{101}, {{.key = "nodes/n", .record = node}});
+    log.wait_until_durable();
+  }
+  RestoredRecords records{backup, kBackupRevision};
+  replay_audit_logs({&path, 1}, absl::FromUnixSeconds(kBackupSeconds), keys, records);
+  const auto restored = std::get<NodeRecord>(std::move(records).finish_records(keys).at("nodes/n"));
+  EXPECT_EQ(restored.state, api::NodeState::kActive);
+  EXPECT_TRUE(restored.stores.at(0).is_draining);
+}
+
+TEST_F(AuditReplayTest, AssignmentsOfAVolumeThatTheBackupLacksAreReported) {
+  {
+    EffectLog log{path};
+    start_log(log, 50);
+    volume.host_names = {"first", "second"};
+    commit_volume(log, 101);
+  }
+  RestoredRecords records{{}, kBackupRevision};
+  EXPECT_THAT(replay_audit_logs({&path, 1}, absl::FromUnixSeconds(kBackupSeconds), keys, records)
+                  .omitted_host_names,
+              ElementsAre(testing::Pair(volume.volume_id, volume.host_names)));
+}
+
 TEST_F(AuditReplayTest, RotationOfTheEffectLogLosesNoEffect) {
   {
     EffectLog log{path, /*file_bytes_max=*/1};

@@ -128,7 +128,8 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
   const bool has_volume_effects = std::ranges::any_of(
       logs.effects, [](const Effects& effects) { return !effects.volumes.empty(); });
   const bool has_effect_log = !logs.effects.empty();
-  auto [complete_revision, problems] = replay_effects(std::move(logs.effects), records);
+  auto [complete_revision, problems, omitted_host_names] =
+      replay_effects(std::move(logs.effects), records);
   const bool is_complete = logs.effect_revision <= complete_revision;
   if (!logs.end_time) problems.emplace_back("they are empty");
   if (!is_complete) {
@@ -138,7 +139,8 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
         has_effect_log ? fmt::format("end at revision {}", to_integer(complete_revision))
                        : "are missing"));
   }
-  if (has_volume_effects) return {std::move(problems), logs.end_time};
+  if (has_volume_effects)
+    return {std::move(problems), logs.end_time, std::move(omitted_host_names)};
 
   if (logs.effect_revision == Revision{} && logs.truncation_time > backup_time) {
     problems.push_back(fmt::format(

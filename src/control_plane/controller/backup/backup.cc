@@ -94,9 +94,15 @@ void check_completeness(const AuditReplayResult& replay, const RestoreOptions& o
 
 std::vector<std::string> list_warnings(const AuditReplayResult& replay, absl::Time backup_time) {
   std::vector<std::string> warnings;
-  warnings.reserve(replay.problems.size() + 1);
+  warnings.reserve(replay.problems.size() + replay.omitted_host_names.size() + 1);
   for (const std::string& problem : replay.problems)
     warnings.push_back("The audit logs are incomplete: " + problem + ".");
+  for (const auto& [volume_id, host_names] : replay.omitted_host_names) {
+    warnings.push_back(
+        fmt::format("The volume with volume_id={} is newer than the backup. If it is recovered, "
+                    "assign it to {} again.",
+                    api::format_volume_id(volume_id), fmt::join(host_names, ", ")));
+  }
   warnings.push_back(fmt::format(
       "The backup and the audit logs end at {}. Repeat any later revocation, resize, rollback, "
       "assignment or key rotation.",

@@ -27,8 +27,9 @@ KEEL_JSON_FIELDS(controller::VolumeEffect, revision, volume_id, tenant, size_byt
                  granted_size_bytes, host_names, lease_epoch, attach_epoch, has_attachment_ended,
                  is_deleted);
 KEEL_JSON_FIELDS(controller::StoreGeneration, store_id, generation);
+KEEL_JSON_FIELDS(controller::DrainEffect, node_name, is_draining, draining_store_ids);
 KEEL_JSON_FIELDS(controller::Effects, previous_revision, revision, volumes, revoked_tokens,
-                 cluster_key_id, generations, base_revision, backup_revision);
+                 cluster_key_id, generations, base_revision, backup_revision, drains);
 KEEL_JSON_FIELDS(controller::EncodedRecord, key, value);
 KEEL_JSON_FIELDS(controller::EffectLine, time, effects, records);
 

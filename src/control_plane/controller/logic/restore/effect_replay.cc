@@ -99,6 +99,8 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
       continue;
     for (const auto& [store_id, generation] : effects.generations)
       generations[store_id] = generation;
+    for (const DrainEffect& drain : effects.drains)
+      records.set_drains(drain.node_name, drain.is_draining, drain.draining_store_ids);
     if (effects.cluster_key_id) records.set_cluster_key(*effects.cluster_key_id);
     for (VolumeEffect& effect : effects.volumes)
       if (effect.revision > backup_revision) volume_effects.push_back(std::move(effect));
@@ -109,8 +111,10 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
   add_rolled_back_volumes(volume_effects, records);
   for (const VolumeEffect& effect : volume_effects) {
     VolumeRecord* volume = records.find_volume(effect.volume_id, effect.tenant);
-    if (volume == nullptr) continue;
-    if (!effect.is_deleted) {
+    if (volume == nullptr) {
+      if (!effect.host_names.empty())
+        result.omitted_host_names[effect.volume_id] = effect.host_names;
+    } else if (!effect.is_deleted) {
       apply_state(effect, *volume);
     } else if (volume->is_predecessor()) {
       records.remove_predecessor(effect.volume_id);

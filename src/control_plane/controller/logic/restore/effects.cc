@@ -36,6 +36,16 @@ bool describes_volume(const VolumeEffect& effect, const VolumeRecord& volume) {
          effect.host_names == volume.host_names;
 }
 
+DrainEffect make_effect(const NodeRecord& node) {
+  // A removed node that returns for the restore must get no members either.
+  DrainEffect effect{
+      node.name, node.state == api::NodeState::kDraining || node.state == api::NodeState::kRemoved};
+  for (const auto* stores : {&node.stores, &node.former_stores})
+    for (const StoreRecord& store : *stores)
+      if (store.is_draining) effect.draining_store_ids.push_back(store.heartbeat.store_id);
+  return effect;
+}
+
 }  // namespace
 
 void EffectTracker::load_record(const std::string& key, Revision key_revision,
@@ -69,6 +79,7 @@ std::optional<Effects> EffectTracker::make_checkpoint() {
                      .backup_revision = restore_.backup_revision};
   if (restore_.base_revision != Revision{}) checkpoint.base_revision = restore_.base_revision;
   for (const auto& [key, effect] : volumes_) checkpoint.volumes.push_back(effect);
+  for (const auto& [name, effect] : drains_) checkpoint.drains.push_back(effect);
   return checkpoint;
 }
 
@@ -113,6 +124,10 @@ void EffectTracker::apply_other_record(const Record& record, Effects& effects) {
     effects.cluster_key_id = cluster_key_id_ = cluster_key->current_id;
   if (const auto* restore = std::get_if<RestoreRecord>(&record)) restore_ = *restore;
   if (const auto* node = std::get_if<NodeRecord>(&record)) {
+    const DrainEffect drain = make_effect(*node);
+    DrainEffect& last_drain =
+        drains_.try_emplace(node->name, DrainEffect{node->name}).first->second;
+    if (std::exchange(last_drain, drain) != drain) effects.drains.push_back(drain);
     std::vector<StoreGeneration>& generations = generations_[node->name];
     generations.clear();
     for (const auto* stores : {&node->stores, &node->former_stores})

@@ -7,8 +7,8 @@
 #include "control_plane/controller/logic/state/records.h"
 
 // Effects are the committed changes that nodes cannot report after a restore, and whose loss would
-// be unsafe: revocations, key rotations, and the sizes, hosts, releases and rollbacks of volumes.
-// Each states a result and not a request. See
+// be unsafe: revocations, key rotations, drains, and the sizes, hosts, releases and rollbacks of
+// volumes. Each states a result and not a request. See
 // journal/bug-replayed-rollback-replaces-other-volume.md.
 
 namespace keel::controller {
@@ -36,6 +36,15 @@ struct StoreGeneration {
   std::uint64_t generation = 0;
 };
 
+// What is being drained of one node.
+struct DrainEffect {
+  std::string node_name;
+  bool is_draining = false;
+  std::vector<StoreId> draining_store_ids;
+
+  bool operator==(const DrainEffect&) const = default;
+};
+
 // The effects after previous_revision and up to `revision`.
 struct Effects {
   Revision previous_revision{};  // Zero for a checkpoint, which has the whole state.
@@ -48,10 +57,12 @@ struct Effects {
   // In the checkpoint of a restored database, the fields of its RestoreRecord.
   std::optional<Revision> base_revision;
   std::optional<Revision> backup_revision;
+  std::vector<DrainEffect> drains{};
 
   bool is_checkpoint() const { return previous_revision == Revision{}; }
   bool has_change() const {
-    return is_checkpoint() || !volumes.empty() || !revoked_tokens.empty() || cluster_key_id;
+    return is_checkpoint() || !volumes.empty() || !revoked_tokens.empty() || cluster_key_id ||
+           !drains.empty();
   }
 };
 
@@ -81,6 +92,7 @@ class EffectTracker {
   std::optional<security::ClusterKeyId> cluster_key_id_;
   // By node name.
   std::map<std::string, std::vector<StoreGeneration>> generations_;
+  std::map<std::string, DrainEffect> drains_;
   RestoreRecord restore_;
 };
 

@@ -80,6 +80,17 @@ void RestoredRecords::raise_generations(const std::map<StoreId, std::uint64_t>& 
   }
 }
 
+void RestoredRecords::set_drains(const std::string& node_name, bool is_draining,
+                                 std::span<const StoreId> draining_store_ids) {
+  const auto entry = records_.find(std::string{kNodeKeyPrefix} + node_name);
+  auto* node = entry == records_.end() ? nullptr : std::get_if<NodeRecord>(&entry->second);
+  if (node == nullptr || node->state == api::NodeState::kRemoved) return;
+  node->state = is_draining ? api::NodeState::kDraining : api::NodeState::kActive;
+  for (auto* stores : {&node->stores, &node->former_stores})
+    for (StoreRecord& store : *stores)
+      store.is_draining = std::ranges::count(draining_store_ids, store.heartbeat.store_id) > 0;
+}
+
 void RestoredRecords::revoke_token(const security::Sha256& sha256) {
   const TokenRecord token{.info = {.sha256 = sha256}, .is_revoked = true};
   const auto [entry, is_new] = records_.try_emplace(get_record_key(token), token);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "control_plane/controller/logic/state/records.h"
 
@@ -30,6 +31,9 @@ class RestoredRecords {
   // Also removes its snapshots. Any members that nodes still have become orphans.
   void remove_predecessor(VolumeId volume_id);
   void raise_generations(const std::map<StoreId, std::uint64_t>& generations);
+  // Does nothing if the backup lacks the node, or has its removal.
+  void set_drains(const std::string& node_name, bool is_draining,
+                  std::span<const StoreId> draining_store_ids);
   void revoke_token(const security::Sha256& sha256);
   void set_cluster_key(security::ClusterKeyId id);
 
