@@ -49,6 +49,11 @@ never used again, also by later holders, so the replicas cannot differ.
 A wrong guess: the simulator's new fault first found nothing in 600 seeds with the fix reverted. It wrote through the
 random workload, which ignores bursts once the faults have stopped. With checked writes, 20 of 983 seeds fail.
 
+A model that tested this change found `takeover_waits_for_partitioned_member`: if the third node is up and only the
+holder cannot reach it, the wait has no limit, and the status said to start a node that it did not name. The wait stays,
+because that member is intact and a timeout would be a guess. The status now names the node, and the network as the
+cause.
+
 ## Cost
 
 After a power loss from which one node does not return, the attached volumes with a member on it wait for

@@ -1,10 +1,14 @@
 // A member that has restarted may have lost its last writes without any sign of it.
 
+#include <gmock/gmock.h>
+
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "simulation/tests/script_fixture.h"
 
 namespace keel::simulation {
 namespace {
+
+using testing::HasSubstr;
 
 class RestartedMemberTest : public ScriptFixture {
  protected:
@@ -32,6 +36,10 @@ class RestartedMemberTest : public ScriptFixture {
     return x2;
   }
 
+  std::string get_last_problem() {
+    return get_cluster_status(cluster_.get_control_plane().get_logic_context()).problems.back();
+  }
+
   void expect_prompt_takeover_without(SimulatedNode& node) {
     node.crash(CrashKind::kPowerLoss);
     const Duration start_time = context_.loop.get_elapsed_time();
@@ -49,15 +57,23 @@ TEST_F(RestartedMemberTest, TakeoverWaitsForTheIntactReplica) {
   const PendingOutcome outcome = start_request(second, Operation::kRead, kX);
   cluster_.run_for(10s);
   EXPECT_FALSE(outcome->has_value());
-  const api::ClusterStatus status =
-      controller::get_cluster_status(cluster_.get_control_plane().get_logic_context());
-  EXPECT_NE(status.problems.back().find("its takeover waits"), std::string::npos);
+  EXPECT_THAT(get_last_problem(), HasSubstr("start that node"));
 
   b_.start();
   EXPECT_EQ(wait_for_outcome(outcome).content_id, x2);
   wait_until_clean(second);
   b_.crash(CrashKind::kKill);
   EXPECT_EQ(read(second, kX), x2);
+}
+
+TEST_F(RestartedMemberTest, StatusNamesTheNodeThatOnlyTheHolderCannotReach) {
+  h1_.crash(CrashKind::kPowerLoss);
+  restart(a_);
+  partition(h2_.get_host(), w_.get_host());
+  start_attach(h2_);
+  cluster_.run_for(10s);
+  EXPECT_THAT(get_last_problem(),
+              testing::AllOf(HasSubstr(w_.get_options().name), HasSubstr("check the network")));
 }
 
 TEST_F(RestartedMemberTest, TakeoverContinuesWhenTheAbsentNodeIsRemoved) {

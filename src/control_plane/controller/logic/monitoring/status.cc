@@ -5,6 +5,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/recovery_progress.h"
 #include "control_plane/controller/logic/restore/restore.h"
@@ -21,9 +22,6 @@ using api::NodeState;
 constexpr std::size_t kProblemCountMax = 20;
 constexpr std::string_view kCorruptionNote =
     ": a member has corrupt blocks, and reads of them wait while the other copy is unreachable";
-constexpr std::string_view kTakeoverNote =
-    ": its takeover waits for a third member, which may have the only intact copy of a "
-    "write; start its node, or run `keel node remove` if it will not return";
 
 Health get_stripe_health(const Context& context, const VolumeRecord& volume,
                          const StripeRecord& stripe) {
@@ -136,11 +134,11 @@ void count_stripes(const Context& context, ClusterStatus& status) {
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *context.state.find_volume(volume_id);
     Health worst_health = Health::kClean;
-    std::string_view note;
+    std::string note;
     for (const StripeRecord& stripe : volume.stripes) {
       const Health health = get_stripe_health(context, volume, stripe);
       if (note.empty() && needs_inspection(context.state, stripe)) note = kCorruptionNote;
-      if (stripe.awaited_member) note = kTakeoverNote;
+      if (const auto wait = describe_takeover_wait(context, stripe)) note = ": " + *wait;
       worst_health = std::max(worst_health, health);
       status.unconfirmed_stripe_count += health == Health::kUnconfirmed;
       status.degraded_stripe_count += health == Health::kDegraded;

@@ -1,9 +1,18 @@
 #include "control_plane/controller/logic/repair/absent_members.h"
 
+#include <fmt/format.h>
+
 namespace keel::controller {
 namespace {
 
 constexpr std::size_t kAbandonedMemberCountMax = 8;
+
+const Member* find_awaited_member(const StripeRecord& stripe) {
+  if (!stripe.awaited_member) return nullptr;
+  const auto member =
+      std::ranges::find(stripe.members, stripe.awaited_member->member_id, &Member::member_id);
+  return member == stripe.members.end() ? nullptr : &*member;
+}
 
 }  // namespace
 
@@ -17,12 +26,22 @@ void apply_absences(const wire::StripeReport& report, StripeRecord& stripe) {
   });
 }
 
+std::optional<std::string> describe_takeover_wait(const Context& context,
+                                                  const StripeRecord& stripe) {
+  const Member* const member = find_awaited_member(stripe);
+  if (member == nullptr) return std::nullopt;
+  return fmt::format(
+      "its takeover waits for node \"{}\", which may have the only intact copy of a write; {}",
+      context.state.get_store(member->store_id).node_name,
+      context.is_reachable(*member)
+          ? "that node is up, so check the network between it and the holder"
+          : "start that node, or run `keel node remove` if it will not return");
+}
+
 std::optional<StripeRecord> abandon_awaited_member(const Context& context,
                                                    const StripeRecord& stripe) {
-  if (!stripe.awaited_member) return std::nullopt;
-  const auto member =
-      std::ranges::find(stripe.members, stripe.awaited_member->member_id, &Member::member_id);
-  if (member == stripe.members.end()) return std::nullopt;
+  const Member* const member = find_awaited_member(stripe);
+  if (member == nullptr) return std::nullopt;
   // A maintenance prevents a rebuild, but must not block I/O for ever.
   const Duration silence =
       context.get_observed_time(context.state.get_store(member->store_id).heartbeat_time);

@@ -11,6 +11,10 @@ namespace keel::controller {
 // Records the member that the holder waits for, and forgets the absences that have ended.
 void apply_absences(const wire::StripeReport& report, StripeRecord& stripe);
 
+// Returns what the stripe's takeover waits for and how to end that, or nothing.
+std::optional<std::string> describe_takeover_wait(const Context& context,
+                                                  const StripeRecord& stripe);
+
 // Returns the changed stripe, if its takeover waits for a member that will not return.
 std::optional<StripeRecord> abandon_awaited_member(const Context& context,
                                                    const StripeRecord& stripe);
