@@ -43,12 +43,16 @@ lease, and got its assignment back. In released_host_claims_predecessor, it wrot
 rollback. A release is therefore an effect too, and each effect has the volume's lease epoch, which excludes older claims.
 No predecessor accepts a claim. In a log of requests, a confirmed unassignment ends that host's attachment.
 
+A model's review of the first version found two needless failures. A request that had timed out long before the backup
+made the restore refuse. A `cluster.keys` from before a logged rotation blocked it altogether; with
+`--allow-incomplete-logs` it now skips that rotation, and takes a rolled-back volume's key from the backup.
+
 ## In the simulator
 
 Three in four rollbacks now follow the run's backup, and the restore replays the real effects. With a restore in every
 run, 7 of 12,000 seeds failed: a predecessor that had been deleted since the backup came back without its members. The
-replay now removes it, and those seeds pass. Skipping the rollback is detected by seed 66, and dating its members by
-the backup by seed 3,281.
+replay now removes it, and those seeds pass. restore_revives_replaced_volume has the same cause. Skipping the rollback
+is detected by seed 66, and dating its members by the backup by seed 3,281.
 
 ## Logs of earlier releases
 

@@ -188,6 +188,26 @@ TEST_F(AuditReplayTest, RollbackThatAnEarlierRestoreHasUndoneIsReported) {
   EXPECT_THAT(problems, ElementsAre(HasSubstr("has undone a rollback")));
 }
 
+TEST_F(AuditReplayTest, RollbackIsKeptWithoutTheKeyOfALaterRotation) {
+  {
+    EffectLog log{path};
+    start_log(log, 50);
+    const security::ClusterKeys later_keys{{"later"}};
+    volume.volume_key = later_keys.wrap_key({}, later_keys.get_newest_id());
+    log.record_writes(Revision{101}, {{.record = ClusterKeyRecord{later_keys.get_newest_id()}}});
+    commit_rollback(log, 102, VolumeId{2});
+  }
+  EXPECT_EQ(restore_volume().volume_id, VolumeId{2});
+  EXPECT_THAT(problems, ElementsAre(HasSubstr("cluster_keys_file lacks")));
+}
+
+TEST_F(AuditReplayTest, RequestsThatTimedOutLongBeforeTheBackupAreIgnored) {
+  add_request(-1000, api::kUpdatePath, {{"name", "a"}, {"size_bytes", 9 * kMiB}}, 503, 1);
+  add_rollback(-1000, 1, 0);
+  EXPECT_EQ(restore_volume().size_bytes, kMiB);
+  EXPECT_THAT(problems, IsEmpty());
+}
+
 TEST_F(AuditReplayTest, RequestThatCancelledAnIncreaseCounts) {
   add_resize("1", 9 * kMiB);
   add_resize("2", 2 * kMiB);

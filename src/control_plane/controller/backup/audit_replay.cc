@@ -115,6 +115,29 @@ void replay_revocations(std::vector<LoggedRequest>& requests, RestoredRecords& r
   });
 }
 
+// Removes the effects that need a cluster key which `keys` lacks, and returns those keys.
+std::set<security::ClusterKeyId> remove_undecryptable_effects(std::vector<Effects>& log,
+                                                              const security::ClusterKeys& keys,
+                                                              RestoredRecords& records) {
+  std::set<security::ClusterKeyId> missing_ids;
+  const auto is_missing = [&](Revision revision, security::ClusterKeyId id) {
+    if (revision <= records.get_backup_revision() || keys.has_key(id)) return false;
+    missing_ids.insert(id);
+    return true;
+  };
+  for (Effects& effects : log) {
+    if (effects.cluster_key_id && is_missing(effects.revision, *effects.cluster_key_id))
+      effects.cluster_key_id.reset();
+    std::erase_if(effects.volumes, [&](const VolumeEffect& effect) {
+      return effect.record &&
+             records.find_current_volume(effect.record->get_lineage_id(), effect.tenant) ==
+                 nullptr &&
+             is_missing(effect.revision, effect.record->volume_key.cluster_key_id);
+    });
+  }
+  return missing_ids;
+}
+
 }  // namespace
 
 AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time backup_time,
@@ -128,9 +151,14 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
   const bool has_volume_effects = std::ranges::any_of(
       logs.effects, [](const Effects& effects) { return !effects.volumes.empty(); });
   const bool has_effect_log = !logs.effects.empty();
+  const auto missing_key_ids = remove_undecryptable_effects(logs.effects, cluster_keys, records);
   auto [complete_revision, problems, omitted_host_names] =
       replay_effects(std::move(logs.effects), records);
   const bool is_complete = logs.effect_revision <= complete_revision;
+  for (const security::ClusterKeyId id : missing_key_ids) {
+    problems.push_back(fmt::format("they need the cluster key {}, which cluster_keys_file lacks",
+                                   security::format_hex(id)));
+  }
   if (!logs.end_time) problems.emplace_back("they are empty");
   if (!is_complete) {
     problems.push_back(fmt::format(

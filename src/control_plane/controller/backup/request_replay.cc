@@ -92,7 +92,7 @@ class RequestReplay {
     }
     for (const Rollback& rollback : rollbacks_) {
       const VolumeRecord* volume = find_current_volume(rollback);
-      if (volume == nullptr || rollback.line->is_confirmed ||
+      if (volume == nullptr || rollback.line->is_confirmed || precedes_backup(*rollback.line) ||
           volume->volume_id != rollback.request.volume_id)
         continue;
       add_problem(*volume, "a rollback");
@@ -237,7 +237,8 @@ class RequestReplay {
         if (!volume.lease.standby && is_attached_on_host(volume.lease, update.host_name))
           revoke_attachment(volume);
       } else if (!is_confirmed) {
-        unconfirmed_bytes = std::max(unconfirmed_bytes, update.size_bytes.value_or(0));
+        if (!precedes_backup(line))
+          unconfirmed_bytes = std::max(unconfirmed_bytes, update.size_bytes.value_or(0));
         continue;
       }
       if (update.request_id) append_request_id(volume.update_request_ids, *update.request_id);

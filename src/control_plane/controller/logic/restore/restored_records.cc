@@ -45,10 +45,12 @@ VolumeRecord* RestoredRecords::find_current_volume(VolumeId lineage_id, std::str
 void RestoredRecords::add_volume(VolumeRecord volume, Revision revision) {
   const VolumeId volume_id = volume.volume_id;
   if (volumes_.contains(volume_id)) return;
+  VolumeRecord* current = find_current_volume(volume.get_lineage_id(), volume.tenant);
+  // A lineage has one key, and the backup's copy needs no later cluster key.
+  if (current != nullptr) volume.volume_key = current->volume_key;
   if (!volume.is_predecessor()) {
     // The predecessor stays even without snapshots, because the backup may lack some.
-    if (VolumeRecord* replaced = find_current_volume(volume.get_lineage_id(), volume.tenant))
-      volume.name = split_lineage(*replaced, volume_id, "").name;
+    if (current != nullptr) volume.name = split_lineage(*current, volume_id, "").name;
     current_ids_[volume.get_lineage_id()] = volume_id;
   }
   volume.snapshot_ids.clear();
