@@ -2,6 +2,7 @@
 
 #include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
+#include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -409,6 +410,42 @@ TEST_F(RestoreTest, ClaimTurnsNoPendingChangeOfTierIntoAnOverride) {
   finish_restore();
   EXPECT_EQ(state.get_volume("a").get_granted_qos(), pending.tier.qos);
   EXPECT_FALSE(state.get_volume("a").overrides.reservation_iops);
+}
+
+TEST_F(RestoreTest, BlankShardThatTheBackupLacksIsNotFormatted) {
+  restore_backup();
+  nodes.push_back({.node_name = "node-5", .instance_id = 1, .offline_shards = {{}}});
+  EXPECT_FALSE(send_heartbeat(5).may_format_blank);
+  finish_restore();
+  EXPECT_FALSE(send_heartbeat(5).may_format_blank);
+}
+
+TEST_F(RestoreTest, EmptyDatabasePermitsNoFormatOfAMissingStore) {
+  state = {};
+  nodes[0].offline_shards = {{.endpoint = nodes[0].stores[0].endpoint}};
+  nodes[0].stores.clear();
+  const api::HeartbeatReply reply = send_heartbeat(0);
+  test::expect_known_issue([&] { EXPECT_FALSE(reply.may_format_blank); });
+}
+
+TEST_F(RestoreTest, DrainOfANodeThatTheBackupLacksContinues) {
+  add_nodes(1);
+  set_node_state(5, api::NodeState::kDraining);
+  restore_backup();
+  send_heartbeat(5);
+  const api::NodeState node_state = state.get_node("node-5").record.state;
+  test::expect_known_issue([&] { EXPECT_EQ(node_state, api::NodeState::kDraining); });
+}
+
+TEST_F(RestoreTest, InterimReservationOfAVolumeThatTheBackupLacksIsNoOverride) {
+  VolumeRecord pending = create_small_volume("b");
+  pending.interim_allocation = {.size_bytes = pending.size_bytes};
+  commit_transaction({state.make_write(pending)});
+  const wire::Lease lease = attach_volume("b");
+  restore_backup();
+  send_claim(lease);
+  const VolumeRecord& volume = state.get_volume("b");
+  test::expect_known_issue([&] { EXPECT_FALSE(volume.overrides.reservation_iops); });
 }
 
 TEST_F(RestoreTest, DrainContinuesAndMaintenanceEnds) {

@@ -250,6 +250,8 @@ void record_offline_shards(const ClusterState& state, const Heartbeat& heartbeat
     expected_count +=
         std::max(previous->record.expected_store_count, previous->record.stores.size());
   }
+  // Any shard may have a store that is newer than the backup.
+  if (state.is_restoring()) expected_count = api::kNodeShardCountMax;
   const std::uint64_t store_count = heartbeat.stores.size();
   record.expected_store_count =
       std::clamp(expected_count, store_count, store_count + heartbeat.offline_shards.size());
