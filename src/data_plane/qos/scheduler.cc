@@ -151,6 +151,14 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   schedule_flow(flow, std::max(now - kCredit, turn_time), now);
 }
 
+void Scheduler::raise_priority(Flow& flow, ScheduledRequest& request, Priority priority,
+                               TimePoint now) {
+  request.unlink();
+  request.priority = priority;
+  flow.get_queue(request).push_back(request);
+  if (&flow.get_first_request() == &request) schedule_flow(flow, now, now);
+}
+
 void Scheduler::cancel(Flow& flow, ScheduledRequest& request, TimePoint now) {
   const bool was_first = &flow.get_first_request() == &request;
   request.unlink();

@@ -137,6 +137,8 @@ class Scheduler {
   void set_restriction(Flow& flow, const Restriction& restriction, TimePoint now);
 
   virtual void enqueue(Flow& flow, ScheduledRequest& request, TimePoint now);
+  // Moves a queued bulk request to the end of its flow's conforming requests.
+  void raise_priority(Flow& flow, ScheduledRequest& request, Priority priority, TimePoint now);
   // Removes a queued request without charging it.
   virtual void cancel(Flow& flow, ScheduledRequest& request, TimePoint now);
 

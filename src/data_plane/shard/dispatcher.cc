@@ -18,14 +18,47 @@ constexpr Duration kRefillLead = qos::CoreScheduler::kBatchDelay;
 void Dispatcher::enqueue(qos::Flow& flow, Task& task) {
   task.flow_ = &flow;
   scheduler_.enqueue(flow, task, core_.get_time());
-  if (task.priority == qos::Priority::kBulk) return;
-  core_.request_short_steps();
-  tightest_tier_.record(task.priority, core_.get_time());
+  record_priority(task.priority);
 }
 
-void Dispatcher::start_task(qos::ScheduledRequest& request) {
+void Dispatcher::raise_priority(Task& task, qos::Priority priority) {
+  // The flow is empty if a weaker algorithm, which has no priorities, holds the task.
+  if (task.flow_ != nullptr && !task.flow_->is_empty()) {
+    scheduler_.raise_priority(*task.flow_, task, priority, core_.get_time());
+  } else {
+    task.priority = priority;
+  }
+  record_priority(priority);
+}
+
+void Dispatcher::record_priority(qos::Priority priority) {
+  if (priority == qos::Priority::kBulk) return;
+  core_.request_short_steps();
+  tightest_tier_.record(priority, core_.get_time());
+}
+
+// A refused write costs its volume a view change, so writes wait until growth succeeds or fails.
+// They wait outside the scheduler, where they would block the reads of their flow.
+void Dispatcher::start_or_defer_task(qos::ScheduledRequest& request) {
   auto& task = static_cast<Task&>(request);
-  task.flow_ = nullptr;
+  qos::Flow& flow = *std::exchange(task.flow_, nullptr);
+  if ((growth_queue_.is_empty() && !store_.is_waiting_for_growth()) || !task.is_write())
+    return start_task(task);
+  growth_queue_.add_request(flow, task);
+  // Otherwise the flow's whole backlog would follow, regardless of its weight.
+  if (task.is_optional())
+    qos::Scheduler::pause(flow, task.block_count * store_.get_growth_delay(), core_.get_time());
+}
+
+bool Dispatcher::can_start_deferred_task() const {
+  return !growth_queue_.is_empty() && !store_.is_waiting_for_growth() && get_last_phase();
+}
+
+void Dispatcher::start_deferred_task() {
+  if (auto* request = growth_queue_.take_request()) start_task(static_cast<Task&>(*request));
+}
+
+void Dispatcher::start_task(Task& task) {
   task.is_outstanding_ = true;
   device_queue_.add(task.cost, task.priority != qos::Priority::kBulk);
   if (task.priority != qos::Priority::kBulk &&
@@ -42,6 +75,8 @@ void Dispatcher::release(Task& task) {
     device_queue_.remove(task.cost, task.priority != qos::Priority::kBulk);
     if (const auto start_time = std::exchange(task.sample_start_time_, std::nullopt))
       cost_estimator_.finish_sample(*start_time, task.priority, task.is_replicated);
+  } else {
+    task.unlink();  // From growth_queue_, if it is there.
   }
 }
 
@@ -55,9 +90,7 @@ bool Dispatcher::has_durable_waiter() const {
          commit_waiters_.front().commit_index_ <= store_.get_durable_index();
 }
 
-// A refused write costs its volume a view change, so tasks wait until growth succeeds or fails.
 std::optional<qos::Phase> Dispatcher::get_last_phase() const {
-  if (store_.is_waiting_for_growth()) return std::nullopt;
   using enum qos::DeviceQueue::Depth;
   const auto bulk_depth = batching_policy_.may_batch(core_.get_time()) ? kBatching : kNormal;
   return device_queue_.get_last_phase(core_.has_short_steps() ? kShort : bulk_depth,
@@ -82,8 +115,7 @@ bool Dispatcher::can_start_conforming_task() const {
   const qos::Priority priority = scheduler_.get_first_priority(core_.get_time());
   return priority != qos::Priority::kBulk &&
          device_queue_.has_conforming_room(cost_estimator_.get_queue_scale(),
-                                           priority <= tightest_tier_.get()) &&
-         !store_.is_waiting_for_growth();
+                                           priority <= tightest_tier_.get());
 }
 
 TimePoint Dispatcher::get_bulk_start_time() const {
@@ -98,7 +130,9 @@ TimePoint Dispatcher::get_bulk_start_time() const {
 bool Dispatcher::start_tasks() {
   Duration cost{};
   for (; cost < qos::CoreScheduler::kStepCost && can_start_conforming_task(); cost += kTaskCost)
-    start_task(*scheduler_.dispatch_conforming(core_.get_time()));
+    start_or_defer_task(*scheduler_.dispatch_conforming(core_.get_time()));
+  for (; cost < qos::CoreScheduler::kStepCost && can_start_deferred_task(); cost += kTaskCost)
+    start_deferred_task();
   // Conforming requests that wait for overdue base shares lend the refill their priority. It would
   // otherwise take turns with the bulk jobs of every connection, and never catch up.
   const qos::Priority refill_priority =
@@ -115,13 +149,17 @@ Duration Dispatcher::start_bulk_tasks() {
   core_.end_poll();
   Duration cost{};
   for (; cost < core_.get_step_scale() * qos::CoreScheduler::kStepCost; cost += kTaskCost) {
+    if (can_start_deferred_task()) {
+      start_deferred_task();
+      continue;
+    }
     auto last_phase = get_last_phase();
     if (!last_phase) break;
     if (core_.get_time() < cost_estimator_.get_release_time()) last_phase = qos::Phase::kShifted;
     qos::ScheduledRequest* request = scheduler_.dispatch_starved(core_.get_time());
     if (request == nullptr) request = scheduler_.dispatch(core_.get_time(), *last_phase);
     if (request == nullptr) break;
-    start_task(*request);
+    start_or_defer_task(*request);
   }
   return cost;
 }
@@ -133,7 +171,8 @@ std::uint64_t Dispatcher::get_backlog_block_count() const {
 }
 
 TimePoint Dispatcher::get_next_deadline() const {
-  if (has_durable_waiter() || can_start_conforming_task()) return kImmediately;
+  if (has_durable_waiter() || can_start_conforming_task() || can_start_deferred_task())
+    return kImmediately;
   return std::min(get_bulk_start_time(), cost_estimator_.get_next_deadline());
 }
 

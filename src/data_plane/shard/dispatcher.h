@@ -7,6 +7,7 @@
 #include "data_plane/qos/cost_estimator.h"
 #include "data_plane/qos/device_queue.h"
 #include "data_plane/shard/batching_policy.h"
+#include "data_plane/shard/growth_queue.h"
 #include "data_plane/store/store.h"
 
 namespace keel::shard {
@@ -18,6 +19,8 @@ class Task : public qos::ScheduledRequest {
 
   // From here until Dispatcher::release, the task's cost counts as outstanding in the device.
   virtual void start_work() = 0;
+  // Whether it may need free space, or must follow the tasks of its flow that do.
+  virtual bool is_write() const { return false; }
 
   // Whether neither a reservation nor a budget required its dispatch.
   bool is_optional() const {
@@ -27,7 +30,7 @@ class Task : public qos::ScheduledRequest {
  private:
   friend class Dispatcher;
 
-  qos::Flow* flow_ = nullptr;                  // While the task is queued.
+  qos::Flow* flow_ = nullptr;                  // While the task is in the scheduler.
   std::optional<Duration> sample_start_time_;  // From the CostEstimator.
   bool is_outstanding_ = false;
 };
@@ -61,6 +64,8 @@ class Dispatcher {
 
   // `flow` must outlive the task's time in the queue.
   void enqueue(qos::Flow& flow, Task& task);
+  // Makes a bulk task that has not started a conforming one.
+  void raise_priority(Task& task, qos::Priority priority);
   // Withdraws a queued task, or returns the cost of one that has run. Otherwise does nothing.
   void release(Task& task);
 
@@ -78,7 +83,11 @@ class Dispatcher {
 
  private:
   Duration start_bulk_tasks();
-  void start_task(qos::ScheduledRequest& request);
+  void record_priority(qos::Priority priority);
+  void start_or_defer_task(qos::ScheduledRequest& request);
+  void start_task(Task& task);
+  bool can_start_deferred_task() const;
+  void start_deferred_task();
   bool can_start_conforming_task() const;
   TimePoint get_bulk_start_time() const;
   bool has_durable_waiter() const;
@@ -92,6 +101,7 @@ class Dispatcher {
   qos::DeviceQueue device_queue_;
   qos::CostEstimator cost_estimator_;
   BatchingPolicy batching_policy_;
+  GrowthQueue growth_queue_;
   qos::RecentPriority tightest_tier_{500ms};
   qos::Job bulk_job_{[this] { return start_bulk_tasks(); }};
   IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.

@@ -53,7 +53,6 @@ bool FamilySync::has_turn() {
 void FamilySync::start_pass(Sequence sequence) {
   after_sequence = sequence;
   next_block = 0;
-  imported_sequence_ = {};
   wake_waiting_syncs();
 }
 
@@ -63,8 +62,6 @@ bool FamilySync::import_through(Sequence sequence) {
   if (first_block == kStripeBlockCountMax) return true;
   sources = select_sources(sequence);
   if (sources.empty() || context_.members.is_full(member_)) return true;
-  for (const ImportSource& source : sources)
-    imported_sequence_ = std::max(imported_sequence_, source.shared_through);
   member_.is_importing = is_importing_ = true;
   context_.store.import_blocks(*this);
   return false;

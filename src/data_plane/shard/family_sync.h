@@ -27,8 +27,6 @@ class FamilySync final : public ListNode<FamilySync>, private store::ImportOpera
   // is finished, and must then be called again.
   bool import_through(Sequence sequence);
   bool is_importing() const { return is_importing_; }
-  // Whether the imports that this pass has started cover the write with `sequence`.
-  bool may_import(Sequence sequence) const { return sequence <= imported_sequence_; }
 
  private:
   void on_completion() override;
@@ -41,7 +39,6 @@ class FamilySync final : public ListNode<FamilySync>, private store::ImportOpera
   const Lineage lineage_;
   bool is_waiting_ = false;
   bool is_importing_ = false;
-  Sequence imported_sequence_{};
 };
 
 }  // namespace keel::shard

@@ -102,18 +102,45 @@ bool PullRequest::is_pulling() const {
          std::ssize(transfers_);
 }
 
-void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
-                              const wire::PullBlocksRequest& body) {
+PullRequest::Transfer& PullRequest::acquire_transfer() {
   Transfer& transfer = *std::ranges::find(transfers_, Transfer::State::kFree, &Transfer::state);
   transfer.state = Transfer::State::kWaiting;
+  return transfer;
+}
+
+void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
+                              const wire::PullBlocksRequest& body) {
+  Transfer& transfer = acquire_transfer();
   transfer.blocks.assign(blocks.begin(), blocks.end());
   transfer.body = body;
+  pace_transfer(transfer, blocks.size());
+}
+
+void PullRequest::store_trims(std::span<const Extent> trims) {
+  Transfer& transfer = acquire_transfer();
+  transfer.blocks.clear();
+  for (const Extent& trim : trims) transfer.writes.push_back({.extent = trim});
+  transfer.cost = std::ssize(trims) * get_context().options.cost_model.get_write_cost(0);
+  pace_transfer(transfer, trims.size());
+}
+
+void PullRequest::pace_transfer(Transfer& transfer, std::uint32_t paced_block_count) {
   if ((header_.flags & wire::kVolumeClassFlags) != 0) return transfer.send_request();
-  get_context().pull_pacer.enqueue(transfer, blocks.size());
+  get_context().pull_pacer.enqueue(transfer, paced_block_count);
+}
+
+void PullRequest::enqueue_writes(Transfer& transfer, std::uint32_t charged_block_count) {
+  transfer.state = Transfer::State::kStoring;
+  transfer.block_count = charged_block_count;
+  get_context().enqueue_background(get_member(), get_flow(), transfer);
 }
 
 void PullRequest::Transfer::send_request() {
   if (request->result_) return;
+  if (blocks.empty()) {
+    if (request->check_member() != Result::kOk) return request->request_step();
+    return request->enqueue_writes(*this, writes.size());
+  }
   state = State::kSent;
   if (request->channel_.get_health() == transport::Health::kHungMedia) request->request_step();
   request->send_to_source(
@@ -175,9 +202,7 @@ void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
   // The store gives the blocks consecutive addresses, so they share a device request.
   transfer.cost = std::max(transfer.cost, cost_model.get_write_cost(count));
   reply_.pulled_block_count += count;
-  transfer.state = Transfer::State::kStoring;
-  transfer.block_count = count;
-  get_context().enqueue_background(get_member(), get_flow(), transfer);
+  enqueue_writes(transfer, count);
 }
 
 Write PullRequest::make_write(std::uint64_t first_block,

@@ -34,6 +34,8 @@ class PullRequest : public Request,
   bool is_pulling() const;
   // Requires can_pull() and 1 to kChunkBlockCount ascending blocks.
   void pull_blocks(std::span<const std::uint64_t> blocks, const wire::PullBlocksRequest& body);
+  // Requires can_pull() and 1 to kChunkBlockCount trims. Each is paced and charged as one block.
+  void store_trims(std::span<const Extent> trims);
   void send_to_source(wire::FrameHeader header, std::initializer_list<Bytes> body);
 
   // The first result is the reply, which is sent when nothing is pending any more.
@@ -48,17 +50,18 @@ class PullRequest : public Request,
   std::optional<MemberState> reply_state_;
 
  private:
-  // One kPullBlocks, until its blocks are durable here.
+  // One kPullBlocks or one batch of trims, until its writes are durable here.
   struct Transfer final : PullPacer::Pull, Task, CommitWaiter {
     enum class State : std::uint8_t { kFree, kWaiting, kSent, kStoring };
 
     void send_request() override;
     void start_work() override;
+    bool is_write() const override { return true; }
     void on_commit() override;
 
     PullRequest* request = nullptr;
     State state = State::kFree;
-    std::vector<std::uint64_t> blocks;
+    std::vector<std::uint64_t> blocks;  // Empty for trims, which need nothing from the source.
     wire::PullBlocksRequest body;
     std::vector<Write> writes;
   };
@@ -72,6 +75,9 @@ class PullRequest : public Request,
   void advance_state();
   transport::ChannelTarget make_source_target() const;
   bool has_source_failed();
+  Transfer& acquire_transfer();
+  void pace_transfer(Transfer& transfer, std::uint32_t paced_block_count);
+  void enqueue_writes(Transfer& transfer, std::uint32_t charged_block_count);
   void handle_blocks(Transfer& transfer, const wire::Frame& frame);
   Write make_write(std::uint64_t first_block, std::span<const wire::ReceivedBlock> blocks);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace keel::shard {
 namespace {
@@ -65,17 +66,39 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
 }
 
 void Request::grant_priority() {
-  const bool is_conforming = header_.priority != qos::Priority::kBulk &&
-                             get_member().volume->arrival_curve.record_request(
-                                 block_count, /*is_small=*/false, get_context().timers.get_time());
+  is_conforming_ = header_.priority != qos::Priority::kBulk &&
+                   get_member().volume->arrival_curve.record_request(
+                       block_count, /*is_small=*/false, get_context().timers.get_time());
   const bool is_change = is_ordered_change(header_.type);
+  const bool is_small = block_count <= qos::ArrivalCurve::kSmallBlockCountMax;
+  if (is_conforming_ && is_change && is_small) promote_throttled_changes();
   const bool follows_bulk_change = is_change && get_member().queued_bulk_change_count > 0;
   // The bursts of many volumes could otherwise use up the space that is kept for small writes.
-  const bool is_throttled = is_change && block_count > qos::ArrivalCurve::kSmallBlockCountMax &&
-                            get_context().store.get_write_delay() > Duration{};
-  if (is_conforming && !follows_bulk_change && !is_throttled) priority = header_.priority;
+  const bool is_throttled =
+      is_change && !is_small && get_context().store.get_write_delay() > Duration{};
+  if (is_conforming_ && !follows_bulk_change && !is_throttled) priority = header_.priority;
   session_->connection->record_request_priority(priority);
 }
+
+// Priority inheritance: this request cannot pass the member's earlier changes. If they all conform,
+// only other volumes' load has made them bulk work, and that must not delay a small write.
+void Request::promote_throttled_changes() {
+  HostedMember& member = get_member();
+  if (member.queued_bulk_change_count == 0) return;
+  std::vector<Request*> changes;
+  for (QueuedRequest& queued : member.queued_requests) {
+    auto& request = static_cast<Request&>(queued);
+    if (&request == this || request.priority != qos::Priority::kBulk || !request.is_write())
+      continue;
+    if (!request.is_conforming_) return;
+    changes.push_back(&request);
+  }
+  for (Request* const change : changes)
+    get_context().dispatcher.raise_priority(*change, header_.priority);
+  member.queued_bulk_change_count = 0;
+}
+
+bool Request::is_write() const { return is_ordered_change(header_.type); }
 
 void Request::leave_queue() {
   if (!QueuedRequest::is_linked()) return;

@@ -43,6 +43,8 @@ class Request : public Task, public QueuedRequest {
 
  private:
   void start_work() final;
+  bool is_write() const final;
+  void promote_throttled_changes();
   void record_phase();
   void leave_queue();
   wire::ShardTimes get_shard_times() const;
@@ -50,6 +52,7 @@ class Request : public Task, public QueuedRequest {
   virtual void destroy() = 0;
 
   std::uint32_t credit_ = 0;
+  bool is_conforming_ = false;  // Even if it is queued as bulk work.
   TimePoint enqueue_time_;
   TimePoint dispatch_time_ = kNever;
 };

@@ -64,8 +64,10 @@ void SyncRequest::advance() {
   if (family_ && listed_end_ > 0 && !family_->import_through(complete_through_)) return;
   if (has_local_listing_ && !local_list_.is_pending()) compare_listings();
   if (has_result()) return;
+  store_missing_trims();  // First, because they may free the space that the blocks need.
   pull_missing_blocks();
-  if (is_source_listing_ || has_local_listing_ || missing_blocks_.size() > kMissingBlockCountLow)
+  if (is_source_listing_ || has_local_listing_ ||
+      missing_blocks_.size() + missing_trims_.size() > kMissingBlockCountLow)
     return;
   if (!source_extents_.empty() || listed_end_ < kStripeBlockCountMax) return start_next_listing();
   if (is_pulling()) return;
@@ -124,14 +126,7 @@ void SyncRequest::handle_list_reply(const wire::Frame& frame) {
   listed_end_ = list->next_block;
   if (family_) family_->import_through(complete_through_);
   reply_.listed_extent_count += list->extents.size();
-  for (const Extent& extent : list->extents) {
-    // Merging a trim again would copy the map pages that an import has shared.
-    if (extent.kind != ExtentKind::kTrim || (family_ && family_->may_import(extent.sequence))) {
-      source_extents_.push_back(extent);
-    } else if (!get_member().get_store().merge({.extent = extent})) {
-      set_result(Result::kNoSpace);
-    }
-  }
+  source_extents_.insert(source_extents_.end(), list->extents.begin(), list->extents.end());
 }
 
 void SyncRequest::compare_listings() {
@@ -149,7 +144,9 @@ void SyncRequest::compare_listings() {
     part.block_count =
         std::min(source.get_end_block(), is_in_gap ? gap_end : local->get_end_block()) -
         source.first_block;
-    if (is_in_gap || local->sequence < source.sequence) copy_extent(part);
+    if (is_in_gap || local->sequence < source.sequence ||
+        (local->kind == ExtentKind::kLost && source.kind == ExtentKind::kTrim))
+      copy_extent(part);
     source.first_block += part.block_count;
     source.block_count -= part.block_count;
     if (source.block_count == 0) source_extents_.pop_front();
@@ -160,11 +157,20 @@ void SyncRequest::copy_extent(const Extent& extent) {
   for (std::uint32_t index = 0; index < extent.get_data_block_count(); ++index) {
     missing_blocks_.push_back(extent.first_block + index);
   }
-  const bool is_merged = extent.kind == ExtentKind::kTrim ||
-                         (extent.kind == ExtentKind::kLost &&
-                          handle_corrupt_source(extent.first_block, source_corruption_id_));
-  if (is_merged && !get_member().get_store().merge({.extent = extent}))
-    set_result(Result::kNoSpace);
+  if (extent.kind == ExtentKind::kTrim) missing_trims_.push_back(extent);
+  const bool is_lost = extent.kind == ExtentKind::kLost &&
+                       handle_corrupt_source(extent.first_block, source_corruption_id_);
+  if (is_lost && !get_member().get_store().merge({.extent = extent})) set_result(Result::kNoSpace);
+}
+
+void SyncRequest::store_missing_trims() {
+  while (!missing_trims_.empty() && can_pull()) {
+    std::array<Extent, kChunkBlockCount> trims;
+    const std::size_t count = std::min(trims.size(), missing_trims_.size());
+    std::copy_n(missing_trims_.begin(), count, trims.begin());
+    missing_trims_.erase(missing_trims_.begin(), missing_trims_.begin() + count);
+    store_trims({trims.data(), count});
+  }
 }
 
 void SyncRequest::pull_missing_blocks() {

@@ -35,6 +35,7 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   void start_next_listing();
   void compare_listings();
   void copy_extent(const Extent& extent);
+  void store_missing_trims();
   void pull_missing_blocks();
 
   const std::uint64_t sync_number_;
@@ -54,6 +55,7 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   BackgroundOperation<store::ListOperation> local_list_;
   bool has_local_listing_ = false;
   std::deque<std::uint64_t> missing_blocks_;
+  std::deque<Extent> missing_trims_;
   bool has_skipped_blocks_ = false;
   std::size_t corrupt_block_count_ = 0;  // Of those, the ones whose failure is not temporary.
 };

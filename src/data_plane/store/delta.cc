@@ -63,6 +63,10 @@ LeafUpdates* Delta::find_leaf(Key key) const {
   return found == leaves_.end() ? nullptr : found->second;
 }
 
+bool Delta::has_update_in_leaf(Key key) const {
+  return find_next_key(get_leaf_key(key)) < get_leaf_key(key) + kLeafEntryCount;
+}
+
 Version Delta::find_version(Key key) const {
   Version version;
   if (is_empty()) return version;

@@ -57,6 +57,8 @@ class Delta {
   LeafUpdates* find_leaf(Key key) const;
   // Disjoint ranges by their end key. They do not remove blocks.
   const Map<Trim>& get_trims() const { return trims_; }
+  // Whether a block or a trim in the leaf of `key` has an update.
+  bool has_update_in_leaf(Key key) const;
   bool is_empty() const { return leaves_.empty() && trims_.empty(); }
 
   // Removes up to `count_max` leaves and as many trims. Returns how many it removed.

@@ -105,6 +105,9 @@ std::uint64_t Layer::add_write(const StoredWrite& write, bool is_repair) {
   if (extent.kind != ExtentKind::kData) {
     const bool is_lost = extent.kind == ExtentKind::kLost;
     may_have_lost_blocks |= is_lost;
+    if (!delta.has_update_in_leaf(key)) ++changes.dirty_leaf_count;
+    if (count_paths(extent) > 1 && !delta.has_update_in_leaf(extent.get_end_block() - 1))
+      ++changes.dirty_leaf_count;
     delta.add_trim(key, extent.get_end_block(),
                    {is_lost ? MapEntry::kLostPointer : BlockPointer{}, extent.sequence});
     changes.note_garbage();

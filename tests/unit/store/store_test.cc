@@ -308,6 +308,17 @@ TEST_F(StoreTest, ScatteredWritesDelayWritersLongBeforeTheyFillTheLog) {
   EXPECT_EQ(get_store().get_write_delay(), 0ns);
 }
 
+TEST_F(StoreTest, ScatteredTrimsDelayWritersLongBeforeTheyFillTheLog) {
+  open({8 * kMebibyte, 8 * kMebibyte});
+  for (std::uint64_t block = 0; block < 48; block += 2) ASSERT_TRUE(trim(block, 1));
+  EXPECT_EQ(get_store().get_write_delay(), 0ns) << "these trims share a leaf";
+  // Each dirties the leaves at both of its ends.
+  for (std::uint64_t leaf = 2; leaf < 26; leaf += 2) ASSERT_TRUE(trim(leaf * 256 - 1, 2));
+  EXPECT_GT(get_store().get_write_delay(), 1ms);
+  driver_->run_until_idle();
+  EXPECT_EQ(get_store().get_write_delay(), 0ns);
+}
+
 TEST_F(StoreTest, WritersAreDelayedWhenTheDeltasExceedTheirTarget) {
   open({8 * kMebibyte, 8 * kMebibyte});
   for (std::uint64_t chunk = 0; chunk < 16; ++chunk) {
