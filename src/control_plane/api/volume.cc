@@ -19,6 +19,15 @@ bool is_utf8(std::string_view text) {
   }
 }
 
+bool is_c1_control(unsigned char first_byte, unsigned char second_byte) {
+  return first_byte == 0xc2 && second_byte < 0xa0;
+}
+
+[[noreturn]] void reject_characters(std::string_view parameter) {
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("{} must be UTF-8 text without control characters", parameter));
+}
+
 }  // namespace
 
 void validate_name(std::string_view parameter, std::string_view name) {
@@ -26,10 +35,13 @@ void validate_name(std::string_view parameter, std::string_view name) {
     throw Error(StatusCode::kInvalidArgument, fmt::format("{} has {} bytes; expected 1 to {}",
                                                           parameter, name.size(), kNameBytesMax));
   }
-  if (std::any_of(name.begin(), name.end(), absl::ascii_iscntrl) || !is_utf8(name)) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("{} must be UTF-8 text without control characters", parameter));
-  }
+  if (std::any_of(name.begin(), name.end(), absl::ascii_iscntrl) || !is_utf8(name))
+    reject_characters(parameter);
+}
+
+void validate_new_name(std::string_view parameter, std::string_view name) {
+  validate_name(parameter, name);
+  if (std::ranges::adjacent_find(name, is_c1_control) != name.end()) reject_characters(parameter);
 }
 
 std::string format_volume_name(std::string_view tenant, std::string_view name) {

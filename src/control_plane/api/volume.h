@@ -20,6 +20,9 @@ inline constexpr std::uint32_t kPageVolumeCountMax = 1000;
 
 // Throws Error with kInvalidArgument, naming `parameter`, unless `name` is a valid name.
 void validate_name(std::string_view parameter, std::string_view name);
+// The same for a name that is about to be stored. Only this one rejects U+0080 to U+009F, which the
+// names from earlier releases may contain.
+void validate_new_name(std::string_view parameter, std::string_view name);
 
 // Returns the name for a message: in quotes, followed by the tenant unless that is the default one.
 std::string format_volume_name(std::string_view tenant, std::string_view name);

@@ -75,13 +75,24 @@ bool LeaderLoop::update_election() {
 bool LeaderLoop::advance_repairs() {
   std::vector<wire::Lease> leases;
   Revision revision{};
-  const bool is_applied = database_.try_commit_plan([&](const Context& context) {
-    revision = context.state.get_revision();
-    return plan_leader_repairs(context, leases);
-  });
+  bool has_writes = false;
+  bool needs_admission = false;
+  const bool is_applied = database_.try_commit_plan(
+      [&](const Context& context) {
+        revision = context.state.get_revision();
+        Transaction transaction = plan_leader_repairs(context, leases);
+        has_writes = !transaction.empty();
+        needs_admission = writes_admission(transaction);
+        return transaction;
+      },
+      std::exchange(claims_admission_, false));
   on_leases_(std::move(leases));
+  if (has_writes && !is_applied) {
+    planner_->record_conflict();
+    claims_admission_ = needs_admission;
+  }
   if (planner_) compact_if_due(revision);
-  return is_applied;
+  return has_writes;
 }
 
 Transaction LeaderLoop::plan_leader_repairs(const Context& context,

@@ -35,7 +35,9 @@ class LeaderLoop {
   const LeaseCallback on_leases_;
 
   Election election_;
-  std::optional<RepairPlanner> planner_;         // One for each term as the leader.
+  std::optional<RepairPlanner> planner_;
+  bool claims_admission_ = false;  // The last plan wrote the admission record, and had a conflict.
+                                   // // One for each term as the leader.
   std::optional<Revision> compaction_revision_;  // The revision to compact at compaction_time_.
   TimePoint compaction_time_;
   // The election has its own thread, because a repair's commit may wait for longer than

@@ -43,7 +43,6 @@ void SnapshotWorkload::try_rollback(const TrackedVolume& owner, SnapshotId snaps
   }
   const std::vector<LeaseSession*> holders = cluster_.list_holders(volume);
   const auto holder = std::ranges::find_if(holders, &LeaseSession::is_current);
-  const bool needs_fencing = cluster_.get_record(volume).lease.needs_fencing();
   try {
     TrackedVolume& successor = cluster_.roll_back_volume(volume, record);
     if (holder != holders.end())
@@ -55,6 +54,7 @@ void SnapshotWorkload::try_rollback(const TrackedVolume& owner, SnapshotId snaps
   if (attempt_count == kAttemptCountMax) {
     return cluster_.get_clients().front().create_session(volume).request_lease();
   }
+  const bool needs_fencing = cluster_.get_record(volume).lease.needs_fencing();
   if (holder != holders.end()) {
     const controller::VolumeRecord& attached = cluster_.get_record(volume);
     if (!attached.lease.standby && context_.random.draw_chance(0.3)) {

@@ -7,6 +7,7 @@
 #include "control_plane/api/control_client.h"
 #include "control_plane/api/http_client.h"
 #include "control_plane/controller/controller_daemon.h"
+#include "control_plane/controller/database/database.h"
 #include "control_plane/controller/database/etcd_client.h"
 #include "control_plane/controller/database/record_codec.h"
 #include "support/control_messages.h"
@@ -343,6 +344,32 @@ TEST_F(DaemonTest, LongPollAtAnotherControllerEndsWithASnapshotRequest) {
   holder.report_leases({{report}});
   EXPECT_FALSE(creation.get().is_pending);
   EXPECT_EQ(start_controller().list_snapshots("a").size(), 1);
+}
+
+TEST_F(DaemonTest, WritersOfTheAdmissionRecordTakeTurns) {
+  config.backup_directory = directory.get_path() / "backup";
+  config.audit_log = directory.get_path() / "audit.log";
+  Database database{config};
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 16; ++index) {
+    threads.emplace_back([&, key = fmt::format("{}{}", kTenantKeyPrefix, index)] {
+      unsigned plan_count = 0;
+      const auto plan_tenant = [&](const Context& context) {
+        if (context.state.get_key_revision(key) != Revision{}) return Transaction{};
+        ++plan_count;
+        return Transaction{context.state.make_write(key, TenantRecord{}),
+                           context.state.make_admission_write()};
+      };
+      try {
+        database.execute_request(plan_tenant, {});
+      } catch (const Error& error) {
+        EXPECT_EQ(error.get_code(), StatusCode::kUnavailable);
+        return;  // The machine is slow.
+      }
+      // One plan before its turn, and one that commits.
+      EXPECT_LE(plan_count, 2);
+    });
+  }
 }
 
 }  // namespace

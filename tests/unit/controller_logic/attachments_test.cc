@@ -44,7 +44,7 @@ class AttachmentsTest : public PlannerTest {
   }
   // Returns the source, which is in standby afterwards.
   wire::Lease hand_over_lease() {
-    const wire::Lease source = attach_volume();
+    wire::Lease source = attach_volume();
     attach_standby();
     send_report(make_standby_report(source, /*has_requests=*/false));
     EXPECT_EQ(get_lease().holder, "agent@destination/1");
@@ -149,6 +149,14 @@ TEST_F(AttachmentsTest, RepairAfterAReleaseDoesNotNameTheReleasedAttachment) {
   const std::optional<LeaseEpoch> attach_epoch = run_planner(1s).at(0).stripes[0].attach_epoch;
   ASSERT_TRUE(attach_epoch);
   EXPECT_NE(attach_epoch, lease.lease_epoch);
+}
+
+// The agent sends such a detach if its first one has reached no controller.
+TEST_F(AttachmentsTest, DetachWithoutTheHoldersReportLeavesNoStripeClean) {
+  const wire::Lease lease = attach_volume();
+  send_report(make_report(lease, 1));
+  detach_volume({.volume_id = lease.volume_id, .lease_epoch = lease.lease_epoch});
+  EXPECT_FALSE(get_stripe().is_clean);
 }
 
 TEST_F(AttachmentsTest, HostIsNeitherItsOwnStandbyNorTheDestinationOfItsOwnMigration) {

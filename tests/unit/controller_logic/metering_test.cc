@@ -52,6 +52,18 @@ TEST_F(MeteringTest, ReportsToTwoControllersCountOnceInAnyOrder) {
   EXPECT_EQ(write_changes(queue), 0);
 }
 
+TEST_F(MeteringTest, QueuedReportsOfADeletedVolumeCountOnce) {
+  const wire::Lease lease = attach_volume();
+  UsageQueue other_queue;
+  other_queue.add_report(get_context(), make_report(lease, 5));
+  queue.add_report(get_context(), make_report(lease, 7));
+  detach_volume(make_report(lease, 2));
+  execute_plan([&](const Context& context) { return plan_delete(context, lease.volume_id); });
+  write_changes(other_queue);
+  write_changes(queue);
+  EXPECT_EQ(meter_tenant().io.write_count, 7);
+}
+
 TEST_F(MeteringTest, RepeatedDetachesOfManyAttachmentsCountOnce) {
   std::vector<wire::LeaseReport> reports;
   while (reports.size() < 10) detach_volume(reports.emplace_back(make_report(attach_volume(), 3)));

@@ -3,6 +3,8 @@
 #include "common/base/geometry.h"
 #include "control_plane/controller/logic/access/tenants.h"
 #include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/metering/usage_queue.h"
+#include "control_plane/controller/logic/metering/usage_report.h"
 #include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
@@ -407,6 +409,19 @@ TEST_F(SnapshotTest, OnlyAnAssignedHostLearnsOfTheRequest) {
   EXPECT_THAT(list_lease_events(context, "host", {}).volume_ids, IsEmpty());
 }
 
+TEST_F(SnapshotTest, AttachedSnapshotFollowsTheCapsOfItsVolume) {
+  take_snapshot("first");
+  const wire::Lease reader = attach_volume("a@first");
+  execute_plan([](const Context& context) {
+    return plan_update(context, {.name = "a", .limit_iops = 200, .request_id = "update"});
+  });
+  const api::LeaseUpdate update =
+      send_report(make_clean_report(reader, 1), api::get_grants_revision(reader.stripes));
+  ASSERT_EQ(update.grants.size(), 2);
+  EXPECT_EQ(update.grants[0].capability.qos.limit_iops, 200);
+  EXPECT_EQ(update.grants[0].capability.qos.reservation_iops, 0);
+}
+
 // A clone's own writes would have lower sequences than such a snapshot.
 TEST_F(SnapshotTest, SequenceOfALaterLeaseDoesNotCompleteIt) {
   request_snapshot("first");
@@ -585,6 +600,21 @@ TEST_F(RollbackTest, VolumeKeepsItsIoTotals) {
   execute_rollback(make_request("first"));
   EXPECT_EQ(state.get_volume("a").io.totals.write_count, 7);
   EXPECT_EQ(state.find_volume(volume.volume_id)->io.totals, IoTotals{});
+}
+
+TEST_F(RollbackTest, QueuedReportOfAReplacedRecordWithoutSnapshotsCounts) {
+  execute_rollback(make_request("first"));
+  lease = attach_volume();
+  wire::LeaseReport report = make_clean_report(lease, ++report_number);
+  report.attach_epoch = lease.lease_epoch;
+  report.io_totals = IoTotals{.write_count = 7};
+  UsageQueue queue;
+  queue.add_report(get_context(), report);
+  release_lease();
+  execute_rollback(make_request("first"));
+  const std::vector<UsageChange> changes = queue.take_changes(now + UsageQueue::kDelayMin);
+  execute_plan([&](const Context& context) { return plan_usage_changes(context, changes); });
+  EXPECT_EQ(list_metered_tenants(get_context(), api::TenantScope::kOne).front().io.write_count, 7);
 }
 
 TEST_F(RollbackTest, PredecessorsLastOnlyAsLongAsTheirSnapshots) {

@@ -53,6 +53,57 @@ TEST_F(VolumeUpdateTest, InvalidUpdatesChangeNothing) {
   EXPECT_EQ(state.get_revision(), revision);
 }
 
+TEST_F(VolumeUpdateTest, CreationIsRepeatableAfterRenamesAndRenamesEvictNoDeletion) {
+  const api::CreateVolumeRequest deleted{.name = "deleted", .size_bytes = kGiB, .request_id = "1"};
+  execute_plan([id = create_volume(deleted).volume_id](const Context& context) {
+    return plan_delete(context, id);
+  });
+  // The request_id of about 8 of these volumes shares its list with the deleted one's.
+  for (int index = 0; index < 4000; ++index) {
+    const std::string name = std::to_string(index);
+    Creation creation{{.name = name,
+                       .size_bytes = 1 << 20,
+                       .reservation_iops = 0,
+                       .request_id = "create " + name}};
+    create_volume(creation.request);
+    for (const char* suffix : {"a", "b"}) {
+      const api::UpdateVolumeRequest rename{.name = name + (*suffix == 'b' ? "a" : ""),
+                                            .request_id = suffix,
+                                            .new_name = name + suffix};
+      ASSERT_TRUE(commit_transaction(plan_update(get_context(), rename)));
+    }
+    if (index > 0) continue;
+    EXPECT_TRUE(plan_creations(get_context(), std::array{&creation}).empty());
+    EXPECT_EQ(creation.volume.name, "0b");
+  }
+  EXPECT_ERROR(create_volume(deleted), kConflict, "has since been deleted");
+}
+
+TEST_F(VolumeUpdateTest, RenameByNameIsRepeatable) {
+  create_small_volume("a");
+  const api::UpdateVolumeRequest rename{.name = "a", .request_id = "rename", .new_name = "b"};
+  ASSERT_TRUE(commit_transaction(plan_update(get_context(), rename)));
+  EXPECT_TRUE(plan_update(get_context(), rename).empty());
+  create_small_volume("a");
+  EXPECT_TRUE(plan_update(get_context(), rename).empty());
+}
+
+TEST_F(VolumeUpdateTest, NewNamesExcludeC1Controls) {
+  create_small_volume("a");
+  EXPECT_ERROR(create_small_volume("b\u009b"), kInvalidArgument, "control characters");
+  EXPECT_ERROR(update_volume({.new_name = "b\u0080"}), kInvalidArgument, "control characters");
+  EXPECT_ERROR(attach_volume(api::AttachRequest{"a", "b\u009f"}), kInvalidArgument,
+               "control characters");
+  create_small_volume("b\u00a0\u0100");
+
+  // Earlier releases accepted such a name.
+  VolumeRecord volume = state.get_volume("a");
+  volume.name = "b\u009b";
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  EXPECT_TRUE(commit_transaction(
+      plan_update(get_context(), {.name = volume.name, .request_id = "rename", .new_name = "c"})));
+}
+
 TEST_F(VolumeUpdateTest, DelayedRetryDoesNotUndoALaterUpdate) {
   create_small_volume("a");
   update_volume({.weight = 2, .request_id = "first"});

@@ -124,37 +124,67 @@ void Database::execute_write(const Planner& plan, const Reader& read) {
   run_plan(plan, read, now + kRequestTimeout);
 }
 
-void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadline) {
+void Database::run_plan(const Planner& plan, const Reader& read, TimePoint deadline,
+                        bool has_claim) {
+  std::optional<AdmissionQueue::Permit> permit;
   while (true) {
     std::shared_lock lock(mutex_);
     const Context context = get_context();
     const Transaction transaction = plan ? plan(context) : Transaction{};
     if (transaction.empty()) return read ? read(context) : void();
+    const Revision admission_revision = state_.get_key_revision(kAdmissionKey);
     lock.unlock();
 
     check_deadline(deadline);
-    if (!commit_transaction(transaction)) synchronize_cache();
+    if (!has_claim && !permit && writes_admission(transaction)) {
+      permit = admission_queue_.acquire_permit(transaction);
+      check_deadline(deadline);
+      lock.lock();
+      wait_for_claim_end(lock);
+      if (state_.get_key_revision(kAdmissionKey) != admission_revision) continue;
+      lock.unlock();
+    }
+    if (commit_transaction(transaction)) {
+      permit.reset();
+    } else {
+      synchronize_cache();
+      if (!permit) continue;
+      lock.lock();
+      wait_for_claim_end(lock);
+    }
   }
 }
 
-void Database::execute_booking(const Planner& plan, const std::function<void()>& extend_plan) {
-  const TimePoint deadline = BootClock::now() + kRequestTimeout;
+bool Database::wait_for_claim_end(std::shared_lock<StateMutex>& lock) {
+  const std::optional<std::uint64_t> claim_id = state_.get_admission().claim_id;
+  return !claim_id ||
+         state_changed_.wait_for(lock, follower_.get_stop_token(), kAdmissionClaimTimeout,
+                                 [&] { return state_.get_admission().claim_id != claim_id; });
+}
+
+std::uint64_t Database::claim_admission(const std::function<void()>& extend_plan,
+                                        TimePoint deadline) {
   const std::uint64_t claim_id = generate_secure_random();
   while (true) {
     const Write claim = wait_for_admission(claim_id, deadline);
     // The claim's commit brings the cache up to date only for the requests that precede it.
     extend_plan();
-    if (commit_transaction({claim})) break;
+    if (commit_transaction({claim})) return claim_id;
     check_deadline(deadline);
     synchronize_cache();
   }
+}
+
+void Database::execute_booking(const Planner& plan, const std::function<void()>& extend_plan) {
+  const TimePoint deadline = BootClock::now() + kRequestTimeout;
+  const std::uint64_t claim_id = claim_admission(extend_plan, deadline);
   const auto plan_and_release = [&](const Context& context) {
     Transaction transaction = plan(context);
     if (transaction.empty() && context.state.get_admission().claim_id == claim_id)
       transaction.push_back(context.state.make_admission_write());
     return transaction;
   };
-  run_plan(plan_and_release, {}, deadline);
+  run_plan(plan_and_release, {}, deadline, /*has_claim=*/true);
 }
 
 Write Database::wait_for_admission(std::uint64_t claim_id, TimePoint deadline) {
@@ -162,11 +192,9 @@ Write Database::wait_for_admission(std::uint64_t claim_id, TimePoint deadline) {
   std::shared_lock lock(mutex_);
   // The timeout applies to each claim, or a controller that has missed its turn would void the
   // next.
-  while (const std::optional<std::uint64_t> other_id = state_.get_admission().claim_id) {
+  while (state_.get_admission().claim_id) {
     check_deadline(deadline);
-    if (!state_changed_.wait_for(lock, follower_.get_stop_token(), kAdmissionClaimTimeout,
-                                 [&] { return state_.get_admission().claim_id != other_id; }))
-      break;
+    if (!wait_for_claim_end(lock)) break;
   }
   AdmissionRecord admission = state_.get_admission();
   admission.claim_id = claim_id;
@@ -191,9 +219,16 @@ void Database::read_cached_state(const std::function<void(const ClusterState&)>&
   read(state_);
 }
 
-bool Database::try_commit_plan(const Planner& plan) {
+bool Database::try_commit_plan(const Planner& plan, bool claims_admission) {
+  std::optional<std::uint64_t> claim_id;
+  if (claims_admission) claim_id = claim_admission([] {}, BootClock::now() + kRequestTimeout);
   Transaction transaction;
-  execute_request({}, [&](const Context& context) { transaction = plan(context); });
+  execute_request({}, [&](const Context& context) {
+    transaction = plan(context);
+    if (claim_id && context.state.get_admission().claim_id == claim_id &&
+        !writes_admission(transaction))
+      transaction.push_back(context.state.make_admission_write());
+  });
   return !transaction.empty() && commit_transaction(transaction);
 }
 

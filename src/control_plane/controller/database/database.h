@@ -8,6 +8,7 @@
 #include "control_plane/controller/backup/continuous_backup.h"
 #include "control_plane/controller/backup/effect_log.h"
 #include "control_plane/controller/controller_daemon.h"
+#include "control_plane/controller/database/admission_queue.h"
 #include "control_plane/controller/database/batcher.h"
 #include "control_plane/controller/database/cluster_keys_file.h"
 #include "control_plane/controller/database/controller_table.h"
@@ -64,7 +65,8 @@ class Database {
   void read_cached_state(const std::function<void(const ClusterState&)>& read);
 
   // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
-  bool try_commit_plan(const Planner& plan);
+  // With `claims_admission`, other writers of the admission record wait for it.
+  bool try_commit_plan(const Planner& plan, bool claims_admission = false);
 
   // An absent `value` removes the controller.
   void write_heartbeat(const std::string& controller_name, std::optional<std::string> value);
@@ -89,7 +91,12 @@ class Database {
   };
 
   // Requires a cache that includes every transaction from before the request.
-  void run_plan(const Planner& plan, const Reader& read, TimePoint deadline);
+  void run_plan(const Planner& plan, const Reader& read, TimePoint deadline,
+                bool has_claim = false);
+  // Returns the claim_id, once the cache has the claim.
+  std::uint64_t claim_admission(const std::function<void()>& extend_plan, TimePoint deadline);
+  // Waits for the current claim of admission, if any. Returns false if that has timed out.
+  bool wait_for_claim_end(std::shared_lock<StateMutex>& lock);
   // Returns the write that claims admission, once the previous claim has ended or timed out.
   Write wait_for_admission(std::uint64_t claim_id, TimePoint deadline);
   // Returns once the cache includes every transaction that was committed before the call.
@@ -131,6 +138,8 @@ class Database {
   // Heartbeats have their own batcher, because a node counts as down if its heartbeats wait behind
   // the reports of a failure.
   Batcher<std::vector<EtcdWrite>, bool> node_commits_;
+
+  AdmissionQueue admission_queue_;
 
   const TimePoint start_time_ = BootClock::now();
   StateMutex mutex_;

@@ -30,7 +30,8 @@ KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeove
                  has_attachment_ended, standby, former_holder);
 KEEL_JSON_FIELDS(controller::AttachmentIo, attach_epoch, totals);
 KEEL_JSON_FIELDS(controller::IoAccount, totals, attachments, dropped_epoch);
-KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals);
+KEEL_JSON_FIELDS(controller::DeletedAccount, volume_id, attachments, dropped_epoch);
+KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals, accounts);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,

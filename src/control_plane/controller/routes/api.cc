@@ -105,7 +105,7 @@ std::string Api::update_volume(const ApiRequest& request) {
   return execute_request(
       request,
       [&](const Context& context) {
-        update.volume_id = select_volume(context, update.name, update.volume_id).volume_id;
+        update.volume_id = select_updated_volume(context, update).volume_id;
         request.audit_object = api::format_volume_id(*update.volume_id);
         return plan_update(context, update);
       },

@@ -51,7 +51,7 @@ std::optional<VolumeRecord> relocate_to_host(const Context& context, VolumeRecor
 
 Transaction plan_assignment(const Context& context, const api::AssignmentRequest& request,
                             bool is_assigned) {
-  api::validate_name("host_name", request.host_name);
+  (is_assigned ? api::validate_new_name : api::validate_name)("host_name", request.host_name);
   api::validate_name("request_id", request.request_id.value_or(""));
   VolumeRecord volume = select_volume(context, "", request.volume_id);
   if (std::ranges::count(volume.update_request_ids, *request.request_id) > 0) return {};

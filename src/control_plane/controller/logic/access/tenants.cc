@@ -27,7 +27,7 @@ Transaction apply_request(const ClusterState& state, const api::TenantRequest& r
 
 Transaction plan_tenant_creation(const Context& context, const api::TenantRequest& request) {
   const ClusterState& state = context.state;
-  api::validate_name("tenant name", request.name);
+  api::validate_new_name("tenant name", request.name);
   if (state.get_tenants().contains(request.name)) {
     if (absl::c_linear_search(state.get_tenant(request.name).request_ids, request.request_id))
       return {};

@@ -47,6 +47,7 @@ Transaction plan_token_creation(const Context& context, const ConfiguredTokens& 
                                 const api::TokenInfo& token) {
   const ClusterState& state = context.state;
   api::validate_token(token);
+  api::validate_new_name("token name", token.name);
   const api::TokenInfo* existing = find_token(state, configured, token.sha256);
   if (existing != nullptr && *existing == token) return {};
   if (existing != nullptr || is_revoked(state, token.sha256)) {

@@ -62,7 +62,7 @@ void hand_over(VolumeRecord& volume, const std::string& holder, bool is_source) 
 
 std::optional<VolumeRecord> plan_suspension(VolumeRecord volume, const wire::LeaseReport& report,
                                             const wire::Suspension& suspension) {
-  api::validate_name("holder", suspension.holder);
+  api::validate_new_name("holder", suspension.holder);
   LeaseRecord& lease = volume.lease;
   if (lease.standby && lease.standby->attach_epoch == report.attach_epoch) {
     // The requests of a delayed report may have been served since.

@@ -204,7 +204,7 @@ bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
 }  // namespace
 
 Transaction plan_attach(const Context& context, const api::AttachRequest& request) {
-  api::validate_name("holder", request.holder);
+  api::validate_new_name("holder", request.holder);
   api::check_protocol_version(request.holder, request.protocol_version.value());
   api::validate_name("request_id", request.request_id.value_or(""));
   if (request.expected_lease_epoch) check_volume_history(context.state);
@@ -381,6 +381,8 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
   if (find_held_volume(context, report) != nullptr) {
     if (volume.is_reader) return state.make_deletion(volume);
     apply_report(state, report, volume, transaction);
+    // Without its final report, the holder may have failed over unnoticed.
+    for (StripeRecord& stripe : volume.stripes) stripe.is_clean &= !report.stripes.empty();
     volume.lease.holder_kind == HolderKind::kRepair ? end_lease(volume, report.is_releasable)
                                                     : end_attachment(volume, report.is_releasable);
   } else if (is_active_attachment(volume.lease, report.attach_epoch)) {

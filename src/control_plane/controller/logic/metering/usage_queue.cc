@@ -20,6 +20,22 @@ bool apply_change(const UsageChange& change, VolumeRecord& volume) {
   return has_changed;
 }
 
+// Returns the write that adds the I/O of a deleted volume to its tenant's, if any is missing.
+std::optional<Write> plan_deleted_io(const ClusterState& state, const UsageChange& change) {
+  for (auto& [key, record] : state.list_deleted_io(change.tenant)) {
+    const auto account =
+        std::ranges::find(record.accounts, change.volume_id, &DeletedAccount::volume_id);
+    if (account == record.accounts.end()) continue;
+    VolumeRecord volume{.lease = {.epoch = kLeaseEpochMax, .has_attachment_ended = true},
+                        .io = {record.totals, account->attachments, account->dropped_epoch}};
+    if (!apply_change(change, volume)) break;
+    record.totals = volume.io.totals;
+    *account = {change.volume_id, volume.io.attachments, volume.io.dropped_epoch};
+    return state.make_write(key, std::move(record));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool UsageQueue::add_report(const Context& context, const wire::LeaseReport& report) {
@@ -31,8 +47,9 @@ bool UsageQueue::add_report(const Context& context, const wire::LeaseReport& rep
     return false;
   if (get_unrecorded_io(*volume, *reported) == IoTotals{}) return true;
   const std::scoped_lock lock(mutex_);
-  get_or_add_change(report.volume_id, context.now).io_totals[reported->attach_epoch] =
-      reported->totals;
+  UsageChange& change = get_or_add_change(report.volume_id, context.now);
+  change.io_totals[reported->attach_epoch] = reported->totals;
+  change.tenant = volume->tenant;
   return false;
 }
 
@@ -77,9 +94,13 @@ Transaction plan_usage_changes(const Context& context, std::span<const UsageChan
   Transaction transaction;
   for (const UsageChange& change : changes) {
     const VolumeRecord* current = context.state.find_volume(change.volume_id);
-    if (current == nullptr) continue;
-    if (VolumeRecord volume = *current; apply_change(change, volume))
+    if (current == nullptr) {
+      std::optional<Write> write = plan_deleted_io(context.state, change);
+      if (write && std::ranges::count(transaction, write->key, &Write::key) == 0)
+        transaction.push_back(std::move(*write));
+    } else if (VolumeRecord volume = *current; apply_change(change, volume)) {
       transaction.push_back(context.state.make_write(std::move(volume)));
+    }
   }
   return transaction;
 }

@@ -17,6 +17,7 @@ struct UsageChange {
   VolumeId volume_id{};
   std::map<LeaseEpoch, IoTotals> io_totals;  // By attach_epoch.
   std::map<MemberId, std::uint64_t> allocated_bytes;
+  std::string tenant{};  // It is set with io_totals.
 };
 
 // Merges the reports about each volume until one write records them, so the rate of writes does not

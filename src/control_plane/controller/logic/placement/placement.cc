@@ -292,7 +292,8 @@ std::optional<StoreId> Placer::start_move(const StripeRecord& stripe, std::uint3
 
 std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
                                                  std::size_t stripe_index, std::uint32_t slot,
-                                                 bool is_urgent) {
+                                                 bool is_urgent,
+                                                 const std::set<StoreId>& excluded_store_ids) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
   if (!can_send_copy(stripe, slot)) return std::nullopt;
   const Search search = start_search(volume, stripe, slot);
@@ -315,6 +316,7 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   };
   const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
   const auto has_capacity = [&](const Target& option) {
+    if (excluded_store_ids.contains(option.store->get_id())) return false;
     return may_overbook ? has_space(option) : is_admitted(option);
   };
   const auto is_ready = [&](const Target& option) {

@@ -52,7 +52,8 @@ class Placer {
   // Returns a store for a member that replaces the one in `slot`, or nothing if none has the
   // capacity now. An urgent replacement restores redundancy, and exceeds a store's IOPS if it must.
   std::optional<StoreId> place_replacement(const VolumeRecord& volume, std::size_t stripe_index,
-                                           std::uint32_t slot, bool is_urgent);
+                                           std::uint32_t slot, bool is_urgent,
+                                           const std::set<StoreId>& excluded_store_ids = {});
 
   // Gives the member in `slot` the best destination that admits it and that `is_eligible` accepts,
   // and returns it, or null. Later choices see the member only there.

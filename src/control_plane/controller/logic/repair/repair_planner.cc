@@ -66,7 +66,9 @@ std::optional<VolumeRecord> plan_return_to_source(const Context& context,
 RepairPlan RepairPlanner::plan_repairs(const Context& context) {
   const ClusterState& state = context.state;
   if (state.is_restoring()) return {plan_restore_step(context)};
-  const std::set<VolumeId> volume_ids = select_volumes(context);
+  if (!std::exchange(has_conflict_, false)) expected_revisions_.clear();
+  stalls_.observe_stores(context);
+  const std::vector<VolumeId> volume_ids = select_volumes(context);
   std::size_t lease_count = std::ranges::count_if(
       state.get_repair_volume_ids(),
       [&](VolumeId volume_id) { return is_own_lease(state.find_volume(volume_id)->lease); });
@@ -77,6 +79,7 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     Progress& progress =
         progress_.insert_or_assign(volume_id, update_progress(context, volume)).first->second;
+    stalls_.observe_volume(context, volume, progress.observation.has_work);
     std::optional<VolumeRecord> changed;
     if (is_own_lease(volume.lease)) {
       changed = plan_own_lease(context, volume, progress);
@@ -84,7 +87,10 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
     } else if (lease_count < context.policy.repair_lease_count_max || volume.is_snapshot_pending) {
       changed = plan_takeover(context, volume, progress);
       lease_count += changed && is_own_lease(changed->lease);
+    } else if (progress.observation.has_work && volume.lease.holder_kind != HolderKind::kClient) {
+      stalls_.record_lease_wait(context, volume_id);
     }
+    if (is_contended(state, volume)) continue;
     if (!changed)
       changed = plan_return_to_source(context, volume, context.get_observed_time(progress.since));
     if (volume.is_snapshot_pending &&
@@ -100,10 +106,13 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
   if (!deletion.empty()) plan.transaction = std::move(deletion);
   if (plan.transaction.empty()) plan_candidates(context, plan.transaction);
   if (plan.transaction.empty()) plan.transaction = rebalancer_.plan_moves(context);
+  expected_revisions_.clear();
+  for (const Write& write : plan.transaction)
+    expected_revisions_[write.key] = write.expected_revision;
   return plan;
 }
 
-std::set<VolumeId> RepairPlanner::select_volumes(const Context& context) {
+std::vector<VolumeId> RepairPlanner::select_volumes(const Context& context) {
   const ClusterState& state = context.state;
   // A pass that fits one plan always starts again at the lowest identifier. That finishes one
   // volume before it starts the next, so that each needs a repair lease only once.
@@ -115,15 +124,38 @@ std::set<VolumeId> RepairPlanner::select_volumes(const Context& context) {
     pass_volume_count_ = unvisited_volume_ids_.size();
     std::erase_if(progress_,
                   [&](const auto& entry) { return !unvisited_volume_ids_.contains(entry.first); });
+    stalls_.erase_volumes_except(unvisited_volume_ids_);
   }
   std::set<VolumeId> volume_ids = state.get_repair_volume_ids();
   volume_ids.merge(std::set{state.get_snapshotting_volume_ids()});
   std::copy_n(unvisited_volume_ids_.begin(),
               std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax),
               std::inserter(volume_ids, volume_ids.end()));
-  std::erase_if(volume_ids,
+  std::vector<VolumeId> sorted_ids(volume_ids.begin(), volume_ids.end());
+  std::erase_if(sorted_ids,
                 [&](VolumeId volume_id) { return state.find_volume(volume_id) == nullptr; });
-  return volume_ids;
+  sort_by_priority(context, sorted_ids);
+  return sorted_ids;
+}
+
+void RepairPlanner::sort_by_priority(const Context& context,
+                                     std::vector<VolumeId>& volume_ids) const {
+  std::vector<std::tuple<TimePoint, bool, VolumeId>> ranks;
+  for (const VolumeId volume_id : volume_ids) {
+    const VolumeRecord* volume = context.state.find_volume(volume_id);
+    ranks.emplace_back(stalls_.get_stall_time(volume_id),
+                       volume == nullptr || !has_lost_member(context, *volume), volume_id);
+  }
+  std::ranges::sort(ranks);
+  std::ranges::transform(ranks, volume_ids.begin(),
+                         [](const auto& rank) { return std::get<2>(rank); });
+}
+
+bool RepairPlanner::is_contended(const ClusterState& state, const VolumeRecord& volume) const {
+  if (expected_revisions_.empty()) return false;
+  const auto entry = expected_revisions_.find(get_record_key(volume));
+  return entry != expected_revisions_.end() &&
+         state.get_key_revision(entry->first) != entry->second;
 }
 
 bool RepairPlanner::is_own_lease(const LeaseRecord& lease) const {
@@ -162,6 +194,11 @@ std::optional<VolumeRecord> RepairPlanner::plan_own_lease(const Context& context
   const bool is_due = elapsed >= kIdleLeaseTimeout ||
                       (progress.snapshot_epoch == volume.lease.epoch && !volume.lease.is_takeover);
   progress.is_stopped |= !progress.observation.has_work && is_due;
+  if (!volume.is_snapshot_pending && stalls_.is_lease_stalled(volume.volume_id) &&
+      !std::exchange(progress.is_stopped, true)) {
+    progress.since = context.now;
+    return std::nullopt;
+  }
   if (!progress.is_stopped || elapsed < kReleaseTimeout) return std::nullopt;
   VolumeRecord changed = volume;
   end_lease(changed, false);
@@ -203,13 +240,21 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
 void RepairPlanner::plan_candidates(const Context& context, Transaction& transaction) {
   if (unvisited_volume_ids_.empty()) return;
   Placer placer(context);
-  for (std::size_t count = std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax);
-       count > 0 && transaction.size() < kTransactionVolumeCountMax; --count) {
-    const VolumeRecord* volume = context.state.find_volume(
-        unvisited_volume_ids_.extract(unvisited_volume_ids_.begin()).value());
-    if (volume == nullptr) continue;
-    if (auto changed = update_candidates(context, *volume, placer))
+  std::vector<VolumeId> volume_ids(std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax));
+  std::copy_n(unvisited_volume_ids_.begin(), volume_ids.size(), volume_ids.begin());
+  sort_by_priority(context, volume_ids);
+  for (const VolumeId volume_id : volume_ids) {
+    if (transaction.size() == kTransactionVolumeCountMax) break;
+    unvisited_volume_ids_.erase(volume_id);
+    const VolumeRecord* volume = context.state.find_volume(volume_id);
+    if (volume == nullptr || is_contended(context.state, *volume)) continue;
+    std::optional<VolumeRecord> changed =
+        update_candidates(context, *volume, placer, stalls_.get_candidate_stalls(volume_id));
+    if (changed) {
       transaction.push_back(context.state.make_write(std::move(*changed)));
+    } else if (awaits_candidate(context, *volume)) {
+      stalls_.record_candidate_wait(context, volume_id);
+    }
   }
   if (!transaction.empty()) transaction.push_back(context.state.make_admission_write());
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control_plane/controller/logic/placement/rebalancer.h"
+#include "control_plane/controller/logic/repair/stall_tracker.h"
 #include "control_plane/controller/logic/state/context.h"
 
 namespace keel::controller {
@@ -27,6 +28,9 @@ class RepairPlanner {
 
   // Call it a few times a second, with a state that is up to date.
   RepairPlan plan_repairs(const Context& context);
+  // Records that the last plan's transaction has failed. The next plan leaves out the volumes that
+  // others have changed, so that one which changes constantly does not fail every transaction.
+  void record_conflict() { has_conflict_ = true; }
 
  private:
   // What the planner has seen of one volume's lease, and since when.
@@ -52,7 +56,10 @@ class RepairPlanner {
 
   // Returns the volumes that are held for repair or have a pending snapshot, and the next ones of
   // the pass.
-  std::set<VolumeId> select_volumes(const Context& context);
+  std::vector<VolumeId> select_volumes(const Context& context);
+  // Puts the volumes that have never stalled first, and among them those with a lost member.
+  void sort_by_priority(const Context& context, std::vector<VolumeId>& volume_ids) const;
+  bool is_contended(const ClusterState& state, const VolumeRecord& volume) const;
   bool is_own_lease(const LeaseRecord& lease) const;
   Progress update_progress(const Context& context, const VolumeRecord& volume) const;
   // Each returns the changed volume, if any.
@@ -67,6 +74,9 @@ class RepairPlanner {
   // A pass over the volumes that may need work takes several plans after a large failure.
   std::set<VolumeId> unvisited_volume_ids_;
   std::size_t pass_volume_count_ = 0;
+  StallTracker stalls_;
+  std::map<std::string, Revision> expected_revisions_;  // Of the last transaction, by key.
+  bool has_conflict_ = false;
   Rebalancer rebalancer_;
 };
 

@@ -55,7 +55,8 @@ bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
 }
 
 // Returns the slot of the member that most urgently needs a replacement, and can have one.
-std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRecord& stripe) {
+std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRecord& stripe,
+                                         Urgency urgency_max = Urgency::kLoss) {
   std::optional<std::uint32_t> best_slot;
   Urgency best_urgency = Urgency::kNone;
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
@@ -65,7 +66,7 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
         find_conflicting_member(context.state, stripe, slot) != nullptr) {
       continue;
     }
-    if (urgency > best_urgency && can_replace(context, stripe, slot)) {
+    if (urgency > best_urgency && urgency <= urgency_max && can_replace(context, stripe, slot)) {
       best_slot = slot;
       best_urgency = urgency;
     }
@@ -74,7 +75,8 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
 }
 
 // A candidate keeps its progress through a short outage of any store.
-bool is_candidate_obsolete(const Context& context, const StripeRecord& stripe) {
+bool is_candidate_obsolete(const Context& context, const VolumeRecord& volume,
+                           const StripeRecord& stripe) {
   const auto& [member, replaced_slot] = *stripe.candidate;
   if (member.is_lost || is_unsuitable(context, context.state.get_store(member.store_id)))
     return true;
@@ -83,7 +85,9 @@ bool is_candidate_obsolete(const Context& context, const StripeRecord& stripe) {
   // After a controller's restart, a silent node's replacement_timeout starts again.
   if (urgency == Urgency::kNone) return context.is_reachable(replaced);
   const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
-  return slot && get_member_urgency(context, stripe.members[*slot]) > urgency;
+  // The move of a pending increase keeps its booking, which may leave a drain no target.
+  const Urgency priority = volume.interim_allocation ? std::max(urgency, Urgency::kDrain) : urgency;
+  return slot && get_member_urgency(context, stripe.members[*slot]) > priority;
 }
 
 void add_candidate(const Context& context, StripeRecord& stripe, std::uint32_t slot,
@@ -109,23 +113,32 @@ std::optional<StripeRecord> cancel_other_moves(StripeRecord stripe, std::uint32_
 
 // Returns the changed stripe, if it can start a replacement or must give up a move.
 std::optional<StripeRecord> start_replacement(const Context& context, const VolumeRecord& volume,
-                                              std::size_t stripe_index, Placer& placer) {
+                                              std::size_t stripe_index, Placer& placer,
+                                              const std::set<StoreId>& avoided_store_ids,
+                                              Urgency urgency_max = Urgency::kLoss) {
   StripeRecord stripe = volume.stripes[stripe_index];
-  const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
+  const std::optional<std::uint32_t> slot = choose_slot(context, stripe, urgency_max);
   if (!slot) return std::nullopt;
   Member& member = stripe.members[*slot];
   const Urgency urgency = get_member_urgency(context, member);
   std::optional<StoreId> store_id;
-  if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, *slot)) {
+  if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, *slot) &&
+      !avoided_store_ids.contains(*member.destination)) {
     store_id = placer.start_move(stripe, *slot);
   } else if (urgency == Urgency::kMove && !volume.interim_allocation) {
     member.destination.reset();
     return stripe;
   } else {
-    store_id = placer.place_replacement(volume, stripe_index, *slot, urgency == Urgency::kLoss);
+    const bool is_urgent = urgency == Urgency::kLoss;
+    store_id = placer.place_replacement(volume, stripe_index, *slot, is_urgent, avoided_store_ids);
+    if (!store_id && !avoided_store_ids.empty())
+      store_id = placer.place_replacement(volume, stripe_index, *slot, is_urgent);
   }
-  if (!store_id && urgency == Urgency::kDrain && !volume.interim_allocation)
-    return cancel_other_moves(std::move(stripe), *slot);
+  if (!store_id && urgency == Urgency::kDrain) {
+    if (!volume.interim_allocation) return cancel_other_moves(std::move(stripe), *slot);
+    return start_replacement(context, volume, stripe_index, placer, avoided_store_ids,
+                             Urgency::kMove);
+  }
   if (!store_id) return std::nullopt;
   if (member.destination) member.destination = store_id;
   add_candidate(context, stripe, *slot, *store_id);
@@ -168,8 +181,16 @@ Urgency get_member_urgency(const Context& context, const Member& member) {
                   member.destination ? Urgency::kMove : Urgency::kNone);
 }
 
+bool has_lost_member(const Context& context, const VolumeRecord& volume) {
+  return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
+    return absl::c_any_of(stripe.members, [&](const Member& member) {
+      return get_member_urgency(context, member) == Urgency::kLoss;
+    });
+  });
+}
+
 std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
-                                              Placer& placer) {
+                                              Placer& placer, const CandidateStalls& stalls) {
   std::optional<VolumeRecord> changed;
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
     const StripeRecord& stripe = volume.stripes[index];
@@ -177,8 +198,10 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
     if (volume.is_reader) {
       changed_stripe = follow_parent(context, volume, index);
     } else if (!stripe.candidate) {
-      changed_stripe = start_replacement(context, changed ? *changed : volume, index, placer);
-    } else if (is_candidate_obsolete(context, stripe)) {
+      changed_stripe = start_replacement(context, changed ? *changed : volume, index, placer,
+                                         stalls.avoided_store_ids);
+    } else if (is_candidate_obsolete(context, volume, stripe) ||
+               stalls.member_ids.contains(stripe.candidate->member.member_id)) {
       cancel_candidate(changed_stripe.emplace(stripe));
     }
     if (!changed_stripe) changed_stripe = abandon_awaited_member(context, stripe);
@@ -191,6 +214,17 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
     changed->stripes[index] = *changed_stripe;
   }
   return changed;
+}
+
+bool awaits_candidate(const Context& context, const VolumeRecord& volume) {
+  return !volume.is_reader && absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
+    return !stripe.candidate && choose_slot(context, stripe);
+  });
+}
+
+bool can_fill_candidate(const Context& context, const StripeRecord& stripe) {
+  return context.is_reachable(stripe.candidate->member) &&
+         can_replace(context, stripe, stripe.candidate->replaced_slot);
 }
 
 void cancel_moves(const Context& context, VolumeRecord& volume) {
@@ -212,10 +246,7 @@ bool has_repair_work(const Context& context, const VolumeRecord& volume) {
   };
   if (volume.lease.needs_fencing() && absl::c_all_of(volume.stripes, has_quorum)) return true;
   return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
-    if (const auto& candidate = stripe.candidate) {
-      return context.is_reachable(candidate->member) &&
-             can_replace(context, stripe, candidate->replaced_slot);
-    }
+    if (stripe.candidate) return can_fill_candidate(context, stripe);
     return (!stripe.is_clean || needs_inspection(context.state, stripe)) &&
            !find_avoided_slot(context.state, stripe) &&
            absl::c_all_of(stripe.members,

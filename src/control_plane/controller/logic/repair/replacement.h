@@ -18,10 +18,23 @@ enum class Urgency : std::uint8_t {
 Urgency get_urgency(const Context& context, const StoreEntry& store);
 Urgency get_member_urgency(const Context& context, const Member& member);
 
+bool has_lost_member(const Context& context, const VolumeRecord& volume);
+
+// What StallTracker knows about the candidates of one volume.
+struct CandidateStalls {
+  std::set<MemberId> member_ids;  // These candidates are obsolete.
+  // These stores have had such a candidate, and get another only if no other store can.
+  std::set<StoreId> avoided_store_ids;
+};
+
 // Returns the volume with obsolete candidates cancelled and with a candidate for each stripe that
 // needs one and can have one now, or nothing if that changes no stripe.
 std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
-                                              Placer& placer);
+                                              Placer& placer, const CandidateStalls& stalls);
+// Returns whether a stripe without a candidate could use one now.
+bool awaits_candidate(const Context& context, const VolumeRecord& volume);
+// Returns whether all stores that the copy to the stripe's candidate needs are up.
+bool can_fill_candidate(const Context& context, const StripeRecord& stripe);
 
 // Removes the volume's destinations, and the candidates that only serve them.
 void cancel_moves(const Context& context, VolumeRecord& volume);

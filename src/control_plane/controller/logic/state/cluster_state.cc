@@ -15,10 +15,11 @@ namespace keel::controller {
 namespace {
 
 // Several keys keep concurrent deletions from conflicting. Each remembers the latest few.
-std::string get_deletions_key(const std::string& request_id) {
+std::string get_deletions_key(DeletionKind kind, const std::string& request_id) {
   constexpr std::uint32_t kKeyCount = 512;
   return fmt::format("{}{}", kDeletionsKeyPrefix,
-                     compute_checksum(std::as_bytes(std::span{request_id})) % kKeyCount);
+                     to_integer(kind) * kKeyCount +
+                         compute_checksum(std::as_bytes(std::span{request_id})) % kKeyCount);
 }
 
 std::string get_deleted_io_prefix(std::string_view tenant) {
@@ -155,15 +156,24 @@ Transaction ClusterState::make_deletion(const VolumeRecord& volume) const {
   Transaction transaction =
       volume.is_predecessor()
           ? Transaction{make_write(get_record_key(volume), std::monostate{})}
-          : make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
-  if (volume.io.totals == IoTotals{}) return transaction;
+          : make_deletion(volume.is_reader ? DeletionKind::kSnapshot : DeletionKind::kVolume,
+                          get_record_key(volume), volume.tenant, volume.create_request_id);
+  if (auto write = make_deleted_io_write(volume)) transaction.push_back(std::move(*write));
+  return transaction;
+}
+
+std::optional<Write> ClusterState::make_deleted_io_write(const VolumeRecord& volume) const {
+  if (volume.io.totals == IoTotals{} && volume.lease.attach_epoch == LeaseEpoch{})
+    return std::nullopt;
   constexpr std::uint64_t kKeyCount = 32;
+  constexpr std::size_t kAccountCountMax = 16;
   const std::string key = get_deleted_io_prefix(volume.tenant) +
                           std::to_string(to_integer(volume.volume_id) % kKeyCount);
   DeletedIoRecord record = get_or_empty(deleted_io_, key);
   record.totals += volume.io.totals;
-  transaction.push_back(make_write(key, record));
-  return transaction;
+  if (record.accounts.size() >= kAccountCountMax) record.accounts.erase(record.accounts.begin());
+  record.accounts.push_back({volume.volume_id, volume.io.attachments, volume.io.dropped_epoch});
+  return make_write(key, std::move(record));
 }
 
 std::map<std::string, DeletedIoRecord> ClusterState::list_deleted_io(
@@ -172,20 +182,25 @@ std::map<std::string, DeletedIoRecord> ClusterState::list_deleted_io(
   return {deleted_io_.lower_bound(prefix), deleted_io_.lower_bound(prefix + '\x7f')};
 }
 
-Transaction ClusterState::make_deletion(std::string_view record_key, std::string_view tenant,
+Transaction ClusterState::make_deletion(DeletionKind kind, std::string_view record_key,
+                                        std::string_view tenant,
                                         std::string_view create_request_id) const {
   const std::string qualified_id = qualify_name(tenant, create_request_id);
-  const std::string key = get_deletions_key(qualified_id);
+  const std::string key = get_deletions_key(kind, qualified_id);
   DeletionsRecord deletions = deletions_.contains(key) ? deletions_.at(key) : DeletionsRecord{};
+  std::erase(deletions.create_request_ids, qualified_id);
   append_request_id(deletions.create_request_ids, qualified_id);
   return {make_write(record_key, std::monostate{}), make_write(key, std::move(deletions))};
 }
 
 bool ClusterState::is_deleted_creation(std::string_view tenant, std::string_view request_id) const {
   const std::string qualified_id = qualify_name(tenant, request_id);
-  const auto entry = deletions_.find(get_deletions_key(qualified_id));
-  return entry != deletions_.end() &&
-         std::ranges::count(entry->second.create_request_ids, qualified_id) > 0;
+  using enum DeletionKind;
+  return std::ranges::any_of(std::array{kVolume, kRename, kSnapshot}, [&](DeletionKind kind) {
+    const DeletionsRecord& deletions =
+        get_or_empty(deletions_, get_deletions_key(kind, qualified_id));
+    return std::ranges::count(deletions.create_request_ids, qualified_id) > 0;
+  });
 }
 
 const VolumeRecord* ClusterState::find_volume(std::string_view name,

@@ -86,6 +86,9 @@ struct VolumeTotals {
   std::uint64_t reserved_iops = 0;
 };
 
+// Each kind has its own DeletionsRecords, so that frequent ones evict no deleted volume.
+enum class DeletionKind : std::uint8_t { kVolume, kRename, kSnapshot };
+
 // All records at exactly one revision, with indexes. A controller keeps one as its cache of etcd.
 // With can_commit and apply_writes, a test can use one as the database, and copies as stale caches.
 class ClusterState {
@@ -117,11 +120,13 @@ class ClusterState {
   Write make_admission_write() const {
     return make_write(kAdmissionKey, AdmissionRecord{admission_.recovery, /*claim_id=*/{}});
   }
+  // Keeps the I/O account of a record that is being deleted for its tenant, if it needs that.
+  std::optional<Write> make_deleted_io_write(const VolumeRecord& volume) const;
   // Deletes the volume, and keeps its I/O totals for its tenant.
   Transaction make_deletion(const VolumeRecord& volume) const;
-  Transaction make_deletion(std::string_view record_key, std::string_view tenant,
+  Transaction make_deletion(DeletionKind kind, std::string_view record_key, std::string_view tenant,
                             std::string_view create_request_id) const;
-  // Returns whether what this request created has been deleted recently.
+  // Returns whether what this request created has been deleted or renamed recently.
   bool is_deleted_creation(std::string_view tenant, std::string_view request_id) const;
 
   const VolumeMap& get_volumes() const { return volumes_; }

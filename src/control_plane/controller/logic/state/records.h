@@ -345,10 +345,18 @@ struct DeletionsRecord {
   std::vector<std::string> create_request_ids;
 };
 
+struct DeletedAccount {
+  VolumeId volume_id{};
+  std::vector<AttachmentIo> attachments;  // As in its IoAccount.
+  LeaseEpoch dropped_epoch{};
+};
+
 // A part of the I/O of a tenant's deleted volumes. Several parts keep concurrent deletions from
 // conflicting.
 struct DeletedIoRecord {
   IoTotals totals;
+  // What `totals` includes of the latest few, whose reports may still be in a UsageQueue.
+  std::vector<DeletedAccount> accounts{};
 };
 
 struct TenantRecord {

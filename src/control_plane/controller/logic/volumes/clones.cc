@@ -15,12 +15,9 @@ VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot
                       .tenant = parent.tenant,
                       .volume_id = context.generate_id<VolumeId>(),
                       .size_bytes = snapshot.size_bytes,
-                      .tier = parent.tier,
-                      .qos = parent.qos,
                       .create_request_id = request.request_id.value(),
-                      .overrides = parent.overrides,
                       .is_reader = true};
-  reader.overrides.reservation_iops = reader.qos.reservation_iops = 0;
+  inherit_rates(parent, reader);
   inherit_snapshot(context, snapshot, reader);
   return reader;
 }
@@ -75,6 +72,13 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
     stripe.is_clean = parent_stripe.is_clean && context.is_reachable(stripe.members[0]) &&
                       context.is_reachable(stripe.members[1]);
   }
+}
+
+void inherit_rates(const VolumeRecord& volume, VolumeRecord& reader) {
+  reader.tier = volume.tier;
+  reader.qos = volume.qos;
+  reader.overrides = volume.overrides;
+  reader.overrides.reservation_iops = reader.qos.reservation_iops = 0;
 }
 
 void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,

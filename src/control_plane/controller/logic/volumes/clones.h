@@ -16,6 +16,8 @@ void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot)
 
 // Gives `clone` the key, the stripes and the stores of the snapshot's volume.
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone);
+// Gives `reader` the tier, the caps and the weight of `volume`, and no reservation.
+void inherit_rates(const VolumeRecord& volume, VolumeRecord& reader);
 
 // Makes the transaction that creates `clone` fail if its snapshot is deleted or its parent moves,
 // and that of a reader also if the volume is renamed or unassigned.

@@ -92,6 +92,8 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
     check_name_unused(context, predecessor.name);
     predecessor.reissue_grants();
     transaction.push_back(state.make_write(std::move(predecessor)));
+  } else if (std::optional<Write> write = state.make_deleted_io_write(predecessor)) {
+    transaction.push_back(std::move(*write));
   }
   if (snapshot.volume_id != volume.volume_id) add_parent_condition(state, successor, transaction);
   transaction.push_back(state.make_write(std::move(successor)));

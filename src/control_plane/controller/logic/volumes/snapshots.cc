@@ -88,6 +88,7 @@ Transaction plan_snapshot_creation(const Context& context,
   const ClusterState& state = context.state;
   const SnapshotName name{request.volume_name, request.name};
   api::validate_snapshot_name(name);
+  api::validate_new_name("snapshot name", name.name);
   api::validate_name("request_id", request.request_id.value_or(""));
   const VolumeRecord& previous = context.get_volume(name.volume_name);
   if (is_created(context, to_string(name), *request.request_id)) return {};
@@ -126,8 +127,8 @@ Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
   check_no_reader(state, volume_id, {&snapshot_id, 1});
 
   VolumeRecord volume = *context.find_volume(volume_id);
-  Transaction transaction =
-      state.make_deletion(get_record_key(snapshot), volume.tenant, snapshot.create_request_id);
+  Transaction transaction = state.make_deletion(DeletionKind::kSnapshot, get_record_key(snapshot),
+                                                volume.tenant, snapshot.create_request_id);
   if (volume.is_pending(snapshot_id)) volume.is_snapshot_pending = false;
   std::erase(volume.snapshot_ids, snapshot_id);
   for (std::size_t index = 0; index < volume.stripes.size(); ++index)

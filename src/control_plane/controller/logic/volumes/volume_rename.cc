@@ -16,7 +16,7 @@ void check_name_unused(const Context& context, const std::string& name) {
 Transaction plan_rename(const Context& context, const VolumeRecord& volume,
                         const std::string& new_name) {
   const ClusterState& state = context.state;
-  api::validate_name("new_name", new_name);
+  api::validate_new_name("new_name", new_name);
   check_name_unused(context, new_name);
   for (const SnapshotRecord* snapshot : list_snapshot_records(state, volume))
     check_name_unused(context, to_string(api::SnapshotName{new_name, snapshot->name}));
@@ -26,8 +26,8 @@ Transaction plan_rename(const Context& context, const VolumeRecord& volume,
   VolumeRecord renamed = volume;
   renamed.name = new_name;
   // ClusterState needs the new key first, or it would take the rename for a deletion.
-  Transaction transaction =
-      state.make_deletion(get_record_key(volume), volume.tenant, volume.create_request_id);
+  Transaction transaction = state.make_deletion(DeletionKind::kRename, get_record_key(volume),
+                                                volume.tenant, volume.create_request_id);
   transaction.insert(transaction.begin(), state.make_write(std::move(renamed)));
   return transaction;
 }

@@ -80,14 +80,42 @@ void admit_increase(const Context& context, const VolumeRecord& previous, Volume
   Placer(context).refit_volume(previous, volume);
 }
 
+// A volume may have more attached snapshots than fit one transaction.
+Transaction plan_reader_updates(const ClusterState& state, const VolumeRecord& volume) {
+  Transaction transaction;
+  for (const VolumeRecord* owner : state.list_lineage(volume)) {
+    for (const VolumeId clone_id : state.get_clone_ids(owner->volume_id)) {
+      const VolumeRecord& current = *state.find_volume(clone_id);
+      if (!current.is_reader) continue;
+      VolumeRecord reader = current;
+      inherit_rates(volume, reader);
+      if (reader.qos == current.qos && reader.tier.name == current.tier.name) continue;
+      reader.reissue_grants();
+      transaction.push_back(state.make_write(std::move(reader)));
+      if (transaction.size() == kTransactionVolumeCountMax) return transaction;
+    }
+  }
+  return transaction;
+}
+
 }  // namespace
+
+const VolumeRecord& select_updated_volume(const Context& context,
+                                          const UpdateVolumeRequest& request) {
+  const VolumeRecord* renamed =
+      request.new_name && !request.volume_id ? context.find_volume(*request.new_name) : nullptr;
+  if (renamed != nullptr && absl::c_linear_search(renamed->update_request_ids, request.request_id))
+    return *renamed;
+  return select_volume(context, request.name, request.volume_id);
+}
 
 Transaction plan_update(const Context& context, const UpdateVolumeRequest& request) {
   const ClusterState& state = context.state;
   api::validate_name("request_id", request.request_id.value_or(""));
-  const VolumeRecord& previous = select_volume(context, request.name, request.volume_id);
+  const VolumeRecord& previous = select_updated_volume(context, request);
   check_writable(previous);
-  if (absl::c_linear_search(previous.update_request_ids, *request.request_id)) return {};
+  if (absl::c_linear_search(previous.update_request_ids, *request.request_id))
+    return plan_reader_updates(state, previous);
 
   VolumeRecord volume = previous;
   append_request_id(volume.update_request_ids, *request.request_id);

@@ -47,7 +47,7 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
                                     request.limit_bytes_per_second, request.weight}};
   if (volume.overrides != api::RateOverrides{}) check_override_permission(context);
   if (request.host_name) {
-    api::validate_name("host_name", *request.host_name);
+    api::validate_new_name("host_name", *request.host_name);
     volume.host_names = {*request.host_name};
   }
   volume.tier = get_tier(context.policy, request.tier.value_or(context.policy.default_tier));
@@ -87,12 +87,27 @@ VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest reques
   return clone;
 }
 
+const VolumeRecord* find_renamed_volume(const Context& context,
+                                        std::string_view create_request_id) {
+  const ClusterState::VolumeMap& volumes = context.state.get_volumes();
+  for (auto entry = volumes.lower_bound(qualify_name(context.tenant, ""));
+       entry != volumes.end() && entry->second->tenant == context.tenant; ++entry) {
+    const VolumeRecord& volume = *entry->second;
+    if (volume.create_request_id == create_request_id && !volume.is_predecessor() &&
+        !volume.is_reader)
+      return &volume;
+  }
+  return nullptr;
+}
+
 // Returns the volume that an earlier attempt of the request has created, or null.
 const VolumeRecord* find_created_volume(const Context& context,
                                         const api::CreateVolumeRequest& request) {
-  api::validate_name("volume name", request.name);
+  api::validate_new_name("volume name", request.name);
   api::validate_name("request_id", request.request_id.value_or(""));
   if (context.state.is_deleted_creation(context.tenant, *request.request_id)) {
+    if (const VolumeRecord* volume = find_renamed_volume(context, *request.request_id))
+      return volume;
     throw Error(
         StatusCode::kConflict,
         fmt::format(
