@@ -16,8 +16,7 @@ epoch and before it has saved it. Its own lease then looks like another holder's
 would come back fenced. So the holder's name contains a random identity from the state directory.
 After a conflict the agent reads the volume, and if the holder is itself, repeats the attach on the
 condition of that epoch. The same rule recovers a first attach that was never recorded, and a detach
-whose release was lost. One case stays conservative: if a controller takes the lease for a repair
-in that window, the volume comes back fenced.
+whose release was lost. It also holds if a controller takes the lease for a repair in that window.
 
 **A repeated attach asks the controller.** An idle holder learns of a takeover only with its next
 report, so for about a second its own state would answer `attach --force` with a dead export.

@@ -38,6 +38,14 @@ struct AbsentMember {
   bool operator==(const AbsentMember&) const = default;
 };
 
+// The other attachment of a live migration.
+struct StandbyInfo {
+  LeaseEpoch attach_epoch{};
+  bool is_source = false;
+
+  bool operator==(const StandbyInfo&) const = default;
+};
+
 struct StripeGrant {
   Capability capability;
   Digest signature{};  // Under the cluster secret. It proves a claim after a restore.
@@ -71,6 +79,7 @@ struct StripeGrant {
   std::array<std::uint64_t, kSlotCount> first_generations{};
   // A bit for each slot whose member the controller no longer expects to return.
   std::uint32_t given_up_slot_mask = 0;
+  std::optional<StandbyInfo> standby{};  // Only a claim after a restore uses it.
 
   bool operator==(const StripeGrant&) const = default;
 };

@@ -2,6 +2,7 @@
 
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "simulation/tests/script_fixture.h"
+#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -300,7 +301,7 @@ TEST_F(MigrationTest, DestinationWaitsForASilentSourceUntilItsLeasesAreReleased)
 }
 
 // H3's request is meant for a migration from H1, but H2's attach commits first.
-TEST_F(AttachmentTest, RestoreFencesASourceThatADelayedStandbyRequestPutInStandby) {
+TEST_F(AttachmentTest, RestoreKeepsASourceThatADelayedStandbyRequestPutInStandby) {
   partition(h3_.get_host(), kControllerHost);
   LeaseSession& destination = h3_.create_session(volume_);
   destination.request_standby(first_);
@@ -313,10 +314,49 @@ TEST_F(AttachmentTest, RestoreFencesASourceThatADelayedStandbyRequestPutInStandb
   ASSERT_EQ(source.find_attached_volume()->get_state(), VolumeState::kStandby);
 
   h2_.set_paused(true);
+  start_restore(backup_);
+  wait_until(
+      [&] { return cluster_.get_record(volume_).provenance == controller::Provenance::kClaim; });
+  finish_restore();
+  h2_.set_paused(false);
+  write(source, kX);
+}
+
+TEST_F(MigrationTest, RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup) {
+  const ControlPlane::Backup backup = control_plane_.take_backup();
+  probe_destination();
+  for (SimulatedClient* host : {&h1_, &h2_}) host->set_paused(true);
+  start_restore(backup);
+  finish_restore();
+  for (SimulatedClient* host : {&h1_, &h2_}) host->set_paused(false);
+  const ContentId x2 = write(first_, kX);
+  EXPECT_FALSE(get_lease().standby.value().is_source);
+  ASSERT_TRUE(first_.move_application(destination_));
+  EXPECT_EQ(read(destination_, kX), x2);
+}
+
+// Such a destination may have writes in flight, which must not follow the source's.
+TEST_F(MigrationTest, RestoreDoesNotReviveADestinationThatTheSourceHasFenced) {
+  const ControlPlane::Backup backup = control_plane_.take_backup();
+  ASSERT_TRUE(first_.move_application(destination_));
+  write(destination_, kX);
+  ASSERT_TRUE(destination_.move_application(first_));
+  for (const HostId host : cluster_.list_hosts()) partition(h2_.get_host(), host);
+  write(first_, kX);
+  h1_.set_paused(true);
+  start_restore(backup);
+  finish_restore();
+  heal(h2_.get_host(), kControllerHost);
+  wait_until([&] { return destination_.is_finished(); });
+}
+
+TEST_F(MigrationTest, RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimNames) {
+  probe_destination();
+  h2_.set_paused(true);
   restore_backup();
   h2_.set_paused(false);
-  EXPECT_EQ(wait_for_outcome(start_request(source, Operation::kWrite, kX)).code,
-            StatusCode::kFenced);
+  const StatusCode code = wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code;
+  test::expect_known_issue([&] { EXPECT_EQ(code, StatusCode::kOk); });
 }
 
 // H1 reaches only A, and H2 hands the lease to H3 before its own wait has ended.

@@ -27,7 +27,7 @@ KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, las
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
                  unconfirmed_update_revision, epoch_floor, claimed_snapshot_id,
-                 has_attachment_ended, standby, former_holder);
+                 has_attachment_ended, standby, former_holder, restored_standby);
 KEEL_JSON_FIELDS(controller::AttachmentIo, attach_epoch, totals);
 KEEL_JSON_FIELDS(controller::IoAccount, totals, attachments, dropped_epoch);
 KEEL_JSON_FIELDS(controller::DeletedAccount, volume_id, attachments, dropped_epoch);

@@ -13,6 +13,16 @@ namespace {
               fmt::format("cannot attach volume \"{}\": {}", volume.name, reason));
 }
 
+bool is_restored_standby(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
+  return lease.restored_standby && lease.restored_standby->attach_epoch == attach_epoch;
+}
+
+void confirm_standby(VolumeRecord& volume, const std::string& holder) {
+  const wire::StandbyInfo standby =
+      std::exchange(volume.lease.restored_standby, std::nullopt).value();
+  volume.lease.standby = {holder, standby.attach_epoch, standby.is_source};
+}
+
 void check_attach_conditions(const VolumeRecord& volume, const api::AttachRequest& request) {
   const LeaseRecord& lease = volume.lease;
   const std::string_view holder = lease.get_attachment_holder();
@@ -51,6 +61,7 @@ void check_attach_conditions(const VolumeRecord& volume, const api::AttachReques
 void set_standby(VolumeRecord& volume, const std::string& holder, bool is_source) {
   volume.lease.epoch_floor = get_next_epoch(volume);
   volume.lease.standby = {holder, volume.lease.epoch_floor, is_source};
+  volume.lease.restored_standby.reset();
   volume.reissue_grants();
 }
 
@@ -64,6 +75,10 @@ std::optional<VolumeRecord> plan_suspension(VolumeRecord volume, const wire::Lea
                                             const wire::Suspension& suspension) {
   api::validate_new_name("holder", suspension.holder);
   LeaseRecord& lease = volume.lease;
+  if (confirms_restored_standby(lease, report)) {
+    confirm_standby(volume, suspension.holder);
+    return volume;
+  }
   if (lease.standby && lease.standby->attach_epoch == report.attach_epoch) {
     // The requests of a delayed report may have been served since.
     if (!suspension.has_requests || lease.standby->has_requests ||
@@ -98,6 +113,16 @@ bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> a
   return lease.standby && lease.standby->attach_epoch == attach_epoch;
 }
 
+std::optional<wire::StandbyInfo> get_standby_info(const LeaseRecord& lease) {
+  if (!lease.standby) return lease.restored_standby;
+  return wire::StandbyInfo{lease.standby->attach_epoch, lease.standby->is_source};
+}
+
+bool confirms_restored_standby(const LeaseRecord& lease, const wire::LeaseReport& report) {
+  return is_restored_standby(lease, report.attach_epoch) && report.suspension &&
+         report.suspension->is_standby && !lease.has_attachment_ended;
+}
+
 std::optional<std::string_view> get_source_holder(const LeaseRecord& lease) {
   if (!lease.standby) return std::nullopt;
   return lease.standby->is_source ? std::string_view{lease.standby->holder}
@@ -105,8 +130,10 @@ std::optional<std::string_view> get_source_holder(const LeaseRecord& lease) {
 }
 
 void start_attachment(VolumeRecord& volume, const api::AttachRequest& request) {
-  check_attach_conditions(volume, request);
   LeaseRecord& lease = volume.lease;
+  if (is_restored_standby(lease, request.expected_lease_epoch) && !lease.has_attachment_ended)
+    confirm_standby(volume, request.holder);
+  check_attach_conditions(volume, request);
   if (request.is_standby) return set_standby(volume, request.holder, /*is_source=*/false);
   if (lease.standby && lease.standby->attach_epoch == request.expected_lease_epoch)
     return set_standby(volume, request.holder, lease.standby->is_source);
@@ -114,7 +141,10 @@ void start_attachment(VolumeRecord& volume, const api::AttachRequest& request) {
   const bool is_restart = request.expected_lease_epoch.has_value();
   const bool skips_wait = is_restart && request.has_predecessor_exited &&
                           lease.holder_kind == HolderKind::kClient && !lease.is_takeover;
-  if (!is_restart) lease.standby.reset();
+  if (!is_restart) {
+    lease.standby.reset();
+    lease.restored_standby.reset();
+  }
   start_lease(volume, HolderKind::kClient, request.holder);
   lease.is_takeover &= !skips_wait;
   lease.attach_epoch = lease.epoch;
@@ -140,6 +170,27 @@ void revoke_attachment(VolumeRecord& volume) {
     lease.attach_epoch = lease.epoch;
   }
   end_attachment(volume, /*is_releasable=*/false);
+}
+
+void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
+  LeaseRecord& lease = volume.lease;
+  const bool is_claimed = volume.provenance == Provenance::kClaim;
+  lease.restored_standby = get_standby_info(lease);
+  const std::optional<StandbyRecord> standby = std::exchange(lease.standby, std::nullopt);
+  const LeaseEpoch previous_epoch = std::exchange(lease.attach_epoch, attach_epoch);
+  if (previous_epoch == attach_epoch) {
+    // The backup's holder may have detached since. It may also be down, so it can still resume. A
+    // standby then waits for its release, which needs the name.
+    if (!is_claimed && !standby) lease.former_holder.clear();
+    return;
+  }
+  lease.has_attachment_ended = false;
+  lease.former_holder.clear();
+  lease.restored_standby.reset();
+  if (!standby || standby->attach_epoch != attach_epoch) return;
+  // The lease has been handed over since the backup.
+  lease.former_holder = standby->holder;
+  lease.restored_standby = {previous_epoch, !standby->is_source};
 }
 
 void remove_standby(VolumeRecord& volume) {

@@ -14,6 +14,9 @@ namespace keel::controller {
 // Returns whether the attachment has the lease, or gets it on request.
 bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
 bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
+// Returns the standby, or the one that a restore has yet to confirm.
+std::optional<wire::StandbyInfo> get_standby_info(const LeaseRecord& lease);
+bool confirms_restored_standby(const LeaseRecord& lease, const wire::LeaseReport& report);
 // Returns the holder that a live migration started from, whether or not it has the lease.
 std::optional<std::string_view> get_source_holder(const LeaseRecord& lease);
 
@@ -23,6 +26,9 @@ void start_attachment(VolumeRecord& volume, const api::AttachRequest& request);
 void end_attachment(VolumeRecord& volume, bool is_releasable);
 // The same for a holder that may still be running, which the next lease fences.
 void revoke_attachment(VolumeRecord& volume);
+// Makes the attachment that a restore has found on the members the active one. The lease must have
+// ended, unless it is that attachment's.
+void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch);
 void remove_standby(VolumeRecord& volume);
 
 // Returns the next writes for those of `reports` that have a suspension.

@@ -121,7 +121,8 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
                   .is_takeover = true,
                   .attach_epoch = claim.stripes.front().attach_epoch.value_or(claim.lease_epoch),
                   .epoch_floor = volume.lease.epoch_floor,
-                  .claimed_snapshot_id = claim.stripes.front().last_snapshot_id};
+                  .claimed_snapshot_id = claim.stripes.front().last_snapshot_id,
+                  .restored_standby = claim.stripes.front().standby};
   // A holder that has not taken over could not tell a rolled-back member from a current one.
   if (claim.is_takeover) end_lease(volume, /*is_releasable=*/false);
   // The signed grants prove an assignment that the backup may lack.

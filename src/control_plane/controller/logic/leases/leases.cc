@@ -78,6 +78,7 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.p99_budget_us = volume.tier.p99_budget_us;
   if (volume.lease.attach_epoch != volume.lease.epoch)
     grant.attach_epoch = volume.lease.attach_epoch;
+  grant.standby = get_standby_info(volume.lease);
   grant.is_handover_requested = volume.lease.is_handover_requested();
   return grant;
 }
@@ -187,7 +188,8 @@ void describe_ended_lease(const Context& context, const VolumeRecord& volume,
                           const wire::LeaseReport& report, api::LeaseUpdate& update) {
   const LeaseRecord& lease = volume.lease;
   if (!is_active_attachment(lease, report.attach_epoch)) {
-    update.is_fenced = !is_standby_attachment(lease, report.attach_epoch);
+    update.is_fenced = !is_standby_attachment(lease, report.attach_epoch) &&
+                       !confirms_restored_standby(lease, report);
   } else if (lease.holder_kind == HolderKind::kClient && !context.state.is_restoring()) {
     update.next_lease = {lease.epoch, lease.is_takeover};
     update.grants = build_grants(context, volume);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <tuple>
 
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/restore/snapshot_verification.h"
 #include "data_plane/wire/view_id.h"
@@ -258,14 +259,9 @@ bool verify_lease(const Context& context, VolumeRecord& volume) {
   const bool is_continued = volume.provenance == Provenance::kClaim &&
                             lease.holder_kind != HolderKind::kNone && epoch == lease.epoch;
   if (!is_continued) end_lease(volume, /*is_releasable=*/false);
-  const LeaseEpoch attach_epoch =
-      epoch > lease.epoch ? wire::get_attach_epoch(view_id) : lease.attach_epoch;
-  const bool is_same_attachment = std::exchange(lease.attach_epoch, attach_epoch) == attach_epoch;
+  restore_attachment(volume,
+                     epoch > lease.epoch ? wire::get_attach_epoch(view_id) : lease.attach_epoch);
   lease.epoch = epoch;
-  lease.has_attachment_ended &= is_same_attachment;
-  // The backup's holder may have detached since. It may also be down, so it can still resume.
-  if (volume.provenance != Provenance::kClaim || !is_same_attachment) lease.former_holder.clear();
-  lease.standby.reset();
   lease.epoch_floor =
       std::min(skip_untraced_values(context, lease.get_last_epoch()), kLeaseEpochMax);
   return is_continued;

@@ -137,6 +137,9 @@ struct LeaseRecord {
   // The holder of the last client lease that ended. Its attachment outlives that lease unless it
   // has ended too.
   std::string former_holder{};
+  // The standby that a backup or a claim names. It may have ended since, so it becomes `standby`
+  // only once it has shown that it is in standby, and so has no write in flight.
+  std::optional<wire::StandbyInfo> restored_standby{};
 
   bool is_handover_requested() const { return standby && standby->has_requests; }
   // Returns the holder of the active attachment, or an empty string if there is none.

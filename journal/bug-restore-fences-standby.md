@@ -1,0 +1,38 @@
+# A restore fenced a running host that was in standby
+
+Found by the simulator, whose checker then allowed it. It has no script.
+
+## How it showed
+
+A migration's destination fetches the lease when its QEMU starts, while the guest still runs on the source. A restore at
+that time fenced the source, and the guest's I/O failed.
+
+## Cause
+
+The members' promises name one attachment, and cannot tell a handover from a forced attach. The restore therefore dropped
+every standby.
+
+## Fix
+
+Two sources know the pair: the backup, and the holder's grants, which now name the standby. The restore keeps the standby
+that either names, as long as the attachment on the members is one of the two. If the lease has moved since the backup,
+the two change places and keep their roles.
+
+Trusting that alone would lose data. Since the backup, the source may have fenced a silent destination that has writes in
+flight, which would repeat them after the source's own. So the standby counts only once it reports that it is in standby,
+or its agent restarts. In any other state it is fenced as before.
+
+## What remains
+
+If the backup is older than the migration and the holder makes no claim, because it is down or in the middle of a
+handover, the standby is still fenced. The standby could claim with its last grants, but those may have settings and
+members that are long out of date. The simulator's random runs therefore still allow a standby to be fenced.
+
+A release of the standby's host after the backup is lost, as that of a holder is.
+
+## Tests
+
+`AttachmentTest.RestoreKeepsASourceThatADelayedStandbyRequestPutInStandby`,
+`MigrationTest.RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup` and
+`RestoreDoesNotReviveADestinationThatTheSourceHasFenced`. The remaining case is the expected failure
+`RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimNames`.
