@@ -1,7 +1,8 @@
 # The roles of a live migration were lost or reversed
 
 Scripts: source_loses_role, standby_detach_not_repeatable, standby_of_own_lease_hangs,
-return_migration_keeps_roles_reversed. Found by models that tested migration.
+return_migration_keeps_roles_reversed, detach_not_repeatable_after_repair. Found by models that tested migration and the
+agent.
 
 ## How it showed
 
@@ -9,6 +10,7 @@ return_migration_keeps_roles_reversed. Found by models that tested migration.
 |---|---|
 | The source's agent restarts twice in standby, without recording the first answer | It became a destination, and waited without limit when the real one failed |
 | The detach of a standby is repeated after it reached no controller | "Not attached through this agent", and the standby stayed |
+| A failed detach is repeated after a repair has taken the lease | The same error, and the attachment stayed |
 | `attach --standby` on a host that still has the lease without an export | It became its own standby, and no request completed |
 | `attach --standby` on the source of the last migration, without the detach | It stayed the source. The running host could not take the lease back, and could be fenced by it |
 

@@ -48,6 +48,16 @@ TEST_F(ActivityTest, AVolumeBecomesIdleAndItsWorstIntervalExpires) {
   EXPECT_FALSE(describe_a(table).worst);
 }
 
+TEST_F(ActivityTest, SecondWorstIntervalSucceedsAnExpiredOne) {
+  send_activity(table, "a", make_activity(100, 9000));
+  now += ActivityTable::kRetention - 30s;
+  send_activity(table, "a", make_activity(100, 5000));
+  now += 45s;
+  EXPECT_TRUE(describe_a(table).worst);
+  send_activity(table, "a", make_activity(100, 300));
+  EXPECT_EQ(describe_a(table).worst.value().read_p99_us, 5000);
+}
+
 TEST_F(ActivityTest, AFencedHolderIsIgnored) {
   attach_volume({.volume_name = "a", .holder = "other", .is_forced = true});
   send_activity(table, "a", make_activity(100, 300));

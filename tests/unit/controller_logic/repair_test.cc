@@ -39,6 +39,22 @@ TEST_F(RepairTest, WipedNodeOfThreeIsRebuiltOntoItsNewStore) {
   repair_until([&] { return get_status().is_healthy; });
 }
 
+TEST_F(RepairTest, ReplacedMemberStaysOnItsStoreUntilTheHolderHasTheAnswer) {
+  add_nodes(4);
+  create_small_volume("a");
+  const wire::Lease lease = attach_volume();
+  const Member replaced = get_stripe().members[0];
+  set_node_state(get_slot_node(0), NodeState::kDraining);
+  run_planner();
+  wire::LeaseReport report = make_clean_report(lease, 1);
+  report.stripes[0].swap_membership_version = get_stripe().membership_version;
+  send_report(report);
+  ASSERT_NE(get_stripe().members[0].member_id, replaced.member_id);
+  EXPECT_TRUE(state.get_store(replaced.store_id).members.contains(replaced.member_id));
+  send_report(make_clean_report(lease, 2));
+  EXPECT_TRUE(state.get_store(replaced.store_id).members.empty());
+}
+
 TEST_F(RepairTest, RebuildsAreSpreadAndBoundedPerStore) {
   policy.rebuilds_per_store = 2;
   add_nodes(10);

@@ -130,7 +130,11 @@ void swap_candidate(const ClusterState& state, StripeRecord& stripe) {
   if (const auto& candidate = stripe.candidate;
       candidate && !candidate->member.is_lost &&
       state.get_store(candidate->member.store_id).is_current) {
-    stripe.members[candidate->replaced_slot] = candidate->member;
+    const Member replaced =
+        std::exchange(stripe.members[candidate->replaced_slot], candidate->member);
+    stripe.replaced_member.reset();
+    if (!replaced.is_lost)
+      stripe.replaced_member = {{replaced.member_id, replaced.store_id}, candidate->replaced_slot};
   }
   stripe.candidate.reset();
   stripe.raise_membership_version();
@@ -141,6 +145,7 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
   visit_members(stripe, [&](Member& member, std::uint32_t) {
     member.is_lost |= absl::c_linear_search(report.lost_member_ids, member.member_id);
   });
+  if (!report.swap_membership_version) stripe.replaced_member.reset();
   if (report.swap_membership_version == stripe.membership_version) swap_candidate(state, stripe);
   // A holder that is waiting for the answer to a swap describes the previous membership.
   stripe.is_clean = report.is_clean && !report.swap_membership_version &&
@@ -425,6 +430,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
     stripe.grant_revision = kCommitRevision;
     // The previous holder may have failed over without reporting it.
     stripe.is_clean &= was_released;
+    stripe.replaced_member.reset();
     stripe.is_progress_complete = stripe.has_final_progress.value_or(was_released);
     stripe.has_final_progress = false;
     stripe.awaited_member.reset();
@@ -441,6 +447,7 @@ void end_lease(VolumeRecord& volume, bool is_releasable) {
   volume.lease.is_report_requested = false;
   for (StripeRecord& stripe : volume.stripes) {
     stripe.is_available = true;
+    stripe.replaced_member.reset();
     stripe.awaited_member.reset();
   }
 }

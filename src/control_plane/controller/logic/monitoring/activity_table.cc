@@ -16,14 +16,15 @@ void ActivityTable::record_reports(const Context& context,
       continue;
     Interval interval{context.now, api::summarize_interval(*report.activity, volume->qos)};
     interval.summary.faults = list_shard_faults(context, *volume, *report.activity);
-    Entry& entry = entries_.try_emplace(volume->volume_id, Entry{interval, interval}).first->second;
+    Entry& entry = entries_[volume->volume_id];
     entry.latest = interval;
     entry.promises.record_interval(*report.activity, volume->get_granted_qos(),
                                    volume->tier.p99_budget_us, context.now);
-    if (entry.worst.report_time < oldest_time ||
-        interval.summary.get_p99_us() >= entry.worst.summary.get_p99_us()) {
-      entry.worst = interval;
-    }
+    std::erase_if(entry.worst_intervals, [&](const Interval& earlier) {
+      return earlier.report_time < oldest_time ||
+             earlier.summary.get_p99_us() <= interval.summary.get_p99_us();
+    });
+    entry.worst_intervals.push_back(std::move(interval));
   }
   if (context.now < next_eviction_time_) return;
   next_eviction_time_ = context.now + kRetention;
@@ -84,7 +85,8 @@ api::ActivityInfo ActivityTable::describe_entry(const Entry* entry, const Volume
   if (volume.lease.holder_kind != HolderKind::kNone) info.holder = volume.lease.holder;
   if (entry != nullptr) {
     info.current = entry->latest.get_summary(now, kIdleTimeout);
-    info.worst = entry->worst.get_summary(now, kRetention);
+    for (const Interval& interval : entry->worst_intervals)
+      if (!info.worst) info.worst = interval.get_summary(now, kRetention);
     if (info.current) info.missed_promises = entry->promises.list_missed_promises();
   }
   return info;

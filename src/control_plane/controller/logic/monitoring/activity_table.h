@@ -48,7 +48,8 @@ class ActivityTable {
   };
   struct Entry {
     Interval latest;
-    Interval worst;
+    // The intervals that are worse than every later one, the oldest first.
+    std::vector<Interval> worst_intervals;
     PromiseMonitor promises;
   };
 

@@ -33,6 +33,7 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
   const StripeRecord& stripe = volume.stripes[key.stripe_index];
   key.slot =
       std::ranges::find(stripe.members, member_id, &Member::member_id) - stripe.members.begin();
+  if (key.slot == wire::kMemberCount) return nullptr;  // A candidate, or a replaced member.
   const auto last_move = move_times_.find(key);
   const bool has_moved = last_move != move_times_.end() && last_move->second.member_id != member_id;
   if (has_moved || !is_movable(volume, stripe, key.slot)) return nullptr;

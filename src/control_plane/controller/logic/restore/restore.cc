@@ -19,6 +19,7 @@ void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
   volume.provenance = Provenance::kBackup;
   for (StripeRecord& stripe : volume.stripes) {
     stripe.candidate.reset();
+    stripe.replaced_member.reset();
     for (Member& member : stripe.members) member.destination.reset();
     stripe.grant_revision = backup_revision;
   }

@@ -58,6 +58,8 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
          first->stripes[stripe_index].snapshot_block_count ==
              second->stripes[stripe_index].snapshot_block_count &&
          first->stripes[stripe_index].members == second->stripes[stripe_index].members &&
+         first->stripes[stripe_index].replaced_member ==
+             second->stripes[stripe_index].replaced_member &&
          first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
 }
 
@@ -542,7 +544,7 @@ void ClusterState::index_node_start(const StoreEntry& store) {
 void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,
                                 bool is_added) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
-  visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
+  const auto index_member = [&](const Member& member, std::uint32_t slot) {
     StoreEntry& store = get_or_create_store(member.store_id);
     store.member_log.record_change(revision_, member.member_id);
     if (is_added) {
@@ -557,7 +559,10 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
     }
     if (member.destination && !stripe.is_replacing(slot))
       adjust_counter(get_or_create_store(*member.destination).arriving_member_count, 1, is_added);
-  });
+  };
+  visit_members(stripe, index_member);
+  if (const auto& replaced = stripe.replaced_member)
+    index_member(replaced->member, replaced->replaced_slot);
   book_stripe(volume, stripe_index, is_added);
   family_index_.index_stripe(volume, stripe_index, is_added);
   host_index_.index_stripe(volume, stripe_index, is_added);

@@ -66,6 +66,9 @@ struct StripeRecord {
   // See absent_members.h.
   std::optional<wire::AbsentMember> awaited_member;
   std::vector<wire::AbsentMember> abandoned_members;
+  // The member that the last swap has replaced. A holder without the answer needs it to fail over,
+  // so its store keeps it until the holder stops asking for the swap, or its lease ends.
+  std::optional<Candidate> replaced_member{};
 
   bool has_destination() const {
     return std::ranges::any_of(members,
