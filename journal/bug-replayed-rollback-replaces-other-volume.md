@@ -41,7 +41,8 @@ is restored twice and the first restore lacked a rollback, either history may be
 A later model found two more cases. In restore_reassigns_released_host, a released and unassigned host claimed its old
 lease, and got its assignment back. In released_host_claims_predecessor, it wrote to the predecessor of a replayed
 rollback. A release is therefore an effect too, and each effect has the volume's lease epoch, which excludes older claims.
-No predecessor accepts a claim. In a log of requests, a confirmed unassignment ends that host's attachment.
+No predecessor accepts a claim, or has an attachment reopened from its members' promises.
+In a log of requests, a confirmed unassignment ends that host's attachment.
 
 A model's review of the first version found two needless failures. A request that had timed out long before the backup
 made the restore refuse. A `cluster.keys` from before a logged rotation blocked it altogether; with

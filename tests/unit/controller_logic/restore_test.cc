@@ -128,6 +128,21 @@ TEST_F(RestoreTest, FormerReplicaIsNotChosenOverTheLastPair) {
   EXPECT_EQ(get_status().restore.orphan_member_count, 1);
 }
 
+// A replayed rollback leaves such a record if the attach followed the backup.
+TEST_F(RestoreTest, AttachmentThatOnlyMembersKnowHasEndedForAPredecessor) {
+  VolumeRecord volume = state.get_volume("a");
+  volume.lineage = {.lineage_id = volume.volume_id, .is_predecessor = true};
+  volume.lease.has_attachment_ended = true;
+  volume.lease.attach_epoch = LeaseEpoch{1};
+  commit_transaction({state.make_write(volume)});
+  take_backup();
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kReplica, 1, 10);
+  finish_restore();
+  EXPECT_TRUE(state.get_volume("a").lease.has_attachment_ended);
+}
+
 // With all three, a takeover from the two older members would lose writes 11 to 20.
 TEST_F(RestoreTest, EveryQuorumHasTheOnlyCurrentMember) {
   for (const std::uint64_t stale_view_number : {1, 3}) {

@@ -184,7 +184,7 @@ void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
     if (!is_claimed && !standby) lease.former_holder.clear();
     return;
   }
-  lease.has_attachment_ended = false;
+  lease.has_attachment_ended = volume.is_predecessor();
   lease.former_holder.clear();
   lease.restored_standby.reset();
   if (!standby || standby->attach_epoch != attach_epoch) return;
