@@ -141,3 +141,118 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 - [Fuzzing](fuzzing.md)
 - [The load generator](load-generator.md)
 - [One benchmark on many machines](distributed-bench.md)
+
+## Bugs
+
+Each entry is named after the first script or test that showed its bug.
+
+- [Formatting an added disk recreated a missing store](bug-added-disk-recreates-missing-store.md)
+- [Machines added after an upgrade lacked the cluster's settings](bug-added-machine-lacks-settings-after-upgrade.md)
+- [A restart removed a dirty bitmap from a snapshot's export](bug-agent-restart-drops-dirty-bitmap.md)
+- [The agent had no socket for 180 s](bug-agent-without-socket.md)
+- [Shards split their file system wrongly, and only once](bug-appended-shard-overbooks-file-system.md)
+- [An attach delayed the agent's stop by 60 s](bug-attach-delays-agent-stop.md)
+- [An attach returned the export of a renamed volume](bug-attach-returns-renamed-volume.md)
+- [Attached snapshots used space that admission had sold](bug-attached-snapshots-use-unbooked-space.md)
+- [The audit log lost changes, and the restore did not notice](bug-audit-log-rotation-revives-token.md)
+- [The benchmark reported cap misses that did not happen](bug-bench-reports-false-cap-miss.md)
+- [Block status requests delayed their neighbors](bug-block-status-stalls-agent-core.md)
+- [A standby accepted requests](bug-cancelled-migration-stale-write.md)
+- [A new connection stopped a polling core for 30 ms](bug-connections-stall-polling-core.md)
+- [Plain use on Btrfs took both replicas offline](bug-copy-on-write-file-system-fails-store.md)
+- [A corrupt last block could be neither overwritten nor trimmed](bug-corrupt-last-block-cannot-be-overwritten.md)
+- [A takeover trusted a restarted member](bug-corrupt-log-end-loses-write.md)
+- [A takeover that could not read a tail never ended](bug-corrupt-tail-block-blocks-takeover.md)
+- [A volume was confirmed before any backup had its key](bug-creation-precedes-backup.md)
+- [A dead TCP client's writes replaced its successor's](bug-delayed-tcp-write-replaces-successor.md)
+- [A lease was mistaken for an attachment](bug-delete-attached-volume-during-repair.md)
+- [A deletion dropped the I/O that was still queued](bug-delete-drops-queued-usage.md)
+- [A restart disconnected a stopped guest](bug-destination-restart-hangs-guest.md)
+- [A detach closed an idle connection while another still wrote](bug-detach-closes-idle-connection-early.md)
+- [A disconnected client wrote into a later attachment](bug-disconnected-client-writes-into-later-attachment.md)
+- [A drain overbooked the stores of witnesses](bug-drain-overbooks-witness.md)
+- [An emptied etcd fenced attached volumes](bug-empty-etcd-fences-holders.md)
+- [A full etcd started rebuilds of live nodes](bug-etcd-quota-counts-as-node-silence.md)
+- [The C++ example failed with `busy`](bug-example-fails-with-busy.md)
+- [`keel volume explain` forgot a recent stall](bug-explain-forgets-recent-worst-second.md)
+- [`keel volume explain` blamed a failover of four years](bug-explain-reports-negative-failover-time.md)
+- [A fenced TCP client wrote into a later attachment](bug-fenced-tcp-client-writes-into-later-attachment.md)
+- [A restore took missing members for proof](bug-finish-restore-ignores-offline-shards.md)
+- [A forced attach changed a standby's protocol](bug-forced-attach-changes-standby-protocol.md)
+- [Syncs that never caught up with a busy volume](bug-frequent-snapshots-prevent-rejoin.md)
+- [A stale replica in a full store stayed stale](bug-full-stale-replica-blocks-reads.md)
+- [A store that had filled its file system could not be calibrated](bug-full-store-cannot-open-without-calibration.md)
+- [Trims of empty ranges used up a full store's reserve](bug-full-store-refuses-large-trims.md)
+- [Writes waited without limit for a full witness](bug-full-witness-blocks-writes.md)
+- [Admission sold more than a core serves within the budgets](bug-fully-booked-cluster-misses-budget.md)
+- [Overlapping requests stalled a client core](bug-hot-block-stalls-agent-core.md)
+- [One hung controller got a healthy destination fenced](bug-hung-controller-fences-destination.md)
+- [A node's record was taken for the health of its stores](bug-hung-disk-counts-as-healthy.md)
+- [A joint view confined a client that paces](bug-joint-view-confines-pacing-client.md)
+- [A controller could not load its records from an older etcd](bug-large-page-blocks-controller-start.md)
+- [Neighbors' large reads took a skewed volume's reservation](bug-large-reads-take-shifted-reservation.md)
+- [An error told a host the name of a volume that was not assigned to it](bug-lease-report-leaks-volume-name.md)
+- [The library crashed its program at exit](bug-library-crashes-at-exit.md)
+- [A volume could not fail over after a swap whose reply was lost](bug-lost-swap-reply-blocks-failover.md)
+- [Lowering a cap during a stall confined a client that paces](bug-lowered-cap-confines-pacing-client.md)
+- [Any maintenance silenced the redundancy alert](bug-maintenance-silences-redundancy-alert.md)
+- [Many corrupt blocks stalled reads and rebuilds](bug-many-corrupt-blocks-hang-reads.md)
+- [After a live migration on one TCP export, the guest's writes failed](bug-migration-on-tcp-export-fails-writes.md)
+- [A migration repeated the wrong requests](bug-migration-with-agent-down.md)
+- [Space was sold again before a node had heard of its deletion](bug-missed-deletion-refuses-admitted-writes.md)
+- [Names could contain C1 control characters](bug-name-accepts-c1-controls.md)
+- [Admission sold the space of orphans](bug-orphans-use-unbooked-space.md)
+- [One refused batch lost all of a host's claims](bug-oversized-claim-batch-loses-volumes.md)
+- [A restore never ended if a node's inventory exceeded 32 MiB](bug-oversized-inventory-blocks-restore.md)
+- [Writers of partial blocks got 63% of their reservation](bug-partial-block-writes-miss-reservation.md)
+- [A pending resize and a drain waited for each other](bug-pending-resize-blocks-drain.md)
+- [`poll` consumed a `wake`](bug-poll-consumes-wake.md)
+- [A tighter tier starved the others on a client core](bug-premium-volumes-starve-lower-tier.md)
+- [One QEMU could stall or crash the agent](bug-qemu-stalls-or-crashes-agent.md)
+- [Reads that never complete, and two clocks that stop together](bug-reads-never-complete-on-slow-network.md)
+- [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
+- [A refused deletion had deleted snapshots](bug-refused-delete-removes-snapshots.md)
+- [A refused store was modified](bug-refused-store-is-modified.md)
+- [A released host kept writing after a rollback](bug-released-host-writes-after-rollback.md)
+- [A removed node without an online store activated itself](bug-removed-node-reactivates-itself.md)
+- [After a rename, a restart changed the export's name](bug-rename-changes-export-name-at-restart.md)
+- [Renames broke retries](bug-rename-retry-fails.md)
+- [A repeated detach left a stale replica that counted as clean](bug-repeated-detach-hides-stale-replica.md)
+- [Repeated reads were missing from the dirty log](bug-repeated-read-not-logged.md)
+- [A restore replayed requests instead of their effects](bug-replayed-rollback-replaces-other-volume.md)
+- [Reads waited for a store's growth](bug-reserved-first-writes-stall-reads.md)
+- [A restore adopted members that a salvage had discarded](bug-restore-adopts-replica-discarded-by-salvage.md)
+- [A restore cancelled drains](bug-restore-cancels-drain.md)
+- [A restore drops the assignments of a volume that is newer than the backup](bug-restore-drops-assignments-of-new-volume.md)
+- [A restore dropped both members to which an unreachable holder wrote](bug-restore-drops-pair-of-unreachable-holder.md)
+- [A restore fenced a running host that was in standby](bug-restore-fences-standby.md)
+- [After the loss of etcd, nodes formatted missing stores](bug-restore-formats-missing-store.md)
+- [A restore turned an interim reservation into an override](bug-restore-makes-interim-reservation-permanent.md)
+- [A sync skipped the blocks of a page that its target could not read](bug-resync-skips-blocks-after-read-error.md)
+- [A former shard's disk was overwritten although it had other data](bug-reused-disk-is-formatted.md)
+- [A revoked token committed an attach](bug-revoked-token-commits-attach.md)
+- [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
+- [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
+- [Scattered trims were not counted as checkpoint work](bug-scattered-trims-fill-the-log.md)
+- [One disk took its node's healthy shards down](bug-slow-disk-stops-heartbeats.md)
+- [Small writes waited behind their volume's large writes](bug-small-requests-wait-behind-own-large-write.md)
+- [Small writes waited behind their volume's throttled large write](bug-small-writes-wait-behind-throttled-write.md)
+- [An attached snapshot kept the caps from its attach](bug-snapshot-export-ignores-lowered-cap.md)
+- [A snapshot lacked a dead client's writes](bug-snapshot-misses-dead-client-writes.md)
+- [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
+- [The controller accepted any sequence for a snapshot](bug-snapshot-sequence-of-later-lease.md)
+- [The roles of a live migration were lost or reversed](bug-source-loses-role.md)
+- [The error for a stale read never ended](bug-stale-read-error-is-permanent.md)
+- [NBD requests waited for memory without limit](bug-stalled-exports-block-large-requests.md)
+- [One volume's client took all TCP connections of the agent](bug-stalled-tcp-clients-exhaust-gateway.md)
+- [An export without the lease enforced an old size](bug-standby-stale-size.md)
+- [Repairs that could not progress blocked the others](bug-stuck-repairs-hold-all-leases.md)
+- [The holder guessed when a member was gone for good](bug-swapped-disks-count-as-lost.md)
+- [A lost TCP packet delays a failover to 0.85 s](bug-tcp-stall-delays-failover.md)
+- [One tenant's updates starved the rebuilds](bug-tenant-updates-starve-rebuild.md)
+- [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
+- [An upgraded cluster kept host tokens that attached every volume](bug-unlimited-host-tokens-after-upgrade.md)
+- [An agent that served nothing counted as healthy](bug-unresumed-export-counts-as-healthy.md)
+- [An agent dropped each lease that it could not record](bug-unwritable-state-directory.md)
+- [Waiting attaches blocked every command of the agent](bug-waiting-attaches-block-agent-commands.md)
+- [Zeroing with `NO_HOLE` was not one request](bug-zero-fill-overwrites-later-write.md)

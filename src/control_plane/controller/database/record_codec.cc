@@ -63,7 +63,7 @@ using api::Layout;
 
 // A record is CBOR, with its fields stored by position. A release that adds fields appends them and
 // raises the version. They have their defaults in a record of an earlier version.
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
 
 void require(bool condition, std::string_view reason) {
   if (!condition) throw Error(StatusCode::kInternal, std::string{reason});
