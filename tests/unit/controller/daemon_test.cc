@@ -350,9 +350,9 @@ TEST_F(DaemonTest, WritersOfTheAdmissionRecordTakeTurns) {
   config.backup_directory = directory.get_path() / "backup";
   config.audit_log = directory.get_path() / "audit.log";
   Database database{config};
-  std::vector<std::jthread> threads;
-  for (int index = 0; index < 16; ++index) {
-    threads.emplace_back([&, key = fmt::format("{}{}", kTenantKeyPrefix, index)] {
+  std::vector<std::jthread> threads(16);
+  for (std::size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, key = fmt::format("{}{}", kTenantKeyPrefix, index)] {
       unsigned plan_count = 0;
       const auto plan_tenant = [&](const Context& context) {
         if (context.state.get_key_revision(key) != Revision{}) return Transaction{};
