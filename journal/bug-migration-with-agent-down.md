@@ -42,4 +42,4 @@ interleaves slow and fast writes lost 13 of 42 acknowledged writes before the fi
 In order, a whole queue can complete behind one slow request and then reach the guest at once. A cluster test on a busy
 machine saw 1.06 times the bandwidth cap after a node's pause. The dispatcher now passes completions to the used ring
 through a cap gate, as the NBD server does with its replies. `SessionTest.CompletionsBehindASlowRequestKeepTheCap` shows
-it.
+it. A model that read that change saw that a raised cap did not end the wait: `RaisedCapReleasesAHeldCompletion`.

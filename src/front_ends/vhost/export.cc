@@ -24,6 +24,7 @@ Export::Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper,
 void Export::set_qos(const qos::Settings& settings, Duration p99_budget) {
   Task::set_qos(settings, p99_budget);
   context_.completion_gate.set_settings(settings);
+  context_.request_slice();  // Completions may wait for the former caps.
 }
 
 void Export::close() {

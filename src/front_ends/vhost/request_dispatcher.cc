@@ -22,6 +22,7 @@ void RequestDispatcher::add_ready_queue(Queue& queue) {
 }
 
 std::size_t RequestDispatcher::run_slice(std::size_t slice_bytes) {
+  release_completions();
   std::size_t cost = 0;
   while (cost < slice_bytes && can_take_request()) {
     Queue& queue = take_front(ready_queues_);

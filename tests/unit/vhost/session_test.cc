@@ -48,6 +48,17 @@ TEST_F(SessionTest, CompletionsBehindASlowRequestKeepTheCap) {
   EXPECT_GE(BootClock::now() - start_time, 200ms);
 }
 
+TEST_F(SessionTest, RaisedCapReleasesAHeldCompletion) {
+  volume_export->set_qos({.limit_bytes_per_second = 4096}, 1ms);
+  submit(Operation::kRead, 0, 512);
+  submit(Operation::kRead, 0, 1 << 20);
+  run_until_idle();
+  ASSERT_EQ(get_queue().load_used_index(), 1);
+  volume_export->set_qos({}, 1ms);
+  run_until_idle();
+  EXPECT_EQ(get_queue().load_used_index(), 2);
+}
+
 TEST_F(SessionTest, UsedIndexAloneShowsWhichRequestsToRepeat) {
   // The heads of the later requests are not in the order of their submission.
   for (std::uint64_t index = 0; index < 3; ++index) submit(Operation::kWrite, index * 512, 512);
