@@ -3,6 +3,7 @@
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "simulation/tests/script_fixture.h"
+#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -150,6 +151,37 @@ TEST_F(SnapshotScheduleTest, SnapshotOfAnIdleVolumeIsReadAfterItsOnlyReplicaFall
   EXPECT_EQ(read(reader, kX), x1_);
   b_.crash(CrashKind::kPowerLoss);
   EXPECT_EQ(read(reader, kX), x1_);
+}
+
+class DetachedSnapshotTest : public SnapshotScheduleTest {
+ protected:
+  void read_after_failure_of_only_replica(bool is_controller_available) {
+    take_snapshot_during_maintenance();
+    first_.start_detach(1s);
+    wait_until([&] { return first_.is_finished(); });
+    LeaseSession& reader = attach_snapshot();
+    EXPECT_EQ(read(reader, kX), x1_);
+    if (!is_controller_available) cluster_.set_controller_available(false);
+    b_.crash(CrashKind::kKill);
+    outcome_ = start_request(reader, Operation::kRead, kX);
+    cluster_.run_for(2min);
+  }
+
+  PendingOutcome outcome_;
+};
+
+TEST_F(DetachedSnapshotTest, ReaderFailsOverWithAController) {
+  read_after_failure_of_only_replica(/*is_controller_available=*/true);
+  ASSERT_TRUE(outcome_->has_value());
+  EXPECT_EQ((*outcome_)->content_id, x1_);
+}
+
+TEST_F(DetachedSnapshotTest, ReaderFailsOverWithoutAController) {
+  read_after_failure_of_only_replica(/*is_controller_available=*/false);
+  const bool has_completed = outcome_->has_value();
+  cluster_.set_controller_available(true);
+  EXPECT_EQ(wait_for_outcome(outcome_).content_id, x1_);
+  test::expect_known_issue([&] { EXPECT_TRUE(has_completed); });
 }
 
 // With its witness on C's former store, the clone would start with two lost members.

@@ -210,7 +210,7 @@ TEST(FullStoreTest, AFullStaleReplicaAndTheWitnessServeReadsTogether) {
 }
 
 // Only the end of the sync frees the tail, although its writes have been trimmed since.
-TEST(FullStoreTest, AReplicaThatIsFullOnlyBecauseOfItsStaleTailRejoins) {
+void rejoin_behind_stale_tail(std::uint64_t sync_bytes, bool has_tail = true) {
   TestCluster cluster;
   install_small_disk(cluster, 1);
   TestClient client{cluster, TestCluster::make_lease(1)};
@@ -219,20 +219,34 @@ TEST(FullStoreTest, AReplicaThatIsFullOnlyBecauseOfItsStaleTailRejoins) {
   ASSERT_EQ(client.run(Operation::kWrite, offset, kBlockBytes, 2).code, StatusCode::kOk);
   cluster.loop.run_for(10s);
 
-  cluster.network.block_link(simulation::HostId{1}, kClientHost);
-  ASSERT_TRUE(client.submit(Operation::kWrite, offset, 8 * kChunkBytes, 2).is_ok());
-  cluster.loop.run_for(5ms);
-  ASSERT_EQ(cluster.get_node(1).store->list_members().at(0)->get_tail_size(), 8);
+  if (has_tail) {
+    cluster.network.block_link(simulation::HostId{1}, kClientHost);
+    ASSERT_TRUE(client.submit(Operation::kWrite, offset, 8 * kChunkBytes, 2).is_ok());
+    cluster.loop.run_for(5ms);
+    ASSERT_EQ(cluster.get_node(1).store->list_members().at(0)->get_tail_size(), 8);
+  }
   cluster.kill_node(1);
   client.run(Operation::kTrim, offset, 8 * kChunkBytes);
-  client.run(Operation::kWrite, offset, kBlockBytes, 3);
+  ASSERT_EQ(client.run(Operation::kWrite, offset, sync_bytes, 3).code, StatusCode::kOk);
   cluster.loop.run_for(2s);
   ASSERT_FALSE(client.get_volume().get_report().stripes[0].is_clean);
-  cluster.network.unblock_link(simulation::HostId{1}, kClientHost);
+  if (has_tail) cluster.network.unblock_link(simulation::HostId{1}, kClientHost);
   cluster.start_node(1);
   client.wait_until_clean();
   cluster.kill_node(0);
-  EXPECT_TRUE(is_filled(client.run(Operation::kRead, offset, kBlockBytes).bytes, 3));
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, offset, sync_bytes).bytes, 3));
+}
+
+TEST(FullStoreTest, AReplicaThatIsFullOnlyBecauseOfItsStaleTailRejoins) {
+  rejoin_behind_stale_tail(kBlockBytes);
+}
+
+TEST(FullStoreTest, ALargeSyncFitsANearlyFullReplicaWithoutATail) {
+  rejoin_behind_stale_tail(3 * kChunkBytes, /*has_tail=*/false);
+}
+
+TEST(FullStoreTest, ALargeSyncFitsAReplicaThatIsFullOnlyBecauseOfItsStaleTail) {
+  test::expect_known_issue([] { rejoin_behind_stale_tail(3 * kChunkBytes); });
 }
 
 // A holder crashes while replica 1 is away, and leaves a write in the witness's tail. A neighbor
@@ -241,13 +255,15 @@ class AdoptedTailTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kWriteBytes = 8 * kChunkBytes;
   static constexpr simulation::HostId kReplicaHost{0};
+  static constexpr simulation::HostId kStaleReplicaHost{1};
 
   void leave_write_in_tail(bool is_acknowledged) {
     {
       TestClient client{cluster_, TestCluster::make_lease(1)};
       client.run(Operation::kWrite, 0, kWriteBytes, 1);
       cluster_.loop.run_for(40s);  // An idle holder has its members settle everything.
-      cluster_.kill_node(1);
+      // After a restart, a takeover would wait for all three members whatever their space.
+      cluster_.network.block_link(kClientHost, kStaleReplicaHost);
       client.run(Operation::kRead, 0, kBlockBytes);
       cluster_.loop.run_for(1s);
       if (!is_acknowledged) cluster_.network.block_link(kClientHost, kReplicaHost);
@@ -255,9 +271,10 @@ class AdoptedTailTest : public testing::Test {
       cluster_.loop.run_for(5ms);
       ASSERT_EQ(client.requests.back().code.has_value(), is_acknowledged);
     }
-    cluster_.network.reset_connections(kReplicaHost, 1);
-    cluster_.network.unblock_link(kClientHost, kReplicaHost);
-    cluster_.start_node(1);
+    for (const simulation::HostId host : {kReplicaHost, kStaleReplicaHost}) {
+      cluster_.network.reset_connections(host, 1);
+      cluster_.network.unblock_link(kClientHost, host);
+    }
     ASSERT_EQ(cluster_.get_node(wire::kWitnessSlot).store->list_members().at(0)->get_tail_size(),
               8);
 
@@ -293,6 +310,32 @@ TEST_F(AdoptedTailTest, AWriteThatOneFullMemberLacksWaitsForTheThirdMember) {
   cluster_.network.unblock_link(kClientHost, kReplicaHost);
   client.wait_for_requests();
   EXPECT_TRUE(is_filled(client.requests.back().bytes, 2));
+}
+
+class AdoptedTailPartitionTest : public AdoptedTailTest {
+ protected:
+  void read_without_replica_0() {
+    cluster_.network.block_link(kClientHost, kReplicaHost);
+    TestClient client = take_over();
+    ASSERT_TRUE(client.submit(Operation::kRead, 0, kWriteBytes).is_ok());
+    const TestRequest& read = client.requests.back();
+    ASSERT_TRUE(cluster_.loop.run_until([&] { return read.code.has_value(); }, 120s));
+    EXPECT_TRUE(is_filled(read.bytes, 2));
+  }
+
+  AdoptedTailPartitionTest() {
+    cluster_.images[0].set_size_limit(64 * kMiB);
+    leave_write_in_tail(/*is_acknowledged=*/true);
+  }
+};
+
+TEST_F(AdoptedTailPartitionTest, TwoMembersServeAReadIfBothHaveSpace) {
+  cluster_.images[1].set_size_limit(64 * kMiB);
+  read_without_replica_0();
+}
+
+TEST_F(AdoptedTailPartitionTest, TwoMembersServeAReadIfOneIsFull) {
+  test::expect_known_issue([&] { read_without_replica_0(); });
 }
 
 TEST(FullStoreTest, AReplicaWithSlowMediaRejoinsOnceTheWitnessIsFull) {

@@ -13,9 +13,14 @@ namespace keel::data_plane_test {
 
 struct Load {
   double rate_iops = 0;  // Of Poisson arrivals, beside
-  int depth = 0;         // this many requests in a closed loop.
+  int depth = 0;         // this many requests in a closed loop, which must not get kBusy.
   double read_share = 0;
   std::uint64_t request_bytes = kBlockBytes;
+};
+
+struct LoadedVolumeOptions {
+  client::VolumeOptions volume;
+  std::uint64_t working_set_bytes = 6 << 20;
 };
 
 // A volume of three stripes on a client core of its own, which sends uniform random requests.
@@ -28,17 +33,19 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
 
   // Writes the whole working set.
   LoadedVolume(TestCluster& cluster, VolumeId volume_id, const qos::Settings& settings,
-               Duration p99_budget)
+               Duration p99_budget, const LoadedVolumeOptions& options = {})
       : loop_(cluster.loop),
         random_(to_integer(volume_id)),
+        options_(options),
         process_(cluster.loop),
         interface_(cluster.network, kClientHost),
         engine_(client::create_engine(interface_, {.preallocated_bytes = 0})),
-        volume_(engine_->attach(make_lease(volume_id, settings, p99_budget), {}, *this)) {
+        volume_(
+            engine_->attach(make_lease(volume_id, settings, p99_budget), options.volume, *this)) {
     process_.add_poller(interface_);
     process_.add_poller(*this);
     process_.add_poller(*engine_);
-    for (std::uint64_t offset = 0; offset < kWorkingSetBytes; offset += kChunkBytes) {
+    for (std::uint64_t offset = 0; offset < options.working_set_bytes; offset += kChunkBytes) {
       submit_request(Operation::kWrite, offset, kChunkBytes);
       EXPECT_TRUE(loop_.run_until([&] { return outstanding_count_ == 0; }, 10s));
     }
@@ -48,12 +55,11 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
     load_ = load;
     arrival_time_ = load.rate_iops > 0 ? loop_.get_time() : kNever;
   }
+  client::AttachedVolume& get_volume() { return *volume_; }
   // Returns the requests that have completed since the last call.
   Result take_result() { return std::exchange(result_, {}); }
 
  private:
-  static constexpr std::uint64_t kWorkingSetBytes = 6 << 20;
-
   struct TimedRequest final : Request {
     void on_completion(Status status) override {
       EXPECT_TRUE(status.is_ok());
@@ -82,7 +88,8 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
         const double uniform = random_.draw_between(1, 1'000'000) / 1e6;
         arrival_time_ += std::chrono::round<Duration>(-std::log(uniform) * 1s / load_.rate_iops);
       }
-      const std::uint64_t index = random_.draw_below(kWorkingSetBytes / load_.request_bytes);
+      const std::uint64_t index =
+          random_.draw_below(options_.working_set_bytes / load_.request_bytes);
       submit_request(random_.draw_chance(load_.read_share) ? Operation::kRead : Operation::kWrite,
                      index * load_.request_bytes, load_.request_bytes);
     }
@@ -103,14 +110,20 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
     request.offset_bytes = offset_bytes;
     request.length_bytes = length_bytes;
     request.data = (operation == Operation::kRead ? read_bytes_ : written_bytes_).data();
+    const Status status = volume_->submit(request);
+    if (status.code == StatusCode::kBusy && options_.volume.bounds_latency) {
+      free_requests_.push_back(&request);
+      return;
+    }
     ++outstanding_count_;
-    EXPECT_TRUE(volume_->submit(request).is_ok());
+    EXPECT_TRUE(status.is_ok());
   }
 
   void on_volume_change() override {}
 
   simulation::EventLoop& loop_;
   simulation::Random random_;
+  LoadedVolumeOptions options_;
   Load load_;
   TimePoint arrival_time_ = kNever;
   Result result_;
@@ -124,6 +137,15 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
   std::unique_ptr<client::Engine> engine_;
   std::unique_ptr<client::AttachedVolume> volume_;
 };
+
+// Returns the `nvme` profile at 1 / `factor` of its speed, which takes fewer requests to saturate.
+inline media::DeviceProfile make_slow_profile(int factor) {
+  media::DeviceProfile profile = media::kNvmeProfile;
+  profile.read_latency *= factor;
+  profile.write_latency *= factor;
+  profile.bytes_per_second /= factor;
+  return profile;
+}
 
 inline Duration get_quantile(std::vector<Duration> latencies, double quantile) {
   if (latencies.empty()) return {};

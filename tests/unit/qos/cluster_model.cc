@@ -193,6 +193,7 @@ void VolumeModel::send_request(TimePoint arrival_time, std::mt19937& random) {
     replica_request.parent = &request;
     replica_request.flow = &flows_[shard_index];
     replica_request.block_count = workload_.block_count;
+    replica_request.is_first_part = workload_.marks_first_parts;
     replica_request.has_whole_blocks = true;
     replica_request.is_replicated = !request.is_read;
     replica_request.cost = request.is_read ? kCostModel.get_read_cost(workload_.block_count)

@@ -45,6 +45,7 @@ struct Workload {
   bool is_read_balanced = true;   // Otherwise all reads go to the first replica.
   bool is_paced = true;           // Otherwise the client bypasses both gates.
   bool has_true_counters = true;  // Otherwise the client's counters stay zero.
+  bool marks_first_parts = true;  // Otherwise no request counts against limit_iops.
 };
 
 class VolumeModel;

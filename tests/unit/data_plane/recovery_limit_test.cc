@@ -1,0 +1,55 @@
+// All data that a stale replica receives, against the limit of its shard's recovery budget.
+
+#include <gtest/gtest.h>
+
+#include "support/known_issue.h"
+#include "unit/data_plane/busiest_second.h"
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+constexpr std::uint32_t kTargetIndex = 1;
+constexpr std::int64_t kLimitIops = 1000;
+
+// Returns the most blocks that are synced or forwarded in any of three seconds of a resync. With
+// `has_writes`, the volume writes 1,000 blocks a second meanwhile.
+std::int64_t count_received_blocks(bool has_writes) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.kill_node(kTargetIndex);
+  client.run(Operation::kWrite, 0, 16 << 20, 1);
+  cluster.start_node(kTargetIndex);
+  shard::Shard& shard = *cluster.get_node(kTargetIndex).shard;
+  shard.set_recovery_budget({kLimitIops / 4, kLimitIops});
+  std::vector<TimePoint> times;
+  for (std::uint64_t index = 0; index < 3000; ++index) {
+    if (has_writes) {
+      EXPECT_TRUE(
+          client.submit(Operation::kWrite, (64 << 20) + index * kBlockBytes, kBlockBytes).is_ok());
+    }
+    cluster.loop.run_for(1ms);
+    const ShardStatistics statistics = shard.get_statistics();
+    times.resize((statistics.synced_bytes + statistics.forwarded_bytes) / kBlockBytes,
+                 cluster.loop.get_time());
+  }
+  EXPECT_GT(times.size(), 2 * kLimitIops);
+  return count_busiest_second(std::move(times));
+}
+
+TEST(RecoveryLimitTest, SyncExceedsTheLimitByAtMostFivePercent) {
+  EXPECT_LE(count_received_blocks(/*has_writes=*/false), 1.05 * kLimitIops);
+}
+
+TEST(RecoveryLimitTest, SyncStaysWithinTheLimit) {
+  const std::int64_t block_count = count_received_blocks(/*has_writes=*/false);
+  test::expect_known_issue([&] { EXPECT_LE(block_count, kLimitIops); });
+}
+
+TEST(RecoveryLimitTest, ForwardedWritesCountAgainstTheLimit) {
+  const std::int64_t block_count = count_received_blocks(/*has_writes=*/true);
+  test::expect_known_issue([&] { EXPECT_LE(block_count, 1.05 * kLimitIops); });
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test

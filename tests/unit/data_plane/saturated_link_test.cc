@@ -1,0 +1,103 @@
+// Well-behaved volumes share one FIFO link with imports, or with the resyncs of a returning node.
+
+#include <gtest/gtest.h>
+
+#include "support/known_issue.h"
+#include "unit/data_plane/loaded_volume.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+constexpr Duration kBudget = 5ms;
+
+class SaturatedLinkTest : public testing::Test {
+ protected:
+  void add_volumes(int count, std::uint64_t working_set_bytes) {
+    for (; count > 0; --count) {
+      volumes_.emplace_back(cluster_, VolumeId{1 + volumes_.size()},
+                            qos::Settings{.reservation_iops = 250}, kBudget,
+                            LoadedVolumeOptions{.working_set_bytes = working_set_bytes});
+    }
+  }
+
+  // Returns that of the first volume.
+  std::int64_t measure_read_p99_us(Duration duration) {
+    volumes_.front().take_result();
+    cluster_.loop.run_for(duration);
+    const std::vector<Duration> latencies = volumes_.front().take_result().read_latencies;
+    return (latencies.empty() ? duration : get_quantile(latencies, 0.99)) / 1us;
+  }
+
+  // Three imports with 16 MiB outstanding each start beside a reader, on a link of 500 MB/s.
+  void start_imports() {
+    cluster_.network.set_options({.latency = {15us, 35us, 0},
+                                  .buffer_bytes = 4 << 20,
+                                  .link_bytes_per_second = 500'000'000});
+    add_volumes(4, 16 << 20);
+    volumes_.front().set_load({.rate_iops = 200, .read_share = 1});
+    cluster_.loop.run_for(25s);  // The congestion windows of the first writes expire.
+    for (std::size_t index = 1; index < volumes_.size(); ++index)
+      volumes_[index].set_load({.depth = 256, .request_bytes = kChunkBytes});
+  }
+
+  // Thirty volumes use about 8.5 MB/s together. Node 0 then misses 10 s of their writes.
+  // Returns the read p99 before its return.
+  std::int64_t restart_node_under_load(std::uint64_t link_bytes_per_second, Duration warm_up = 5s) {
+    add_volumes(30, 24 * kChunkBytes);
+    cluster_.loop.run_for(2s);
+    cluster_.network.set_options({.link_bytes_per_second = link_bytes_per_second});
+    for (LoadedVolume& volume : volumes_) volume.set_load({.rate_iops = 50, .read_share = 0.7});
+    cluster_.loop.run_for(warm_up);
+    cluster_.kill_node(0);
+    cluster_.loop.run_for(5s);
+    const std::int64_t p99_us = measure_read_p99_us(5s);
+    cluster_.start_node(0);
+    return p99_us;
+  }
+
+  int count_degraded_stripes() {
+    int count = 0;
+    for (LoadedVolume& volume : volumes_) {
+      for (const wire::StripeReport& stripe : volume.get_volume().get_report().stripes)
+        count += stripe.is_clean ? 0 : 1;
+    }
+    return count;
+  }
+
+  TestCluster cluster_{std::uint64_t{256} << 20, 16 << 20, media::kNvmeProfile};
+  std::deque<LoadedVolume> volumes_;
+};
+
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetOnceTheImportsHaveCongestionWindows) {
+  start_imports();
+  cluster_.loop.run_for(500ms);
+  EXPECT_LE(measure_read_p99_us(500ms), kBudget / 1us);
+}
+
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenImportsStart) {
+  start_imports();
+  const std::int64_t p99_us = measure_read_p99_us(500ms);
+  test::expect_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+}
+
+TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverAFastLink) {
+  restart_node_under_load(1'000'000'000);
+  EXPECT_LE(measure_read_p99_us(10s), kBudget / 1us);
+  EXPECT_EQ(count_degraded_stripes(), 0);
+}
+
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhileANodeRejoinsOverASlowLink) {
+  ASSERT_LE(restart_node_under_load(20'000'000), kBudget / 1us);
+  const std::int64_t p99_us = measure_read_p99_us(10s);
+  test::expect_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+}
+
+// The missed writes would take 2 s of the link's spare rate.
+TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverASlowLink) {
+  restart_node_under_load(14'000'000, /*warm_up=*/30s);
+  cluster_.loop.run_for(10s);
+  test::expect_known_issue([&] { EXPECT_EQ(count_degraded_stripes(), 0); });
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test
