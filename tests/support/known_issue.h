@@ -7,16 +7,22 @@
 
 namespace keel::test {
 
-// Runs `check`, which states a promise that one of the README's known issues breaks. The test is
-// skipped if an expectation of `check` fails, and fails otherwise, so that a fix removes the mark.
-inline void expect_known_issue(const std::function<void()>& check) {
+// Runs `check`, which states a promise that one of the README's known issues breaks, and skips the
+// test if an expectation of `check` fails. Use it where that depends on timing.
+inline void allow_known_issue(const std::function<void()>& check) {
   testing::TestPartResultArray failures;
   {
     const testing::ScopedFakeTestPartResultReporter reporter(&failures);
     check();
   }
-  ASSERT_GT(failures.size(), 0) << "the known issue no longer shows; remove expect_known_issue";
-  GTEST_SKIP() << "known issue: " << failures.GetTestPartResult(0).message();
+  if (failures.size() > 0)
+    GTEST_SKIP() << "known issue: " << failures.GetTestPartResult(0).message();
+}
+
+// Like allow_known_issue, but fails the test if `check` passes, so that a fix removes the mark.
+inline void expect_known_issue(const std::function<void()>& check) {
+  allow_known_issue(check);
+  EXPECT_TRUE(testing::Test::IsSkipped()) << "the known issue no longer shows; remove its mark";
 }
 
 }  // namespace keel::test

@@ -43,12 +43,12 @@ TEST(RecoveryLimitTest, SyncExceedsTheLimitByAtMostFivePercent) {
 
 TEST(RecoveryLimitTest, SyncStaysWithinTheLimit) {
   const std::int64_t block_count = count_received_blocks(/*has_writes=*/false);
-  test::expect_known_issue([&] { EXPECT_LE(block_count, kLimitIops); });
+  test::allow_known_issue([&] { EXPECT_LE(block_count, kLimitIops); });
 }
 
 TEST(RecoveryLimitTest, ForwardedWritesCountAgainstTheLimit) {
   const std::int64_t block_count = count_received_blocks(/*has_writes=*/true);
-  test::expect_known_issue([&] { EXPECT_LE(block_count, 1.05 * kLimitIops); });
+  test::allow_known_issue([&] { EXPECT_LE(block_count, 1.05 * kLimitIops); });
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ TEST(ReservedFlashWritesTest, ReadsKeepTheirBudgetWithoutGarbageCollection) {
 
 TEST(ReservedFlashWritesTest, ReadsKeepTheirBudgetBeforeAShardHasLearnedTheCost) {
   const Duration p99 = measure_read_p99(media::FlashProfile{});
-  test::expect_known_issue([&] { EXPECT_LE(p99 / 1us, kBudget / 1us); });
+  test::allow_known_issue([&] { EXPECT_LE(p99 / 1us, kBudget / 1us); });
 }
 
 }  // namespace

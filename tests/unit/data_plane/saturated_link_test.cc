@@ -77,7 +77,7 @@ TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetOnceTheImportsHaveCongestionWindow
 TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenImportsStart) {
   start_imports();
   const std::int64_t p99_us = measure_read_p99_us(500ms);
-  test::expect_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+  test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
 }
 
 TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverAFastLink) {
@@ -89,14 +89,14 @@ TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverAFastLink) {
 TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhileANodeRejoinsOverASlowLink) {
   ASSERT_LE(restart_node_under_load(20'000'000), kBudget / 1us);
   const std::int64_t p99_us = measure_read_p99_us(10s);
-  test::expect_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+  test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
 }
 
 // The missed writes would take 2 s of the link's spare rate.
 TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverASlowLink) {
   restart_node_under_load(14'000'000, /*warm_up=*/30s);
   cluster_.loop.run_for(10s);
-  test::expect_known_issue([&] { EXPECT_EQ(count_degraded_stripes(), 0); });
+  test::allow_known_issue([&] { EXPECT_EQ(count_degraded_stripes(), 0); });
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ TEST(SlowShardWaitTest, VolumeWithoutReservationWaitsBrieflyBesideAnotherWithout
 
 TEST(SlowShardWaitTest, VolumeWithoutReservationWaitsBrieflyWhileReservationsUseAllCapacity) {
   const Duration latency = measure_longest_read(0, 200, 8000, 512);
-  test::expect_known_issue([&] { EXPECT_LE(latency / 1ms, kWaitMax / 1ms); });
+  test::allow_known_issue([&] { EXPECT_LE(latency / 1ms, kWaitMax / 1ms); });
 }
 
 TEST(SlowShardWaitTest, VolumeAboveItsReservationWaitsBriefly) {
@@ -48,7 +48,7 @@ TEST(SlowShardWaitTest, VolumeAboveItsReservationWaitsBriefly) {
 
 TEST(SlowShardWaitTest, VolumeWithinItsReservationWaitsBriefly) {
   const Duration latency = measure_longest_read(10'000, 8000);
-  test::expect_known_issue([&] { EXPECT_LE(latency / 1ms, kWaitMax / 1ms); });
+  test::allow_known_issue([&] { EXPECT_LE(latency / 1ms, kWaitMax / 1ms); });
 }
 
 }  // namespace

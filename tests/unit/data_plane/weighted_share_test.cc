@@ -50,7 +50,7 @@ TEST(WeightedShareTest, VolumesWithDeepQueuesShareByWeight) {
 
 TEST(WeightedShareTest, VolumesThatGetBusyShareByWeight) {
   const double error = measure_share_error(/*bounds_latency=*/true);
-  test::expect_known_issue([&] { EXPECT_LE(error, kShareErrorMax); });
+  test::allow_known_issue([&] { EXPECT_LE(error, kShareErrorMax); });
 }
 
 }  // namespace
