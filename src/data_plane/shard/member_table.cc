@@ -32,6 +32,11 @@ std::shared_ptr<HostedMember> MemberTable::find_member(MemberId member_id) {
   return member;
 }
 
+bool MemberTable::is_confirmed(MemberId member_id) const {
+  const auto entry = members_.find(member_id);
+  return entry != members_.end() && entry->second->get_protocol().get_status().is_confirmed != 0;
+}
+
 std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
                                                        const wire::Capability& capability) {
   const wire::MemberLocation location{member_id, store_.get_store_id()};

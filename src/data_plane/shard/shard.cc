@@ -99,6 +99,9 @@ class PollingShard final : public Shard, private io::SocketObserver {
   }
 
   bool is_protecting() const override { return context_.core.has_short_steps(); }
+  bool is_member_confirmed(MemberId member_id) const override {
+    return context_.members.is_confirmed(member_id);
+  }
 
   ShardStatistics get_statistics() const override {
     ShardStatistics statistics = context_.statistics;

@@ -53,6 +53,8 @@ class Shard : public io::Poller {
   virtual void set_queried_volumes(std::vector<VolumeId> volume_ids) = 0;
   // Whether a conforming request has arrived recently.
   virtual bool is_protecting() const = 0;
+  // See wire::MemberStatus::is_confirmed.
+  virtual bool is_member_confirmed(MemberId member_id) const = 0;
   // Leaves the fields empty that a MemberSurvey provides.
   virtual ShardStatistics get_statistics() const = 0;
   // See qos::CostEstimator.

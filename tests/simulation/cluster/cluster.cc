@@ -208,11 +208,21 @@ bool Cluster::expect_progress(std::string_view expectation,
   return !context_.get_violation();
 }
 
-bool Cluster::has_waiting_takeover() const {
+bool Cluster::has_waiting_takeover() {
   const controller::ClusterState& state = control_plane_.get_state();
   for (const VolumeId volume_id : state.get_unsettled_volume_ids()) {
-    for (const controller::StripeRecord& stripe : state.find_volume(volume_id)->stripes)
-      if (stripe.awaited_member) return true;
+    for (const controller::StripeRecord& stripe : state.find_volume(volume_id)->stripes) {
+      const auto explains_wait = [&](const controller::Member& member) {
+        if (member.member_id == stripe.awaited_member->member_id) return false;
+        const SimulatedNode& node = get_store_node(member.store_id);
+        store::Store* const store = node.find_serving_store();
+        const store::MemberStore* const found =
+            store ? store->find_member(member.member_id) : nullptr;
+        return node.has_restarted() ||
+               (found != nullptr && found->get_state().accepted_view_id == ViewId{});
+      };
+      if (stripe.awaited_member && std::ranges::any_of(stripe.members, explains_wait)) return true;
+    }
   }
   return false;
 }

@@ -65,7 +65,7 @@ class Cluster {
   void set_controller_available(bool is_available);
 
   // While this is set, expect_progress also allows for replacement_timeout if a takeover reports
-  // that it waits for an absent member.
+  // that it waits for an absent member, and another member has restarted or never accepted a view.
   void set_abandonment_allowed(bool is_allowed) { is_abandonment_allowed_ = is_allowed; }
 
   // Runs the loop. Returns false after a violation, or if `condition` stays false for `timeout`.
@@ -76,7 +76,7 @@ class Cluster {
   bool expect_progress(std::string_view expectation, const std::function<bool()>& condition);
 
  private:
-  bool has_waiting_takeover() const;
+  bool has_waiting_takeover();
   void plan_repairs();
   void hold_repair_leases(const std::vector<wire::Lease>& leases);
 

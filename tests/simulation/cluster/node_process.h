@@ -44,6 +44,9 @@ class NodeProcess final : private io::Poller {
   SimulatedDevice& get_device() const { return *device_; }
   // Returns null unless the shard serves.
   store::Store* find_serving_store() const;
+  bool is_member_confirmed(MemberId member_id) const {
+    return shard_ && shard_->is_member_confirmed(member_id);
+  }
 
  private:
   bool poll(TimePoint now) override;

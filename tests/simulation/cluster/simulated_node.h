@@ -30,6 +30,10 @@ class SimulatedNode final : private NodeProcess::Observer {
   store::Store* find_serving_store() const;
 
   bool is_running() const { return process_ != nullptr; }
+  bool has_restarted() const { return start_count_ > 1; }
+  bool is_member_confirmed(MemberId member_id) const {
+    return process_ && process_->is_member_confirmed(member_id);
+  }
   // Does nothing if the node is running.
   void start();
   // Does nothing if it is not. Both kinds tear the incomplete device writes.

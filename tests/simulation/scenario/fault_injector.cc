@@ -97,7 +97,6 @@ void FaultInjector::stop() {
   context_.on_probe = nullptr;
   cluster_.get_control_plane().set_faults({});
   for (const auto& [number, undo] : std::exchange(pending_undos_, {})) undo();
-  release_high_reservations();
   for (const TrackedVolume& volume : cluster_.get_volumes()) {
     const std::uint64_t size_bytes = volume.layout.get_volume_bytes();
     if (cluster_.get_record(volume).size_bytes < size_bytes)

@@ -22,8 +22,9 @@ class FaultInjector {
   void start();
   // Ends all temporary faults.
   void stop();
-  // A drain waits for their capacity. A rollback or a restore keeps them beyond the fault's end.
-  void release_high_reservations();
+  // They may outlast the faults. A drain may wait for their capacity, but a move must not wait for
+  // such a drain. Returns false after a violation.
+  bool release_high_reservations();
 
  private:
   using Fault = void (FaultInjector::*)();
@@ -52,8 +53,10 @@ class FaultInjector {
   void crash_client_process(SimulatedClient& client, CrashKind kind);
   void degrade_device(SimulatedNode& node, const DeviceOptions& options);
 
-  // Returns false if the controller refuses.
-  bool try_set_node_state(const SimulatedNode& node, api::NodeState state);
+  // Returns false if the controller refuses, which is a violation unless its message contains
+  // `expected_refusal`.
+  bool try_set_node_state(const SimulatedNode& node, api::NodeState state,
+                          std::string_view expected_refusal = {});
   // Returns false if no further node may be drained.
   bool claim_drain();
 

@@ -181,12 +181,15 @@ void FaultInjector::interrupt_device_reads() {
                 std::min<Duration>(draw_fault_duration(), 1s));
 }
 
-bool FaultInjector::try_set_node_state(const SimulatedNode& node, api::NodeState state) {
+bool FaultInjector::try_set_node_state(const SimulatedNode& node, api::NodeState state,
+                                       std::string_view expected_refusal) {
   try {
     cluster_.set_node_state(node, state);
     return true;
   } catch (const Error& refusal) {
     context_.trace("{}", refusal.what());
+    if (std::string_view{refusal.what()}.find(expected_refusal) == std::string_view::npos)
+      context_.report_violation(fmt::format("unexpected refusal: {}", refusal.what()));
     return false;
   }
 }
@@ -200,7 +203,7 @@ void FaultInjector::drain_node() {
   if (!claim_drain()) return;
   SimulatedNode& node = choose_node();
   // A delayed heartbeat can list a draining store again after its wipe.
-  is_draining_ = try_set_node_state(node, api::NodeState::kDraining);
+  is_draining_ = try_set_node_state(node, api::NodeState::kDraining, "need 3 failure domains");
   if (!is_draining_) return;
   if (random_.draw_chance(0.3)) return;  // The drain must then finish.
   schedule_undo([this, &node] {
@@ -262,16 +265,27 @@ void FaultInjector::change_rates() {
                             .limit_iops = reservation_iops + random_.draw_from({3000, 1'000'000}),
                             .limit_bytes_per_second = std::uint64_t{1} << 34,
                             .weight = random_.draw_from({1, 1000})});
-    // A drain waits for capacity.
+    if (random_.draw_chance(0.5)) continue;  // It lasts until release_high_reservations.
     schedule_undo([this, &volume] { cluster_.update_volume(volume, {.reservation_iops = 0}); });
   }
 }
 
-void FaultInjector::release_high_reservations() {
-  for (const TrackedVolume& volume : cluster_.get_volumes()) {
-    if (cluster_.get_record(volume).qos.reservation_iops == kHighReservationIops)
-      cluster_.update_volume(volume, {.reservation_iops = 0});
+bool FaultInjector::release_high_reservations() {
+  const auto is_high = [&](const TrackedVolume& volume) {
+    return cluster_.get_record(volume).qos.reservation_iops == kHighReservationIops;
+  };
+  const auto has_move = [&](const TrackedVolume& volume) {
+    return std::ranges::any_of(cluster_.get_record(volume).stripes,
+                               &controller::StripeRecord::has_destination);
+  };
+  const auto has_no_move = [&] { return std::ranges::none_of(cluster_.get_volumes(), has_move); };
+  if (std::ranges::any_of(cluster_.get_volumes(), is_high) &&
+      !cluster_.expect_progress("every move finishes or is cancelled", has_no_move)) {
+    return false;
   }
+  for (const TrackedVolume& volume : cluster_.get_volumes())
+    if (is_high(volume)) cluster_.update_volume(volume, {.reservation_iops = 0});
+  return true;
 }
 
 void FaultInjector::grow_volume() {

@@ -108,10 +108,18 @@ bool ProgressChecker::is_idle() const {
 
 bool ProgressChecker::is_redundant(const TrackedVolume& volume) const {
   if (!is_idle()) return false;
-  for (const controller::StripeRecord& stripe : cluster_.get_record(volume).stripes) {
+  const controller::VolumeRecord& record = cluster_.get_record(volume);
+  const bool is_attached = record.lease.holder_kind == controller::HolderKind::kClient;
+  for (const controller::StripeRecord& stripe : record.stripes) {
     if (!stripe.is_clean || stripe.candidate || stripe.has_destination()) return false;
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-      if (!is_member_settled(stripe.members[slot], slot == wire::kWitnessSlot)) return false;
+      const controller::Member& member = stripe.members[slot];
+      if (!is_member_settled(member, slot == wire::kWitnessSlot)) return false;
+      // Even an idle holder must open a restarted member, which may have been rolled back.
+      if (is_attached &&
+          !cluster_.get_store_node(member.store_id).is_member_confirmed(member.member_id)) {
+        return false;
+      }
     }
   }
   return std::ranges::all_of(cluster_.list_holders(volume), [](const LeaseSession* session) {

@@ -96,6 +96,7 @@ class Run {
 
   bool check_redundancy() {
     check_bookings(cluster_);
+    if (!fault_injector_.release_high_reservations()) return false;
     return progress_checker_.check_redundancy() && snapshot_workload_.check_redundancy();
   }
 
@@ -120,7 +121,11 @@ class Run {
     control_plane.restore_backup(backup_, /*replays_effects=*/precedes_rollback_);
     disk_faults_.accept_rollbacks_after(backup_);
     cluster_.set_controller_available(true);
-    workload_.submit_burst();
+    // Without requests, an idle holder must notice a rolled-back member.
+    if (random.draw_chance(0.5)) {
+      workload_.resume();
+      workload_.submit_burst();
+    }
 
     const controller::ClusterState& state = control_plane.get_state();
     const auto has_all_nodes = [&] { return describe_restore(state).unreported_node_count == 0; };
@@ -130,12 +135,10 @@ class Run {
     control_plane.execute(controller::plan_restore_confirmation);
     if (!cluster_.expect_progress("the restore finishes", [&] { return !state.is_restoring(); }))
       return false;
-    // An idle holder notices a rolled-back member when it opens it with the grants that follow.
-    if (disk_faults_.has_damaged_any()) cluster_.run_for(5s);
+    workload_.stop();
     // Only a holder knows of a resize since the backup.
     for (const TrackedVolume& volume : cluster_.get_volumes())
       cluster_.update_volume(volume, {.size_bytes = volume.layout.get_volume_bytes()});
-    fault_injector_.release_high_reservations();
     return true;
   }
 
@@ -182,7 +185,6 @@ class Run {
     std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
     SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
     if (scenario_.has_small_stores || !disk_faults_.can_lose(node)) return;
-    cluster_.run_for(5s);  // An idle holder hears of a restart with its next report.
     node.crash(CrashKind::kPowerLoss);
     for (SimulatedClient& client : cluster_.get_clients()) client.crash(CrashKind::kPowerLoss);
     progress_checker_.check_service();

@@ -16,6 +16,7 @@ class Workload {
   void start(Duration period);
   void submit_burst();
   void submit_burst(const TrackedVolume& volume);
+  void resume() { is_stopped_ = false; }
   void stop() { is_stopped_ = true; }
 
  private:

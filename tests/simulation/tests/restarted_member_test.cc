@@ -4,6 +4,7 @@
 
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "simulation/tests/script_fixture.h"
+#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -126,6 +127,52 @@ TEST_F(RestartedMemberTest, DetachConfirmsProgress) {
   restart(a_);
   restart(w_);
   expect_prompt_takeover_without(b_);
+}
+
+TEST_F(RestartedMemberTest, IdleHolderRemovesObsoleteDeltaOfRolledBackWitness) {
+  const auto is_witness_empty = [&] {
+    const store::MemberStore& witness =
+        get_member(cluster_.get_store_node(get_stripe().members[wire::kWitnessSlot].store_id));
+    return witness.get_allocated_block_count() + witness.get_tail_size() == 0;
+  };
+  const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();
+  b_.crash(CrashKind::kKill);
+  write(first_, kY);
+  // A renewal in the clean view reaches the witness before the one that drops its delta. So the
+  // image has every promise, and the holder cannot count the witness as lost.
+  isolate(w_);
+  b_.start();
+  cluster_.run_for(1s);
+  get_member(w_).raise_promise(get_member(b_).get_state().accepted_view_id);
+  w_.find_serving_store()->request_commit();
+  cluster_.run_for(1s);
+  const DiskImage image = w_.draw_crash_image(context_.random);
+  ASSERT_FALSE(is_witness_empty());
+  reconnect(w_);
+  wait_until_clean(first_);
+  cluster_.run_for(1s);
+
+  // The restored database has no generation that would refuse the image.
+  w_.crash(CrashKind::kKill);
+  w_.replace_disk(image);
+  w_.start();
+  start_restore(backup);
+  cluster_.run_for(5s);
+  finish_restore();
+  cluster_.run_for(60s);
+  EXPECT_TRUE(is_witness_empty());
+}
+
+using NewMemberTest = ScriptFixture;
+
+// No node restarts, but a new member looks like one that its store has lost.
+TEST_F(NewMemberTest, TakeoverAfterAnUnfinishedFirstOneDoesNotWaitForOneAbsentNode) {
+  b_.crash(CrashKind::kPowerLoss);
+  start_attach(h1_);
+  h1_.crash(CrashKind::kPowerLoss);
+  const PendingOutcome outcome = start_request(start_attach(h2_), Operation::kRead, kX);
+  cluster_.run_for(10s);
+  test::expect_known_issue([&] { EXPECT_TRUE(outcome->has_value()); });
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "data_plane/shard/pull_admission.h"
 #include "data_plane/transport/connection_pool.h"
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -60,6 +61,26 @@ TEST(CongestionTest, ViewChangesStopAtTwiceTheLinksRateAndTheGoodputStays) {
   client.wait_for_requests();
   EXPECT_GT(offer_writes(kPeakIops / 2), 0.95 * kPeakIops / 2);
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, initial_statistics.failover_count);
+}
+
+TEST(CongestionTest, OnsetOfTwiceTheLinksRateCausesNoFailoverAndKeepsTheGoodput) {
+  constexpr std::uint64_t kPeakIops = 2000;
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(6, {.reservation_iops = 8000})};
+  cluster.network.set_options({.link_bytes_per_second = kPeakIops * 2 * 4400});
+  simulation::Random random{1};
+  for (std::uint64_t index = 0; index < 4 * kPeakIops; ++index) {
+    const Status status =
+        client.submit(Operation::kWrite, random.draw_below(4096) * kBlockBytes, kBlockBytes);
+    EXPECT_TRUE(status.is_ok() || status.code == StatusCode::kBusy);
+    cluster.loop.run_for(Duration{1s} / (2 * kPeakIops));
+  }
+  const auto completed_count =
+      std::ranges::count(client.requests, StatusCode::kOk, &TestRequest::code);
+  client.wait_for_requests();
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
+  EXPECT_GT(completed_count, 0.75 * 2 * kPeakIops);
+  test::expect_known_issue([&] { EXPECT_GT(completed_count, 0.95 * 2 * kPeakIops); });
 }
 
 // A client core without volumes, whose connection to node 0 only pings.

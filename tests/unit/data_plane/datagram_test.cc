@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -55,6 +56,14 @@ TEST_F(DatagramTest, RareLossIsRepairedBeforeThePingAfter5Ms) {
   cluster_.network.set_options(
       {.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.001});
   EXPECT_LT(run_rounds().back() / 1us, 4000);
+}
+
+TEST_F(DatagramTest, RareLossCostsAboutAMillisecond) {
+  cluster_.network.set_options(
+      {.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.001});
+  Duration latency_max{};
+  for (int count = 0; count < 10; ++count) latency_max = std::max(latency_max, run_rounds().back());
+  test::expect_known_issue([&] { EXPECT_LT(latency_max / 1us, 2000); });
 }
 
 TEST_F(DatagramTest, BlockedPathLeavesEverythingToTheStreamUntilItWorksAgain) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "data_plane/wire/frame.h"
+#include "support/known_issue.h"
 
 namespace keel::shard {
 namespace {
@@ -20,6 +21,22 @@ TEST(MediaMonitorTest, BusyDeviceRecoversAlthoughItsFewLateRequestsTakeMostOfThe
   for (int count = 0; count < 10'000 && monitor.update_flags(now, now) != 0; ++count)
     run_request(count % 10 == 0 ? 30ms : 200us);
   EXPECT_EQ(monitor.update_flags(kNever, now), 0);
+}
+
+TEST(MediaMonitorTest, RatingOfADeviceWithConstantLatenciesDoesNotOscillate) {
+  MediaMonitor monitor{50ms, 100us};
+  TimePoint now{1h};
+  std::uint8_t flags = 0;
+  int change_count = 0;
+  for (int count = 0; count < 10'000; ++count) {
+    const Duration latency = count % 10 == 0 ? 30ms : 200us;
+    for (const TimePoint start_time = now; now < start_time + latency; now += 100us) {
+      const std::uint8_t new_flags = monitor.update_flags(start_time, now);
+      change_count += new_flags != flags;
+      flags = new_flags;
+    }
+  }
+  test::expect_known_issue([&] { EXPECT_LE(change_count, 2); });
 }
 
 TEST(MediaMonitorTest, RequestCountsAsSlowOnlyIfItOutlastsAPauseOfTheShard) {
