@@ -132,6 +132,8 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   const bool must_change_pair =
       grant.avoided_slot && group_.get_pair().contains(*grant.avoided_slot);
   const bool has_restarted_member = grant.first_generations != current.first_generations;
+  if (grant.first_generations[wire::kWitnessSlot] != current.first_generations[wire::kWitnessSlot])
+    group_.get_link(wire::kWitnessSlot).is_confirmed = false;
   group_.set_grant(grant);
   needs_connection_ =
       !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
@@ -381,7 +383,9 @@ void Holder::check_idle() {
   } else if (group_.get_time() < idle_time) {
     group_.schedule_step(idle_time);
   } else if (!is_idle || !report_.is_clean || repair_.is_running() ||
-             group_.get_grant().capability.has_candidate()) {
+             group_.get_grant().capability.has_candidate() ||
+             !group_.get_link(wire::kWitnessSlot).is_confirmed) {
+    // An unreachable replica degrades the stripe, but a restarted witness only lacks its renewal.
     group_.schedule_step(group_.get_time() + kIdleTimeout);
   } else if (flush_members()) {
     group_.disconnect();

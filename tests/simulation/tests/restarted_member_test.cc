@@ -121,6 +121,16 @@ TEST_F(RestartedMemberTest, IdleHolderConfirmsRestartedMember) {
   expect_prompt_takeover_without(b_);
 }
 
+TEST_F(RestartedMemberTest, IdleHolderConfirmsRestartedWitnessThatItReachesLate) {
+  partition(h1_.get_host(), w_.get_host());
+  restart(w_);
+  cluster_.run_for(40s);
+  heal(h1_.get_host(), w_.get_host());
+  cluster_.run_for(10s);
+  h1_.crash(CrashKind::kPowerLoss);
+  expect_prompt_takeover_without(b_);
+}
+
 TEST_F(RestartedMemberTest, DetachConfirmsProgress) {
   first_.start_detach(1s);
   cluster_.run_for(3s);
