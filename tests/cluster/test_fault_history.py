@@ -10,13 +10,14 @@ from pathlib import Path
 
 import pytest
 
-from harness import DevCluster, run_command
+from harness import DevCluster, run_command, wait_until
 
 FAULTS_DIRECTORY = Path(__file__).parents[1] / "faults"
 sys.path.append(str(FAULTS_DIRECTORY))
 
 from check_history import check_history  # noqa: E402
 from network import can_partition  # noqa: E402
+from workload import RecordedVolume, run_recorder_command  # noqa: E402
 
 
 def find_violation(events):
@@ -160,6 +161,25 @@ def test_recorder_and_checker_detect_a_volume_that_loses_a_write(shared_cluster,
     record_and_check(0.5, 0)
     run_command("nbdcopy", tmp_path / "old.img", uri)
     record_and_check(0, 1)
+
+
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_only_an_announced_fault_may_close_a_connection(cluster, tmp_path, is_announced):
+    cluster.create_volume("data", "4MiB")
+    history_path = tmp_path / "history"
+    volume = RecordedVolume("data", [cluster.attach_volume("data")], history_path, [])
+    run_recorder_command([volume], "fill")
+    if is_announced:
+        run_recorder_command([volume], "begin agent_stop")
+    cluster.run_dev("pause", "agent")
+    send_count = history_path.read_text().count(" send ")
+    run_recorder_command([volume], "load")
+    wait_until(lambda: history_path.read_text().count(" send ") > send_count, "a request is sent")
+    cluster.run_dev("kill", "agent")
+    volume.recorder.stdin.write("idle\n")
+    volume.stop_recorder()
+    violation = volume.finish().get("violation")
+    assert (violation is None) if is_announced else "ECONNRESET" in violation["message"]
 
 
 def test_history_under_random_faults_has_no_violation(exit_stack):

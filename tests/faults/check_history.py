@@ -12,14 +12,16 @@ Each line is a Unix time and an event. Only the order of the lines matters.
     send ID HOST OPERATION SECTOR COUNT       OPERATION is read, write, trim, zero, or scan: a read
                                               that is part of reading the whole volume.
     ok ID [VALUE*COUNT ...]                   A sector's VALUE is a write's ID, zeros or corrupt.
-    error ID ERRNO                            ENOTCONN means that the connection was lost.
+    error ID ERRNO                            ENOTCONN means that the connection was lost, and
+                                              ECONNRESET that no fault explains that loss.
     attaching HOST                            The lease may move to HOST from now on.
     attached HOST                             It has moved.
     snapshotting NAME                         The snapshot may be taken from now on.
     snapshotted NAME                          It has been taken.
     contents NAME [VALUE*COUNT ...]           All its sectors, read at any later time.
     begin CONDITION, end CONDITION            CONDITION is outage (at most one node runs), full
-                                              (stores may be full), or migration (both hosts serve).
+                                              (stores may be full), migration (both hosts serve), or
+                                              agent_stop.
 
 The checks:
 

@@ -4,6 +4,7 @@
 """
 
 import collections
+import contextlib
 import itertools
 import json
 import os
@@ -98,6 +99,20 @@ class FaultCluster(DevCluster):
         self.processes = []
         # By volume name. Held from a change of an assignment until the attach that depends on it.
         self.assignment_locks = collections.defaultdict(threading.Lock)
+        # One for each fault that has closed NBD connections. It is set when the fault has ended.
+        self.disconnect_events = []
+
+    @contextlib.contextmanager
+    def expect_disconnects(self):
+        event = threading.Event()
+        self.disconnect_events.append(event)
+        yield
+        event.set()
+
+    def watch_disconnects(self):
+        """Returns a function that says whether expect_disconnects has been active since."""
+        ended_count = sum(event.is_set() for event in self.disconnect_events)
+        return lambda: len(self.disconnect_events) > ended_count
 
     def start(self, store_size, **options):
         """`store_size` is None for stores without a limit."""

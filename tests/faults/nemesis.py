@@ -130,17 +130,20 @@ class Nemesis:
 
     def run_restore(self):
         with contextlib.ExitStack() as stack:
-            self.restore_database(len(self.volumes) + sum(
-                stack.enter_context(workload.suspend_for_restore())
-                for workload in self.snapshot_workloads))
+            clone_count = sum(stack.enter_context(workload.suspend_for_restore())
+                              for workload in self.snapshot_workloads)
+            self.restore_database(len(self.volumes) + clone_count, uses_logs=any(
+                workload.has_predecessor() for workload in self.snapshot_workloads))
 
-    def restore_database(self, attached_volume_count):
+    def restore_database(self, attached_volume_count, uses_logs):
         """Replaces the database with the backup from before the first fault."""
-        self.count_fault("restore_database")
+        self.count_fault("restore_database", "with logs" if uses_logs else "without logs")
         for controller in self.cluster.controllers:
             controller.stop()
         self.cluster.run_etcdctl("endpoint", "health")
-        self.run_backup_command("restore", "--audit-log=/dev/null", "--force")
+        log_paths = [controller.directory / "audit.log" for controller in self.cluster.controllers]
+        self.run_backup_command(
+            "restore", "--audit-log", *(log_paths if uses_logs else ["/dev/null"]), "--force")
         apply_to_processes("start", self.cluster.controllers)
 
         def has_all_claims():
@@ -203,13 +206,22 @@ class Nemesis:
 
     # Signals.
 
+    @contextlib.contextmanager
+    def expect_agent_stop(self):
+        run_recorder_command(self.volumes, "begin agent_stop")
+        with self.cluster.expect_disconnects():
+            yield
+        run_recorder_command(self.volumes, "end agent_stop")
+
     def kill_processes(self, name, processes):
         if not processes:
             return None
         is_orderly = self.generator.random() < 0.2 and "etcd" not in " ".join(map(str, processes))
         self.count_fault(name, *processes, *["(SIGTERM)"] * is_orderly)
-        for process in processes:
-            process.stop(signal.SIGTERM if is_orderly else signal.SIGKILL)
+        has_agent = any(process in self.cluster.agents for process in processes)
+        with self.expect_agent_stop() if has_agent else contextlib.nullcontext():
+            for process in processes:
+                process.stop(signal.SIGTERM if is_orderly else signal.SIGKILL)
         return lambda: apply_to_processes("start", processes)
 
     def pause_processes(self, name, processes):
@@ -351,7 +363,8 @@ class Nemesis:
                 if result.returncode != 0:
                     log_event("     cannot unassign", volume.name, "yet:", result.stderr.strip())
                     if snapshot := re.search(r'"(\S+@\S+)" is attached on host', result.stderr):
-                        self.cluster.try_keel("snapshot", "detach", snapshot[1], host=host)
+                        with self.cluster.expect_disconnects():
+                            self.cluster.try_keel("snapshot", "detach", snapshot[1], host=host)
                     return False
                 log_event("     unassigned", volume.name, f"(host {host})")
                 uri = self.cluster.repeat_keel("volume", "attach", volume.name, "--force",

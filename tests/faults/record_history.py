@@ -26,6 +26,9 @@ Each URI is then a host, numbered from 0, and host 0 holds the lease at first.
 
     begin CONDITION, end CONDITION    Record what the cluster is known to be in.
 
+With commands, the loss of a connection to the holder is recorded as ECONNRESET, which is a
+violation, unless that connection was open during an attach or the condition agent_stop.
+
 check_history.py documents the history's format.
 """
 
@@ -108,6 +111,7 @@ class Connection:
         self.handle = None
         self.retry_time = 0.0  # Delays the next connect or request after a failure.
         self.pending_ids = set()
+        self.may_close = False  # Refers to the present handle.
 
     def maintain(self, now):
         if self.handle and not self.is_open():
@@ -115,6 +119,7 @@ class Connection:
             self.retry_time = now + RETRY_DELAY_SECONDS
         if not self.handle and now >= self.retry_time:
             self.handle = nbd.NBD()
+            self.may_close = False
             with contextlib.suppress(nbd.Error):
                 self.handle.aio_connect_uri(self.uri)
 
@@ -128,6 +133,7 @@ class Connection:
 
     def abort(self):
         """Fails the pending requests at the next poll, and sends no NBD_CMD_DISC."""
+        self.may_close = True
         if self.is_open():
             with socket.socket(fileno=os.dup(self.fileno())) as duplicate:
                 duplicate.shutdown(socket.SHUT_RDWR)
@@ -139,7 +145,10 @@ class Connection:
 class Recorder:
     """One thread records everything, so the order of the lines is the order of the events."""
 
-    def __init__(self, history_file, options):
+    def __init__(self, history_file, options, is_told_of_faults=False):
+        self.is_told_of_faults = is_told_of_faults
+        self.is_attaching = False
+        self.is_agent_stopping = False
         self.history_file = history_file
         self.options = options
         self.generator = random.Random(options.seed)
@@ -176,6 +185,8 @@ class Recorder:
         def finish_request(error_number):
             connection.pending_ids.remove(request_id)
             self.awaited_ids.discard(request_id)
+            if error_number == errno.ENOTCONN and not connection.may_close:
+                error_number = errno.ECONNRESET
             if error_number:
                 self.record_event("error", request_id, errno.errorcode[error_number])
                 connection.retry_time = time.monotonic() + RETRY_DELAY_SECONDS
@@ -227,6 +238,8 @@ class Recorder:
         """Runs one iteration, and returns whether one of `input_files` is readable."""
         for connection in self.connections:
             connection.maintain(time.monotonic())
+            connection.may_close |= (not self.is_told_of_faults or connection.host != self.holder
+                                     or self.is_attaching or self.is_agent_stopping)
         self.send_due_requests()
         directions = {connection: connection.handle.aio_get_direction()
                       for connection in self.connections if connection.is_open()}
@@ -280,8 +293,11 @@ class Recorder:
                                        range(0, STRIPE_COUNT_MAX * CHUNK_SECTORS, CHUNK_SECTORS))
         elif command in ("attaching", "attached"):
             self.holder = int(arguments[0])
+            self.is_attaching = command == "attaching"
             self.record_event(command, *arguments)
         elif command in ("snapshotting", "snapshotted", "begin", "end"):
+            if command in ("begin", "end") and arguments == ("agent_stop",):
+                self.is_agent_stopping = command == "begin"
             self.record_event(command, *arguments)
         elif command == "contents":
             name, image_path = arguments
@@ -331,7 +347,7 @@ def main():
     options = parser.parse_args()
     is_new_history = not os.path.exists(options.history)
     with open(options.history, "a") as history_file:
-        recorder = Recorder(history_file, options)
+        recorder = Recorder(history_file, options, is_told_of_faults=options.seconds is None)
         if options.seconds is None:
             serve_commands(recorder)
         else:

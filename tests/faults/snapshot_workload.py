@@ -54,9 +54,6 @@ class SnapshotWorkload:
     def suspend_for_restore(self):
         """Yields the clone count. The backup lacks them, and each snapshot's name and size."""
         with self.operation_lock:
-            # No holder claims the predecessor that keeps such a snapshot.
-            for snapshot in [copy for copy in self.copies if copy.precedes_rollback]:
-                self.delete_copy(snapshot)
             self.check_copies()  # Attaches the clones, whose holders then claim them.
             yield sum(copy.kind == "volume" for copy in self.copies)
             for snapshot in [copy for copy in self.copies if copy.kind == "snapshot"]:
@@ -64,7 +61,14 @@ class SnapshotWorkload:
                 volume = json.loads(self.cluster.repeat_keel(
                     "volume", "show", snapshot.name.split("@")[0], "--json"))
                 snapshot.name = f"{volume['name']}@restored-{snapshot.snapshot_id}"
-                snapshot.expected_data = snapshot.expected_data.ljust(volume["size_bytes"], b"\0")
+                # A predecessor keeps the size that the volume had at the rollback.
+                owner = volume if not snapshot.precedes_rollback else json.loads(
+                    self.cluster.repeat_keel("snapshot", "show", snapshot.name, "--json"))
+                snapshot.expected_data = snapshot.expected_data.ljust(owner["size_bytes"], b"\0")
+
+    def has_predecessor(self):
+        """No holder claims a predecessor, so only the effect log restores its snapshots."""
+        return any(copy.precedes_rollback for copy in self.copies)
 
     def run_operation(self):
         copy = self.generator.choice([None, None, *self.copies])
@@ -164,13 +168,20 @@ class SnapshotWorkload:
         self.copies.remove(copy)
 
     def run_client(self, copy, format_command):
-        """Attaches `copy`, and returns the output of an NBD client's first successful run."""
+        """Attaches `copy`, and returns the output of an NBD client's first successful run.
+
+        The client may fail only if a fault has closed its connection.
+        """
         def try_client():
+            may_be_disconnected = self.cluster.watch_disconnects()
             uri = self.cluster.attach_volume(copy.name, host=copy.host)
             result = subprocess.run(format_command(uri), capture_output=True,
                                     timeout=TIMEOUT_SECONDS)
             if result.returncode != 0:
                 log_event("        client of", copy.name, "failed:", result.stderr[:200])
+                if not may_be_disconnected():
+                    raise Violation(Promise.NO_ERRORS,
+                                    f"a client of {copy.name} failed: {result.stderr[:200]}")
             return result.returncode == 0 and result
         return wait_until(try_client, f"a client of {copy.name} succeeds").stdout
 

@@ -1,0 +1,44 @@
+# Tests that had become weaker
+
+A model that read the history found checks that had been relaxed to make them pass. They are strict again.
+
+## Three open bugs
+
+Each strict check is an expected failure beside the relaxed one. None of the three loses data or fails a request.
+
+| Relaxed in | Bug | Cause | Test |
+|---|---|---|---|
+| 1067a4e | In the first 2 s at twice a link's rate, 3,281 writes complete; the link carries 4,000 | Probably the six bypasses, which send every unsettled write again before the timeouts have adapted | `CongestionTest.OnsetOfTwiceTheLinksRateCausesNoFailoverAndKeepsTheGoodput` |
+| dee07e9 | With 0.1% of the datagrams lost, the slowest write and read take 2.2 ms in 300 rounds and 3.6 ms in 3,000; the former bound was 2 ms | Not investigated | `DatagramTest.RareLossCostsAboutAMillisecond` |
+| 8fe07c1 | A busy device on which one request in ten takes 30 ms changes its rating 50 times in 32 s | Samples are weighted by time until it counts as slow, and by request from then on | `MediaMonitorTest.RatingOfADeviceWithConstantLatenciesDoesNotOscillate` |
+
+No fix was tried. Each would change a detector that was tuned on benchmarks: unweighted samples, for example, find a
+slow device later.
+
+## The simulator
+
+| Before | Now |
+|---|---|
+| It waited 5 s after a restore, and before a takeover | A stripe counts as redundant once its holder has confirmed every member. That found [one bug](bug-idle-holder-leaves-witness-unconfirmed.md), and covers [another](bug-idle-holder-leaves-obsolete-delta.md) |
+| Any refusal of a node's drain passed | Only that for too few failure domains |
+| High reservations ended with the faults | Half of them last until every move has ended. With the fix of the drain's deadlock disabled, 2 of 15,000 seeds fail |
+| The burst during a restore sent nothing, because the workload had stopped | Half of the restores have it; the others keep the idle holder |
+| Any waiting takeover got `replacement_timeout` | Only one with a stated cause, which exposed [an open bug](bug-takeover-waits-for-new-member.md) |
+
+## Faults on real processes
+
+| Before | Now |
+|---|---|
+| Any lost connection passed | A connection to the holder may close only during an attach or a stop of an agent |
+| The longest request was not judged | It may take 60 s beyond `--repair-delay` |
+| A failed client of a snapshot or clone was repeated for 180 s | Only if a fault has closed connections meanwhile |
+| Snapshots from before a rollback were deleted before a restore | They stay, and that restore gets the logs |
+
+`check_hosts.py`, for several machines, is unchanged. It accepts any lost connection, does not judge the longest
+request, and exits with 0 if it could not judge P6.
+
+## Benchmarks
+
+`bench/isolation` judged no budget once any victim missed its own without aggressors. It now always judges the budget,
+and separately that of the tiers and operations that meet it alone. Since d9256c4 each bursting database of the main job
+has a client core of its own, which is gentler than the two shared cores before; that scenario is unchanged.
