@@ -157,6 +157,7 @@ Each entry is named after the first script or test that showed its bug.
 - [The audit log lost changes, and the restore did not notice](bug-audit-log-rotation-revives-token.md)
 - [The benchmark reported cap misses that did not happen](bug-bench-reports-false-cap-miss.md)
 - [Block status requests delayed their neighbors](bug-block-status-stalls-agent-core.md)
+- [Aggressors take bursty premium volumes above their budget](bug-bursts-miss-budget-beside-aggressors.md)
 - [A standby accepted requests](bug-cancelled-migration-stale-write.md)
 - [A new connection stopped a polling core for 30 ms](bug-connections-stall-polling-core.md)
 - [Plain use on Btrfs took both replicas offline](bug-copy-on-write-file-system-fails-store.md)
@@ -171,6 +172,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A detach closed an idle connection while another still wrote](bug-detach-closes-idle-connection-early.md)
 - [A disconnected client wrote into a later attachment](bug-disconnected-client-writes-into-later-attachment.md)
 - [A drain overbooked the stores of witnesses](bug-drain-overbooks-witness.md)
+- [The status does not say what a drain waits for](bug-drain-status-omits-cause.md)
 - [An emptied etcd fenced attached volumes](bug-empty-etcd-fences-holders.md)
 - [A full etcd started rebuilds of live nodes](bug-etcd-quota-counts-as-node-silence.md)
 - [The C++ example failed with `busy`](bug-example-fails-with-busy.md)
@@ -178,8 +180,10 @@ Each entry is named after the first script or test that showed its bug.
 - [`keel volume explain` blamed a failover of four years](bug-explain-reports-negative-failover-time.md)
 - [A fenced TCP client wrote into a later attachment](bug-fenced-tcp-client-writes-into-later-attachment.md)
 - [A restore took missing members for proof](bug-finish-restore-ignores-offline-shards.md)
+- [Reserved writes on flash break a budget](bug-flash-sold-at-burst-rate.md)
 - [A forced attach changed a standby's protocol](bug-forced-attach-changes-standby-protocol.md)
 - [Syncs that never caught up with a busy volume](bug-frequent-snapshots-prevent-rejoin.md)
+- [A stripe waits without limit for space on one member](bug-full-member-blocks-stripe.md)
 - [A stale replica in a full store stayed stale](bug-full-stale-replica-blocks-reads.md)
 - [A store that had filled its file system could not be calibrated](bug-full-store-cannot-open-without-calibration.md)
 - [Trims of empty ranges used up a full store's reserve](bug-full-store-refuses-large-trims.md)
@@ -188,11 +192,13 @@ Each entry is named after the first script or test that showed its bug.
 - [Overlapping requests stalled a client core](bug-hot-block-stalls-agent-core.md)
 - [One hung controller got a healthy destination fenced](bug-hung-controller-fences-destination.md)
 - [A node's record was taken for the health of its stores](bug-hung-disk-counts-as-healthy.md)
+- [Imports fill a link's queue before they have a congestion window](bug-imports-fill-link-at-start.md)
 - [A joint view confined a client that paces](bug-joint-view-confines-pacing-client.md)
 - [A controller could not load its records from an older etcd](bug-large-page-blocks-controller-start.md)
 - [Neighbors' large reads took a skewed volume's reservation](bug-large-reads-take-shifted-reservation.md)
 - [An error told a host the name of a volume that was not assigned to it](bug-lease-report-leaks-volume-name.md)
 - [The library crashed its program at exit](bug-library-crashes-at-exit.md)
+- [Accepted requests wait for seconds instead of getting `busy`](bug-long-waits-without-busy.md)
 - [A volume could not fail over after a swap whose reply was lost](bug-lost-swap-reply-blocks-failover.md)
 - [Lowering a cap during a stall confined a client that paces](bug-lowered-cap-confines-pacing-client.md)
 - [Any maintenance silenced the redundancy alert](bug-maintenance-silences-redundancy-alert.md)
@@ -200,6 +206,7 @@ Each entry is named after the first script or test that showed its bug.
 - [After a live migration on one TCP export, the guest's writes failed](bug-migration-on-tcp-export-fails-writes.md)
 - [A migration repeated the wrong requests](bug-migration-with-agent-down.md)
 - [Space was sold again before a node had heard of its deletion](bug-missed-deletion-refuses-admitted-writes.md)
+- [A modified client exceeds its cap](bug-modified-client-exceeds-cap.md)
 - [Names could contain C1 control characters](bug-name-accepts-c1-controls.md)
 - [Admission sold the space of orphans](bug-orphans-use-unbooked-space.md)
 - [One refused batch lost all of a host's claims](bug-oversized-claim-batch-loses-volumes.md)
@@ -211,6 +218,7 @@ Each entry is named after the first script or test that showed its bug.
 - [One QEMU could stall or crash the agent](bug-qemu-stalls-or-crashes-agent.md)
 - [Reads that never complete, and two clocks that stop together](bug-reads-never-complete-on-slow-network.md)
 - [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
+- [A resync exceeds the recovery limit](bug-recovery-exceeds-limit.md)
 - [A refused deletion had deleted snapshots](bug-refused-delete-removes-snapshots.md)
 - [A refused store was modified](bug-refused-store-is-modified.md)
 - [A released host kept writing after a rollback](bug-released-host-writes-after-rollback.md)
@@ -220,7 +228,9 @@ Each entry is named after the first script or test that showed its bug.
 - [A repeated detach left a stale replica that counted as clean](bug-repeated-detach-hides-stale-replica.md)
 - [Repeated reads were missing from the dirty log](bug-repeated-read-not-logged.md)
 - [A restore replayed requests instead of their effects](bug-replayed-rollback-replaces-other-volume.md)
+- [A fully booked cluster misses reservations with a node down or a moving hot stripe](bug-reservations-missed-with-node-down.md)
 - [Reads waited for a store's growth](bug-reserved-first-writes-stall-reads.md)
+- [A node's restart under 2,000 clients breaks the budgets](bug-restart-storm-widens-tail.md)
 - [A restore adopted members that a salvage had discarded](bug-restore-adopts-replica-discarded-by-salvage.md)
 - [A restore cancelled drains](bug-restore-cancels-drain.md)
 - [A restore drops the assignments of a volume that is newer than the backup](bug-restore-drops-assignments-of-new-volume.md)
@@ -229,16 +239,19 @@ Each entry is named after the first script or test that showed its bug.
 - [After the loss of etcd, nodes formatted missing stores](bug-restore-formats-missing-store.md)
 - [A restore turned an interim reservation into an override](bug-restore-makes-interim-reservation-permanent.md)
 - [A sync skipped the blocks of a page that its target could not read](bug-resync-skips-blocks-after-read-error.md)
+- [Under load, a returning node stays degraded and live nodes count as down](bug-returning-node-under-load.md)
 - [A former shard's disk was overwritten although it had other data](bug-reused-disk-is-formatted.md)
 - [A revoked token committed an attach](bug-revoked-token-commits-attach.md)
 - [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
 - [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
 - [Scattered trims were not counted as checkpoint work](bug-scattered-trims-fill-the-log.md)
+- [Several volumes that skew onto one shard miss their reservations](bug-skewed-volumes-miss-reservations.md)
 - [One disk took its node's healthy shards down](bug-slow-disk-stops-heartbeats.md)
 - [Small writes waited behind their volume's large writes](bug-small-requests-wait-behind-own-large-write.md)
 - [Small writes waited behind their volume's throttled large write](bug-small-writes-wait-behind-throttled-write.md)
 - [An attached snapshot kept the caps from its attach](bug-snapshot-export-ignores-lowered-cap.md)
 - [A snapshot lacked a dead client's writes](bug-snapshot-misses-dead-client-writes.md)
+- [An attached snapshot cannot fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
 - [The controller accepted any sequence for a snapshot](bug-snapshot-sequence-of-later-lease.md)
 - [The roles of a live migration were lost or reversed](bug-source-loses-role.md)
@@ -255,4 +268,5 @@ Each entry is named after the first script or test that showed its bug.
 - [An agent that served nothing counted as healthy](bug-unresumed-export-counts-as-healthy.md)
 - [An agent dropped each lease that it could not record](bug-unwritable-state-directory.md)
 - [Waiting attaches blocked every command of the agent](bug-waiting-attaches-block-agent-commands.md)
+- [Weighted shares err by more than 10%](bug-weighted-shares-err.md)
 - [Zeroing with `NO_HOLE` was not one request](bug-zero-fill-overwrites-later-write.md)
