@@ -192,6 +192,8 @@ Each entry is named after the first script or test that showed its bug.
 - [Overlapping requests stalled a client core](bug-hot-block-stalls-agent-core.md)
 - [One hung controller got a healthy destination fenced](bug-hung-controller-fences-destination.md)
 - [A node's record was taken for the health of its stores](bug-hung-disk-counts-as-healthy.md)
+- [An idle holder left an obsolete delta on a rolled-back witness](bug-idle-holder-leaves-obsolete-delta.md)
+- [An idle holder left a restarted witness unconfirmed](bug-idle-holder-leaves-witness-unconfirmed.md)
 - [Imports fill a link's queue before they have a congestion window](bug-imports-fill-link-at-start.md)
 - [A joint view confined a client that paces](bug-joint-view-confines-pacing-client.md)
 - [A controller could not load its records from an older etcd](bug-large-page-blocks-controller-start.md)
@@ -261,6 +263,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An export without the lease enforced an old size](bug-standby-stale-size.md)
 - [Repairs that could not progress blocked the others](bug-stuck-repairs-hold-all-leases.md)
 - [The holder guessed when a member was gone for good](bug-swapped-disks-count-as-lost.md)
+- [A takeover waits for one absent node although nothing has restarted](bug-takeover-waits-for-new-member.md)
 - [A lost TCP packet delays a failover to 0.85 s](bug-tcp-stall-delays-failover.md)
 - [One tenant's updates starved the rebuilds](bug-tenant-updates-starve-rebuild.md)
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
@@ -268,5 +271,6 @@ Each entry is named after the first script or test that showed its bug.
 - [An agent that served nothing counted as healthy](bug-unresumed-export-counts-as-healthy.md)
 - [An agent dropped each lease that it could not record](bug-unwritable-state-directory.md)
 - [Waiting attaches blocked every command of the agent](bug-waiting-attaches-block-agent-commands.md)
+- [Tests that had become weaker](bug-weakened-tests.md)
 - [Weighted shares err by more than 10%](bug-weighted-shares-err.md)
 - [Zeroing with `NO_HOLE` was not one request](bug-zero-fill-overwrites-later-write.md)

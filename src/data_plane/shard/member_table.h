@@ -29,8 +29,8 @@ class MemberTable {
   // Like find_member, but creates a member that is newer than the store's list, and applies the
   // capability's QoS settings. The capability must be verified.
   std::shared_ptr<HostedMember> open_member(MemberId member_id, const wire::Capability& capability);
-  // Until a capability opens the member, its lineage ends at its origin.
   bool is_confirmed(MemberId member_id) const;
+  // Until a capability opens the member, its lineage ends at its origin.
   Lineage get_lineage(const store::MemberStore& member) const;
   bool may_be_read_only(const store::MemberStore& member) const;
   // See Shard::reconcile_members.
