@@ -10,9 +10,19 @@ etcd lacks it for all.
 
 **Fix.** During a restore, every blank shard counts as missing, and stays so afterwards. `finish-restore` then waits for it if a volume may need it.
 
-**Cost.** A disk that is added during a restore needs `keel node format`.
+A controller that runs on the emptied etcd *before* the restore (`--empty-etcd`) cannot tell such a node from the first node of a new cluster, so that first
+fix left the variant open. Now a node writes a marker file to its `state_directory` when a store first serves, and its heartbeats say `has_had_store`.
+A database without the node's record then counts its blank shards as missing. The controller decides, not the node, because an added disk and a removed node's
+empty rejoin must still be formatted, and there the record exists.
 
-**What remains.** With `--empty-etcd`, the script still fails: a controller that runs on the emptied etcd *before* the restore cannot tell such a node
-from the first node of a new cluster. That needs a marker on the node, outside the store's mount, which was not built.
+**Not built.** Reporting the cause `missing` from the node needs no new field, but misses a shard that is still opening at the first heartbeat. A fixed default
+of `/var/lib/keel` would be shared by successive test clusters on one machine, so the default is systemd's `$STATE_DIRECTORY`, which also covers existing
+installations without a change of their configuration.
 
-**Tests.** `RestoreTest.BlankShardThatTheBackupLacksIsNotFormatted`, and `EmptyDatabasePermitsNoFormatOfAMissingStore` as a known issue.
+**Cost.** A disk that is added during a restore needs `keel node format`, and so do the emptied disks of a node that joins a new cluster under its old name.
+
+**What remains.** A node has no marker if it runs without systemd and without `state_directory`, if that directory is on the unmounted disk itself,
+or until it has served once with this release.
+
+**Tests.** `RestoreTest.BlankShardThatTheBackupLacksIsNotFormatted` and `EmptyDatabasePermitsNoFormatOfAMissingStore`,
+`NodeDaemonTest.NodeReportsAfterARestartThatItHasHadAStore`, and `test_store_marker.py`.

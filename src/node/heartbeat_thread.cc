@@ -27,6 +27,7 @@ HeartbeatThread::HeartbeatThread(const NodeConfig& node, std::deque<ShardThread>
       heartbeat_{.node_name = node.name,
                  .failure_domain = node.failure_domain,
                  .instance_id = generate_random<std::uint64_t>()},
+      store_marker_(node),
       stop_signal_(stop_request_.get_future()),
       thread_(
           reactor::start_thread_on_cpus("keel-heartbeat", cpus, [this] { send_heartbeats(); })) {}
@@ -77,7 +78,9 @@ bool HeartbeatThread::collect_reports() {
       if (report.inventory) heartbeat_.inventories.push_back(*report.inventory);
     }
     is_serving &= report.is_serving;
+    if (report.is_serving) store_marker_.set_marker();
   }
+  heartbeat_.has_had_store = store_marker_.is_set();
   heartbeat_.allocations = allocation_filter_.select_allocations(reports, BootClock::now());
   const std::scoped_lock lock(report_mutex_);
   node_report_.shards = std::move(reports);

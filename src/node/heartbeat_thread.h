@@ -9,6 +9,7 @@
 #include "control_plane/api/control_client.h"
 #include "node/allocation_filter.h"
 #include "node/shard_thread.h"
+#include "node/store_marker.h"
 
 namespace keel::node {
 
@@ -41,6 +42,7 @@ class HeartbeatThread {
   std::deque<ShardThread>& shards_;
   api::ControlClient client_;
   api::Heartbeat heartbeat_;
+  StoreMarker store_marker_;
   AllocationFilter allocation_filter_{BootClock::now()};
   std::string last_error_;
   mutable std::mutex report_mutex_;

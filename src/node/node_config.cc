@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "common/config/units.h"
 #include "common/logging/log.h"
@@ -83,6 +84,15 @@ void warn_about_cluster_secret(const config::Table& root) {
   }
 }
 
+std::optional<std::filesystem::path> read_state_directory(const config::Table& root) {
+  if (root.has_key("state_directory")) return root.get_path("state_directory");
+  // systemd separates the directories of a unit with colons.
+  const char* variable = std::getenv("STATE_DIRECTORY");
+  const std::string_view paths = variable != nullptr ? variable : "";
+  if (paths.empty()) return std::nullopt;
+  return paths.substr(0, paths.find(':'));
+}
+
 bool is_wildcard(Endpoint endpoint) {
   endpoint.port = 0;
   return endpoint == Endpoint{} || endpoint == parse_endpoint("0.0.0.0:0");
@@ -139,6 +149,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   node.capacity_iops_min = root.get_integer("capacity_iops_min", 0, kCapacityIopsMax, 0);
   node.disk_shard_count = root.get_integer("disk_shard_count", 1, kDiskShardCountMax, 1);
   if (root.has_key("calibration_file")) node.calibration_file = root.get_path("calibration_file");
+  node.state_directory = read_state_directory(root);
   node.map_cache_bytes =
       read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, node.map_cache_bytes);
   node.heartbeat_interval =

@@ -38,6 +38,7 @@ struct ShardConfig {
 //   capacity_iops_min = 0                    # admission may book this much of a slower shard
 //   disk_shard_count = 4                     # if other nodes share the disk: all shards on it
 //   calibration_file = "disk.calibration"    # then the same file for all of them
+//   state_directory = "/var/lib/keel"        # default: $STATE_DIRECTORY, which systemd sets
 //   map_cache = "256MiB"                     # of each shard
 //   heartbeat_interval = "1s"
 //   open_timeout = "60s"                     # how long one store may delay the others at start
@@ -75,6 +76,7 @@ struct NodeConfig {
   Duration scrub_interval = shard::ShardOptions{}.scrub_interval;
   std::optional<metrics::MetricsConfig> metrics_config;
   std::vector<ShardConfig> shards;
+  std::optional<std::filesystem::path> state_directory{};
 };
 
 // Throws Error with kInvalidArgument.

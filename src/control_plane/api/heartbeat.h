@@ -96,6 +96,8 @@ struct Heartbeat {
   std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
   // Any subset of the node's replicas. The node's record does not store it.
   std::optional<std::vector<MemberAllocation>> allocations{};
+  // Whether a controller has ever accepted a store of the node. Absent means false.
+  std::optional<bool> has_had_store{};
 };
 
 struct StoreDirective {

@@ -93,7 +93,7 @@ KEEL_JSON_FIELDS(MemberAllocation, store_id, member_id, allocated_bytes);
 KEEL_JSON_FIELDS(InventoryCursor, first_member_id, base_revision);
 KEEL_JSON_FIELDS(StoreInventory, store_id, entries, cursor, next_member_id);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
-                 offline_shards, protocol_version, inventories, allocations);
+                 offline_shards, protocol_version, inventories, allocations, has_had_store);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
 KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
 KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);

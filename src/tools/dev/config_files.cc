@@ -104,6 +104,7 @@ std::string format_node_config(const Layout& layout, const Service& node) {
                   {"capacity_iops_min", layout.settings.capacity_iops_min},
                   {"disk_shard_count", layout.count_shards()},
                   {"calibration_file", format_shared_path(kCalibrationFileName)},
+                  {"state_directory", "."},
                   {"shard", std::move(shards)}});
 }
 

@@ -127,9 +127,10 @@ class Launcher {
         if (!has_reported()) nodes = try_list_nodes().value_or(NodesByName{});
         return has_reported();
       });
-      if (is_first_start && !nodes[name].offline_shards.empty()) {
-        throw Error(StatusCode::kInternal, fmt::format("{} did not start: {}", name,
-                                                       nodes[name].offline_shards.front().reason));
+      // A node that reports a missing store has run before, although the database may lack it.
+      for (const api::OfflineShard& shard : nodes[name].offline_shards) {
+        if (!is_first_start || shard.cause == api::OfflineCause::kMissing) continue;
+        throw Error(StatusCode::kInternal, fmt::format("{} did not start: {}", name, shard.reason));
       }
     }
   }

@@ -118,6 +118,7 @@ TEST_F(NodesTest, CopyAtAnotherAddressNeverDisplacesTheOriginal) {
 TEST_F(NodesTest, BlankShardIsFormattedOnlyIfNoStoreHasVanished) {
   const api::OfflineShard added{1, OfflineCause::kBlank};
   nodes[1].offline_shards = {added};
+  nodes[1].has_had_store = true;
   EXPECT_TRUE(send_heartbeat(1).may_format_blank);
 
   set_offline(0, OfflineCause::kBlank);
@@ -345,6 +346,7 @@ TEST_F(NodesTest, RemovedNodeThatRestartsWithBlankDisksFormatsThem) {
   add_nodes(1);
   set_node_state(3, NodeState::kRemoved);
   set_offline(3, OfflineCause::kBlank);
+  nodes[3].has_had_store = true;
   EXPECT_TRUE(send_heartbeat(3).may_format_blank);
 }
 

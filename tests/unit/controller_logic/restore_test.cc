@@ -439,8 +439,24 @@ TEST_F(RestoreTest, EmptyDatabasePermitsNoFormatOfAMissingStore) {
   state = {};
   nodes[0].offline_shards = {{.endpoint = nodes[0].stores[0].endpoint}};
   nodes[0].stores.clear();
-  const api::HeartbeatReply reply = send_heartbeat(0);
-  test::expect_known_issue([&] { EXPECT_FALSE(reply.may_format_blank); });
+  nodes[0].has_had_store = true;
+  EXPECT_FALSE(send_heartbeat(0).may_format_blank);
+  EXPECT_FALSE(send_heartbeat(0).may_format_blank);
+
+  nodes.push_back({.node_name = "new", .instance_id = 1, .offline_shards = {{}}});
+  EXPECT_TRUE(send_heartbeat(5).may_format_blank);
+}
+
+TEST_F(RestoreTest, VolumeOfAHostThatIsDownStaysAttached) {
+  const wire::Lease lease = reach_epoch();
+  take_backup();
+  ASSERT_EQ(describe_volume(get_context(), state.get_volume("a")).holder, "host");
+  restore_backup();
+  add_members_of(lease);
+  finish_restore();
+  ASSERT_FALSE(state.is_restoring());
+  const api::VolumeInfo volume = describe_volume(get_context(), state.get_volume("a"));
+  test::expect_known_issue([&] { EXPECT_EQ(volume.holder, "host"); });
 }
 
 TEST_F(RestoreTest, DrainOfANodeThatTheBackupLacksContinues) {

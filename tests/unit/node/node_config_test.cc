@@ -62,6 +62,14 @@ TEST_F(NodeConfigTest, ReadsOptionalKeys) {
   EXPECT_EQ(config.shards[0].cpu, 3);
 }
 
+TEST_F(NodeConfigTest, StateDirectoryDefaultsToTheFirstOneOfTheSystemdUnit) {
+  setenv("STATE_DIRECTORY", "/var/lib/keel:/var/lib/other", 1);
+  EXPECT_EQ(load_config(shard).state_directory, "/var/lib/keel");
+  EXPECT_EQ(load_config("state_directory = '/state'" + shard).state_directory, "/state");
+  unsetenv("STATE_DIRECTORY");
+  EXPECT_EQ(load_config(shard).state_directory, std::nullopt);
+}
+
 TEST_F(NodeConfigTest, ProfileTableReplacesValuesOfTheNvmeProfile) {
   media::DeviceProfile expected = media::kNvmeProfile;
   expected.write_latency = 200ms;

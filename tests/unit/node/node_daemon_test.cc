@@ -308,6 +308,32 @@ TEST_F(NodeDaemonTest, HungDeviceDelaysTheOtherShardOnlyUntilTheOpenTimeout) {
   wait_until_serving();
 }
 
+TEST_F(NodeDaemonTest, NodeReportsAfterARestartThatItHasHadAStore) {
+  config.state_directory = disk_directory.get_path();
+  config.name = "rack/" + std::string(250, 'n');
+  set_controller_available(false);
+  start_node();
+  EXPECT_EQ(controller.wait_for_heartbeats(2).back().has_had_store, false);
+  set_controller_available(true);
+  wait_until_serving();
+  node.reset();
+
+  remove(store_path);
+  set_controller_available(false);
+  start_node();
+  EXPECT_EQ(controller.wait_for_heartbeats(2).back().has_had_store, true);
+
+  config.name = "other";
+  start_node();
+  EXPECT_EQ(controller.wait_for_heartbeats(2).back().has_had_store, false);
+}
+
+TEST_F(NodeDaemonTest, NodeServesAlthoughItsStateDirectoryIsMissing) {
+  config.state_directory = disk_directory.get_path() / "missing";
+  start_node();
+  wait_until_serving();
+}
+
 TEST_F(NodeDaemonTest, BlankShardWritesNothingUntilItIsFormatted) {
   use_directory(disk_directory, MediaKind::kFile);
   controller.update_state([](auto& state) { state.may_format_blank = false; });

@@ -250,8 +250,9 @@ void record_offline_shards(const ClusterState& state, const Heartbeat& heartbeat
     expected_count +=
         std::max(previous->record.expected_store_count, previous->record.stores.size());
   }
-  // Any shard may have a store that is newer than the backup.
-  if (state.is_restoring()) expected_count = api::kNodeShardCountMax;
+  // Any shard may have a store that is newer than the backup, or that an emptied database lacks.
+  if (state.is_restoring() || (previous == nullptr && heartbeat.has_had_store.value_or(false)))
+    expected_count = api::kNodeShardCountMax;
   const std::uint64_t store_count = heartbeat.stores.size();
   record.expected_store_count =
       std::clamp(expected_count, store_count, store_count + heartbeat.offline_shards.size());

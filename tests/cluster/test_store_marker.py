@@ -1,0 +1,26 @@
+"""A node whose disk is not mounted, and a controller that runs on an emptied etcd."""
+
+from harness import wait_until
+from restore_operator import Operator
+
+
+def test_emptied_database_lets_a_node_format_only_on_request(start_cluster, tmp_path):
+    cluster = start_cluster(media="ram")
+    wait_until(lambda: list((cluster.directory / "node-0").glob("*.marker")), "the marker exists")
+    cluster.run_dev("kill", "node-0")
+    store_path = cluster.get_store_path("node-0")
+    store_path.unlink()
+    Operator(cluster, tmp_path / "backup").lose_database()
+    cluster.run_dev("start", "controller-0")
+    cluster.run_dev("start", "node-0")
+
+    def get_node():
+        return next((node for node in cluster.query_json("node", "list")
+                     if node["name"] == "node-0"), None)
+
+    node = wait_until(get_node, "the node reports")
+    assert [shard["cause"] for shard in node["offline_shards"]] == ["missing"]
+    assert not store_path.exists()
+
+    cluster.run_keel("node", "format", "--config", cluster.get_config_path("node-0"))
+    wait_until(lambda: get_node()["stores"], "the node reports its new store")
