@@ -44,3 +44,5 @@ repaired since, as the manual always said.
 
 `AttachmentsTest.VolumeStaysAttachedAfterARepairHasTakenItsLease`, `RestartResumesNeitherAReleasedNorADetachedAttachment`
 and `RepairAfterAReleaseDoesNotNameTheReleasedAttachment`, and `test_volume_detached_after_the_backup_is_rolled_back`.
+What remains is shown by the expected failures `RestoreTest.VolumeOfAHostThatIsDownStaysAttached` and
+`AttachmentTest.ReleaseFailsTheRequestsOfASuspendedHolderThatReachesNoController`.

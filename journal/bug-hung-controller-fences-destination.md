@@ -17,3 +17,6 @@ any takeover.
 
 The tests are `AttachmentsTest.SourceFencesASilentDestinationAfterSixSeconds` and
 `SourceContinuesWithinEightSecondsIfTheDestinationFailsAfterOneReport`.
+
+The expected failure `MigrationTest.SourceWritesWithinEightSecondsOfTheFailureOfTheDestination` shows what remains: the
+source reads within 8 s, but its first write completes after 8.5 s.

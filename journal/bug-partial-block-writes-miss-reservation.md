@@ -14,4 +14,6 @@ and `delta` leaves it out. No flag is needed, and a false client gains at most o
 **Cost.** The reads come out of the room that admission keeps for skew and failures, as the promise already assumed. A write that straddles two blocks still counts
 as two on the shards and as one at the holder, so it can wait without getting `busy`.
 
-**Test.** `SchedulerTest.ReadOfAPartialWriteIsNotChargedToTheReservation`.
+**Test.** `SchedulerTest.ReadOfAPartialWriteIsNotChargedToTheReservation`. The straddling write is the expected failure
+`StraddlingWriteTest.WritesAcrossTwoBlocksCompleteOrGetBusy`: 409 of 900 writes are pending after 1 s. It showed only beside neighbors whose
+reservations fill the shards, and not beside neighbors with only a high weight.

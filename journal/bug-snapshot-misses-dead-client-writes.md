@@ -27,3 +27,5 @@ waited, a write beyond the snapshot's size preceded them. The snapshot then lack
 clone read it instead of zeros. A resize now ends the markers' wait; the snapshot is still crash-consistent. The first
 attempt kept the old size until the markers were queued, but then a confirmed resize was invisible for up to 10 s.
 `SnapshotOrderTest.MarkersPrecedeTheGrowthOfTheVolume` shows it.
+
+The expected failure `SnapshotOrderTest.SnapshotWaitsForABacklogOfMoreThanTenSeconds` shows the longer backlog.

@@ -36,3 +36,6 @@ timeouts again.
 ## Tests
 
 `StalledRepairsTest`, apart from its last two tests.
+
+The status still does not say that a repair has stalled, as the expected failure
+`StalledRepairsTest.StatusDistinguishesAStalledRepairFromOneThatCopies` shows.

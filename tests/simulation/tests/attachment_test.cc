@@ -173,6 +173,24 @@ TEST_F(AttachmentTest, HolderCompletesItsRequestsInOrderAfterARepair) {
   EXPECT_EQ(read(first_, kX), wait_for_outcome(last_write).content_id);
 }
 
+TEST_F(AttachmentTest, ReleaseFailsTheRequestsOfASuspendedHolderThatReachesNoController) {
+  const std::string holder_name = first_.get_holder_name();
+  for (const HostId host : cluster_.list_hosts()) partition(h1_.get_host(), host);
+  drain_replica();
+  for (const SimulatedNode& node : cluster_.get_nodes()) heal(h1_.get_host(), node.get_host());
+  const PendingOutcome outcome = start_request(first_, Operation::kWrite, kX);
+  wait_until([&] { return first_.find_attached_volume()->get_state() == VolumeState::kAttaching; });
+
+  control_plane_.execute(
+      [&](const auto& logic) { return controller::plan_release(logic.state, holder_name); });
+  write(attach(h2_), kX);
+  cluster_.run_for(60s);
+  const bool has_completed = outcome->has_value();
+  heal(h1_.get_host(), kControllerHost);
+  ASSERT_EQ(wait_for_outcome(outcome).code, StatusCode::kFenced);
+  test::expect_known_issue([&] { EXPECT_TRUE(has_completed); });
+}
+
 TEST_F(AttachmentTest, HolderResumesAfterARepairThatARestoreHasLost) {
   h1_.set_paused(true);
   drain_replica();
@@ -286,6 +304,17 @@ TEST_F(MigrationTest, SourceTakesTheLeaseBackFromASilentDestination) {
   write(first_, kX);
   h2_.set_paused(false);
   wait_until([&] { return destination_.is_finished(); });
+}
+
+TEST_F(MigrationTest, SourceWritesWithinEightSecondsOfTheFailureOfTheDestination) {
+  probe_destination();
+  h2_.pause_with_clock();
+  const TimePoint failure_time = context_.loop.get_time();
+  read(first_, kX);
+  ASSERT_LT((context_.loop.get_time() - failure_time) / 1ms, 8000);
+  write(first_, kX);
+  const Duration delay = context_.loop.get_time() - failure_time;
+  test::expect_known_issue([&] { EXPECT_LE(delay / 1ms, 8000); });
 }
 
 TEST_F(MigrationTest, DestinationWaitsForASilentSourceUntilItsLeasesAreReleased) {

@@ -1,6 +1,7 @@
 // A repair that makes no progress must not keep others from starting.
 
 #include "control_plane/controller/logic/volumes/volume_update.h"
+#include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -104,6 +105,17 @@ TEST_F(StalledRepairsTest, PartialCopyThatBlocksNobodyWaitsForTheReplacementTime
   EXPECT_EQ(get_stripe().candidate, candidate);
   run_engine(10s);
   EXPECT_NE(get_stripe().candidate, candidate);
+}
+
+TEST_F(StalledRepairsTest, StatusDistinguishesAStalledRepairFromOneThatCopies) {
+  add_nodes(3);
+  create_degraded_volume("a");
+  run_engine(1min, /*is_copying=*/true);
+  ASSERT_TRUE(is_held("a"));
+  const std::vector<std::string> copying_problems = get_status().problems;
+  run_engine(3 * StallTracker::kStallTimeout);
+  const std::vector<std::string> stalled_problems = get_status().problems;
+  test::expect_known_issue([&] { EXPECT_NE(stalled_problems, copying_problems); });
 }
 
 TEST_F(StalledRepairsTest, DrainWithoutATargetLetsAPendingResizeFinish) {

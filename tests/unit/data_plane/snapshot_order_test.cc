@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -56,6 +57,15 @@ TEST_F(SnapshotOrderTest, LongBacklogDoesNotFailTheSnapshot) {
   submit_writes(4000);
   request_snapshot();
   EXPECT_TRUE(wait_for_snapshot(11s));
+}
+
+// At the cap, 1,500 writes take 15 s.
+TEST_F(SnapshotOrderTest, SnapshotWaitsForABacklogOfMoreThanTenSeconds) {
+  submit_writes(1500);
+  request_snapshot();
+  ASSERT_TRUE(wait_for_snapshot(20s));
+  const std::uint64_t write_count = client_.get_volume().get_statistics().write_count;
+  test::expect_known_issue([&] { EXPECT_GE(write_count, 1499); });
 }
 
 }  // namespace
