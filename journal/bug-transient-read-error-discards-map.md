@@ -1,7 +1,8 @@
 # A read error was taken for the loss of blocks
 
 Scripts: `transient_read_error_discards_map`, `drain_deletes_temporarily_unreadable_copy`,
-`unreadable_sector_loses_neighbors` and `unreadable_superblock_fails_store`. Found by a model that tested the store.
+`unreadable_sector_loses_neighbors`, `unreadable_superblock_fails_store` and `unreadable_disk_counts_as_healthy`. Found by
+a model that tested the store.
 
 ## Symptoms
 

@@ -32,7 +32,7 @@ class ManyCorruptBlocksTest : public testing::Test {
 TEST_F(ManyCorruptBlocksTest, ReadFailsAndTheIntactBlocksRegainTheirRedundancy) {
   ASSERT_TRUE(client_.submit(Operation::kRead, 0, kChunkBytes).is_ok());
   const auto has_rejoined = [&] {
-    const wire::StripeReport& report = client_.get_volume().get_report().stripes.front();
+    const wire::StripeReport report = client_.get_volume().get_report().stripes.front();
     return report.is_available && report.excluded_slot == wire::kWitnessSlot;
   };
   ASSERT_TRUE(cluster_.loop.run_until(has_rejoined, 120s));
