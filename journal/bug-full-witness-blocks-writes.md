@@ -13,3 +13,9 @@ While a replica or a candidate is syncing, writes still wait.
 **Cost.** With a full witness, a replica's absence of over 30 s now gives errors where it gave a pause.
 
 **Test.** `FullStoreTest.AWriteFailsIfTheWitnessStaysFullWhileTheReplicaIsDown`.
+
+## A bug of the fix
+
+`full_witness_fails_write_at_end_of_rebuild`, found by a model that tested this change. The 30 s ran on during a sync, so
+a write that had waited for a long rebuild failed in the short pause between two syncs. They now start again while a
+sync runs. The test is `FullStoreTest.AWriteThatWaitsForALongSyncSurvivesItsInterruption`.

@@ -36,3 +36,17 @@ A release of the standby's host after the backup is lost, as that of a holder is
 `MigrationTest.RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup` and
 `RestoreDoesNotReviveADestinationThatTheSourceHasFenced`. The remaining case is the expected failure
 `RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimNames`.
+
+## Bugs of the fix
+
+A model that tested this change found two.
+
+`release_after_restore_misses_standby`: a standby that was silent through a restore had no name in the record, so
+`keel host release` did not find it. When its host continued, it took the lease and overwrote the holder's write. The
+record now keeps the name, and a release ends that standby too. A timeout was the alternative, and would have fenced a
+guest whose host was only slow. The test is `MigrationTest.ReleaseAfterARestoreEndsASilentStandby`.
+
+`restore_revives_ended_migration` is **not fixed**. With a backup from during a migration, a volume that both hosts have
+since detached shows as attached, until the named host detaches it again or is released. Forgetting that name would
+strand a standby whose source is down, so the detach must become an effect in the log; that was not tried.
+`MigrationTest.RestoreDoesNotReviveAMigrationWhoseHostsHaveDetached` is the expected failure.

@@ -113,10 +113,11 @@ bool WritePath::handle_full_member(MemberLink& link) {
   if (is_witness && excluded.is_full && excluded.is_available()) {
     return handle_full_member(excluded);
   }
-  if (is_witness) witness_wait_start_ = std::min(witness_wait_start_, group_.get_time());
+  // The timeout starts again during a sync, so that it covers the pause before the next one.
+  if (is_witness && (witness_wait_start_ == kNever || recovery_.get_forward_target() != nullptr))
+    witness_wait_start_ = group_.get_time();
   const bool awaits_rejoin =
-      is_witness && (recovery_.get_forward_target() != nullptr ||
-                     group_.get_time() - witness_wait_start_ < kFullWitnessTimeout);
+      is_witness && group_.get_time() - witness_wait_start_ < kFullWitnessTimeout;
   if (awaits_rejoin || link.is_reclaiming() ||
       group_.get_time() < last_trim_time_ + kTrimReclaimTimeout) {
     group_.schedule_step(expiry_time);

@@ -42,6 +42,7 @@ struct AbsentMember {
 struct StandbyInfo {
   LeaseEpoch attach_epoch{};
   bool is_source = false;
+  std::string holder{};
 
   bool operator==(const StandbyInfo&) const = default;
 };

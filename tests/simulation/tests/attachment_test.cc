@@ -351,6 +351,31 @@ TEST_F(AttachmentTest, RestoreKeepsASourceThatADelayedStandbyRequestPutInStandby
   write(source, kX);
 }
 
+TEST_F(MigrationTest, ReleaseAfterARestoreEndsASilentStandby) {
+  const ControlPlane::Backup backup = control_plane_.take_backup();
+  h2_.set_paused(true);
+  start_restore(backup);
+  finish_restore();
+  control_plane_.execute([&](const auto& logic) {
+    return controller::plan_release(logic.state, destination_.get_holder_name());
+  });
+  h2_.set_paused(false);
+  cluster_.run_for(10s);
+  EXPECT_FALSE(get_lease().standby.has_value());
+  write(first_, kX);
+}
+
+TEST_F(MigrationTest, RestoreDoesNotReviveAMigrationWhoseHostsHaveDetached) {
+  const ControlPlane::Backup backup = control_plane_.take_backup();
+  for (LeaseSession* session : {&destination_, &first_}) session->start_detach(1s);
+  cluster_.run_for(5s);
+  ASSERT_EQ(get_lease().get_attachment_holder(), "");
+  start_restore(backup);
+  finish_restore();
+  cluster_.run_for(10s);
+  test::expect_known_issue([&] { EXPECT_EQ(get_lease().get_attachment_holder(), ""); });
+}
+
 TEST_F(MigrationTest, RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup) {
   const ControlPlane::Backup backup = control_plane_.take_backup();
   probe_destination();

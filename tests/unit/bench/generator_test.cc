@@ -210,7 +210,8 @@ TEST_F(GeneratorTest, WindowsCountTheBytesOfEachRequest) {
   const Measurement& measurement =
       add_load({.depth = 1, .size_mix = {.doubling_count = 3}, .read_share = 1});
   run_loads(500ms);
-  EXPECT_NEAR(measurement.completed_bytes / kBlockBytes, measurement.checked_block_count, 8);
+  EXPECT_NEAR(static_cast<double>(measurement.completed_bytes) / kBlockBytes,
+              measurement.checked_block_count, 8);
   EXPECT_EQ(measurement.windows.bytes.get_maximum(), measurement.completed_bytes);
 }
 

@@ -179,6 +179,23 @@ TEST(FullStoreTest, AWriteFailsIfTheWitnessStaysFullWhileTheReplicaIsDown) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, 24 * kMiB, 2).code, StatusCode::kOk);
 }
 
+TEST(FullStoreTest, AWriteThatWaitsForALongSyncSurvivesItsInterruption) {
+  TestCluster cluster;
+  install_small_disk(cluster, wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.kill_node(1);
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
+  cluster.loop.run_for(5s);
+  cluster.start_node(1);
+  cluster.get_node(1).shard->set_recovery_budget({50, 50});
+  cluster.loop.run_for(35s);
+  cluster.kill_node(1);
+  cluster.loop.run_for(1s);
+  cluster.start_node(1);
+  client.wait_for_requests();
+  EXPECT_EQ(client.requests.back().code, StatusCode::kOk);
+}
+
 TEST(FullStoreTest, AWriteFailsIfTheWitnessAndTheStaleReplicaAreBothFull) {
   TestCluster cluster;
   install_small_disk(cluster, 1);

@@ -17,6 +17,11 @@ bool is_restored_standby(const LeaseRecord& lease, std::optional<LeaseEpoch> att
   return lease.restored_standby && lease.restored_standby->attach_epoch == attach_epoch;
 }
 
+bool is_standby_on_host(const LeaseRecord& lease, std::string_view host) {
+  const std::optional<wire::StandbyInfo> standby = get_standby_info(lease);
+  return standby && is_holder_on_host(standby->holder, host);
+}
+
 void confirm_standby(VolumeRecord& volume, const std::string& holder) {
   const wire::StandbyInfo standby =
       std::exchange(volume.lease.restored_standby, std::nullopt).value();
@@ -115,7 +120,8 @@ bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> a
 
 std::optional<wire::StandbyInfo> get_standby_info(const LeaseRecord& lease) {
   if (!lease.standby) return lease.restored_standby;
-  return wire::StandbyInfo{lease.standby->attach_epoch, lease.standby->is_source};
+  return wire::StandbyInfo{lease.standby->attach_epoch, lease.standby->is_source,
+                           lease.standby->holder};
 }
 
 bool confirms_restored_standby(const LeaseRecord& lease, const wire::LeaseReport& report) {
@@ -185,16 +191,17 @@ void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
     return;
   }
   lease.has_attachment_ended = volume.is_predecessor();
-  lease.former_holder.clear();
+  std::string previous_holder = std::exchange(lease.former_holder, {});
   lease.restored_standby.reset();
   if (!standby || standby->attach_epoch != attach_epoch) return;
   // The lease has been handed over since the backup.
   lease.former_holder = standby->holder;
-  lease.restored_standby = {previous_epoch, !standby->is_source};
+  lease.restored_standby = {previous_epoch, !standby->is_source, std::move(previous_holder)};
 }
 
 void remove_standby(VolumeRecord& volume) {
   volume.lease.standby.reset();
+  volume.lease.restored_standby.reset();
   volume.reissue_grants();
 }
 
@@ -223,8 +230,7 @@ bool is_holder_on_host(std::string_view holder, std::string_view host) {
 }
 
 bool is_attached_on_host(const LeaseRecord& lease, std::string_view host) {
-  return is_holder_on_host(lease.get_attachment_holder(), host) ||
-         (lease.standby && is_holder_on_host(lease.standby->holder, host));
+  return is_holder_on_host(lease.get_attachment_holder(), host) || is_standby_on_host(lease, host);
 }
 
 std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
@@ -241,7 +247,7 @@ Transaction plan_release(const ClusterState& state, std::string_view host) {
   for (const VolumeRecord* current : list_host_volumes(state, host)) {
     if (current->is_reader) return state.make_deletion(*current);
     VolumeRecord volume = *current;
-    if (volume.lease.standby && is_holder_on_host(volume.lease.standby->holder, host)) {
+    if (is_standby_on_host(volume.lease, host)) {
       remove_standby(volume);
     } else {
       revoke_attachment(volume);

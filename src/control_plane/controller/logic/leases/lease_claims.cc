@@ -172,6 +172,9 @@ std::optional<std::string> find_claim_error(const Context& context, const wire::
     return "this cluster did not sign its grants; check the controller's cluster_secret_file";
   }
   if (auto error = find_name_error("holder", claim.holder)) return error;
+  if (const auto& standby = claim.stripes.front().standby; standby && !standby->holder.empty()) {
+    if (auto error = find_name_error("holder", standby->holder)) return error;
+  }
   if (context.state.get_tenants().contains(claim.tenant)) return std::nullopt;
   return find_name_error("tenant", claim.tenant);
 }

@@ -21,6 +21,8 @@ void HostIndex::index_volume(const VolumeRecord& volume, bool is_added) {
   std::ranges::for_each(volume.host_names, index_name);
   index_name(get_holder_host(volume.lease.get_attachment_holder()));
   if (volume.lease.standby) index_name(get_holder_host(volume.lease.standby->holder));
+  if (const auto& standby = volume.lease.restored_standby)
+    index_name(get_holder_host(standby->holder));
 }
 
 std::set<VolumeId> HostIndex::list_volume_ids(std::string_view name) const {
