@@ -7,6 +7,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 ## Results
 
 - [Results after the request path's redesign](results-request-path.md)
+- [The cost of the correctness fixes](cost-of-correctness-fixes.md)
 - [Full results of release 0.1.0](results-0.1.0.md)
 - [The baseline](baseline.md)
 - [The distance to the roofline, and the targets that remain](roofline.md)
