@@ -25,11 +25,11 @@ CRASH_PATTERN = re.compile(r"Sanitizer|runtime error:|assertion.* failed|termina
 
 
 def run_command(*arguments, expected_exit_code=0, **options):
-    """Returns the CompletedProcess, with its output as text."""
+    """Returns the CompletedProcess with text output. An `expected_exit_code` of None allows any."""
     result = subprocess.run(
         [str(argument) for argument in arguments], capture_output=True, text=True,
         errors="replace", timeout=TIMEOUT_SECONDS, **options)
-    assert result.returncode == expected_exit_code, (
+    assert expected_exit_code in (None, result.returncode), (
         f"{result.args} exited with {result.returncode}, expected {expected_exit_code}\n"
         f"{result.stdout}\n{result.stderr}")
     assert not CRASH_PATTERN.search(result.stderr), result.stderr

@@ -263,10 +263,10 @@ def test_throttled_node_leaves_the_pair_and_returns(start_cluster):
     disk.verify_volume()
 
 
-def write_until_full(disk):
+def write_until_full(disk, start_offset=0):
     """Returns the offset of the first write that failed."""
     with pytest.raises(nbd.Error, match="No space left"):
-        for offset in range(0, len(disk.expected_data), 16 * BLOCK_BYTES):
+        for offset in range(start_offset, len(disk.expected_data), 16 * BLOCK_BYTES):
             disk.write_range(offset, 16 * BLOCK_BYTES)
     return offset
 
@@ -292,9 +292,15 @@ def test_full_store_fails_writes_until_space_is_freed(start_cluster, media, rele
     full_offset = write_until_full(disk)
     disk.verify_volume()
     neighbor.verify_volume()
-    wait_until(lambda: "nearly full" in cluster.run_keel("cluster", "status").stdout,
-               "the status reports a full store")
-    cluster.run_keel("cluster", "status", "--wait-healthy=0", expected_exit_code=1)
+
+    def get_full_status():
+        # After a failover, a witness's delta fills its store only until the replica has rejoined.
+        nonlocal full_offset
+        full_offset = write_until_full(disk, full_offset)
+        result = cluster.run_keel("cluster", "status", "--wait-healthy=0", expected_exit_code=None)
+        return result if "nearly full" in result.stdout else None
+
+    assert wait_until(get_full_status, "the status reports a full store").returncode == 1
 
     if release == "trim":
         neighbor.wait_for_request(neighbor.handle.aio_trim(24 * MIB, 0))
