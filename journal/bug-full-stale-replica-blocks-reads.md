@@ -11,11 +11,16 @@ a member.
 **Fix.** The leader plans a move for a stale replica whose store has no room for a sync, if another store has room for the
 stripe. It books and copies like any other move.
 
-**What remains.** If the other replica fails before that move ends, or no store has room, reads still wait, although the
-stale replica and the witness together have every block. Serving them needs a read that combines two members, and a view
-that the stale replica can accept without its sync. That was not attempted.
-`FullStoreTest.AFullStaleReplicaAndTheWitnessServeReadsTogether` is marked as a known issue.
+**The second fix.** If the other replica failed before that move ended, reads still waited, although the stale replica and
+the witness together have every block. `CombinedReadPath` now sends each read and listing to both, and takes the witness's
+version where it has one. It needs no view: the holder has had one, so it knows all settled writes, and two answers after the
+submission exclude a later holder. A view that the stale replica accepts without its sync was rejected, because the next
+takeover could then miss writes that only the witness has.
+
+**What remains.** Writes wait, and so does a new holder, which may not read before its first view. Both need a second copy
+for which there is no space. The status names the full shard. A combined read costs two requests and a copy.
 
 **Cost.** The whole stripe is copied, also if space would have been freed a moment later.
 
-**Test.** `test_stale_replica_that_cannot_catch_up_is_moved`.
+**Tests.** `test_stale_replica_that_cannot_catch_up_is_moved`, `FullStaleReplicaTest` and
+`FullStoreTest.AFullStaleReplicaAndTheWitnessServeReadsTogether`.

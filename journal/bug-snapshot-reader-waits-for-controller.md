@@ -1,14 +1,33 @@
-# An attached snapshot cannot fail over without a controller
+# An attached snapshot could not fail over without a controller
 
-Script: snapshot_reader_waits_for_controller. Found by a model that tested availability. **Open.**
+Script: snapshot_reader_waits_for_controller. Found by a model that tested availability.
 
-A snapshot was taken while one replica was in maintenance, so its second copy was on the witness. The volume was detached
-and the snapshot attached. The controller and the other replica were then killed, and a read waited for the whole outage
-of 45 s.
+**Symptom.** A snapshot was taken while one replica was in maintenance, so its second copy was on the witness. The volume was
+detached and the snapshot attached. The controller and the other replica were then killed, and a read waited for the whole
+outage of 45 s.
 
-A reader reads from replicas only. Only the volume's holder can sync the witness's copy to the stale replica, and for a
-detached volume that is the controller (`has_waiting_reader`). A fix needs readers that read from a witness, or that may
-start that sync. Neither was attempted.
+**Cause.** A reader read from replicas only. Only the volume's holder can sync the witness's copy to the stale replica, and
+for a detached volume that is the controller (`has_waiting_reader`).
 
-In the simulator, the read still waits after 2 minutes, and returns the right data once the controller is back. The test is
-`DetachedSnapshotTest.ReaderFailsOverWithoutAController`, an expected failure. The same schedule with a controller passes.
+**Fix.** The reader uses [combined reads](bug-full-stale-replica-blocks-reads.md). Its own two members have no blocks, so each
+shard answers from the parent's member in the same store (`ReadSource`), and refuses any block that is newer than the snapshot.
+Nothing is stored, and the reader forks as before once the parent's replica has caught up.
+
+**Rejected.**
+
+- The reader starts the parent's sync. It names the source, so a read-only capability could write to the volume.
+- The reader syncs into its own replica. That takes unbooked space, and afterwards the replica can no longer fork.
+- The controller syncs the replica at the attach. That leaves a window as long as the sync.
+
+**A failed first attempt.** The read still waited, because the last write before the maintenance was in the stale replica's
+tail, and the witness had dropped it. The holder told an excluded replica only once a second what is settled. It now tells
+one in maintenance with the view change.
+
+**What remains.** A replica that crashed with a tail, and returned in maintenance after the detach, has been told by no holder.
+A reader may not settle its parent's writes, so it still needs a controller then. The expected failure is
+`DetachedSnapshotTest.ReaderFailsOverToAReplicaThatNoHolderHasReachedSinceItsCrash`.
+
+**Cost.** A combined read takes two requests, and each shard searches its members for the parent. A listing of changes then
+includes trims of blocks that had no data.
+
+**Tests.** The others of `DetachedSnapshotTest`.

@@ -1,15 +1,6 @@
 #include "data_plane/replication/block_repair.h"
 
 namespace keel::replication {
-namespace {
-
-// This ignores penalties. A stale replica is penalized nearly all the time while its syncs fail on
-// the very blocks that await the repair.
-bool is_reachable(const MemberLink& link) {
-  return !link.is_lost && link.channel.is_open() && link.channel.get_health() <= Health::kStalled;
-}
-
-}  // namespace
 
 bool BlockRepair::advance_round() {
   const TimePoint now = group_.get_time();
@@ -24,7 +15,7 @@ bool BlockRepair::advance_round() {
     attempt_index_ = 0;
     ++started_round_count_;
   }
-  if (pending_request_id_ != 0 && !is_reachable(get_target())) end_attempt(false);
+  if (pending_request_id_ != 0 && !get_target().is_reachable()) end_attempt(false);
   while (pending_request_id_ == 0 && attempt_index_ < kAttemptCount) start_attempt();
   if (pending_request_id_ != 0) return false;
 
@@ -77,7 +68,7 @@ bool BlockRepair::has_corrupt_member() const {
 // A refusal proves nothing, because another store may be at the member's former endpoint.
 bool BlockRepair::is_permanently_unavailable(const MemberLink& link) const {
   const bool is_given_up = (group_.get_grant().given_up_slot_mask >> link.slot & 1) != 0;
-  return link.is_lost || (is_given_up && !is_reachable(link));
+  return link.is_lost || (is_given_up && !link.is_reachable());
 }
 
 void BlockRepair::start_attempt() {
@@ -90,7 +81,7 @@ void BlockRepair::start_attempt() {
   if (&source == &target || !target.has_corrupt_blocks || is_permanently_unavailable(target) ||
       is_permanently_unavailable(source)) {
     ++attempt_index_;
-  } else if (!is_reachable(target) || !is_reachable(source)) {
+  } else if (!target.is_reachable() || !source.is_reachable()) {
     end_attempt(false);
   } else {
     pending_request_id_ = ++last_request_id_;

@@ -53,6 +53,7 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       recovery_(group_, repair_),
       bypass_(group_, context.buffer_pool, context.hedge_budget),
       reads_(group_, repair_, read_lease, context.hedge_budget),
+      combined_reads_(group_, reads_),
       writes_(group_, recovery_, bypass_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
@@ -80,11 +81,12 @@ void Holder::submit(StripeOperation& operation) {
 void Holder::send_requests() {
   if (state_ >= State::kFenced) return;
   if (std::exchange(needs_step_, false)) run_step();
+  if (state_ < State::kFenced) combined_reads_.send_requests();
   if (state_ != State::kServing && state_ != State::kChangingView) return;
   if (const auto slot = bypass_.find_stalled_replica()) bypass_member(*slot);
   if (bypass_.can_avoid_stalled_witness()) bypass_member(wire::kWitnessSlot);
   if (view_change_) {
-    while (may_read() && reads_.start_next()) continue;
+    while (may_read() && !combined_reads_.is_active() && reads_.start_next()) continue;
     return view_change_->send_requests();
   }
   // Reads and writes take turns at the credit that they share.
@@ -119,6 +121,7 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   if (has_new_membership) {
     if (group_.get_pair().is_joint) set_state(State::kViewBroken);
     repair_.abandon_attempt();
+    combined_reads_.stop();
     bypass_.stop();
     if (!view_change_) recovery_.abandon_sync();
     // The controller replaces any member of a read-only stripe, also one of the pair.
@@ -163,6 +166,7 @@ void Holder::stop() {
   set_state(State::kStopped);
   bypass_.stop();
   timer_.cancel();
+  combined_reads_.stop();
   reads_.clear();
   writes_.clear();
   group_.disconnect();
@@ -361,6 +365,8 @@ void Holder::enter_accepted_view() {
   if (!group_.has_served()) observer_.on_stripe_change();
   group_.accept_view(view_change_->get_delta_base());
   set_state(State::kServing);
+  combined_reads_.stop();
+  full_member_id_.reset();
   view_start_time_ = group_.get_time();
   for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
     group_.get_link(slot).is_current = group_.get_pair().contains(slot);
@@ -369,6 +375,11 @@ void Holder::enter_accepted_view() {
   bypass_.handle_accepted_view();
   writes_.acknowledge_writes(MemberId{}, qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
+  // A replica in maintenance settles its tail through delta_base, as CombinedReadPath requires.
+  if (const std::uint32_t slot = group_.get_pair().excluded_slot;
+      slot != wire::kWitnessSlot && slot == group_.get_grant().avoided_slot) {
+    group_.send_renewal(group_.get_link(slot));
+  }
 }
 
 void Holder::check_idle() {
@@ -411,6 +422,7 @@ void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving() || idle_failover_time_ != kNever,
                             .excluded_slot = group_.get_pair().excluded_slot,
                             .snapshot = snapshots_.get_summary()};
+  if (!report.is_available) report.full_member_id = full_member_id_;
   if (takeover_) report.awaited_member = takeover_->get_awaited_member();
   if (group_.is_swap_requested())
     report.swap_membership_version = group_.get_grant().membership_version;
@@ -436,6 +448,7 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
   // The reply has returned credit.
   if (view_change_ || reads_.has_queued() || writes_.has_queued())
     link_once(context_.runnable, *this);
+  if (combined_reads_.handle_reply(link, frame)) return;
   switch (header.type) {
     case MessageType::kPromise:
     case MessageType::kReadTail:
@@ -485,7 +498,10 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
   if (header.result == wire::Result::kNoSpace) writes_.record_refusal(link.slot, header);
   if (view_change_) {
     if (state_ == State::kViewChangeFailed) return true;
-    if (!view_change_->handle_reply(link, frame)) return false;
+    if (!view_change_->handle_reply(link, frame)) {
+      handle_view_refusal(link, header);
+      return false;
+    }
     if (view_change_->is_accepted()) enter_accepted_view();
     if (header.type == MessageType::kAccept) request_step();
     return true;
@@ -500,7 +516,22 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
   return true;
 }
 
+// Until a view is accepted, a later holder may still adopt writes that this one does not know of.
+// A read-only stripe has none, and its replica refuses the sync while the parent's replica is
+// stale.
+void Holder::handle_view_refusal(const MemberLink& link, const wire::FrameHeader& header) {
+  const bool is_full = header.result == wire::Result::kNoSpace;
+  if (is_full) full_member_id_ = link.member_id;
+  if (header.type != MessageType::kSync || link.slot >= wire::kWitnessSlot ||
+      group_.get_pair().is_clean()) {
+    return;
+  }
+  if (group_.get_grant().capability.is_read_only != 0 || (is_full && group_.has_served()))
+    combined_reads_.start(link);
+}
+
 void Holder::on_reset(MemberLink& link) {
+  combined_reads_.handle_reset(link);
   if (takeover_) takeover_->handle_reset(link);
   repair_.handle_reset(link);
   recovery_.handle_reset(link);

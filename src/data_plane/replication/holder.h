@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "data_plane/replication/combined_read_path.h"
 #include "data_plane/replication/read_path.h"
 #include "data_plane/replication/snapshot_taker.h"
 #include "data_plane/replication/takeover.h"
@@ -131,6 +132,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void handle_renewal(MemberLink& link, const wire::FrameHeader& header);
   // Returns false if a working member does not give this reply.
   bool handle_view_reply(MemberLink& link, const wire::Frame& frame);
+  // `link` has answered a request of the view change with the error in `header`.
+  void handle_view_refusal(const MemberLink& link, const wire::FrameHeader& header);
   void enter_accepted_view();
 
   HolderContext& context_;
@@ -141,6 +144,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   Recovery recovery_;
   Bypass bypass_;
   ReadPath reads_;
+  CombinedReadPath combined_reads_;
   WritePath writes_;
   SnapshotTaker snapshots_;
   std::unique_ptr<Takeover> takeover_;
@@ -155,6 +159,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_flushed_ = false;
   bool is_witness_full_ = false;
   ViewId fencing_view_id_{};
+  std::optional<MemberId> full_member_id_;  // See wire::StripeReport.
   TimePoint view_start_time_;
   TimePoint activity_time_;
   TimePoint inspection_time_;

@@ -92,6 +92,18 @@ void Member::leave_pair(ViewId view_id) {
   }
 }
 
+// A shorter tail in the same view would look like a rollback, and the pair's own view would make
+// the replica look current. So it records the view before that one, which no takeover can choose.
+//
+// The witness has no second copy of the writes up to delta_base, so those must be settled here.
+void Member::discard_stale_tail(const wire::FrameHeader& header) {
+  const ViewId previous_view_id{to_integer(header.view_id) - 1};
+  if (previous_view_id > get_state().accepted_view_id && store_.get_tail_size() > 0 &&
+      staging_.write_count == 0 && get_state().settled_through >= header.delta_base) {
+    store_.accept_view(previous_view_id);
+  }
+}
+
 Result Member::check_read(const wire::FrameHeader& header) const {
   if (is_witness()) return Result::kInvalid;
   return get_state().settled_through < header.settled_through ? Result::kBehind : Result::kOk;

@@ -36,6 +36,8 @@ class Member {
   // A witness calls this once both replicas have accepted `view_id`. Every later takeover then
   // hears from a replica with a higher accepted view, so it never adopts this tail.
   void leave_pair(ViewId view_id);
+  // A replica calls this once the other two members have accepted header.view_id, for that reason.
+  void discard_stale_tail(const wire::FrameHeader& header);
 
   // Whether the blocks hold every write that the holder had settled when it sent `header`.
   wire::Result check_read(const wire::FrameHeader& header) const;

@@ -40,6 +40,10 @@ class MemberLink final : private transport::ChannelObserver {
   // The member has not failed, though it may be late.
   bool is_healthy() const { return get_health() <= Health::kStalled; }
   bool is_available() const { return channel.is_open() && is_healthy(); }
+  // This ignores penalties. A stale replica is penalized nearly all the time while its syncs fail.
+  bool is_reachable() const {
+    return !is_lost && channel.is_open() && channel.get_health() <= Health::kStalled;
+  }
   // The member is slow, or was so recently that it will probably be slow again.
   bool was_recently_slow() const;
   // Returns what the member must have for any later holder. The writes above `settled_through` were

@@ -7,18 +7,11 @@ namespace {
 
 constexpr Duration kHedgeRetryInterval = 250us;
 
-wire::ListRequest make_list_request(const StripeOperation& operation) {
-  const Extent& range = operation.write.extent;
-  return {.after_sequence = range.sequence,
-          .first_block = range.first_block,
-          .end_block = range.get_end_block()};
-}
-
 // Returns false if the reply is malformed.
 bool deliver_result(StripeOperation& operation, const wire::Frame& frame) {
   if (operation.kind == StripeOperation::Kind::kLeaseCheck) return true;
   if (operation.kind == StripeOperation::Kind::kList) {
-    const auto list = wire::parse_list(frame, make_list_request(operation));
+    const auto list = wire::parse_list(frame, operation.make_list_request());
     if (list) operation.on_list(*list);
     return list.has_value();
   }
@@ -120,19 +113,24 @@ bool ReadPath::is_waiting_for(std::uint32_t slot) const {
 void ReadPath::send_read(MemberLink& replica, std::uint32_t request_id) {
   in_flight_[request_id].unanswered_slots.set(replica.slot);
   StripeOperation& operation = *in_flight_[request_id].operation;
-  wire::FrameHeader header{.flags = operation.take_cap_flags(),
-                           .request_id = request_id,
-                           .priority = operation.priority,
-                           .slack_us = operation.slack_us,
-                           .lease_end_ns = get_read_deadline_ns(replica, operation).value_or(0)};
+  send_request(replica, operation,
+               {.request_id = request_id,
+                .lease_end_ns = get_read_deadline_ns(replica, operation).value_or(0)});
+}
+
+void ReadPath::send_request(MemberLink& link, StripeOperation& operation,
+                            wire::FrameHeader header) {
+  header.flags |= operation.take_cap_flags();
+  header.priority = operation.priority;
+  header.slack_us = operation.slack_us;
   if (operation.kind == StripeOperation::Kind::kList) {
     header.type = wire::MessageType::kList;
-    group_.send_request(replica, header, {get_object_bytes(make_list_request(operation))});
+    group_.send_request(link, header, {get_object_bytes(operation.make_list_request())});
   } else {
     const Extent& range = operation.write.extent;
     header.type = wire::MessageType::kRead;
     header.credit = operation.kind == StripeOperation::Kind::kRead ? range.block_count : 0;
-    group_.send_request(replica, header,
+    group_.send_request(link, header,
                         {get_object_bytes(wire::ReadRequest{range.first_block, header.credit})});
   }
 }

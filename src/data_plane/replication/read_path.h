@@ -50,6 +50,12 @@ class ReadPath {
   void retry_corrupt();
   void clear();
 
+  // For CombinedReadPath. Each operation that it takes is completed or returned.
+  StripeOperation& take_operation() { return take_front(queued_); }
+  void return_operation(StripeOperation& operation) { queued_.push_front(operation); }
+  void send_request(MemberLink& link, StripeOperation& operation, wire::FrameHeader header);
+  void complete_read(StripeOperation& operation, StatusCode code, qos::Phase phase);
+
  private:
   struct SentRead {
     StripeOperation* operation = nullptr;  // The first reply sets it to null.
@@ -73,7 +79,6 @@ class ReadPath {
   void renew_lease_early(const MemberLink& read_replica);
   MemberLink* choose_replica(const StripeOperation& operation);
   bool handle_first_reply(StripeOperation& operation, MemberLink& link, const wire::Frame& frame);
-  void complete_read(StripeOperation& operation, StatusCode code, qos::Phase phase);
   void handle_corruption(StripeOperation& operation, const MemberLink& link);
 
   StripeGroup& group_;

@@ -93,9 +93,15 @@ std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
 
 std::optional<Pair> Recovery::rejoin_replica(MemberLink& replica) {
   const std::uint32_t source_slot = 1 - replica.slot;
-  if (!can_sync(group_, replica) || !continue_sync(replica, source_slot)) {
-    return std::nullopt;
+  if (!can_sync(group_, replica)) return std::nullopt;
+  // Its stale tail may occupy the space. Member::discard_stale_tail needs a view_id between the
+  // replica's accepted one and the present one, which repeating the view provides.
+  if (is_sync_refused_ && repeated_view_id_ != group_.get_view_id()) {
+    repeated_view_id_ = get_successor(group_.get_view_id());
+    return group_.make_pair(replica.slot);
   }
+  if (std::exchange(is_sync_refused_, false)) group_.send_renewal(replica, wire::kFlagExcluded);
+  if (!continue_sync(replica, source_slot)) return std::nullopt;
   const bool is_short = last_sync_.listed_extent_count <= kShortSyncExtentCount &&
                         last_sync_.pulled_block_count <= kShortSyncBlockCount;
   if (is_short || sync_count_ >= kSyncCountMax) return group_.make_pair(wire::kWitnessSlot);
@@ -176,6 +182,8 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
     group_.send_renewal(group_.get_link(source_slot_));
   }
   is_syncing_ = false;
+  is_sync_refused_ = frame.header.result == wire::Result::kNoSpace && target_ != nullptr &&
+                     target_->slot != wire::kCandidateSlot;
   if (frame.header.result != wire::Result::kOk) {
     abandon_sync();
   } else if (target_ != nullptr) {

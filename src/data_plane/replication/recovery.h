@@ -60,6 +60,9 @@ class Recovery {
   Sequence synced_through_{};
   BlockRepair::RoundNumber sync_round_{};
 
+  bool is_sync_refused_ = false;  // The excluded replica had no space for its last sync.
+  ViewId repeated_view_id_{};     // The view before this one had the same pair.
+
   // Before the swap, a candidate must have synced every write that this view's pair did not store.
   Sequence swap_sequence_min_{};
 

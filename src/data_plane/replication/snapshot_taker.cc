@@ -24,6 +24,7 @@ void SnapshotTaker::Attempt::on_completion(StatusCode /*code*/, qos::Phase /*pha
     return owner.on_change_();
   }
   kind = Kind::kList;
+  needs_current_replica = true;
   // No write is above this sequence, so the listing reads no map page, which could be corrupt.
   write.extent = {.sequence = Sequence{UINT64_MAX}, .block_count = 1};
   owner.submit_(*this);

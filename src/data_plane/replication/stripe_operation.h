@@ -33,11 +33,18 @@ class StripeOperation : public ListNode<StripeOperation> {
 
   bool is_conforming() const { return priority != qos::Priority::kBulk; }
 
+  wire::ListRequest make_list_request() const {
+    return {.after_sequence = write.extent.sequence,
+            .first_block = write.extent.first_block,
+            .end_block = write.extent.get_end_block()};
+  }
+
   Kind kind = Kind::kRead;
   qos::Priority priority = qos::Priority::kBulk;
   std::uint16_t slack_us = 0;  // See wire::FrameHeader.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;
+  bool needs_current_replica = false;  // A listing that uses wire::ListReply::snapshot.
   // The range of any kind of operation, and the data of a write. The holder sets the sequence
   // of a write. A listing leaves out the blocks up to its sequence.
   Write write;

@@ -3,9 +3,12 @@
 namespace keel::shard {
 namespace {
 
+bool is_parent_member(const MemberRecord& parent, const MemberRecord& clone) {
+  return parent.volume_id == clone.origin.volume_id && parent.stripe_index == clone.stripe_index;
+}
+
 bool is_parent_replica(const MemberRecord& parent, const MemberRecord& clone) {
-  return parent.volume_id == clone.origin.volume_id && parent.role == MemberRole::kReplica &&
-         parent.stripe_index == clone.stripe_index;
+  return is_parent_member(parent, clone) && parent.role == MemberRole::kReplica;
 }
 
 }  // namespace
@@ -26,6 +29,19 @@ void fork_from_origin(store::Store& store, store::MemberStore& member) {
     member.fork_from(*parent);
     if (!lacks_origin(member)) return;
   }
+}
+
+store::MemberStore* find_parent_member(store::Store& store, const store::MemberStore& member) {
+  const MemberRecord& record = member.get_record();
+  store::MemberStore* best = nullptr;
+  for (store::MemberStore* const parent : store.list_members()) {
+    if (is_parent_member(parent->get_record(), record) &&
+        parent->get_record().role == record.role &&
+        (best == nullptr ||
+         parent->get_state().settled_through > best->get_state().settled_through))
+      best = parent;
+  }
+  return best;
 }
 
 store::MemberStore* find_snapshot_replica(store::Store& store, store::MemberStore& member,

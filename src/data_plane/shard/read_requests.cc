@@ -59,11 +59,11 @@ void ReadRequest::execute() {
     if (!tail_index) return finish_with_status(Result::kBehind);
     return protocol.get_store().read_tail(*tail_index, read_);
   }
-  const Result result =
-      header_.type == MessageType::kRead ? protocol.check_read(header_) : Result::kOk;
+  const Result result = source_.select_member(*session_, header_);
   if (result != Result::kOk) return finish_with_status(result);
   ++get_context().statistics.read_count;
-  protocol.get_store().read(read_);
+  read_.layer = source_.select_layer(read_.layer);
+  source_.get_member().get_store().read(read_);
 }
 
 void ReadRequest::send_blocks() {
@@ -72,14 +72,19 @@ void ReadRequest::send_blocks() {
   get_context().charge_read(get_flow(), read_, *this);
   // Another member's repair reads all its own corrupt blocks, and needs no identifier.
   const bool is_repair = after_sequence_ == Sequence{UINT64_MAX};
-  if (header_.type != MessageType::kReadTail)
-    member.corrupt_blocks.record_read(read_, member.get_protocol(), !is_repair);
+  if (header_.type != MessageType::kReadTail) {
+    if (!source_.can_send(std::span{read_.blocks}.first(read_.block_count)))
+      return finish_with_status(Result::kBehind);
+    HostedMember& source = source_.get_member();
+    source.corrupt_blocks.record_read(read_, source.get_protocol(), !is_repair);
+  }
   const bool is_pull = header_.type == MessageType::kPullBlocks;
   // A witness may have dropped blocks during the read.
   if (is_pull && member.get_protocol().check_pull(after_sequence_) != Result::kOk) {
     return finish_with_status(Result::kBehind);
   }
   session_->copy_member_state(header_);
+  source_.copy_partial_state(header_);
   std::array<Bytes, kChunkBlockCount> data;
   std::size_t data_block_count = 0;
   for (std::uint32_t index = 0; index < read_.block_count; ++index) {
@@ -108,10 +113,10 @@ void ListRequest::start(const wire::Frame& frame) {
 }
 
 void ListRequest::execute() {
-  replication::Member& protocol = get_member().get_protocol();
-  const Result result =
-      header_.type == MessageType::kList ? protocol.check_read(header_) : Result::kOk;
+  const Result result = source_.select_member(*session_, header_);
   if (result != Result::kOk) return finish_with_status(result);
+  replication::Member& protocol = source_.get_member().get_protocol();
+  layer = source_.select_layer(layer);
   // The listing is complete only for what is settled when it starts.
   session_->copy_member_state(header_);
   store::MemberStore& store = protocol.get_store();
@@ -122,7 +127,7 @@ void ListRequest::execute() {
       reply_.dropped_through =
           std::max(store.get_state().delta_base, store.get_record().origin.sequence);
     }
-  } else if (store.get_snapshot_count() > 0) {
+  } else if (store.get_snapshot_count() > 0 && !source_.is_partial()) {
     reply_.snapshot = store.describe_snapshot(store.get_snapshot_count() - 1);
   }
   store.list(*this);
@@ -133,11 +138,14 @@ void ListRequest::on_completion() {
   if (header_.type == MessageType::kPullList) ++get_context().statistics.sync_sent_listing_count;
   HostedMember& member = get_member();
   if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
-  if (requested_layer_ == Sequence{} &&
-      member.get_protocol().check_pull(after_sequence) != Result::kOk) {
+  const bool must_be_complete = requested_layer_ == Sequence{} && !source_.is_partial();
+  if (!source_.can_send(extents) ||
+      (must_be_complete && member.get_protocol().check_pull(after_sequence) != Result::kOk)) {
     return finish_with_status(Result::kBehind);
   }
-  const std::optional<wire::CorruptionId> corruption_id = member.corrupt_blocks.record_list(*this);
+  source_.copy_partial_state(header_);
+  const std::optional<wire::CorruptionId> corruption_id =
+      source_.get_member().corrupt_blocks.record_list(*this);
   if (corruption_id && header_.type == MessageType::kList) {
     return finish(Result::kCorrupt,
                   {get_object_bytes(wire::make_corrupt_block_info({}, *corruption_id))});
@@ -147,7 +155,9 @@ void ListRequest::on_completion() {
 }
 
 bool ListRequest::start_base_listing() {
-  if (header_.type != MessageType::kList || after_sequence == Sequence{}) return false;
+  // The holder needs whole trims to combine two partial listings.
+  if (header_.type != MessageType::kList || after_sequence == Sequence{} || source_.is_partial())
+    return false;
   const auto trim = std::ranges::find(extents, ExtentKind::kTrim, &Extent::kind);
   if (trim == extents.end()) return false;
   store::MemberStore* const replica =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data_plane/shard/read_source.h"
 #include "data_plane/shard/request.h"
 
 namespace keel::shard {
@@ -23,6 +24,7 @@ class ReadRequest : public Request {
   void send_blocks();
 
   StoreRead read_{*this};
+  ReadSource source_;
   Sequence after_sequence_{};
 };
 
@@ -49,6 +51,7 @@ class ListRequest : public Request, private store::ListOperation {
   void send_extents();
 
   BaseListing base_{*this};
+  ReadSource source_;
   Sequence requested_layer_{};
   wire::ListReply reply_;
 };

@@ -81,6 +81,8 @@ void RenewRequest::start(const wire::Frame& /*frame*/) {
     protocol.leave_pair(header_.view_id);
     get_context().members.set_serving(member, false);
   }
+  if (!protocol.is_witness() && (header_.flags & wire::kFlagExcluded) != 0)
+    protocol.discard_stale_tail(header_);
   if ((header_.flags & wire::kFlagCommit) != 0 ||
       get_context().store.get_durable_index() < member.promise_commit_index) {
     return finish_after_commit();

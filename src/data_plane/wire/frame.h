@@ -71,6 +71,11 @@ inline constexpr std::uint8_t kFlagConfirm = 1U << 3;
 // A pull of writes that a new snapshot kept from being forwarded. It runs in the volume's class
 // too.
 inline constexpr std::uint8_t kFlagCatchUp = 1U << 4;
+// kRead and kList: a stale replica or a witness answers too. The blocks of the reply include every
+// write up to its settled_through, except that a witness omits those up to its delta_base.
+inline constexpr std::uint8_t kFlagPartial = 1U << 5;
+// kRenew to a replica: the other two members have accepted this view, so its tail is obsolete.
+inline constexpr std::uint8_t kFlagExcluded = 1U << 5;
 inline constexpr std::uint8_t kVolumeClassFlags = kFlagUrgent | kFlagCatchUp;
 // Flags of replies, which also repeat kFlagCommit.
 inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;

@@ -132,6 +132,8 @@ struct StripeReport {
   // Once the holder has stopped, if it knows of every acknowledged write.
   std::optional<std::vector<MemberProgress>> member_progress{};
   std::optional<AbsentMember> awaited_member{};  // The takeover waits until it is abandoned.
+  // The stripe is unavailable, and this member has had no space for the view change.
+  std::optional<MemberId> full_member_id{};
 
   bool operator==(const StripeReport&) const = default;
 };

@@ -178,6 +178,49 @@ TEST_F(DetachedSnapshotTest, ReaderFailsOverWithAController) {
 
 TEST_F(DetachedSnapshotTest, ReaderFailsOverWithoutAController) {
   read_after_failure_of_only_replica(/*is_controller_available=*/false);
+  ASSERT_TRUE(outcome_->has_value());
+  EXPECT_EQ((*outcome_)->content_id, x1_);
+}
+
+TEST_F(DetachedSnapshotTest, ReaderCombinesTheStaleReplicaWithTheSnapshotOfTheWitness) {
+  const ContentId y1 = write(first_, kY);
+  wait_until([&] { return get_stripe().is_clean; });
+  take_snapshot_during_maintenance();
+  write(first_, kX);
+  write(first_, kY);
+  first_.start_detach(1s);
+  wait_until([&] { return first_.is_finished(); });
+  TrackedVolume& snapshot = cluster_.add_reader(volume_, "snapshot");
+  SnapshotContents contents(volume_.layout.get_register_count());
+  std::fill_n(std::fill_n(contents.begin(), RegisterLayout::kBlockRegisterCount, x1_),
+              RegisterLayout::kBlockRegisterCount, y1);
+  snapshot.history.start_from(contents, 1000);
+  LeaseSession& reader = attach_volume(snapshot);
+  EXPECT_EQ(read(reader, kX), x1_);
+
+  cluster_.set_controller_available(false);
+  b_.crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(read(reader, kX), x1_);
+  EXPECT_EQ(read(reader, kY), y1);
+
+  cluster_.set_controller_available(true);
+  wait_for_probe(Probe::kCloneForked, a_.get_host());
+  EXPECT_EQ(read(reader, kX), x1_);
+}
+
+// Only a holder of the volume may tell A that the write in its tail is settled.
+TEST_F(DetachedSnapshotTest, ReaderFailsOverToAReplicaThatNoHolderHasReachedSinceItsCrash) {
+  a_.crash(CrashKind::kKill);
+  take_snapshot_during_maintenance();
+  first_.start_detach(1s);
+  wait_until([&] { return first_.is_finished(); });
+  a_.start();
+  LeaseSession& reader = attach_snapshot();
+  cluster_.run_for(10s);
+  cluster_.set_controller_available(false);
+  b_.crash(CrashKind::kKill);
+  outcome_ = start_request(reader, Operation::kRead, kX);
+  cluster_.run_for(2min);
   const bool has_completed = outcome_->has_value();
   cluster_.set_controller_available(true);
   EXPECT_EQ(wait_for_outcome(outcome_).content_id, x1_);

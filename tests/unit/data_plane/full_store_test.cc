@@ -223,7 +223,83 @@ TEST(FullStoreTest, AFullStaleReplicaAndTheWitnessServeReadsTogether) {
   cluster.start_node(1);
   cluster.kill_node(0);
   ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
-  test::expect_known_issue([&] { client.wait_for_requests(); });
+  client.wait_for_requests();
+  EXPECT_TRUE(is_filled(client.requests.back().bytes, 1));
+}
+
+// Replica 1 has missed more than fits its store. The first chunk has a block that only it has, one
+// that was overwritten since, one that was trimmed, and one that was first written.
+class FullStaleReplicaTest : public testing::Test {
+ protected:
+  FullStaleReplicaTest() {
+    install_small_disk(cluster_, 1);
+    client_.emplace(cluster_, TestCluster::make_lease(1));
+    client_->run(Operation::kWrite, 0, 3 * kBlockBytes, 1);
+    cluster_.loop.run_for(2s);
+    cluster_.kill_node(1);
+    client_->run(Operation::kWrite, kMiB, 24 * kMiB, 2);
+    cluster_.start_node(1);
+    cluster_.loop.run_for(10s);
+    // The replica gets none of these writes, because it is full by now.
+    cluster_.kill_node(1);
+    client_->run(Operation::kWrite, kBlockBytes, kBlockBytes, 3);
+    client_->run(Operation::kTrim, 2 * kBlockBytes, kBlockBytes);
+    client_->run(Operation::kWrite, 3 * kBlockBytes, kBlockBytes, 4);
+    cluster_.kill_node(0);
+    cluster_.start_node(1);
+  }
+
+  void expect_blocks(const std::vector<int>& fills) {
+    const TestRequest& read = client_->run(Operation::kRead, 0, fills.size() * kBlockBytes);
+    ASSERT_EQ(read.code, StatusCode::kOk);
+    for (std::size_t index = 0; index < fills.size(); ++index)
+      EXPECT_TRUE(is_filled({&read.bytes[index * kBlockBytes], kBlockBytes}, fills[index]))
+          << index;
+  }
+  const wire::StripeReport& get_report() { return client_->get_volume().get_report().stripes[0]; }
+
+  TestCluster cluster_;
+  std::optional<TestClient> client_;
+};
+
+TEST_F(FullStaleReplicaTest, ReadsReturnTheLatestVersionOfEachBlock) {
+  expect_blocks({1, 3, 0, 4, 0});
+  EXPECT_TRUE(is_filled(client_->run(Operation::kRead, kMiB, 24 * kMiB).bytes, 2));
+}
+
+TEST_F(FullStaleReplicaTest, BlockStatusIsThatOfTheCurrentReplica) {
+  const auto list_extents = [&] {
+    std::vector<std::pair<std::uint64_t, bool>> extents;
+    for (const VolumeExtent& extent : client_->run(Operation::kBlockStatus, 0, 2 * kMiB).extents)
+      extents.emplace_back(extent.length_bytes, extent.is_allocated);
+    return extents;
+  };
+  const auto combined_extents = list_extents();
+  EXPECT_EQ(combined_extents.size(), 5);
+  cluster_.start_node(0);
+  ASSERT_TRUE(cluster_.loop.run_until([&] { return get_report().is_available; }, 10s));
+  EXPECT_EQ(combined_extents, list_extents());
+}
+
+TEST_F(FullStaleReplicaTest, AWriteWaitsForTheOtherReplicaAndTheReportNamesTheFullOne) {
+  ASSERT_TRUE(client_->submit(Operation::kWrite, 8 * kBlockBytes, kBlockBytes, 5).is_ok());
+  expect_blocks({1, 3});
+  EXPECT_EQ(get_report().full_member_id,
+            TestCluster::make_lease(1).stripes[0].capability.members[1].member_id);
+  cluster_.start_node(0);
+  client_->wait_for_requests();
+  expect_blocks({1, 3, 0, 4, 0, 0, 0, 0, 5});
+  EXPECT_FALSE(get_report().full_member_id);
+}
+
+TEST_F(FullStaleReplicaTest, AFencedHolderReadsNothing) {
+  expect_blocks({1});
+  const TestClient successor{
+      cluster_, TestCluster::make_lease(1, {}, LeaseEpoch{2}), {}, /*waits_until_clean=*/false};
+  cluster_.loop.run_for(20ms);
+  const Status status = client_->submit(Operation::kRead, 0, kBlockBytes);
+  client_->wait_for_requests();
+  EXPECT_EQ(status.is_ok() ? client_->requests.back().code : status.code, StatusCode::kFenced);
 }
 
 // Only the end of the sync frees the tail, although its writes have been trimmed since.
@@ -263,7 +339,7 @@ TEST(FullStoreTest, ALargeSyncFitsANearlyFullReplicaWithoutATail) {
 }
 
 TEST(FullStoreTest, ALargeSyncFitsAReplicaThatIsFullOnlyBecauseOfItsStaleTail) {
-  test::expect_known_issue([] { rejoin_behind_stale_tail(3 * kChunkBytes); });
+  rejoin_behind_stale_tail(3 * kChunkBytes);
 }
 
 // A holder crashes while replica 1 is away, and leaves a write in the witness's tail. A neighbor
@@ -349,6 +425,18 @@ class AdoptedTailPartitionTest : public AdoptedTailTest {
 TEST_F(AdoptedTailPartitionTest, TwoMembersServeAReadIfBothHaveSpace) {
   cluster_.images[1].set_size_limit(64 * kMiB);
   read_without_replica_0();
+}
+
+TEST_F(AdoptedTailPartitionTest, TheReportNamesTheFullMemberUntilItHasSpace) {
+  cluster_.network.block_link(kClientHost, kReplicaHost);
+  TestClient client = take_over();
+  cluster_.loop.run_for(10s);
+  const auto get_report = [&] { return client.get_volume().get_report().stripes[0]; };
+  EXPECT_EQ(get_report().full_member_id,
+            TestCluster::make_lease(1).stripes[0].capability.members[1].member_id);
+  cluster_.images[1].set_size_limit(64 * kMiB);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kWriteBytes).bytes, 2));
+  EXPECT_FALSE(get_report().full_member_id);
 }
 
 TEST_F(AdoptedTailPartitionTest, TwoMembersServeAReadIfOneIsFull) {

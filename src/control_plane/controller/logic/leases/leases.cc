@@ -151,6 +151,7 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
   stripe.is_clean = report.is_clean && !report.swap_membership_version &&
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
   stripe.is_available = report.is_available;
+  stripe.full_member_id = report.full_member_id;
   if (report.is_available) stripe.excluded_slot = report.excluded_slot;
   if (report.member_progress && report.member_progress->size() <= wire::kMemberCount) {
     stripe.member_progress = *report.member_progress;

@@ -6,6 +6,7 @@
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
+#include "control_plane/controller/logic/repair/full_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/recovery_progress.h"
 #include "control_plane/controller/logic/restore/restore.h"
@@ -138,6 +139,7 @@ void count_stripes(const Context& context, ClusterStatus& status) {
     for (const StripeRecord& stripe : volume.stripes) {
       const Health health = get_stripe_health(context, volume, stripe);
       if (note.empty() && needs_inspection(context.state, stripe)) note = kCorruptionNote;
+      if (const auto wait = describe_space_wait(context, stripe)) note = ": " + *wait;
       if (const auto wait = describe_takeover_wait(context, stripe)) note = ": " + *wait;
       worst_health = std::max(worst_health, health);
       status.unconfirmed_stripe_count += health == Health::kUnconfirmed;

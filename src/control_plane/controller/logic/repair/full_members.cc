@@ -38,4 +38,15 @@ std::optional<StripeRecord> move_full_stale_replica(const Context& context,
   return changed.stripes[stripe_index];
 }
 
+std::optional<std::string> describe_space_wait(const Context& context, const StripeRecord& stripe) {
+  if (stripe.is_available) return std::nullopt;
+  const auto member = std::ranges::find(stripe.members, stripe.full_member_id, &Member::member_id);
+  if (member == stripe.members.end()) return std::nullopt;
+  const StoreEntry& store = context.state.get_store(member->store_id);
+  return fmt::format(
+      "its failover waits for space on shard {} of node \"{}\"; free space there, or start the "
+      "node of the member that is unreachable",
+      store.shard_index, store.node_name);
+}
+
 }  // namespace keel::controller

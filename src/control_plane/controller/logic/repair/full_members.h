@@ -10,4 +10,8 @@ std::optional<StripeRecord> move_full_stale_replica(const Context& context,
                                                     const VolumeRecord& volume,
                                                     std::size_t stripe_index, Placer& placer);
 
+// Returns the status text for a stripe whose holder cannot change the view, because a store is
+// full.
+std::optional<std::string> describe_space_wait(const Context& context, const StripeRecord& stripe);
+
 }  // namespace keel::controller

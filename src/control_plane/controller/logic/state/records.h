@@ -69,6 +69,7 @@ struct StripeRecord {
   // The member that the last swap has replaced. A holder without the answer needs it to fail over,
   // so its store keeps it until the holder stops asking for the swap, or its lease ends.
   std::optional<Candidate> replaced_member{};
+  std::optional<MemberId> full_member_id{};  // See wire::StripeReport.
 
   bool has_destination() const {
     return std::ranges::any_of(members,
