@@ -33,27 +33,25 @@ std::optional<std::string> identify_disk(const fs::path& path) {
   return (exists(entry / "partition") ? entry.parent_path() : entry).native();
 }
 
-// Small group commits add a log block for about every three writes. See journal/file-media.md.
-std::uint64_t get_sustained_iops(qos::CostModel model, const media::MediaCosts& disk_costs) {
-  model.media_write = std::max(model.media_write, disk_costs.write * 4 / 3);
-  return std::min(model.get_capacity_iops(), kCoreIopsMax);
-}
-
 ShardResources build_resources(const NodeConfig& node, const media::DeviceOptions& device_options,
                                const media::CpuCosts& cpu_costs,
                                const media::MediaCosts& disk_costs) {
   std::vector layers{disk_costs};
   std::uint64_t iops_min = node.capacity_iops ? 0 : node.capacity_iops_min;
+  std::uint64_t iops_max = std::min(kCoreIopsMax, media::get_bookable_write_iops(disk_costs));
   if (node.device_profile) {
     // The costs of flash depend on its history, so the shard finds them as it does on a real disk.
     layers.push_back(node.device_profile->flash
                          ? media::measure_profile(*node.device_profile)
                          : media::compute_profile_costs(*node.device_profile));
+    if (node.device_profile->flash)
+      iops_max = std::min(iops_max, media::get_bookable_write_iops(layers.back()));
     iops_min = std::min(iops_min,
                         media::build_cost_model({}, {&layers.back(), 1}, {}).get_capacity_iops());
   }
   const qos::CostModel model = media::build_cost_model(cpu_costs, layers, node.capacity_iops);
-  const std::uint64_t iops = node.capacity_iops.value_or(get_sustained_iops(model, disk_costs));
+  const std::uint64_t iops =
+      node.capacity_iops.value_or(std::min(model.get_capacity_iops(), iops_max));
   return {.device_options = device_options,
           .cost_model = model,
           .device_model = media::build_cost_model({}, layers, {}),

@@ -14,6 +14,10 @@ constexpr Duration kSaturationCostMin = 50us;
 constexpr int kBatchingWriteCount = 64;
 constexpr Duration kBatchingCostMax = 4ms;
 
+// A lone write also takes a log block, and flash keeps a p99 of 1 ms up to half of its peak rate.
+// See journal/bug-flash-sold-at-burst-rate.md.
+constexpr int kBookedWriteCostFactor = 4;
+
 // Rounds down, so that the model's capacity is not below `capacity_iops`.
 void scale_costs(qos::CostModel& model, std::uint64_t capacity_iops) {
   const Duration old_cost = std::max(model.get_read_cost(1), model.get_write_cost(1));
@@ -42,6 +46,11 @@ MediaCosts compute_profile_costs(const DeviceProfile& profile) {
           .read_per_block = per_block,
           .write_per_block = per_block,
           .idle_latency = std::max(profile.read_latency, profile.write_latency)};
+}
+
+std::uint64_t get_bookable_write_iops(const MediaCosts& costs) {
+  return 1s / std::max<Duration>(
+                  kBookedWriteCostFactor * std::max(costs.write, costs.write_per_block), 1ns);
 }
 
 qos::CostModel build_cost_model(const CpuCosts& cpu_costs, std::span<const MediaCosts> layers,

@@ -36,6 +36,10 @@ MediaCosts split_costs(MediaCosts costs, std::size_t shard_count);
 
 MediaCosts compute_profile_costs(const DeviceProfile& profile);
 
+// Returns the rate of 4 KiB writes that admission may sell of a measured device. A calibration
+// finds the peak, at which an SSD's garbage collection delays reads by several budgets.
+std::uint64_t get_bookable_write_iops(const MediaCosts& costs);
+
 // Returns the model of a shard whose requests pass through all of `layers`, such as a disk and its
 // profile. Without layers, only the CPU limits it. If there is a `capacity_iops`, all costs are
 // scaled to that capacity.

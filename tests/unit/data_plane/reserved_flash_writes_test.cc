@@ -1,39 +1,47 @@
-// Two premium volumes stay within reservations that the devices' calibration admits.
+// Two premium volumes use all that admission sells of three flash shards that have learned nothing.
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
+#include "control_plane/controller/logic/placement/booking.h"
+#include "data_plane/media/calibration.h"
 #include "unit/data_plane/loaded_volume.h"
 
 namespace keel::data_plane_test {
 namespace {
 
 constexpr Duration kBudget = 1ms;
+constexpr std::uint64_t kReaderReservationIops = 8000;
 
-// Flash is calibrated at about 97,000 IOPS a shard, of which three shards sell 87,000 together.
-Duration measure_read_p99(const std::optional<media::FlashProfile>& flash) {
-  constexpr std::uint64_t kWriterReservationIops = 78'000;
+Duration measure_read_p99(std::uint64_t write_block_count, bool has_failed_node) {
   media::DeviceProfile profile = media::kNvmeProfile;
-  profile.flash = flash;
+  profile.flash.emplace();
+  // Recovery reserves 5% of each shard.
+  const double bookable_iops =
+      3 * 0.95 * media::get_bookable_write_iops(media::measure_profile(profile));
+  controller::Booking booking;
+  booking.set_replica_cost_percent(100);
+  const std::uint64_t writer_iops =
+      bookable_iops / booking.get_cost_per_reserved_iops(3) - kReaderReservationIops;
+
   TestCluster cluster(std::uint64_t{256} << 20, 16 << 20, profile);
   cluster.network.set_options({.latency = {15us, 35us, 0}});
-  LoadedVolume victim(cluster, VolumeId{1}, {.reservation_iops = 8000}, kBudget);
-  LoadedVolume writer(cluster, VolumeId{2}, {.reservation_iops = kWriterReservationIops}, kBudget);
+  LoadedVolume reader(cluster, VolumeId{1}, {.reservation_iops = kReaderReservationIops}, kBudget);
+  LoadedVolume writer(cluster, VolumeId{2}, {.reservation_iops = writer_iops}, kBudget);
+  if (has_failed_node) cluster.kill_node(2);
   cluster.loop.run_for(2s);
-  victim.set_load({.rate_iops = 6400, .read_share = 0.7});
-  writer.set_load(
-      {.rate_iops = 0.8 * kWriterReservationIops / 4, .request_bytes = 4UL * kBlockBytes});
+  reader.set_load({.rate_iops = 0.8 * kReaderReservationIops, .read_share = 0.7});
+  writer.set_load({.rate_iops = 1.0 * writer_iops / write_block_count,
+                   .request_bytes = write_block_count * kBlockBytes});
   cluster.loop.run_for(1s);
-  return get_quantile(victim.take_result().read_latencies, 0.99);
-}
-
-TEST(ReservedFlashWritesTest, ReadsKeepTheirBudgetWithoutGarbageCollection) {
-  EXPECT_LE(measure_read_p99(std::nullopt) / 1us, kBudget / 1us);
+  return get_quantile(reader.take_result().read_latencies, 0.99);
 }
 
 TEST(ReservedFlashWritesTest, ReadsKeepTheirBudgetBeforeAShardHasLearnedTheCost) {
-  const Duration p99 = measure_read_p99(media::FlashProfile{});
-  test::allow_known_issue([&] { EXPECT_LE(p99 / 1us, kBudget / 1us); });
+  EXPECT_LE(measure_read_p99(4, /*has_failed_node=*/false) / 1us, kBudget / 1us);
+}
+
+TEST(ReservedFlashWritesTest, ReadsKeepTheirBudgetBesideLoneWritesWithANodeDown) {
+  EXPECT_LE(measure_read_p99(1, /*has_failed_node=*/true) / 1us, kBudget / 1us);
 }
 
 }  // namespace

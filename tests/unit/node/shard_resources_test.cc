@@ -52,7 +52,7 @@ TEST_F(ShardResourcesTest, MinimumRaisesOnlyAdmissionAndNotAboveAProfile) {
   const ShardResources resources = get_resources();
   EXPECT_EQ(resources.cost_model.get_capacity_iops(), 500);
   EXPECT_EQ(resources.capacity_iops, 200'000);
-  EXPECT_EQ(resources.overcommitted_iops, 200'000 - 500 * 3 / 4);
+  EXPECT_EQ(resources.overcommitted_iops, 200'000 - 500 / 4);
 }
 
 TEST_F(ShardResourcesTest, LearnedCapacityLowersAdmissionToTheConfiguredMinimum) {
@@ -65,6 +65,14 @@ TEST_F(ShardResourcesTest, LearnedCapacityLowersAdmissionToTheConfiguredMinimum)
   EXPECT_EQ(resources.limit_capacity(1500).overcommitted_iops, 500);
   node_.capacity_iops = 50'000;
   EXPECT_EQ(get_resources().limit_capacity(1500).capacity_iops, 50'000);
+}
+
+TEST_F(ShardResourcesTest, FlashIsSoldAtAQuarterOfItsPeakWriteRate) {
+  node_.media = MediaKind::kRam;
+  node_.device_profile = media::kNvmeProfile;
+  node_.device_profile->flash.emplace();
+  const ShardResources resources = get_resources();
+  EXPECT_LE(resources.capacity_iops, resources.device_model.get_capacity_iops() / 4);
 }
 
 TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
