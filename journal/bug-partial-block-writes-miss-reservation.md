@@ -11,9 +11,10 @@ and `delta` leaves it out. No flag is needed, and a false client gains at most o
 
 **Not built.** Counting two blocks at the holder would make the accounts agree, but halve the promised rate.
 
-**Cost.** The reads come out of the room that admission keeps for skew and failures, as the promise already assumed. A write that straddles two blocks still counts
-as two on the shards and as one at the holder, so it can wait without getting `busy`.
+**Cost.** The reads come out of the room that admission keeps for skew and failures, as the promise already assumed.
 
-**Test.** `SchedulerTest.ReadOfAPartialWriteIsNotChargedToTheReservation`. The straddling write is the expected failure
-`StraddlingWriteTest.WritesAcrossTwoBlocksCompleteOrGetBusy`: 409 of 900 writes are pending after 1 s. It showed only beside neighbors whose
-reservations fill the shards, and not beside neighbors with only a high weight.
+**Straddling writes.** A write that straddles two blocks counts as two on the shards and as one at the holder. Beside neighbors whose reservations fill
+the shards, 409 of 900 such writes were pending after 1 s. The holder now [detects the standing queue](bug-long-waits-without-busy.md) and returns `busy`,
+which leaves about 30. Counting two blocks at the holder would also cost such a volume its priority on shards that can serve it.
+
+**Tests.** `SchedulerTest.ReadOfAPartialWriteIsNotChargedToTheReservation` and `StraddlingWriteTest.WritesAcrossTwoBlocksCompleteOrGetBusy`.

@@ -1,16 +1,31 @@
-# A resync exceeds the recovery limit
+# A resync exceeded the recovery limit
 
-Stated as a limit by the models that developed recovery. **Open;** no fix was attempted.
+Stated as a limit by the models that developed recovery. Fixed, except for forwarded writes that alone nearly fill the limit.
 
-On simulated time, a stale replica's shard has a limit of 1,000 blocks a second.
+On simulated time, a stale replica's shard has a limit of 1,000 blocks a second and a reservation of 250.
 
-| Case | Busiest second |
-|---|---|
-| The volume is idle | 1,024 |
-| The same with a reservation that equals the limit | 1,040 |
-| The volume writes 1,000 blocks a second | 2,023 |
+| Case | Busiest second before | After |
+|---|---|---|
+| The volume is idle | 1,024 | 992 |
+| It writes 500 blocks a second | About 1,500 | 1,013 |
+| It writes 1,000 | 2,023 | 1,304 |
 
-The holder forwards new writes to the stale replica, and these count against the volume and not against the recovery budget.
+**Causes.** The flow was paced *at* the limit, although a second can also hold 15 ms of credit and one transfer. And the writes that
+the holder forwards to the stale replica counted only against their volume.
 
-`RecoveryLimitTest.SyncStaysWithinTheLimit` and `ForwardedWritesCountAgainstTheLimit` are expected failures. The idle
-volume is the second one's control, and passes within 5%. The first has no control, because no sync was found without the excess.
+**Fix.** The rate leaves room for both. Forwarded blocks count against the limit, so the sync yields to them, down to its reservation.
+
+**Cost.** A resync is up to 2% slower. Beside heavy writes of its volume it runs at its reservation, a fifth of the default limit,
+even on an idle shard.
+
+**What no fix can remove.** Three promises conflict: the volume's reservation, recovery's reservation and the limit. The replica catches
+up only if it receives the volume's new writes faster than they are made, as forwarded writes or in later passes. So a volume whose
+reserved writes to a stripe exceed the limit either misses its reservation, or never has two copies again. Those writes are booked by admission
+and scheduled in their volume's class, as on a clean stripe, so no neighbor pays for them. Likewise a limit that equals the reservation leaves no rate
+that meets both in every second; the reservation wins, and a second can have 4% more.
+
+Delaying only the forwarded writes *above* a reservation was rejected on paper. With a limit that equals recovery's reservation, it
+stops a volume without a reservation for the whole resync.
+
+**Tests.** `RecoveryLimitTest.SyncStaysWithinTheLimit` and `SyncYieldsToForwardedWrites`. `ForwardedWritesCountAgainstTheLimit`, the last row, is an
+expected failure.

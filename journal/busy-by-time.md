@@ -50,5 +50,5 @@ backlog of 30 ms of the reservation.
 
 ## What remains
 
-Volumes within their reservation are spared. So if the shards have become [slower than admission assumed](lone-requests.md#what-remains),
-their requests still wait for as long as the queue takes.
+Volumes within their reservation were spared, even on shards that had become [slower than admission assumed](lone-requests.md#what-remains).
+[A later fix](bug-long-waits-without-busy.md) bounds their wait too.

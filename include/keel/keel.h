@@ -130,8 +130,9 @@ keel_code keel_create_snapshot(keel_volume* volume, const char* name, keel_error
 keel_volume_info keel_get_volume_info(const keel_volume* volume);
 keel_volume_statistics keel_get_volume_statistics(const keel_volume* volume);
 
-/* Never blocks. The callback is called, later and once, if and only if this returns KEEL_OK. Above
- * its reservation, a volume also gets KEEL_BUSY once its backlog would take about 10 ms. */
+/* Never blocks. The callback is called, later and once, if and only if this returns KEEL_OK. A
+ * volume also gets KEEL_BUSY once its backlog would wait for about 10 ms: above its reservation, or
+ * while the shards cannot serve that. */
 keel_status keel_submit(keel_volume* volume, const keel_request* request);
 
 /* Send submitted requests, run the callbacks that are ready, and return whether there was any work.

@@ -19,10 +19,19 @@ class BacklogLimit {
   void set_reservation(std::uint64_t iops) { accepted_tag_.set_rate(kReservationMargin * iops); }
 
   // A volume that offers more than its reservation still has that much accepted.
-  bool is_exceeded(std::uint64_t backlog_block_count, TimePoint now) const {
+  // `queue_time` is that of the oldest request so far. It counts only while nothing completes.
+  bool is_exceeded(std::uint64_t backlog_block_count, TimePoint now,
+                   Duration queue_time = {}) const {
     const bool is_reserved = accepted_tag_.has_rate() && accepted_tag_.get_time() <= now &&
                              accepted_tag_.get_duration(backlog_block_count) < kReservedLatencyMax;
-    return !is_reserved && backlog_block_count * time_per_block_ > kLatencyTarget;
+    const bool is_stalled = std::min(queue_time, now - completion_time_) > kLatencyTarget;
+    return !is_reserved && (is_stalled || backlog_block_count * time_per_block_ > kLatencyTarget);
+  }
+  // The limit while the shards cannot serve the reservation. An overloading volume normally has a
+  // queue of kLatencyTarget, so only a longer one may cost it a part of its reservation.
+  bool is_exceeded_in_overload(std::uint64_t backlog_block_count, bool is_conforming) const {
+    return backlog_block_count * time_per_block_ >
+           (is_conforming ? kLatencyTarget : kReservedLatencyMax);
   }
   void record_acceptance(std::uint32_t block_count, TimePoint now) {
     if (accepted_tag_.get_time() <= now + kLatencyTarget)
@@ -30,17 +39,18 @@ class BacklogLimit {
   }
 
   // `backlog_block_count` includes the request itself. `latency` is that age, without the volume's
-  // own caps.
+  // own caps and the time in the media.
   void record_completion(std::uint64_t backlog_block_count, Duration latency, TimePoint now) {
     // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
-    const double gain = std::min(4.0 / backlog_block_count, kGainMax);
+    // After a long gap, the means describe an earlier load.
+    const double gap = (now - std::exchange(completion_time_, now)) / Time{kGrowthTime};
+    const double gain = gap >= 1 ? 1 : std::min(4.0 / backlog_block_count, kGainMax);
     mean_block_count_ += gain * (backlog_block_count - mean_block_count_);
     mean_latency_ += gain * (latency - mean_latency_);
     // A latency far below the target is mostly not queueing, and says little about the rate.
     const bool is_queueing = mean_latency_ > kLatencyTarget / 4;
     const Time estimate = is_queueing ? mean_latency_ / mean_block_count_ : kTimePerBlockMin;
-    const double growth = 1 + (now - std::exchange(completion_time_, now)) / Time{kGrowthTime};
-    time_per_block_ = std::max(estimate, time_per_block_ / growth);
+    time_per_block_ = std::max(estimate, time_per_block_ / (1 + gap));
   }
 
  private:

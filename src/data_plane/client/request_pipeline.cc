@@ -215,11 +215,21 @@ bool RequestPipeline::is_valid(const Request& request) const {
           (request.data != nullptr && request.length_bytes <= kTransferBytesMax));
 }
 
-// Returns whether `request` does not conform, and would wait too long for others than its own caps.
+// Returns whether `request` would wait too long for others than its own caps. A conforming one is
+// refused only while the shards cannot serve the reservation.
 bool RequestPipeline::is_overloaded(const Request& request) const {
+  if (!options_.bounds_latency) return false;
   const TimePoint now = context_.core.get_time();
-  return options_.bounds_latency && backlog_limit_.is_exceeded(backlog_block_count_, now) &&
-         arrival_curve_.get_conforming_time(is_small(request)) > now;
+  const bool is_conforming = arrival_curve_.get_conforming_time(is_small(request)) <= now;
+  if (standing_queue_.is_detected(request_count_, now) &&
+      backlog_limit_.is_exceeded_in_overload(backlog_block_count_, is_conforming)) {
+    return true;
+  }
+  if (is_conforming) return false;
+  const Duration queue_time = issued_.empty() || are_writes_blocked_
+                                  ? Duration{}
+                                  : estimate_queue_time(issued_.front().timeline);
+  return backlog_limit_.is_exceeded(backlog_block_count_, now, queue_time);
 }
 
 Status RequestPipeline::check_backlog(const Request& request) const {
@@ -387,14 +397,21 @@ void RequestPipeline::record_reply(const Piece& piece) {
                                        active_block_count_, context_.timers.get_time());
 }
 
+// Returns the part of an issued request's age that a shorter backlog would have saved.
+Duration RequestPipeline::estimate_queue_time(const RequestTimeline& timeline) const {
+  return context_.timers.get_time() - timeline.arrival_time - timeline.times.own_cap - media_time_;
+}
+
 // A backlog collects at the slowest shard, while the requests to the others still complete at once.
 // So the limit follows the age of the oldest request, and not the latency of `completed`.
 void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
   const RequestTimeline& oldest = (are_writes_blocked_ ? completed : issued_.front()).timeline;
-  const Duration age = context_.timers.get_time() - oldest.arrival_time - oldest.times.own_cap;
-  backlog_limit_.record_completion(completed.backlog_block_count,
-                                   age - completed.timeline.times.failover,
-                                   context_.timers.get_time());
+  const TimePoint now = context_.timers.get_time();
+  media_time_ = std::max(completed.timeline.times.media, media_time_ - media_time_ / 16);
+  const Duration queue_time = estimate_queue_time(oldest) - completed.timeline.times.failover;
+  backlog_limit_.record_completion(completed.backlog_block_count, queue_time, now);
+  if (&oldest == &completed.timeline)
+    standing_queue_.record_completion(request_count_, oldest.arrival_time, queue_time, now);
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {

@@ -8,6 +8,7 @@
 #include "data_plane/client/congestion_window.h"
 #include "data_plane/client/engine_context.h"
 #include "data_plane/client/overlap_tracker.h"
+#include "data_plane/client/standing_queue_detector.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/qos/cap_gate.h"
 
@@ -74,6 +75,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool must_leave_room_for_small_requests() const;
   bool must_wait_for_network() const;
   void record_reply(const Piece& piece);
+  Duration estimate_queue_time(const RequestTimeline& timeline) const;
   void update_backlog_limit(const PendingRequest& completed);
   void schedule_merge_job();
   Duration merge_listings();
@@ -112,6 +114,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::ArrivalCurve arrival_curve_;
   qos::Priority tier_priority_{};
   BacklogLimit backlog_limit_;
+  StandingQueueDetector standing_queue_;
+  Duration media_time_{};  // The highest among the last completed requests.
   BatchingSlack slack_{layout.stripe_count};
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   CongestionWindow congestion_window_;

@@ -17,6 +17,9 @@ constexpr Duration kPauseCredit = 200us;
 // A light flow resumes this soon after the heavier ones have stopped.
 constexpr Duration kScaledPauseMax = 50ms;
 
+// A flow regains its limit this soon after the flows that share it have stopped.
+constexpr Duration kSharedLimitDebtMax = 500ms;
+
 // How far service outside a phase can postpone that phase. The bounds keep a false counter from
 // overflowing a tag, and past excess from starving a volume whose load moves. The first is below
 // the margin of one second, so the window in which the load moves still meets the reservation.
@@ -29,9 +32,11 @@ constexpr std::uint64_t kShiftedDebtRequestCount = 64;
 constexpr Duration kTotalServiceDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 
-// Shifted reservations can exceed a shard's capacity. One dispatch by weight follows this many of
-// theirs, so that a volume without a reservation is slow then, and not stalled.
-constexpr std::uint32_t kShiftedRunLengthMax = 32;
+// Reservations can exceed the capacity of a shard that has skewed load or has slowed down. One
+// dispatch by weight follows this multiple of its cost in the reserved phases, so that a volume
+// without a reservation is slow then, and not stalled. That is less than kReservationMargin.
+constexpr int kReservedRunCostFactor = 32;
+constexpr Duration kUnreservedWaitMax = 5ms;
 
 // Conforming requests go ahead of base shares for this long. That covers their bursts. If it is not
 // enough, skew has put more on the shard than it can serve, and the tags alone decide.
@@ -111,12 +116,13 @@ void Scheduler::set_policy(Flow& flow, const FlowPolicy& policy, TimePoint now) 
   flow.view_change_tag_.set_rate(kViewChangeBlocksPerSecond);
   flow.request_limit_tag_.set_rate(settings.limit_iops);
   flow.byte_limit_tag_.set_rate(settings.limit_bytes_per_second + policy.padding_bytes_per_second);
+  flow.shared_limit_tag_.set_rate(policy.has_shared_limit ? settings.limit_bytes_per_second : 0);
   flow.meter_.set_settings(settings, policy.stripe_share, now);
   flow.weight_scale_ = get_weight_scale(settings);
 
   // Debts were computed at the previous rates.
   for (RateTag* tag : {&flow.base_tag_, &flow.shifted_tag_, &flow.total_service_tag_,
-                       &flow.request_limit_tag_, &flow.byte_limit_tag_}) {
+                       &flow.request_limit_tag_, &flow.byte_limit_tag_, &flow.shared_limit_tag_}) {
     tag->cancel_debt_after(now);
   }
   flow.weight_tag_ = virtual_time_;
@@ -170,6 +176,13 @@ void Scheduler::pause(Flow& flow, Duration duration, TimePoint now) {
   flow.pause_end_ = std::max(flow.pause_end_, now - kPauseCredit) + duration;
 }
 
+void Scheduler::charge_shared_limit(Flow& flow, std::uint32_t block_count, TimePoint now) {
+  if (!flow.shared_limit_tag_.has_rate()) return;
+  flow.shared_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes,
+                                now - flow.policy_.limit_credit);
+  flow.shared_limit_tag_.cancel_debt_after(now + kSharedLimitDebtMax);
+}
+
 Duration Scheduler::scale_pause(const Flow& flow, Duration duration, TimePoint now) {
   if (duration == Duration{}) return duration;
   if (flow.weight_scale_ <= paused_weight_scale_ || now >= paused_weight_end_) {
@@ -207,12 +220,29 @@ ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
 }
 
 ScheduledRequest* Scheduler::dispatch_starved(TimePoint now) {
-  return shifted_run_length_ >= kShiftedRunLengthMax ? dispatch_by_weight(now) : nullptr;
+  release_limited_flows(now);
+  if (weight_heap_.is_empty()) return nullptr;
+  Flow& flow = weight_heap_.get_first();
+  const Duration run_cost_max = kReservedRunCostFactor * flow.get_first_request().cost;
+  // On a shard that has slowed down, the run takes longer than its cost.
+  const bool is_overdue = !flow.shifted_tag_.has_rate() &&
+                          now - reserved_run_start_ >= std::max(run_cost_max, kUnreservedWaitMax) &&
+                          get_next_dispatch_time(Phase::kShifted) <= now;
+  return reserved_run_cost_ >= run_cost_max || is_overdue ? dispatch_by_weight(now) : nullptr;
+}
+
+void Scheduler::restart_reserved_run(TimePoint now) {
+  reserved_run_cost_ = {};
+  reserved_run_start_ = now;
+}
+
+void Scheduler::release_limited_flows(TimePoint now) {
+  while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
 }
 
 ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
-  shifted_run_length_ = 0;
-  while (get_first_time(limited_heap_) <= now) schedule_by_weight(limited_heap_.get_first());
+  restart_reserved_run(now);
+  release_limited_flows(now);
   if (weight_heap_.is_empty()) return nullptr;
   const std::uint64_t tag = weight_heap_.get_first_tag();
   const std::uint64_t credit = get_weight_credit(weight_heap_.get_first());
@@ -335,14 +365,14 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
         now + get_total_service_debt_max(flow.shifted_tag_, request, flow.policy_));
     flow.total_service_tag_.charge(block_count, earliest_start);
   }
-  if (phase == Phase::kShifted) {
-    ++shifted_run_length_;
-    if (!is_prepaid) flow.meter_.record_shifted_service(block_count, request.is_replicated);
-  }
+  if (phase != Phase::kWeight) reserved_run_cost_ += request.cost;
+  if (phase == Phase::kShifted && !is_prepaid)
+    flow.meter_.record_shifted_service(block_count, request.is_replicated);
   if (flow.restriction_.is_confined) flow.meter_.charge_share(get_charge(request), now);
   flow.request_limit_tag_.charge(request.is_first_part, earliest_start);
   flow.byte_limit_tag_.charge(std::uint64_t{block_count} * kBlockBytes,
                               now - flow.policy_.limit_credit);
+  charge_shared_limit(flow, block_count, now);
   if (!is_prepaid) flow.delta_.record_local_service(block_count);
   // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
   add_weight_debt(flow, request.cost, request.cost);
@@ -353,7 +383,10 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   schedule_flow(flow, turn_time_, now);
   check_guarantees(now);
   // Service that nobody competed for leaves no debt.
-  if (weight_heap_.is_empty()) virtual_time_ = flow.weight_tag_;
+  if (weight_heap_.is_empty()) {
+    virtual_time_ = flow.weight_tag_;
+    restart_reserved_run(now);
+  }
   return &request;
 }
 
@@ -386,7 +419,8 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
 
   const TimePoint limit_time = get_limit_time(flow);
   if (limit_time > now) earliest_time = limit_time;
-  const TimePoint weight_time = std::max(limit_time, flow.pause_end_);
+  const TimePoint weight_time =
+      std::max({limit_time, flow.pause_end_, flow.shared_limit_tag_.get_time()});
   if (weight_time <= now) {
     schedule_by_weight(flow);
   } else {

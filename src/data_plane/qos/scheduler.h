@@ -28,6 +28,7 @@ struct FlowPolicy {
   std::uint32_t replica_cost_percent = 100;
   // How much of an unused byte limit the flow keeps. The default exceeds both cap gates' bursts.
   Duration limit_credit = 100ms;
+  bool has_shared_limit = false;  // Enables Scheduler::charge_shared_limit.
 
   bool operator==(const FlowPolicy&) const = default;
 };
@@ -102,6 +103,7 @@ class Flow {
   RateTag view_change_tag_;
   RateTag request_limit_tag_;
   RateTag byte_limit_tag_;
+  RateTag shared_limit_tag_;              // See Scheduler::charge_shared_limit.
   std::uint64_t weight_tag_ = 0;          // In the scheduler's virtual time.
   std::uint64_t weight_scale_ = 0;        // Virtual time per nanosecond of cost.
   TimePoint pause_end_;                   // It is not served in Phase::kWeight before this time.
@@ -142,19 +144,22 @@ class Scheduler {
   // Removes a queued request without charging it.
   virtual void cancel(Flow& flow, ScheduledRequest& request, TimePoint now);
 
-  // Both take effect after the flow's next dispatch, and leave its reservation alone.
+  // These take effect after the flow's next dispatch, and leave its reservation alone.
   // Charges work that was unknown at dispatch against the flow's weight.
   void add_cost(Flow& flow, Duration cost) const { add_weight_debt(flow, cost, cost); }
   // Keeps the flow out of Phase::kWeight for a further `duration`, even if nobody competes.
   static void pause(Flow& flow, Duration duration, TimePoint now);
+  // Counts blocks that another flow has been served against the byte limit of `flow`, which then
+  // gets correspondingly less in Phase::kWeight.
+  static void charge_shared_limit(Flow& flow, std::uint32_t block_count, TimePoint now);
   // Returns the pause that gives `flow` its weighted share of a throttled resource, if `duration`
   // is that of the heaviest flow which has recently used it.
   Duration scale_pause(const Flow& flow, Duration duration, TimePoint now);
 
   // Removes and returns the next request that is eligible in a phase up to `last_phase`, or null.
   virtual ScheduledRequest* dispatch(TimePoint now, Phase last_phase = Phase::kWeight);
-  // Dispatches in Phase::kWeight if Phase::kShifted has long kept that from a turn. Else returns
-  // null.
+  // Dispatches in Phase::kWeight if the reserved phases have long kept that from a turn. Else
+  // returns null.
   ScheduledRequest* dispatch_starved(TimePoint now);
   // Removes and returns the next conforming request, whatever its tags are, or null. The tightest
   // tier goes first, and its flows take turns.
@@ -176,6 +181,8 @@ class Scheduler {
   void charge_remote_service(Flow& flow, const ScheduledRequest& request, TimePoint now) const;
   // Returns the first flow of `heap`, unless turn_flow_ keeps its turn with a tag up to `tag_max`.
   Flow& select_flow(const auto& heap, std::uint64_t tag_max) const;
+  void restart_reserved_run(TimePoint now);
+  void release_limited_flows(TimePoint now);
   ScheduledRequest* dispatch_by_weight(TimePoint now);
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
   static TimePoint get_limit_time(Flow& flow);
@@ -205,9 +212,10 @@ class Scheduler {
   // flow resumes at this tag, so none starts behind a lighter one. See journal/weights.md.
   std::uint64_t virtual_time_ = 0;
   std::uint64_t backlog_block_count_ = 0;
-  TimePoint turn_time_;                   // Of the last dispatch.
-  std::uint32_t shifted_run_length_ = 0;  // Since the last turn of Phase::kWeight.
-  Flow* turn_flow_ = nullptr;             // Of the last dispatch, while it has requests.
+  TimePoint turn_time_;           // Of the last dispatch.
+  Duration reserved_run_cost_{};  // Since Phase::kWeight last had a turn, or no flow.
+  TimePoint reserved_run_start_;
+  Flow* turn_flow_ = nullptr;  // Of the last dispatch, while it has requests.
   std::uint32_t turn_block_count_ = 0;
   std::uint64_t conforming_turn_count_ = 0;
   TimePoint guarantees_met_time_;          // When get_guarantee_time() was last in the future.

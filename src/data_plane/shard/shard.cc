@@ -20,6 +20,15 @@ constexpr qos::FlowPolicy kHandshakePolicy{
 constexpr double kRecoveryLimitMargin = 1.02;
 constexpr Duration kRecoveryLimitCredit = 15ms;
 
+// Returns the blocks per second at which no second exceeds budget.limit_iops, although it can also
+// hold the credit and one transfer.
+double get_recovery_rate(const RecoveryBudget& budget) {
+  const auto limit_iops = static_cast<double>(budget.limit_iops);
+  const double block_count = std::max(limit_iops - kChunkBlockCount, limit_iops / 2);
+  return std::max<double>(block_count / ((1.0s + kRecoveryLimitCredit) / 1s),
+                          kRecoveryLimitMargin * static_cast<double>(budget.reservation_iops));
+}
+
 // Holders send no reads to slow media, so only the shard's own show whether it has recovered.
 constexpr Duration kSlowMediaProbeInterval = 50ms;
 
@@ -79,15 +88,15 @@ class PollingShard final : public Shard, private io::SocketObserver {
 
   void set_recovery_budget(const RecoveryBudget& budget) override {
     const double reservation_iops = static_cast<double>(budget.reservation_iops);
-    const double limit_iops =
-        std::max(static_cast<double>(budget.limit_iops), kRecoveryLimitMargin * reservation_iops);
+    const double limit_iops = get_recovery_rate(budget);
     context_.pull_pacer.set_rate(limit_iops);
     set_policy(context_.recovery_flow,
                {.base_iops = reservation_iops,
                 .settings = {.reservation_iops = budget.reservation_iops,
                              .limit_bytes_per_second =
                                  static_cast<std::uint64_t>(limit_iops * kBlockBytes)},
-                .limit_credit = kRecoveryLimitCredit});
+                .limit_credit = kRecoveryLimitCredit,
+                .has_shared_limit = true});
   }
 
   void set_queried_volumes(std::vector<VolumeId> volume_ids) override {

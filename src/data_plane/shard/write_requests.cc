@@ -56,6 +56,9 @@ Result WriteRequest::apply_write() {
     return Result::kNoSpace;
   }
   get_context().statistics.forwarded_bytes += data_bytes;
+  // The sync yields to forwarded writes. Delaying those would delay the volume's own writes.
+  qos::Scheduler::charge_shared_limit(get_context().recovery_flow, block_count,
+                                      get_context().timers.get_time());
   return Result::kOk;
 }
 

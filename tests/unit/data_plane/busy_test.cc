@@ -58,10 +58,45 @@ TEST(BusyTest, BacklogAtOneShardIsRefusedWhileMostRequestsAreFast) {
   EXPECT_LT(outcome.longest_latency / 1ms, 20);  // Twice the target of the limit.
 }
 
-TEST(BusyTest, VolumeWithinItsReservationIsSpared) {
-  const Outcome outcome = offer_writes({.reservation_iops = 60'000}, /*bounds_latency=*/true);
-  EXPECT_GT(outcome.longest_latency / 1ms, 100);
-  EXPECT_EQ(outcome.busy_count, 0);
+TEST(BusyTest, ReservationThatTheShardsCannotServeIsRefusedWithoutLossOfGoodput) {
+  const Outcome unbounded = offer_writes({.reservation_iops = 60'000}, /*bounds_latency=*/false);
+  const Outcome bounded = offer_writes({.reservation_iops = 60'000}, /*bounds_latency=*/true);
+  EXPECT_LT(bounded.longest_latency / 1ms, 50);
+  EXPECT_GE(bounded.completed_count, unbounded.completed_count * 95 / 100);
+}
+
+// The shards serve the reservation, but all nodes stop for 150 ms, or one for good.
+TEST(BusyTest, VolumeWithinItsReservationIsSparedDuringAndAfterAStall) {
+  for (const bool has_node_failure : {false, true}) {
+    TestCluster cluster;
+    TestClient client{
+        cluster, TestCluster::make_lease(3, {.reservation_iops = 5000}), {.bounds_latency = true}};
+    for (std::uint64_t index = 0; index < 4000; ++index) {
+      if (index == 1000 || (index == 1600 && !has_node_failure)) {
+        for (std::uint32_t node_index = 0; node_index < (has_node_failure ? 1 : 3); ++node_index)
+          cluster.get_node(node_index).process.set_paused(index == 1000);
+      }
+      ASSERT_TRUE(client.submit(Operation::kWrite, index * kChunkBytes, kBlockBytes).is_ok())
+          << index;
+      cluster.loop.run_for(250us);
+    }
+    client.wait_for_requests();
+  }
+}
+
+TEST(BusyTest, VolumeWithinItsReservationIsSparedOnMediaWithAHighLatency) {
+  TestCluster cluster;
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 500}), {.bounds_latency = true}};
+  for (std::uint32_t index = 0; index < 3; ++index)
+    cluster.get_node(index).device.set_options({.latency = {.minimum = 15ms, .maximum = 15ms}});
+  for (std::uint64_t index = 0; index < 40; ++index) {
+    // Bursts of 64 requests at half of the reservation, with single requests between them.
+    for (std::uint64_t count = 0; count < (index % 8 == 7 ? 64 : 1); ++count)
+      ASSERT_TRUE(client.submit(Operation::kWrite, count * kChunkBytes, kBlockBytes).is_ok());
+    cluster.loop.run_for(35ms);
+  }
+  client.wait_for_requests();
 }
 
 TEST(BusyTest, VolumeAboveItsReservationStillGetsItAtAHighLatency) {

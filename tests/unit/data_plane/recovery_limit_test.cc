@@ -12,9 +12,9 @@ namespace {
 constexpr std::uint32_t kTargetIndex = 1;
 constexpr std::int64_t kLimitIops = 1000;
 
-// Returns the most blocks that are synced or forwarded in any of three seconds of a resync. With
-// `has_writes`, the volume writes 1,000 blocks a second meanwhile.
-std::int64_t count_received_blocks(bool has_writes) {
+// Returns the most blocks that are synced or forwarded in any of three seconds of a resync, during
+// which the volume writes `write_iops` blocks a second. That is zero or a divisor of 1,000.
+std::int64_t count_received_blocks(std::uint64_t write_iops) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
   cluster.kill_node(kTargetIndex);
@@ -24,7 +24,7 @@ std::int64_t count_received_blocks(bool has_writes) {
   shard.set_recovery_budget({kLimitIops / 4, kLimitIops});
   std::vector<TimePoint> times;
   for (std::uint64_t index = 0; index < 3000; ++index) {
-    if (has_writes) {
+    if (write_iops > 0 && index % (1000 / write_iops) == 0) {
       EXPECT_TRUE(
           client.submit(Operation::kWrite, (64 << 20) + index * kBlockBytes, kBlockBytes).is_ok());
     }
@@ -37,17 +37,19 @@ std::int64_t count_received_blocks(bool has_writes) {
   return count_busiest_second(std::move(times));
 }
 
-TEST(RecoveryLimitTest, SyncExceedsTheLimitByAtMostFivePercent) {
-  EXPECT_LE(count_received_blocks(/*has_writes=*/false), 1.05 * kLimitIops);
-}
-
 TEST(RecoveryLimitTest, SyncStaysWithinTheLimit) {
-  const std::int64_t block_count = count_received_blocks(/*has_writes=*/false);
-  test::allow_known_issue([&] { EXPECT_LE(block_count, kLimitIops); });
+  EXPECT_LE(count_received_blocks(/*write_iops=*/0), kLimitIops);
 }
 
+TEST(RecoveryLimitTest, SyncYieldsToForwardedWrites) {
+  EXPECT_LE(count_received_blocks(/*write_iops=*/500), 1.05 * kLimitIops);
+}
+
+// The sync keeps its reservation, so only delaying the volume's writes could keep the limit.
 TEST(RecoveryLimitTest, ForwardedWritesCountAgainstTheLimit) {
-  const std::int64_t block_count = count_received_blocks(/*has_writes=*/true);
+  const std::int64_t block_count = count_received_blocks(/*write_iops=*/kLimitIops);
+  EXPECT_GE(block_count, kLimitIops + kLimitIops / 4);
+  EXPECT_LE(block_count, 1.1 * (kLimitIops + kLimitIops / 4));
   test::allow_known_issue([&] { EXPECT_LE(block_count, 1.05 * kLimitIops); });
 }
 

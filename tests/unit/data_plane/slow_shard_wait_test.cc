@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/loaded_volume.h"
 
 namespace keel::data_plane_test {
@@ -38,8 +37,7 @@ TEST(SlowShardWaitTest, VolumeWithoutReservationWaitsBrieflyBesideAnotherWithout
 }
 
 TEST(SlowShardWaitTest, VolumeWithoutReservationWaitsBrieflyWhileReservationsUseAllCapacity) {
-  const Duration latency = measure_longest_read(0, 200, 8000, 512);
-  test::allow_known_issue([&] { EXPECT_LE(latency / 1ms, kWaitMax / 1ms); });
+  EXPECT_LE(measure_longest_read(0, 200, 8000, 512) / 1ms, kWaitMax / 1ms);
 }
 
 TEST(SlowShardWaitTest, VolumeAboveItsReservationWaitsBriefly) {
@@ -47,8 +45,7 @@ TEST(SlowShardWaitTest, VolumeAboveItsReservationWaitsBriefly) {
 }
 
 TEST(SlowShardWaitTest, VolumeWithinItsReservationWaitsBriefly) {
-  const Duration latency = measure_longest_read(10'000, 8000);
-  test::allow_known_issue([&] { EXPECT_LE(latency / 1ms, kWaitMax / 1ms); });
+  EXPECT_LE(measure_longest_read(10'000, 8000) / 1ms, kWaitMax / 1ms);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/loaded_volume.h"
 #include "unit/data_plane/test_client.h"
 
@@ -39,8 +38,7 @@ TEST(StraddlingWriteTest, WritesWithinOneBlockCompleteOrGetBusy) {
 }
 
 TEST(StraddlingWriteTest, WritesAcrossTwoBlocksCompleteOrGetBusy) {
-  const std::uint64_t pending_count = count_pending_writes(kBlockBytes - 512);
-  test::expect_known_issue([&] { EXPECT_LE(pending_count, kPendingCountMax); });
+  EXPECT_LE(count_pending_writes(kBlockBytes - 512), kPendingCountMax);
 }
 
 }  // namespace

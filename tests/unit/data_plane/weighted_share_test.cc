@@ -48,6 +48,11 @@ TEST(WeightedShareTest, VolumesWithDeepQueuesShareByWeight) {
   EXPECT_LE(measure_share_error(/*bounds_latency=*/false), kShareErrorMax);
 }
 
+// A read takes 6.4 ms in the media. If that counts as queueing, no volume waits at the shards.
+TEST(WeightedShareTest, TimeInTheMediaDoesNotShortenTheBacklogs) {
+  EXPECT_LE(measure_share_error(/*bounds_latency=*/true), 0.6);
+}
+
 TEST(WeightedShareTest, VolumesThatGetBusyShareByWeight) {
   const double error = measure_share_error(/*bounds_latency=*/true);
   test::allow_known_issue([&] { EXPECT_LE(error, kShareErrorMax); });

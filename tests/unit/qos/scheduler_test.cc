@@ -161,6 +161,23 @@ TEST_F(SchedulerTest, ShiftedReservationsAboveCapacityDoNotStallOtherFlows) {
   EXPECT_EQ(scheduler_.dispatch_starved(now_), nullptr);
 }
 
+TEST_F(SchedulerTest, LargeRequestsByWeightTakeAtMostTheMarginOfOverdueReservations) {
+  for (const double base_iops : {0, 400'000}) {
+    Flow& reserved = add_backlogged_flow({base_iops, {.reservation_iops = 400'000}});
+    Flow& unreserved = add_backlogged_flow({}, kChunkBlockCount);
+    std::map<const Flow*, double> block_counts;
+    for (const TimePoint end = now_ + 100ms; now_ < end;) {
+      auto* request = static_cast<TestRequest*>(scheduler_.dispatch_starved(now_));
+      if (request == nullptr) request = dispatch_request();
+      block_counts[request->flow] += request->block_count;
+      now_ += request->cost;
+      scheduler_.enqueue(*request->flow, *request, now_);
+    }
+    EXPECT_NEAR(block_counts[&unreserved] / block_counts[&reserved], 0.03, 0.01) << base_iops;
+    while (dispatch_request() != nullptr) continue;
+  }
+}
+
 // The shard serves 12,000 blocks a second. Each neighbor has as much service on seven other shards.
 TEST_F(SchedulerTest, LargeRequestsOfUniformVolumesLeaveASkewedOneItsReservation) {
   constexpr Duration kBlockCost = 83us;
