@@ -31,9 +31,9 @@ request's age nor fresh means changed that, because a Poisson burst is accepted 
 **Cause.** `BacklogLimit` spared conforming requests, so only the limit of 4,096 requests bounded their wait.
 
 **Fix.** Applying the limit to everyone would refuse well-behaved volumes after each failover, when the estimate is inflated.
-So `StandingQueueDetector` first requires that the volume's oldest request was queued for over 10 ms. If that time
-jumped, as after a stall, a request that arrived afterwards must be late too. Time in the media does not count, and a volume
-with fewer than 32 incomplete requests is spared. For 200 ms, conforming requests then have the usual limit of 10 ms. The
+So `StandingQueueDetector` first requires that the volume's oldest request was queued for over 10 ms. A request that arrived
+afterwards must be late too, unless the backlog has grown gradually beyond any permitted burst. Time in the media does not count,
+and a volume with fewer than 32 incomplete requests is spared. For 200 ms, or until the backlog has drained, conforming requests then have the usual limit of 10 ms. The
 reserved part of an overloading volume has 30 ms.
 
 **Failed attempts.**
@@ -44,6 +44,9 @@ reserved part of an overloading volume has 30 ms.
 | 20 ms, held for 200 ms | 64 to 68 ms | A wrong guess blamed the estimate. The shards report slow media after 300 ms, and the failover takes a third of the capacity |
 | Also refuse while the oldest request is over 20 ms old | 64 ms | On-off control with a delay: a sawtooth of 12 to 45 ms |
 
+The first version passed every unit test, and refused a fifth of a well-behaved volume's requests in `tests/faults/run_load.py`. On its slow
+devices a burst of 64 takes over 10 ms. That counted as a standing queue, which still held at the next burst.
+
 The same detection bounds small writes that [straddle two blocks](bug-partial-block-writes-miss-reservation.md).
 
 **Cost.** A library client within its reservation can now get `busy` on overloaded shards. On a shard ten times too slow, volumes
@@ -52,4 +55,4 @@ wait in proportion to it.
 
 **Tests.** `SlowShardWaitTest`, `BusyTest.ReservationThatTheShardsCannotServeIsRefusedWithoutLossOfGoodput` and
 `SchedulerTest.LargeRequestsByWeightTakeAtMostTheMarginOfOverdueReservations`. `BusyTest.VolumeWithinItsReservationIsSpared*`
-guard against false refusals.
+and `BurstsWithinTheReservationAreSparedOnSlowShards` guard against false refusals.

@@ -7,8 +7,8 @@
 
 namespace keel::client {
 
-// Detects that a volume's shards serve less than it submits. A backlog that a stall has left behind
-// does not count, unless the requests that arrive after the stall are late too. See
+// Detects that a volume's shards serve less than it submits. The backlog of a burst or a stall does
+// not count, unless requests that arrive after it was found late are late too. See
 // journal/bug-long-waits-without-busy.md.
 class StandingQueueDetector {
  public:
@@ -20,14 +20,19 @@ class StandingQueueDetector {
   // without the media, failovers and the volume's own caps.
   void record_completion(std::uint32_t request_count, TimePoint arrival_time, Duration queue_time,
                          TimePoint now) {
-    const bool follows_stall = queue_time - std::exchange(queue_time_, queue_time) > kQueueTimeMax;
-    if (queue_time <= kQueueTimeMax || request_count < kRequestCountMin / 4) {
-      late_arrival_time_min_ = kNever;
+    const Duration increase = queue_time - std::exchange(queue_time_, queue_time);
+    const bool is_drained = request_count < kRequestCountMin / 4;
+    if (is_drained) detection_end_ = kImmediately;
+    if (is_drained || queue_time <= kQueueTimeMax) {
+      late_time_ = kNever;
       return;
     }
-    if (late_arrival_time_min_ == kNever)
-      late_arrival_time_min_ = follows_stall ? now : kImmediately;
-    if (arrival_time >= late_arrival_time_min_) detection_end_ = now + kDetectionDuration;
+    if (late_time_ == kNever) {
+      late_time_ = now;
+      follows_stall_ = increase > kQueueTimeMax;
+    }
+    if (arrival_time >= late_time_ || (!follows_stall_ && request_count > kBurstRequestCountMax))
+      detection_end_ = now + kDetectionDuration;
   }
 
  private:
@@ -35,10 +40,12 @@ class StandingQueueDetector {
   // Refusals shorten the queue, which must not end them at once.
   static constexpr Duration kDetectionDuration = 200ms;
   static constexpr std::uint32_t kRequestCountMin = 32;
+  // The burst of 64 requests that a budget covers, and those that arrive while it is served.
+  static constexpr std::uint32_t kBurstRequestCountMax = 96;
 
   Duration queue_time_{};
-  // A late request shows a standing queue if it has arrived at or after this time.
-  TimePoint late_arrival_time_min_ = kNever;
+  TimePoint late_time_ = kNever;  // Since this time, each oldest request has been late.
+  bool follows_stall_ = false;    // Whether queue_time_ jumped at late_time_.
   TimePoint detection_end_ = kImmediately;
 };
 

@@ -99,6 +99,24 @@ TEST(BusyTest, VolumeWithinItsReservationIsSparedOnMediaWithAHighLatency) {
   client.wait_for_requests();
 }
 
+// A burst takes over 20 ms on these devices, and single requests arrive behind it.
+TEST(BusyTest, BurstsWithinTheReservationAreSparedOnSlowShards) {
+  TestCluster cluster(std::uint64_t{256} << 20, 16 << 20,
+                      media::DeviceProfile{2ms, 2ms, 2, 80 << 20});
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 700}), {.bounds_latency = true}};
+  client.run(Operation::kWrite, 0, 3 * kChunkBytes, 1);
+  cluster.loop.run_for(1s);
+  for (std::uint64_t index = 0; index < 400; ++index) {
+    for (std::uint64_t count = 0; count < (index % 32 == 0 ? 64 : 1); ++count) {
+      ASSERT_TRUE(client.submit(Operation::kRead, count % 48 * kBlockBytes, kBlockBytes).is_ok())
+          << index;
+    }
+    cluster.loop.run_for(5ms);
+  }
+  client.wait_for_requests();
+}
+
 TEST(BusyTest, VolumeAboveItsReservationStillGetsItAtAHighLatency) {
   TestCluster cluster;
   TestClient client{

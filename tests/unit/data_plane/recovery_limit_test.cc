@@ -49,7 +49,7 @@ TEST(RecoveryLimitTest, SyncYieldsToForwardedWrites) {
 TEST(RecoveryLimitTest, ForwardedWritesCountAgainstTheLimit) {
   const std::int64_t block_count = count_received_blocks(/*write_iops=*/kLimitIops);
   EXPECT_GE(block_count, kLimitIops + kLimitIops / 4);
-  EXPECT_LE(block_count, 1.1 * (kLimitIops + kLimitIops / 4));
+  EXPECT_LE(block_count, 1.1 * 1.25 * kLimitIops);
   test::allow_known_issue([&] { EXPECT_LE(block_count, 1.05 * kLimitIops); });
 }
 
