@@ -1,18 +1,27 @@
 # Weighted shares err by more than 10%
 
-Measured by the models that wrote `bench/rates --cases weights`, at 15 to 28%. **Open;** no fix was attempted beyond
-[the earlier tuning](busy-by-time.md#volumes-of-different-weights).
+Measured by the models that wrote `bench/rates --cases weights`, at 15 to 28%. **Open** on fast devices; one cause is fixed.
 
-On simulated time, volumes of weights 1, 2, 4 and 16 saturate three shards at 70% reads. Weights act only while a volume
-waits at the shard, and `busy` keeps the backlogs short.
+On simulated time, volumes of weights 1, 2, 4 and 16 saturate three shards at 70% reads. With 512 requests outstanding each, the
+largest error is 1 to 3%. It appears only if `busy` refuses the excess, which keeps the backlogs short.
 
-| The devices are slower than `nvme` by | Largest error with 512 requests outstanding | If `busy` refuses the excess |
-|---|---|---|
-| 20 | 3% | 14% |
-| 40 | 1% | 8% |
-| 80 | 3% | About 100% |
+**The fixed cause.** The holder's limit of 10 ms included the time in the media. On devices 80 times slower than `nvme`, a read takes
+6.4 ms, so no volume kept a queue at the shards, and weights did not act: an error of about 100%. The limit now applies to the time in queues.
 
-The first rows are too close to the target for a test, because the order of hash tables varies between runs and changes the
-result. So `WeightedShareTest.VolumesThatGetBusyShareByWeight`, an expected failure, uses the last. There a read takes 6.4 ms
-of the 10 ms that `busy` allows, which exaggerates the effect. It shows that `busy` distorts the shares, and not the
-benchmark's figure.
+**What remains.** A short backlog collects at one shard. The volume is idle at the others, which forget what they owe it but still charge
+its remote service. Light volumes lose most by that. The largest error, in one to three runs, by how much slower than `nvme` the devices are:
+
+| Attempt | 4 | 8 to 10 | 20 | 80 | Why it was not kept |
+|---|---|---|---|---|---|
+| The present code | | 20% | 15% | 14 to 16% | |
+| The credit's cap at weight 16 instead of 4 | 14% | 11% | 5% | 15% | It postpones a backlogged flow for 10 ms, and a light volume of `ReservationTest` got 1.5 times its bound |
+| Also twice the credit | 11% | 9% | | 14 to 31% | The same |
+| A credit that grows with the cost of a request | | 11% | | 10 to 27% | No gain |
+| A floor for the backlog: 10 ms of the recent rate | | 20% | | 7 to 15% | No gain, which refuted the guess that light volumes run dry |
+| No remote service in the weight tags | | 12% | | 8% | Weights would act for each shard and not for each volume |
+| Credit that an idle flow forfeits pays for its remote service, up to 64 requests | 13% | 10% | 5 to 9% | 3 to 14% | Still above the target |
+| That for 128 requests, with the floor | 13% | 7 to 10% | | 4 to 8% | The same, and `ReservationTest` fails as above |
+
+Reservations, caps and budgets do not depend on the shares.
+
+**Tests.** `WeightedShareTest.TimeInTheMediaDoesNotShortenTheBacklogs`. `VolumesThatGetBusyShareByWeight` is an expected failure.
