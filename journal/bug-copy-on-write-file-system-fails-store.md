@@ -11,10 +11,15 @@ inside their files, and could not open again. A sparse file on a full ext4 faile
 neither is possible, it refuses a file without data. Refusing Btrfs altogether was the first plan, but the flag makes it
 work.
 
-**What remains.** Btrfs ignores the flag for a file that has data. Such a store still opens, because it may have the last
-copy, and the log says to drain and format it. A snapshot or reflink of the file is not detected. The refusal of ZFS and
-bcachefs was not run.
+**The second fix.** Btrfs ignores the flag for a file that has data, and a snapshot or reflink makes any file copy-on-write. Such
+a store still went offline when its file system filled up, and took its readable data with it. `FileDevice` now repeats a
+write that gets `ENOSPC` or `EDQUOT` every 250 ms. The shard then counts as hung, so holders leave it, and it resumes once
+space is freed. A hung shard sends no report, so this one reports its last durable generation and the cause, which the status
+shows. Making the status unhealthy for every copy-on-write file was rejected, because it would block the upgrade of such nodes.
+
+**What remains.** Such a store takes no write, not even a promise, until space is freed. The refusal of ZFS and bcachefs was
+not run.
 
 **Cost.** Btrfs keeps no checksums for such a file; the store has its own.
 
-**Tests.** `test_store_on_btrfs_is_overwritten_in_place` and `SparseFileTest`.
+**Tests.** `test_store_on_btrfs_is_overwritten_in_place`, `test_shared_file_waits_for_space_and_stays_online` and `SparseFileTest`.

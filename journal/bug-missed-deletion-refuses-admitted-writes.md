@@ -11,9 +11,11 @@ Script: `missed_deletion_refuses_admitted_writes`, written by a model from a lim
 **Cost.** While a node is down, a request that needs space freed there since then gets `busy`, until the node returns or its members are replaced. The
 controller cannot tell a dead node from one that still serves.
 
-**What remains.** The withheld bytes are in the controllers' memory, so a controller that starts during the partition does not know them. Withholding all
-the used space of every store that is silent since a controller's start was rejected: it would refuse snapshots during each rolling restart.
+**The second fix.** The withheld bytes were in the controllers' memory, so a controller that started during the partition did not know them. Each
+transaction that frees space now lists it, by store, in a `deletions` record, which most of them wrote anyway. A starting controller withholds the entries
+that their store has not confirmed, and the next write of the record drops the confirmed ones. That adds about 25 bytes for each store of a deleted volume.
 
-Recording the booked bytes with each heartbeat would not be exact either, because a later growth hides a deletion.
+Two alternatives were rejected. Withholding all the used space of every store that is silent since a controller's start would refuse snapshots during each
+rolling restart. Recording the booked bytes with each heartbeat would not be exact, because a later growth hides a deletion.
 
-**Tests.** `SnapshotTest.AdmissionWaitsUntilNodesHaveFreedADeletion` and `ReleasedSpaceTest`, whose second test is the known issue.
+**Tests.** `SnapshotTest.AdmissionWaitsUntilNodesHaveFreedADeletion` and `ReleasedSpaceTest`.

@@ -33,9 +33,15 @@ was copied, or if a volume that has never stalled waits. Otherwise the timeout i
 While others wait, a copy that is interrupted for 20 s between two live stores starts again. A new leader starts all
 timeouts again.
 
+## Two later fixes
+
+The status did not say that a repair had stalled, because only the leader followed the counters. Every controller's cache now
+records when they last changed. The status names a repair that could have copied for 20 s and has not, counted from the last
+return of one of its stores. Without that, every node's return after a long absence would have looked like a stall.
+
+A candidate must wait while another replica of its stripe is resynced, but only its own store's pulls counted as progress. It was
+cancelled after 20 s, and its store avoided. The stale replica's pulls now count too.
+
 ## Tests
 
 `StalledRepairsTest`, apart from its last two tests.
-
-The status still does not say that a repair has stalled, as the expected failure
-`StalledRepairsTest.StatusDistinguishesAStalledRepairFromOneThatCopies` shows.

@@ -229,11 +229,14 @@ void ShardRunner::start_serving(const api::StoreDirective& directive) {
 bool ShardRunner::advance_report() {
   if (!report_promise_) return false;
   if (next_generation_ > store_->get_generation()) {
+    durable_generation_ = get_durable_generation();
     store_->set_generation(next_generation_);
     report_commit_index_ = store_->request_commit();
     return true;
   }
-  if (report_commit_index_ && store_->get_durable_index() < *report_commit_index_) return false;
+  // A report with the previous generation still counts as hung, but names the cause.
+  if (get_durable_generation() != store_->get_generation() && !device_->is_waiting_for_space())
+    return false;
   if (shard_ != nullptr) shard_->advance_survey(survey_, kSurveyedMembersPerPoll);
   if (shard_ == nullptr || survey_.is_complete) send_report();
   return true;
@@ -256,7 +259,12 @@ void ShardRunner::send_report() {
   }
   report_promise_->set_value(std::move(report));
   report_promise_.reset();
-  report_commit_index_.reset();
+}
+
+std::uint64_t ShardRunner::get_durable_generation() const {
+  const bool is_committing =
+      report_commit_index_ && store_->get_durable_index() < *report_commit_index_;
+  return is_committing ? durable_generation_ : store_->get_generation();
 }
 
 ShardReport ShardRunner::build_report() const {
@@ -268,7 +276,7 @@ ShardReport ShardRunner::build_report() const {
   return {.heartbeat =
               {
                   .store_id = store_->get_store_id(),
-                  .generation = store_->get_generation(),
+                  .generation = get_durable_generation(),
                   .endpoint = endpoint_,
                   .capacity_iops = std::max<std::uint64_t>(resources.capacity_iops, 1),
                   .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
@@ -279,6 +287,8 @@ ShardReport ShardRunner::build_report() const {
                   .statistics = shard_ != nullptr ? shard_->get_statistics() : ShardStatistics{},
                   .overcommitted_iops = resources.overcommitted_iops,
                   .has_slow_device = device_->is_slow(),
+                  .is_waiting_for_space =
+                      device_->is_waiting_for_space() ? std::optional{true} : std::nullopt,
               },
           .is_serving = shard_ != nullptr,
           .recovery_budget = recovery_budget_};

@@ -74,6 +74,7 @@ class ShardRunner final : public io::Poller {
   void start_serving(const api::StoreDirective& directive);
   bool advance_report();
   void send_report();
+  std::uint64_t get_durable_generation() const;
   ShardReport build_report() const;
 
   reactor::Reactor& reactor_;
@@ -102,8 +103,10 @@ class ShardRunner final : public io::Poller {
   std::uint64_t next_generation_ = 0;
 
   std::optional<std::promise<ShardReport>> report_promise_;
-  std::optional<store::CommitIndex> report_commit_index_;
   shard::MemberSurvey survey_;  // For that report.
+  // The commit of the store's last generation, and the generation that is durable until then.
+  std::optional<store::CommitIndex> report_commit_index_;
+  std::uint64_t durable_generation_ = 0;
 };
 
 }  // namespace keel::node

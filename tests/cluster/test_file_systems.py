@@ -1,5 +1,6 @@
 """Stores on small file systems of their own: full, shared and copy-on-write ones."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -118,9 +119,41 @@ def test_stale_replica_that_cannot_catch_up_is_moved(mount_file_system, start_cl
     disk.verify_volume()
 
 
+needs_btrfs = pytest.mark.skipif(
+    not shutil.which("mkfs.btrfs") or "btrfs" not in Path("/proc/filesystems").read_text(),
+    reason="it needs btrfs-progs and a kernel with Btrfs")
+
+
+@needs_btrfs
+def test_shared_file_waits_for_space_and_stays_online(mount_file_system, cluster):
+    directory = mount_file_system("btrfs")
+    add_shard(cluster, directory / "store")
+    disk = create_filled_volume(cluster, stripes=6)
+    # The copy shares the store's extents, like a snapshot of the file system.
+    run_command("touch", directory / "copy")
+    run_command("chattr", "+C", directory / "copy")
+    run_command("cp", "--reflink=always", directory / "store", directory / "copy")
+
+    def is_waiting_for_space():
+        with (directory / "filler").open("ab", buffering=0) as filler:
+            for chunk_bytes in MIB, 4096:
+                with contextlib.suppress(OSError):
+                    while filler.write(bytes(chunk_bytes)):
+                        pass
+        status = cluster.run_keel("cluster", "status", expected_exit_code=None)
+        return "its file system is full" in status.stdout
+    wait_until(is_waiting_for_space, "the status names the full file system")
+    disk.fill_volume()
+
+    (directory / "filler").unlink()
+    cluster.wait_until_healthy()
+    disk.verify_volume()
+    log = cluster.get_config_path("node-0").with_name("log").read_text()
+    assert "the shard has failed" not in log
+
+
+@needs_btrfs
 def test_store_on_btrfs_is_overwritten_in_place(mount_file_system, cluster):
-    if not shutil.which("mkfs.btrfs") or "btrfs" not in Path("/proc/filesystems").read_text():
-        pytest.skip("it needs btrfs-progs and a kernel with Btrfs")
     directory = mount_file_system("btrfs")
     add_shard(cluster, directory / "store")
     assert "No_COW" in run_command("lsattr", "-l", directory / "store").stdout

@@ -39,6 +39,8 @@ class Device : public Poller {
   virtual std::uint64_t get_size_limit_bytes() const = 0;
   // Starts to grow toward `size_bytes` in the background. The core is woken as the size rises.
   virtual void request_size(std::uint64_t size_bytes) = 0;
+  // A write within the size waits, because its copy-on-write file system is full.
+  virtual bool is_waiting_for_space() const { return false; }
   // A latency-sensitive device may grow more slowly, so that growth delays requests less.
   virtual void set_latency_sensitive(bool /*is_sensitive*/) {}
 };

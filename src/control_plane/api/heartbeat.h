@@ -37,6 +37,7 @@ struct StoreHeartbeat {
   ReservedDemand demand;                 // Since the previous heartbeat.
   std::uint64_t overcommitted_iops = 0;  // The part of capacity_iops that the shard does not have.
   bool has_slow_device = false;          // See media::MonitoredDevice.
+  std::optional<bool> is_waiting_for_space{};  // See io::Device. Absent means false.
 };
 
 // Shortens the lists of one of a node's `store_count` stores, so that neither the heartbeat nor the

@@ -60,11 +60,13 @@ struct ControllerDaemon::Components {
   RestoreApi restore_api{database};
   ControllerMetrics metrics{database, api, config.tls};
   AuditLog audit_log{config.audit_log};
-  HttpServer server{{config.listen, std::bind_front(&Authenticator::look_up_token, &authenticator),
-                     config.tls.certificate_file, config.tls.key_file,
-                     std::bind_front(&EffectLog::wait_until_durable, &database.get_effect_log())},
-                    collect_routes(),
-                    audit_log};
+  HttpServer server{
+      {config.listen, std::bind_front(&Authenticator::look_up_token, &authenticator),
+       config.tls.certificate_file, config.tls.key_file,
+       std::bind_front(&EffectLog::wait_until_durable, &database.get_effect_log()),
+       std::bind_front(&HeartbeatBacklog::add_heartbeat, &database.get_heartbeat_backlog())},
+      collect_routes(),
+      audit_log};
   RepairRunner repair_runner{
       {.controller_urls = {config.url.empty() ? server.get_url() : config.url},
        .token = authenticator.get_repair_token(),

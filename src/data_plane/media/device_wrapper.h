@@ -12,6 +12,7 @@ class DeviceWrapper : public io::Device {
   std::uint64_t get_size_bytes() const final { return device_->get_size_bytes(); }
   std::uint64_t get_size_limit_bytes() const final { return device_->get_size_limit_bytes(); }
   void request_size(std::uint64_t size_bytes) final { device_->request_size(size_bytes); }
+  bool is_waiting_for_space() const final { return device_->is_waiting_for_space(); }
   void set_latency_sensitive(bool is_sensitive) final {
     device_->set_latency_sensitive(is_sensitive);
   }

@@ -61,7 +61,8 @@ void secure_overwrites(int descriptor, const std::filesystem::path& path) {
                             path.native(), defect));
   }
   logging::log_warning(
-      "the store fails if its file system fills up; drain the shard, remove the file and format it",
+      "the store stalls if its file system fills up; drain the shard, remove the file and format "
+      "it",
       {{"path", path.native()}, {"reason", fmt::format("the file {}", defect)}});
 }
 

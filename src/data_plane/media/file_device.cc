@@ -6,6 +6,7 @@
 
 #include <array>
 #include <mutex>
+#include <set>
 #include <system_error>
 
 #include "common/base/assert.h"
@@ -23,6 +24,8 @@ namespace {
 constexpr unsigned kRingEntryCount = 256;  // Further requests wait in a queue.
 // A shared sync runs on an io_uring worker, whose wake-up costs more than a second flush.
 constexpr unsigned kBatchWriteCountMin = 3;
+
+constexpr Duration kSpaceRetryInterval = 250ms;
 
 // Larger writes prewrite faster, but requests wait behind them: journal/file-media.md.
 constexpr std::size_t kPrewriteBytes = std::size_t{1} << 20;
@@ -110,8 +113,9 @@ class FileDevice final : public GrowingDevice {
     waiting_write_count_ += request.is_write ? 1 : 0;
   }
 
-  bool poll(TimePoint) override {
+  bool poll(TimePoint now) override {
     const bool has_completed = reap_completions();
+    if (!refused_writes_.is_empty()) retry_refused_writes(now);
     const bool is_batching = is_sync_shared_ && waiting_write_count_ >= kBatchWriteCountMin;
     while (can_start_request()) start_request(waiting_requests_.pop(), is_batching);
     open_batch_ = nullptr;
@@ -121,8 +125,10 @@ class FileDevice final : public GrowingDevice {
   }
 
   TimePoint get_next_deadline() const override {
-    return can_start_request() || io_uring_sq_ready(&ring_) > 0 ? kImmediately : kNever;
+    return can_start_request() || io_uring_sq_ready(&ring_) > 0 ? kImmediately : retry_time_;
   }
+
+  bool is_waiting_for_space() const override { return !incomplete_refused_writes_.empty(); }
 
   void set_latency_sensitive(bool is_sensitive) override {
     is_latency_sensitive_.store(is_sensitive, std::memory_order_relaxed);
@@ -244,9 +250,24 @@ class FileDevice final : public GrowingDevice {
   }
 
   void finish_transfer(Transfer& transfer, bool is_success, int result) {
-    if (!is_success) log_failure(*transfer.request, result);
+    io::DeviceRequest& request = *transfer.request;
+    if (!is_success) log_failure(request, result);
     free_transfers_.push_back(&transfer);
-    transfer.request->on_completion(is_success);
+    // A failed write would take the store offline, although its reads need no space. The whole
+    // write is repeated, also if only its sync has failed.
+    if (request.is_write && (result == -ENOSPC || result == -EDQUOT)) {
+      incomplete_refused_writes_.insert(&request);
+      return refused_writes_.push(request);
+    }
+    if (!incomplete_refused_writes_.empty()) incomplete_refused_writes_.erase(&request);
+    request.on_completion(is_success);
+  }
+
+  void retry_refused_writes(TimePoint now) {
+    retry_time_ = std::min(retry_time_, now + kSpaceRetryInterval);
+    if (now < retry_time_) return;
+    retry_time_ = kNever;
+    while (!refused_writes_.is_empty()) submit(refused_writes_.pop());
   }
 
   // Logs failures 1, 2, 4, 8 and so on, so that a dead disk does not flood the log.
@@ -270,6 +291,10 @@ class FileDevice final : public GrowingDevice {
   unsigned entry_count_ = 0;  // Queued or in the kernel.
   RequestQueue waiting_requests_;
   unsigned waiting_write_count_ = 0;
+  // The writes that found the file system full: until their retry, and until their completion.
+  RequestQueue refused_writes_;
+  std::set<const io::DeviceRequest*> incomplete_refused_writes_;
+  TimePoint retry_time_ = kNever;
   Ring ring_;
   std::unique_ptr<reactor::Watch> completion_watch_;
   std::uint64_t failure_count_ = 0;

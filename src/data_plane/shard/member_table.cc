@@ -216,13 +216,11 @@ bool MemberTable::is_full(HostedMember& member, std::uint64_t freed_block_count)
   count_witness_blocks(member);
   if (member.excess_block_count > 0 && witness_block_count_ > witness_block_count_max_) return true;
   const store::StoreUsage usage = store_.get_usage();
-  std::uint64_t reserved_block_count =
-      std::min((members_.size() - read_only_member_count_) * kReservedBlocksPerMember,
-               usage.capacity_block_count / 4);
-  if (member.get_protocol().is_witness() &&
-      member.get_store().get_allocated_block_count() > kSmallWitnessBlockCount) {
-    reserved_block_count += usage.capacity_block_count / kHeadroomDivisor / 2;
-  }
+  const bool is_large_witness =
+      member.get_protocol().is_witness() &&
+      member.get_store().get_allocated_block_count() > kSmallWitnessBlockCount;
+  const std::uint64_t reserved_block_count = get_reserved_block_count(
+      members_.size() - read_only_member_count_, usage.capacity_block_count, is_large_witness);
   return usage.free_block_count + freed_block_count < reserved_block_count;
 }
 

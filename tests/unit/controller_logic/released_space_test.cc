@@ -1,4 +1,4 @@
-#include "support/known_issue.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
@@ -12,15 +12,48 @@ class ReleasedSpaceTest : public LogicTest {
     const VolumeId volume_id =
         create_volume({.name = "large", .size_bytes = 600 * kGiB, .stripe_count = 1}).volume_id;
     silent_nodes = {get_node_index(get_stripe("large").members[0].store_id)};
+    store_id = get_stripe("large").members[0].store_id;
     advance_time(1s);
-    execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+    execute_deletion([&](const Context& context) { return plan_delete(context, volume_id); });
     advance_time(10s);
   }
 
+  // Keeps the records that the deletion writes, apart from volumes.
+  void execute_deletion(const std::function<Transaction(const Context&)>& plan) {
+    execute_plan([&](const Context& context) {
+      Transaction transaction = plan(context);
+      for (const Write& write : transaction)
+        if (write.key.starts_with(kDeletionsKeyPrefix)) deletions[write.key] = write.record;
+      return transaction;
+    });
+  }
+
+  void restart_controller() {
+    ClusterState loaded;
+    for (const auto& [key, record] : deletions)
+      loaded.load_record(key, state.get_key_revision(key), record);
+    for (const auto& [name, node] : state.get_nodes()) {
+      const Write write = state.make_write(node.record);
+      loaded.load_record(write.key, write.expected_revision, write.record);
+    }
+    loaded.finish_snapshot(state.get_revision(), now);
+    state = loaded;
+  }
+
+  void confirm_deletions() {
+    api::StoreHeartbeat& store = nodes[get_node_index(store_id)].stores[0];
+    store.reconciled_revision =
+        send_new_report(get_node_index(store_id)).stores[0].members->revision;
+    silent_nodes.clear();
+    advance_time(3s);
+  }
+
   std::uint64_t get_withheld_bytes() const {
-    const StoreId store_id = nodes[*silent_nodes.begin()].stores[0].store_id;
     return state.get_store(store_id).released_space.get_bytes(now);
   }
+
+  StoreId store_id{};
+  std::map<std::string, Record> deletions;
 };
 
 TEST_F(ReleasedSpaceTest, SpaceIsWithheldWhileItsNodeIsSilent) {
@@ -28,14 +61,32 @@ TEST_F(ReleasedSpaceTest, SpaceIsWithheldWhileItsNodeIsSilent) {
 }
 
 TEST_F(ReleasedSpaceTest, SpaceIsWithheldAfterARestartOfTheController) {
-  ClusterState loaded;
-  for (const auto& [name, node] : state.get_nodes()) {
-    const Write write = state.make_write(node.record);
-    loaded.load_record(write.key, write.expected_revision, write.record);
-  }
-  loaded.finish_snapshot(state.get_revision(), now);
-  state = loaded;
-  test::expect_known_issue([&] { EXPECT_GE(get_withheld_bytes(), 600 * kGiB); });
+  const std::uint64_t withheld_bytes = get_withheld_bytes();
+  restart_controller();
+  EXPECT_GE(get_withheld_bytes(), 600 * kGiB);
+  EXPECT_EQ(get_withheld_bytes(), withheld_bytes);
+  confirm_deletions();
+  EXPECT_EQ(get_withheld_bytes(), 0);
+}
+
+TEST_F(ReleasedSpaceTest, ConfirmedDeletionIsNotWithheldAgainAfterARestart) {
+  confirm_deletions();
+  restart_controller();
+  EXPECT_EQ(get_withheld_bytes(), 0);
+}
+
+TEST_F(ReleasedSpaceTest, DeletionOfASnapshotIsRecordedToo) {
+  confirm_deletions();
+  const VolumeId volume_id = create_small_volume("a").volume_id;
+  store_id = get_stripe().members[0].store_id;
+  execute_plan([&](const Context& context) {
+    return plan_snapshot_creation(context, {"a", "snapshot", "request"}, 0);
+  });
+  execute_deletion([&](const Context& context) {
+    return plan_snapshot_deletion(context, volume_id, SnapshotId{1});
+  });
+  restart_controller();
+  EXPECT_GE(get_withheld_bytes(), kGiB);
 }
 
 }  // namespace

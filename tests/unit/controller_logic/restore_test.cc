@@ -390,6 +390,27 @@ TEST_F(RestoreTest, StoreIsInventoriedOnlyWithTheLastPageOfThisRestore) {
   EXPECT_EQ(state.get_orphans().get_records().size(), 2);
 }
 
+TEST_F(RestoreTest, DrainAndRemovalWaitForOrphans) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kReplica, 1, 10);
+  add_member(2, kWitness, 0, 0);
+  add_member(4, kReplica, 1, 10);
+  get_entry(4).record.volume_id = VolumeId{1};
+  finish_restore();
+  repair_until([&] { return get_status().is_healthy; });
+  set_node_state(4, api::NodeState::kDraining);
+  const auto count_members = [&] {
+    return describe_node(get_context(), state.get_node(nodes[4].node_name)).member_count;
+  };
+  EXPECT_EQ(count_members(), 1);
+  EXPECT_THAT(get_status().problems, testing::Contains(testing::HasSubstr("discard-orphans")));
+  EXPECT_ERROR(set_node_state(4, api::NodeState::kRemoved), kConflict, "has orphans");
+  execute_plan(plan_orphan_deletion);
+  EXPECT_EQ(count_members(), 0);
+  set_node_state(4, api::NodeState::kRemoved);
+}
+
 TEST_F(RestoreTest, AdmissionDoesNotSellTheSpaceOfOrphans) {
   restore_backup();
   for (std::size_t index = 0; index < nodes.size(); ++index) {

@@ -1,7 +1,6 @@
 // A repair that makes no progress must not keep others from starting.
 
 #include "control_plane/controller/logic/volumes/volume_update.h"
-#include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -115,7 +114,44 @@ TEST_F(StalledRepairsTest, StatusDistinguishesAStalledRepairFromOneThatCopies) {
   const std::vector<std::string> copying_problems = get_status().problems;
   run_engine(3 * StallTracker::kStallTimeout);
   const std::vector<std::string> stalled_problems = get_status().problems;
-  test::expect_known_issue([&] { EXPECT_NE(stalled_problems, copying_problems); });
+  EXPECT_NE(stalled_problems, copying_problems);
+  EXPECT_THAT(stalled_problems, testing::Contains(testing::HasSubstr("has copied nothing")));
+  run_engine(2s, /*is_copying=*/true);
+  EXPECT_EQ(get_status().problems, copying_problems);
+}
+
+TEST_F(StalledRepairsTest, RepairThatHasJustBecomePossibleIsNotStalled) {
+  const auto expect_no_stall = [&] {
+    EXPECT_THAT(get_status().problems, testing::ElementsAre(testing::EndsWith("is degraded")));
+  };
+  add_nodes(3);
+  advance_time(1min);
+  create_degraded_volume("a");
+  expect_no_stall();
+  silent_nodes = {0};
+  run_engine(1min);
+  silent_nodes.clear();
+  run_engine(2s);
+  expect_no_stall();
+}
+
+TEST_F(StalledRepairsTest, CandidateThatWaitsForAResyncIsKept) {
+  add_nodes(5);
+  create_small_volume("a");
+  wire::LeaseReport report = make_clean_report(attach_volume(), 1);
+  report.stripes[0].is_clean = false;
+  report.stripes[0].excluded_slot = 1;
+  report.is_releasable = true;
+  detach_volume(report);
+  set_node_state(get_node_index(get_stripe().members[0].store_id), api::NodeState::kDraining);
+  run_planner();
+  const Candidate candidate = get_stripe().candidate.value();
+  for (int count = 0; count < 60; ++count) {
+    ++nodes[get_node_index(get_stripe().members[0].store_id)].stores[0].statistics.sync_sent_bytes;
+    ++nodes[get_node_index(get_stripe().members[1].store_id)].stores[0].statistics.synced_bytes;
+    run_engine(1s);
+  }
+  EXPECT_EQ(get_stripe().candidate, candidate);
 }
 
 TEST_F(StalledRepairsTest, DrainWithoutATargetLetsAPendingResizeFinish) {

@@ -259,6 +259,10 @@ void Database::catch_up_with_head() {
     const std::unique_lock lock(mutex_);
     state_.restart_observation(now);
   }
+  if (const std::optional<TimePoint> delay_start = heartbeat_backlog_.take_delay_start()) {
+    const std::unique_lock lock(mutex_);
+    state_.add_observation_gap(*delay_start, BootClock::now());
+  }
   last_synchronization_time_ = read_time;
 }
 

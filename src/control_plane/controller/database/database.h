@@ -14,6 +14,7 @@
 #include "control_plane/controller/database/controller_table.h"
 #include "control_plane/controller/database/etcd_client.h"
 #include "control_plane/controller/database/etcd_monitor.h"
+#include "control_plane/controller/database/heartbeat_backlog.h"
 #include "control_plane/controller/database/state_mutex.h"
 #include "control_plane/controller/logic/state/context.h"
 
@@ -77,6 +78,7 @@ class Database {
   EtcdMonitor& get_etcd_monitor() { return etcd_monitor_; }
   ContinuousBackup& get_backup() { return backup_; }
   EffectLog& get_effect_log() { return effect_log_; }
+  HeartbeatBacklog& get_heartbeat_backlog() { return heartbeat_backlog_; }
 
   void compact_history(Revision revision) { etcd_.compact_history(revision); }
 
@@ -140,6 +142,8 @@ class Database {
   Batcher<std::vector<EtcdWrite>, bool> node_commits_;
 
   AdmissionQueue admission_queue_;
+  // The rest of node_timeout covers the interval before the delayed heartbeat.
+  HeartbeatBacklog heartbeat_backlog_{config_.policy.node_timeout * 2 / 5};
 
   const TimePoint start_time_ = BootClock::now();
   StateMutex mutex_;

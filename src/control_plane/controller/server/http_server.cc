@@ -138,16 +138,18 @@ class HttpServer::Dispatcher {
   void authenticate_call(const CallPointer& call, TokenSource source) {
     http::WorkerPool& workers =
         source == TokenSource::kCache ? cached_token_workers_ : unknown_token_workers_;
-    workers.submit_task([this, call, source, queue_time = BootClock::now()] {
-      auto refusal = run_stage(*call, queue_time, [&]() -> std::optional<http::Response> {
-        call->token = options_.find_token(
-            api::parse_bearer_token(call->request.get_header("Authorization")), source);
-        if (!call->token && source == TokenSource::kEtcd) return refuse_token(*call);
-        call->token ? read_body(call) : authenticate_call(call, TokenSource::kEtcd);
-        return std::nullopt;
-      });
-      if (refusal) call->exchange->send_response(*std::move(refusal));
-    });
+    workers.submit_task(
+        [this, call, source, queue_time = BootClock::now(),
+         backlog_entry = source == TokenSource::kCache ? track_heartbeat(*call) : nullptr] {
+          auto refusal = run_stage(*call, queue_time, [&]() -> std::optional<http::Response> {
+            call->token = options_.find_token(
+                api::parse_bearer_token(call->request.get_header("Authorization")), source);
+            if (!call->token && source == TokenSource::kEtcd) return refuse_token(*call);
+            call->token ? read_body(call) : authenticate_call(call, TokenSource::kEtcd);
+            return std::nullopt;
+          });
+          if (refusal) call->exchange->send_response(*std::move(refusal));
+        });
   }
 
   http::Response refuse_token(const Call& call) {
@@ -191,15 +193,20 @@ class HttpServer::Dispatcher {
                       caller, *retry_delay / 1ms),
           retry_delay));
     }
-    route.workers->submit_task([this, &route, call, caller, now] {
-      http::Response response = run_stage(*call, now, [&] { return run_route(route, *call); });
-      if (route.cost != kExemptCost) limiter_.finish_request(caller, route.cost);
-      // A request that is refused as busy has done nothing, and comes again.
-      if (response.status == 403 || (route.is_audited() && response.status != 429))
-        audit_call(*call, response);
-      if (call->held_response) return call->held_response->set_response(std::move(response));
-      call->exchange->send_response(std::move(response));
-    });
+    route.workers->submit_task(
+        [this, &route, call, caller, now, backlog_entry = track_heartbeat(*call)] {
+          http::Response response = run_stage(*call, now, [&] { return run_route(route, *call); });
+          if (route.cost != kExemptCost) limiter_.finish_request(caller, route.cost);
+          // A request that is refused as busy has done nothing, and comes again.
+          if (response.status == 403 || (route.is_audited() && response.status != 429))
+            audit_call(*call, response);
+          if (call->held_response) return call->held_response->set_response(std::move(response));
+          call->exchange->send_response(std::move(response));
+        });
+  }
+
+  std::shared_ptr<void> track_heartbeat(const Call& call) const {
+    return call.request.path == api::kHeartbeatPath ? options_.track_heartbeat() : nullptr;
   }
 
   void audit_call(const Call& call, const http::Response& response) {

@@ -25,6 +25,8 @@ struct HttpServerOptions {
   std::filesystem::path key_file;
   // Precedes a request's audit line and its response. Returns AuditEvent::effect_revision.
   std::function<Revision()> wait_for_effects = [] { return Revision{}; };
+  // The server keeps the result while a node's heartbeat waits for a thread or is in its route.
+  std::function<std::shared_ptr<void>()> track_heartbeat = [] { return nullptr; };
 };
 
 // Serves JSON over HTTPS, from construction to destruction.

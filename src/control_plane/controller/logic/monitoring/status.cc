@@ -4,6 +4,7 @@
 
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/monitoring/repair_waits.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/repair/full_members.h"
@@ -59,16 +60,44 @@ void add_problem(ClusterStatus& status, std::string problem) {
   if (status.problems.size() < kProblemCountMax) status.problems.push_back(std::move(problem));
 }
 
-void add_shard_problems(const ClusterState& state, const NodeRecord& node, ClusterStatus& status) {
+// A drain also waits for the orphans, whose data would be lost with the node.
+std::uint64_t count_store_members(const ClusterState& state, const StoreEntry& store) {
+  return store.node_state == NodeState::kDraining ? count_drained_members(state, store)
+                                                  : store.count_members();
+}
+
+std::uint64_t count_node_members(const ClusterState& state, const NodeRecord& node) {
+  std::uint64_t member_count = state.count_members(node);
+  for (const StoreRecord& record : node.stores) {
+    const StoreEntry& store = state.get_store(record.heartbeat.store_id);
+    member_count += count_store_members(state, store) - store.count_members();
+  }
+  return member_count;
+}
+
+void add_drain_problem(const Context& context, std::string_view subject,
+                       std::span<const StoreRecord> stores, ClusterStatus& status) {
+  std::optional<std::string> wait;
+  for (const StoreRecord& record : stores) {
+    if (wait || status.problems.size() == kProblemCountMax) break;
+    wait = describe_drain_wait(context, context.state.get_store(record.heartbeat.store_id));
+  }
+  add_problem(status, fmt::format("{} is draining and still has members{}", subject,
+                                  wait ? ": " + *wait : ""));
+}
+
+void add_shard_problems(const Context& context, const NodeRecord& node, ClusterStatus& status) {
+  const ClusterState& state = context.state;
   for (const api::OfflineShard& shard : node.offline_shards) {
     add_problem(status, fmt::format("shard {} of node \"{}\" is offline: {}", shard.shard_index,
                                     node.name, shard.reason));
   }
   for (const StoreRecord& store : node.stores) {
-    if (!store.is_draining || state.get_store(store.heartbeat.store_id).count_members() == 0)
+    if (!store.is_draining ||
+        count_store_members(state, state.get_store(store.heartbeat.store_id)) == 0)
       continue;
-    add_problem(status, fmt::format("shard {} of node \"{}\" is draining and still has members",
-                                    store.shard_index, node.name));
+    add_drain_problem(context, fmt::format("shard {} of node \"{}\"", store.shard_index, node.name),
+                      {&store, 1}, status);
   }
 }
 
@@ -83,16 +112,28 @@ void add_silent_stores(const Context& context, const NodeRecord& node, ClusterSt
   }
 }
 
-void add_full_stores(const NodeRecord& node, ClusterStatus& status) {
+void add_full_stores(const ClusterState& state, const NodeRecord& node, ClusterStatus& status) {
   for (const StoreRecord& store : node.stores) {
     const api::StoreHeartbeat& heartbeat = store.heartbeat;
-    // A shard refuses writes while a few MiB are still free.
-    const std::uint64_t free_bytes_min =
-        std::max<std::uint64_t>(heartbeat.capacity_bytes / 20, 8 << 20);
-    if (heartbeat.used_bytes + free_bytes_min <= heartbeat.capacity_bytes) continue;
+    if (heartbeat.is_waiting_for_space.value_or(false)) {
+      add_problem(status, fmt::format("shard {} of node \"{}\" cannot write, because its file is "
+                                      "copy-on-write and its file system is full; free space there",
+                                      store.shard_index, node.name));
+    }
+    if (!is_nearly_full(state.get_store(heartbeat.store_id))) continue;
     add_problem(status, fmt::format("the store at {} of node \"{}\" is nearly full",
                                     to_string(heartbeat.endpoint), node.name));
   }
+}
+
+std::string_view describe_silence(const Context& context, const NodeEntry& node) {
+  if (context.is_down(node)) return "is down";
+  const TimePoint start_time =
+      std::max(node.heartbeat_time.value_or(TimePoint{}), context.state.get_observation_start());
+  return context.state.get_observation_gaps().get_duration_since(start_time) > Duration{}
+             ? "may be up, but the controller is too slow to record heartbeats; check its CPUs and "
+               "etcd"
+             : "has sent no heartbeat yet";
 }
 
 void count_nodes(const Context& context, ClusterStatus& status) {
@@ -102,21 +143,20 @@ void count_nodes(const Context& context, ClusterStatus& status) {
     status.heartbeat_revision =
         std::min(status.heartbeat_revision,
                  context.state.get_key_revision(std::string{kNodeKeyPrefix} + name));
-    add_full_stores(node.record, status);
+    add_full_stores(context.state, node.record, status);
     // Without this check, a drain would look healthy before and between its batches of
     // replacements.
-    if (node.record.state == NodeState::kDraining && context.state.count_members(node.record) > 0)
-      add_problem(status, fmt::format("node \"{}\" is draining and still has members", name));
+    if (node.record.state == NodeState::kDraining &&
+        count_node_members(context.state, node.record) > 0)
+      add_drain_problem(context, fmt::format("node \"{}\"", name), node.record.stores, status);
     if (node.record.state == NodeState::kMaintenance)
       add_problem(status, fmt::format("node \"{}\" is in maintenance", name));
-    add_shard_problems(context.state, node.record, status);
+    add_shard_problems(context, node.record, status);
     if (context.is_up(node)) {
       ++status.up_node_count;
       add_silent_stores(context, node.record, status);
     } else {
-      add_problem(status,
-                  fmt::format("node \"{}\" {}", name,
-                              context.is_down(node) ? "is down" : "has sent no heartbeat yet"));
+      add_problem(status, fmt::format("node \"{}\" {}", name, describe_silence(context, node)));
     }
   }
   if (status.node_count == 0) add_problem(status, "no node has joined the cluster");
@@ -149,10 +189,12 @@ void count_stripes(const Context& context, ClusterStatus& status) {
       for (const Member& member : stripe.members)
         status.moving_member_count += member.destination.has_value();
     }
-    if (worst_health != Health::kClean)
-      add_problem(status, fmt::format("volume {} is {}{}",
-                                      api::format_volume_name(volume.tenant, volume.name),
-                                      to_string(worst_health), note));
+    if (worst_health == Health::kClean || status.problems.size() == kProblemCountMax) continue;
+    for (std::size_t index = 0; note.empty() && index < volume.stripes.size(); ++index)
+      if (const auto wait = describe_repair_wait(context, volume, index)) note = ": " + *wait;
+    add_problem(status, fmt::format("volume {} is {}{}",
+                                    api::format_volume_name(volume.tenant, volume.name),
+                                    to_string(worst_health), note));
   }
 }
 
@@ -246,7 +288,7 @@ api::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
                      .state = record.state,
                      .is_up = context.is_up(node),
                      .instance_id = record.instance_id,
-                     .member_count = context.state.count_members(record),
+                     .member_count = count_node_members(context.state, record),
                      .offline_shards = record.offline_shards};
   if (record.state == NodeState::kMaintenance)
     info.dependent_stripe_count = count_dependent_stripes(context, node);
@@ -254,8 +296,9 @@ api::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
     const StoreEntry& store = context.state.get_store(store_record.heartbeat.store_id);
     info.stores.push_back({store_record.heartbeat, store.booking.get_replica_count(),
                            store.booking.get_witness_count(), get_booked_iops(context, store),
-                           store.booking.get_bytes(), store.shard_index, store.count_members(),
-                           store_record.is_draining, info.is_up && context.is_down(store)});
+                           store.booking.get_bytes(), store.shard_index,
+                           count_store_members(context.state, store), store_record.is_draining,
+                           info.is_up && context.is_down(store)});
   }
   return info;
 }

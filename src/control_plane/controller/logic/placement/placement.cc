@@ -295,6 +295,7 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
                                                  bool is_urgent,
                                                  const std::set<StoreId>& excluded_store_ids) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
+  missing_capacity_ = {};
   if (!can_send_copy(stripe, slot)) return std::nullopt;
   const Search search = start_search(volume, stripe, slot);
   const StoreEntry* replaced_store = &context_.state.get_store(stripe.members[slot].store_id);
@@ -329,7 +330,21 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
                    : find_host_target(search, has_capacity) != nullptr
                        ? find_host_target(search, is_ready)
                        : find_target(search, is_ready);
-  if (target == nullptr) return std::nullopt;
+  if (target == nullptr) {
+    const auto lacks_only_iops = [&](const Target& option) {
+      return has_free_bytes(option, search.demand, get_freed_bytes(option)) &&
+             is_failover_admitted(volume, stripe, slot, *option.store, /*may_exceed_iops=*/true);
+    };
+    if (find_target(search, has_capacity) != nullptr) return std::nullopt;
+    if (find_target(search, [](const Target&) { return true; }) == nullptr) {
+      missing_capacity_ = "an active shard in a third failure domain";
+    } else {
+      missing_capacity_ = find_target(search, lacks_only_iops) != nullptr
+                              ? "a shard with unbooked IOPS"
+                              : "a shard with unbooked space";
+    }
+    return std::nullopt;
+  }
   add_family_store(family_key, *target);
   add_host_member(search, *target);
   if (!is_booked(*target)) target->change_booking().add_demand(search.demand);

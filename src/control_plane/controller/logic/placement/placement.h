@@ -54,6 +54,9 @@ class Placer {
   std::optional<StoreId> place_replacement(const VolumeRecord& volume, std::size_t stripe_index,
                                            std::uint32_t slot, bool is_urgent,
                                            const std::set<StoreId>& excluded_store_ids = {});
+  // Returns what all stores lacked in the last place_replacement. It is empty if that succeeded, or
+  // if its copy only has to wait for others.
+  std::string_view get_missing_capacity() const { return missing_capacity_; }
 
   // Gives the member in `slot` the best destination that admits it and that `is_eligible` accepts,
   // and returns it, or null. Later choices see the member only there.
@@ -166,6 +169,7 @@ class Placer {
   std::vector<StoreId> undrawn_store_ids_;
   std::vector<Target*> drawn_targets_;
   std::size_t next_index_ = 0;
+  std::string_view missing_capacity_;
 };
 
 }  // namespace keel::controller

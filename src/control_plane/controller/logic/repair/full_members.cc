@@ -6,17 +6,30 @@
 namespace keel::controller {
 namespace {
 
+// The members of readers book no space, and get no writes.
+std::uint64_t get_reserved_bytes(const StoreEntry& store, bool is_large_witness) {
+  return kBlockBytes * shard::get_reserved_block_count(
+                           store.members.size() - store.reader_member_count,
+                           store.record.heartbeat.capacity_bytes / kBlockBytes, is_large_witness);
+}
+
 // A sync leaves the room for each member's writes in flight.
 std::uint64_t get_syncable_bytes(const StoreEntry& store) {
   const api::StoreHeartbeat& heartbeat = store.record.heartbeat;
   const std::uint64_t unusable_bytes =
-      heartbeat.used_bytes +
-      std::min(store.members.size() * shard::kReservedBlocksPerMember * kBlockBytes,
-               heartbeat.capacity_bytes / 4);
+      heartbeat.used_bytes + get_reserved_bytes(store, /*is_large_witness=*/false);
   return heartbeat.capacity_bytes - std::min(heartbeat.capacity_bytes, unusable_bytes);
 }
 
 }  // namespace
+
+bool is_nearly_full(const StoreEntry& store) {
+  const api::StoreHeartbeat& heartbeat = store.record.heartbeat;
+  const std::uint64_t free_bytes_min =
+      std::max({heartbeat.capacity_bytes / 20, std::uint64_t{8} << 20,
+                get_reserved_bytes(store, /*is_large_witness=*/true)});
+  return heartbeat.used_bytes + free_bytes_min > heartbeat.capacity_bytes;
+}
 
 std::optional<StripeRecord> move_full_stale_replica(const Context& context,
                                                     const VolumeRecord& volume,

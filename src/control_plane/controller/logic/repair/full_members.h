@@ -4,6 +4,9 @@
 
 namespace keel::controller {
 
+// Returns whether the store refuses writes for lack of space, or is about to.
+bool is_nearly_full(const StoreEntry& store);
+
 // A stale replica in a full store cannot catch up, so the stripe would stay degraded, and stop at
 // the next failure. Returns the stripe with a destination for that replica, if one has space.
 std::optional<StripeRecord> move_full_stale_replica(const Context& context,

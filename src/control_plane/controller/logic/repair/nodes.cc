@@ -468,6 +468,15 @@ Transaction plan_node_state(const Context& context, const std::string& node_name
                                        "wait until it has none",
                                        member_count));
   }
+  const auto has_orphans = [&](const StoreRecord& store) {
+    return state.get_orphans().count_store_members(store.heartbeat.store_id) > 0;
+  };
+  if (node_state == NodeState::kRemoved && !context.is_down(node) &&
+      absl::c_any_of(node.record.stores, has_orphans)) {
+    refuse_node(node_name,
+                "is not down and has orphans; restore a later backup, or run `keel cluster "
+                "discard-orphans`");
+  }
   if (node_state == NodeState::kMaintenance) check_maintenance(context, node);
   NodeRecord record = node.record;
   if (node_state == NodeState::kMaintenance || record.state == NodeState::kMaintenance)

@@ -67,7 +67,6 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
   const ClusterState& state = context.state;
   if (state.is_restoring()) return {plan_restore_step(context)};
   if (!std::exchange(has_conflict_, false)) expected_revisions_.clear();
-  stalls_.observe_stores(context);
   const std::vector<VolumeId> volume_ids = select_volumes(context);
   std::size_t lease_count = std::ranges::count_if(
       state.get_repair_volume_ids(),

@@ -12,16 +12,6 @@
 namespace keel::controller {
 namespace {
 
-// A holder replaces only the member outside its acknowledgement pair, so it needs the other two.
-// Only a loss justifies the use of one that is in maintenance.
-bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
-  if (find_avoided_slot(context.state, stripe) &&
-      get_member_urgency(context, stripe.members[slot]) != Urgency::kLoss)
-    return false;
-  return context.is_reachable(stripe.members[(slot + 1) % wire::kMemberCount]) &&
-         context.is_reachable(stripe.members[(slot + 2) % wire::kMemberCount]);
-}
-
 // Returns another member of the stripe that is in the failure domain of the slot's destination.
 const Member* find_conflicting_member(const ClusterState& state, const StripeRecord& stripe,
                                       std::uint32_t slot) {
@@ -181,6 +171,16 @@ Urgency get_member_urgency(const Context& context, const Member& member) {
                   member.destination ? Urgency::kMove : Urgency::kNone);
 }
 
+// A holder replaces only the member outside its acknowledgement pair, so it needs the other two.
+// Only a loss justifies the use of one that is in maintenance.
+bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
+  if (find_avoided_slot(context.state, stripe) &&
+      get_member_urgency(context, stripe.members[slot]) != Urgency::kLoss)
+    return false;
+  return context.is_reachable(stripe.members[(slot + 1) % wire::kMemberCount]) &&
+         context.is_reachable(stripe.members[(slot + 2) % wire::kMemberCount]);
+}
+
 bool has_lost_member(const Context& context, const VolumeRecord& volume) {
   return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
     return absl::c_any_of(stripe.members, [&](const Member& member) {
@@ -245,13 +245,16 @@ bool has_repair_work(const Context& context, const VolumeRecord& volume) {
                             [&](const Member& member) { return context.is_live(member); }) >= 2;
   };
   if (volume.lease.needs_fencing() && absl::c_all_of(volume.stripes, has_quorum)) return true;
-  return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
-    if (stripe.candidate) return can_fill_candidate(context, stripe);
-    return (!stripe.is_clean || needs_inspection(context.state, stripe)) &&
-           !find_avoided_slot(context.state, stripe) &&
-           absl::c_all_of(stripe.members,
-                          [&](const Member& member) { return context.is_live(member); });
-  });
+  return absl::c_any_of(volume.stripes,
+                        [&](const StripeRecord& stripe) { return can_copy(context, stripe); });
+}
+
+bool can_copy(const Context& context, const StripeRecord& stripe) {
+  if (stripe.candidate) return can_fill_candidate(context, stripe);
+  return (!stripe.is_clean || needs_inspection(context.state, stripe)) &&
+         !find_avoided_slot(context.state, stripe) &&
+         absl::c_all_of(stripe.members,
+                        [&](const Member& member) { return context.is_live(member); });
 }
 
 }  // namespace keel::controller

@@ -18,6 +18,9 @@ enum class Urgency : std::uint8_t {
 Urgency get_urgency(const Context& context, const StoreEntry& store);
 Urgency get_member_urgency(const Context& context, const Member& member);
 
+// Returns whether the other members allow a replacement of the one in `slot` now.
+bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32_t slot);
+
 bool has_lost_member(const Context& context, const VolumeRecord& volume);
 
 // What StallTracker knows about the candidates of one volume.
@@ -42,5 +45,7 @@ void cancel_moves(const Context& context, VolumeRecord& volume);
 // Returns whether a lease holder could improve one of the volume's stripes now, or fence a previous
 // holder.
 bool has_repair_work(const Context& context, const VolumeRecord& volume);
+// Returns whether the stripe needs a copy or an inspection, and the stores for that are up.
+bool can_copy(const Context& context, const StripeRecord& stripe);
 
 }  // namespace keel::controller

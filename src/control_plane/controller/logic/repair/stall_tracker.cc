@@ -28,19 +28,20 @@ bool has_no_free_slot(const Context& context, const StripeRecord& stripe) {
 
 }  // namespace
 
-void StallTracker::observe_stores(const Context& context) {
-  const auto update_counter = [&](Counter& counter, std::uint64_t value, bool is_new) {
-    if (std::exchange(counter.value, value) != value && !is_new) counter.change_time = context.now;
-  };
-  for (const StoreId store_id : context.state.get_store_ids()) {
-    const ShardStatistics& totals = context.state.get_store(store_id).record.heartbeat.statistics;
-    const auto [entry, is_new] = stores_.try_emplace(store_id);
-    update_counter(entry->second.pulled,
-                   totals.synced_bytes + totals.sync_listing_count + totals.repaired_block_count,
-                   is_new);
-    update_counter(entry->second.sent, totals.sync_sent_bytes + totals.sync_sent_listing_count,
-                   is_new);
+TimePoint get_copy_time(const ClusterState& state, const StripeRecord& stripe) {
+  TimePoint pull_time = kImmediately;
+  TimePoint send_time = kImmediately;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    const StoreEntry& store = state.get_store(stripe.members[slot].store_id);
+    // A candidate waits for the resync of a stale replica that it does not replace.
+    const bool precedes_candidate =
+        slot == stripe.excluded_slot && slot != wire::kWitnessSlot && !stripe.is_replacing(slot);
+    if (!stripe.candidate || precedes_candidate) pull_time = std::max(pull_time, store.pull_time);
+    send_time = std::max(send_time, store.send_time);
   }
+  if (stripe.candidate)
+    pull_time = std::max(pull_time, state.get_store(stripe.candidate->member.store_id).pull_time);
+  return std::min(pull_time, send_time);
 }
 
 void StallTracker::observe_volume(const Context& context, const VolumeRecord& volume,
@@ -52,7 +53,7 @@ void StallTracker::observe_volume(const Context& context, const VolumeRecord& vo
     const StripeRecord& stripe = volume.stripes[index];
     if (stripe.candidate) observe_candidate(context, volume, index, entry);
     if (stripe.candidate || !stripe.is_clean || needs_inspection(context.state, stripe))
-      copy_time = std::max(copy_time, get_copy_time(stripe));
+      copy_time = std::max(copy_time, get_copy_time(context.state, stripe));
   }
 
   Attempt& lease = entry.lease;
@@ -80,7 +81,7 @@ void StallTracker::observe_candidate(const Context& context, const VolumeRecord&
       entry.lease.id != to_integer(volume.lease.epoch))
     attempt.idle_time = context.now;
 
-  const TimePoint copy_time = get_copy_time(stripe);
+  const TimePoint copy_time = get_copy_time(context.state, stripe);
   const bool is_urgent =
       copy_time < attempt.start_time ||
       (is_recent(context, candidate_wait_time_) && has_no_free_slot(context, stripe));
@@ -119,18 +120,6 @@ const StallTracker::Entry& StallTracker::get_entry(VolumeId volume_id) const {
   static const Entry kEmptyEntry;
   const auto entry = volumes_.find(volume_id);
   return entry == volumes_.end() ? kEmptyEntry : entry->second;
-}
-
-TimePoint StallTracker::get_copy_time(const StripeRecord& stripe) const {
-  TimePoint pull_time = kImmediately;
-  TimePoint send_time = kImmediately;
-  for (const Member& member : stripe.members) {
-    pull_time = std::max(pull_time, stores_.at(member.store_id).pulled.change_time);
-    send_time = std::max(send_time, stores_.at(member.store_id).sent.change_time);
-  }
-  if (stripe.candidate)
-    pull_time = stores_.at(stripe.candidate->member.store_id).pulled.change_time;
-  return std::min(pull_time, send_time);
 }
 
 }  // namespace keel::controller

@@ -7,6 +7,9 @@
 
 namespace keel::controller {
 
+// Returns the last time at which the stores show that the stripe may have copied something.
+TimePoint get_copy_time(const ClusterState& state, const StripeRecord& stripe);
+
 // Finds the repair leases and the candidates that make no progress, so that they give up their
 // lease, their copy slots and their target. Heartbeats count pulls for whole stores. That suffices,
 // because a store whose slots all belong to stalled copies pulls or sends nothing.
@@ -17,8 +20,7 @@ class StallTracker {
  public:
   static constexpr Duration kStallTimeout = 20s;
 
-  // Each plan calls the first, and then the second for each volume that it visits.
-  void observe_stores(const Context& context);
+  // Each plan calls it for each volume that it visits.
   void observe_volume(const Context& context, const VolumeRecord& volume, bool has_work);
   void erase_volumes_except(const std::set<VolumeId>& volume_ids);
 
@@ -32,14 +34,6 @@ class StallTracker {
   TimePoint get_stall_time(VolumeId volume_id) const { return get_entry(volume_id).stall_time; }
 
  private:
-  struct Counter {
-    std::uint64_t value = 0;
-    TimePoint change_time = kImmediately;
-  };
-  struct StoreCounters {
-    Counter pulled;
-    Counter sent;
-  };
   // One repair lease, or one candidate.
   struct Attempt {
     std::uint64_t id = 0;  // The lease epoch or the member_id.
@@ -56,12 +50,9 @@ class StallTracker {
   };
 
   const Entry& get_entry(VolumeId volume_id) const;
-  // Returns the last time at which the stores show that the stripe may have copied something.
-  TimePoint get_copy_time(const StripeRecord& stripe) const;
   void observe_candidate(const Context& context, const VolumeRecord& volume,
                          std::size_t stripe_index, Entry& entry) const;
 
-  std::map<StoreId, StoreCounters> stores_;
   std::map<VolumeId, Entry> volumes_;
   TimePoint lease_wait_time_ = kImmediately;
   TimePoint candidate_wait_time_ = kImmediately;

@@ -184,7 +184,7 @@ Transaction plan_orphan_deletion(const Context& context) {
     transaction.push_back(state.make_write(key, std::monostate{}));
     if (transaction.size() == kWriteCountMax) break;
   }
-  return transaction;
+  return state.add_releases(std::move(transaction));
 }
 
 api::RestoreStatus describe_restore(const ClusterState& state) {

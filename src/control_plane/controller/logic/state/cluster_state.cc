@@ -14,6 +14,9 @@
 namespace keel::controller {
 namespace {
 
+// A store that reports after a longer silence counts as having returned.
+constexpr Duration kAbsenceMin = 5s;
+
 // Several keys keep concurrent deletions from conflicting. Each remembers the latest few.
 std::string get_deletions_key(DeletionKind kind, const std::string& request_id) {
   constexpr std::uint32_t kKeyCount = 512;
@@ -47,6 +50,18 @@ bool is_unsettled(const VolumeRecord& volume) {
          });
 }
 
+bool starts_repair(const VolumeRecord* previous, const VolumeRecord& next) {
+  const auto needs_copy = [](const StripeRecord& stripe) {
+    return !stripe.is_clean || stripe.candidate;
+  };
+  const bool is_new = previous == nullptr || previous->volume_id != next.volume_id;
+  for (std::size_t index = 0; index < next.stripes.size(); ++index) {
+    if (needs_copy(next.stripes[index]) && (is_new || !needs_copy(previous->stripes[index])))
+      return true;
+  }
+  return false;
+}
+
 // Returns whether the stripe makes the same entries in the stores' indexes in both records.
 bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
                          std::uint32_t stripe_index) {
@@ -61,6 +76,33 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
          first->stripes[stripe_index].replaced_member ==
              second->stripes[stripe_index].replaced_member &&
          first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
+}
+
+// Calls visitor(store_id, bytes) for the replicas' space that a deletion unbooks. `next` is the
+// same volume afterwards, or null.
+void visit_releases(const VolumeRecord& previous, const VolumeRecord* next, auto&& visitor) {
+  if (next != nullptr && next->snapshot_ids.size() >= previous.snapshot_ids.size()) return;
+  for (std::size_t index = 0; index < previous.stripes.size(); ++index) {
+    const StripeRecord& stripe = previous.stripes[index];
+    const std::uint64_t bytes = get_demand(previous, stripe, 0).bytes;
+    const std::uint64_t kept_bytes =
+        next == nullptr ? 0 : get_demand(*next, next->stripes[index], 0).bytes;
+    if (bytes <= kept_bytes) continue;
+    for (const std::uint32_t slot : {0, 1})
+      visitor(stripe.members[slot].store_id, bytes - kept_bytes);
+  }
+}
+
+void update_copy_times(StoreEntry& store, const ShardStatistics& next, TimePoint now) {
+  const auto count_pulled = [](const ShardStatistics& totals) {
+    return totals.synced_bytes + totals.sync_listing_count + totals.repaired_block_count;
+  };
+  const auto count_sent = [](const ShardStatistics& totals) {
+    return totals.sync_sent_bytes + totals.sync_sent_listing_count;
+  };
+  const ShardStatistics& previous = store.record.heartbeat.statistics;
+  if (count_pulled(next) != count_pulled(previous)) store.pull_time = now;
+  if (count_sent(next) != count_sent(previous)) store.send_time = now;
 }
 
 void update_sync_rate(StoreEntry& store, const ShardStatistics& next) {
@@ -121,6 +163,12 @@ void ClusterState::finish_snapshot(Revision revision, TimePoint now) {
   observation_start_ = now;
   // A snapshot does not tell when a member was last deleted.
   for (auto& [store_id, store] : stores_) store.member_log.start_at(revision);
+  for (const auto& [key, deletions] : deletions_) {
+    for (const SpaceRelease& release : deletions.releases) {
+      if (is_pending(release))
+        stores_[release.store_id].released_space.record_release(release.bytes, release.revision);
+    }
+  }
 }
 
 Revision ClusterState::get_key_revision(std::string_view key) const {
@@ -291,7 +339,8 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
   } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
     apply_node(*node, revision, now);
   } else if (const auto* deletions = std::get_if<DeletionsRecord>(&record)) {
-    deletions_[key] = *deletions;
+    for (SpaceRelease& release : (deletions_[key] = *deletions).releases)
+      resolve_revision(release.revision, revision);
   } else if (const auto* deleted_io = std::get_if<DeletedIoRecord>(&record)) {
     deleted_io_[key] = *deleted_io;
   } else if (key.starts_with(kDeletedIoKeyPrefix)) {
@@ -341,7 +390,10 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       // The store has just been opened, or has made the generation of the last reply durable.
       const bool is_working = is_restarted || !store.is_current ||
                               store_record.heartbeat.generation > store.record.heartbeat.generation;
+      if (now) update_copy_times(store, store_record.heartbeat.statistics, *now);
       if (now && stores == &record.stores && is_working) {
+        if (is_restarted || !store.heartbeat_time || *now - *store.heartbeat_time > kAbsenceMin)
+          store.return_time = *now;
         store.heartbeat_revision = revision;
         store.heartbeat_time = now;
         store.released_space.record_heartbeat(store_record.heartbeat.reconciled_revision, *now);
@@ -382,7 +434,11 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
     const VolumeRecord* kept =
         next && next->volume_id == previous->volume_id ? next.get() : nullptr;
     drop_deleted_snapshots(*previous, kept);
-    if (now) record_released_space(*previous, kept);
+    if (now) {
+      visit_releases(*previous, kept, [&](StoreId store_id, std::uint64_t bytes) {
+        stores_[store_id].released_space.record_release(bytes, revision_);
+      });
+    }
     volumes_by_id_.erase(previous->volume_id);
     volumes_.erase(entry);
   }
@@ -392,21 +448,58 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
       if (!has_same_membership(previous.get(), next.get(), index)) index_stripe(*next, index, true);
     volumes_by_id_.emplace(next->volume_id, next);
     volumes_.emplace(name, next);
+    if (now && starts_repair(previous.get(), *next)) repair_start_times_[next->volume_id] = *now;
   }
+  if (previous && !unsettled_volume_ids_.contains(previous->volume_id))
+    repair_start_times_.erase(previous->volume_id);
 }
 
-void ClusterState::record_released_space(const VolumeRecord& previous, const VolumeRecord* next) {
-  if (next != nullptr && next->snapshot_ids.size() >= previous.snapshot_ids.size()) return;
-  for (std::size_t index = 0; index < previous.stripes.size(); ++index) {
-    const StripeRecord& stripe = previous.stripes[index];
-    const std::uint64_t bytes = get_demand(previous, stripe, 0).bytes;
-    const std::uint64_t kept_bytes =
-        next == nullptr ? 0 : get_demand(*next, next->stripes[index], 0).bytes;
-    if (bytes <= kept_bytes) continue;
-    for (const std::uint32_t slot : {0, 1})
-      stores_[stripe.members[slot].store_id].released_space.record_release(bytes - kept_bytes,
-                                                                           revision_);
+Transaction ClusterState::add_releases(Transaction transaction) const {
+  std::map<StoreId, std::uint64_t> released_bytes;
+  const auto add_release = [&](StoreId store_id, std::uint64_t bytes) {
+    released_bytes[store_id] += bytes;
+  };
+  const auto find_written_volume = [&](VolumeId volume_id) -> const VolumeRecord* {
+    for (const Write& write : transaction) {
+      const auto* volume = std::get_if<VolumeRecord>(&write.record);
+      if (volume != nullptr && volume->volume_id == volume_id) return volume;
+    }
+    return nullptr;
+  };
+  for (const Write& write : transaction) {
+    if (write.key.starts_with(kVolumeKeyPrefix)) {
+      const auto entry = volumes_.find(std::string_view{write.key}.substr(kVolumeKeyPrefix.size()));
+      if (entry == volumes_.end()) continue;
+      visit_releases(*entry->second, find_written_volume(entry->second->volume_id), add_release);
+    } else if (write.key.starts_with(kOrphanKeyPrefix)) {
+      const OrphanRecord& orphan = orphans_.get_records().at(write.key);
+      add_release(orphan.store_id, orphan.entry.allocated_bytes);
+    }
   }
+  if (released_bytes.empty()) return transaction;
+
+  auto write = std::ranges::find_if(
+      transaction, [](const Write& other) { return other.key.starts_with(kDeletionsKeyPrefix); });
+  if (write == transaction.end()) {
+    const std::string key = get_deletions_key(DeletionKind::kSnapshot, transaction.front().key);
+    write = transaction.insert(write, make_write(key, get_or_empty(deletions_, key)));
+  }
+  // One entry for each store bounds the record's size.
+  std::vector<SpaceRelease>& releases = std::get<DeletionsRecord>(write->record).releases;
+  std::erase_if(releases, [&](const SpaceRelease& release) {
+    if (!is_pending(release)) return true;
+    if (!released_bytes.contains(release.store_id)) return false;
+    add_release(release.store_id, release.bytes);
+    return true;
+  });
+  for (const auto& [store_id, bytes] : released_bytes) releases.push_back({store_id, bytes});
+  return transaction;
+}
+
+bool ClusterState::is_pending(const SpaceRelease& release) const {
+  const StoreEntry* store = find_store(release.store_id);
+  return store != nullptr && store->is_current &&
+         store->record.heartbeat.reconciled_revision < release.revision;
 }
 
 void ClusterState::drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next) {
@@ -547,6 +640,7 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   const auto index_member = [&](const Member& member, std::uint32_t slot) {
     StoreEntry& store = get_or_create_store(member.store_id);
     store.member_log.record_change(revision_, member.member_id);
+    adjust_counter(store.reader_member_count, volume.is_reader, is_added);
     if (is_added) {
       const auto role = slot == wire::kWitnessSlot ? MemberRole::kWitness : MemberRole::kReplica;
       store.members[member.member_id] = {.member_id = member.member_id,

@@ -13,6 +13,7 @@
 #include "control_plane/controller/logic/state/family_index.h"
 #include "control_plane/controller/logic/state/host_index.h"
 #include "control_plane/controller/logic/state/member_log.h"
+#include "control_plane/controller/logic/state/observation_gaps.h"
 #include "control_plane/controller/logic/state/orphan_table.h"
 #include "control_plane/controller/logic/state/records.h"
 #include "control_plane/controller/logic/state/released_space.h"
@@ -39,6 +40,7 @@ struct StoreEntry {
   std::optional<TimePoint> heartbeat_time;
 
   absl::btree_map<MemberId, MemberRecord> members;  // These records lack known_revision.
+  std::uint64_t reader_member_count = 0;            // Of `members`.
   MemberLog member_log;
   std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
@@ -50,6 +52,10 @@ struct StoreEntry {
   std::uint32_t incoming_rebuild_count = 0;
   std::uint32_t outgoing_rebuild_count = 0;
   std::uint64_t sync_bytes_per_second = 0;  // What it has pulled over its last few heartbeats.
+  // The last heartbeats that showed a pull by the store, a pull from it, and its return.
+  TimePoint pull_time = kImmediately;
+  TimePoint send_time = kImmediately;
+  TimePoint return_time = kImmediately;
 
   StoreId get_id() const { return record.heartbeat.store_id; }
   std::uint64_t count_members() const { return members.size() + arriving_member_count; }
@@ -107,6 +113,10 @@ class ClusterState {
   // silent for the time before it, when the controller itself may have been the cause.
   TimePoint get_observation_start() const { return observation_start_; }
   void restart_observation(TimePoint now) { observation_start_ = now; }
+  const ObservationGaps& get_observation_gaps() const { return observation_gaps_; }
+  void add_observation_gap(TimePoint start_time, TimePoint end_time) {
+    observation_gaps_.add_gap(start_time, end_time);
+  }
 
   Revision get_revision() const { return revision_; }
   Revision get_key_revision(std::string_view key) const;  // Zero if the key does not exist.
@@ -126,6 +136,8 @@ class ClusterState {
   Transaction make_deletion(const VolumeRecord& volume) const;
   Transaction make_deletion(DeletionKind kind, std::string_view record_key, std::string_view tenant,
                             std::string_view create_request_id) const;
+  // Records in `transaction` the space that it frees by deleting volumes, snapshots or orphans.
+  Transaction add_releases(Transaction transaction) const;
   // Returns whether what this request created has been deleted or renamed recently.
   bool is_deleted_creation(std::string_view tenant, std::string_view request_id) const;
 
@@ -139,6 +151,12 @@ class ClusterState {
   // Readers, and volumes that are held for repair, need fencing, have a pending snapshot, or have a
   // stripe that is not clean or is being changed.
   const std::set<VolumeId>& get_unsettled_volume_ids() const { return unsettled_volume_ids_; }
+  // Returns when a stripe of the volume last began to need a copy, or kImmediately if none has
+  // since the snapshot.
+  TimePoint get_repair_start_time(VolumeId volume_id) const {
+    const auto entry = repair_start_times_.find(volume_id);
+    return entry == repair_start_times_.end() ? kImmediately : entry->second;
+  }
   const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
   // Volumes with a member for which is_unconfirmed holds.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
@@ -225,7 +243,8 @@ class ClusterState {
   void apply_node(NodeRecord record, Revision revision, std::optional<TimePoint> now);
   void apply_volume(std::string_view name, const VolumeRecord* record, Revision revision,
                     std::optional<TimePoint> now);
-  void record_released_space(const VolumeRecord& previous, const VolumeRecord* next);
+  // Returns whether the store has yet to confirm the deletions of `release`.
+  bool is_pending(const SpaceRelease& release) const;
   void index_volume(const VolumeRecord& volume, bool is_added);
   void index_usage(const VolumeRecord& volume, bool is_added);
   void index_lineage(const VolumeRecord& volume, bool is_added);
@@ -239,11 +258,13 @@ class ClusterState {
 
   Revision revision_{};
   TimePoint observation_start_;
+  ObservationGaps observation_gaps_;
   absl::flat_hash_map<std::string, Revision> key_revisions_;
   VolumeMap volumes_;
   absl::flat_hash_map<VolumeId, std::shared_ptr<const VolumeRecord>> volumes_by_id_;
   std::set<VolumeId> unsettled_volume_ids_;
   std::set<VolumeId> repair_volume_ids_;
+  absl::flat_hash_map<VolumeId, TimePoint> repair_start_times_;  // Of unsettled volumes.
   std::set<VolumeId> unconfirmed_volume_ids_;
   absl::flat_hash_map<std::string, std::set<VolumeId>> held_volume_ids_;  // By holder.
   VolumeTotals volume_totals_;

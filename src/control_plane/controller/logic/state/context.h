@@ -57,7 +57,9 @@ struct Context {
 
   // Returns how much of the time since `time` this controller has observed.
   Duration get_observed_time(std::optional<TimePoint> time) const {
-    return now - std::max(time.value_or(TimePoint{}), state.get_observation_start());
+    const TimePoint start_time =
+        std::max(time.value_or(TimePoint{}), state.get_observation_start());
+    return now - start_time - state.get_observation_gaps().get_duration_since(start_time);
   }
 
   // A node that is neither up nor down has not had the time to reach this controller.

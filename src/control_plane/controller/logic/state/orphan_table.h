@@ -42,6 +42,10 @@ class OrphanTable {
     return view_id;
   }
 
+  std::size_t count_store_members(StoreId store_id) const {
+    return store_members_.contains(store_id) ? store_members_.at(store_id).size() : 0;
+  }
+
   void visit_store_members(StoreId store_id, auto&& visitor) const {
     if (!store_members_.contains(store_id)) return;
     for (const auto& [member_id, member] : store_members_.at(store_id)) visitor(member);

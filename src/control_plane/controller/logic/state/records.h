@@ -347,9 +347,17 @@ struct AdmissionRecord {
   std::optional<std::uint64_t> claim_id;
 };
 
+// Bytes that deletions up to `revision` have unbooked on a store, which may not have heard of them.
+struct SpaceRelease {
+  StoreId store_id{};
+  std::uint64_t bytes = 0;
+  Revision revision = kCommitRevision;
+};
+
 // Keeps a creation that was delayed behind its own retry from bringing a deleted volume back.
 struct DeletionsRecord {
   std::vector<std::string> create_request_ids;
+  std::vector<SpaceRelease> releases{};  // From these, a starting controller fills ReleasedSpace.
 };
 
 struct DeletedAccount {

@@ -98,7 +98,7 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   if (snapshot.volume_id != volume.volume_id) add_parent_condition(state, successor, transaction);
   transaction.push_back(state.make_write(std::move(successor)));
   transaction.push_back(state.make_admission_write());
-  return transaction;
+  return state.add_releases(std::move(transaction));
 }
 
 const VolumeRecord& get_rollback_volume(const Context& context,

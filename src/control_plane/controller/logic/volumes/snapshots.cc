@@ -143,7 +143,7 @@ Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
   } else {
     transaction.push_back(state.make_write(std::move(volume)));
   }
-  return transaction;
+  return state.add_releases(std::move(transaction));
 }
 
 void check_snapshots_unused(const ClusterState& state, const VolumeRecord& volume) {

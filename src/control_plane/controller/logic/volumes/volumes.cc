@@ -227,7 +227,7 @@ Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes
   const VolumeRecord& oldest = *state.list_lineage(*volume).front();
   if (!oldest.snapshot_ids.empty())
     return plan_snapshot_deletion(context, oldest.volume_id, oldest.snapshot_ids.back());
-  return state.make_deletion(oldest);
+  return state.add_releases(state.make_deletion(oldest));
 }
 
 }  // namespace keel::controller
