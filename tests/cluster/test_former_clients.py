@@ -66,6 +66,40 @@ def test_fenced_client_continues_only_with_permission(cluster, start_client, run
     cluster.attach_volume("data", "--force", "--allow-reconnect")
 
 
+def test_refusal_outlasts_an_attach_with_the_other_protocol(
+        cluster, start_client, run_on_second_host):
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    run_on_second_host("volume", "attach", "data", "--force")
+    cluster.attach_volume("data", "--force", "--vhost")
+    cluster.detach_volume("data")
+    check_attach_is_refused(cluster, client)
+
+
+@pytest.mark.parametrize("command", ["attach", "detach"])
+def test_interrupted_attach_does_not_revive_a_fenced_export(cluster, run_on_second_host, command):
+    cluster.create_volume("data", "1MiB")
+    cluster.attach_volume("data", "--tcp")
+    run_on_second_host("volume", "attach", "data", "--force")
+    # A refused attach leaves the files as they are during the call to the controller.
+    cluster.run_keel("volume", "attach", "data", expected_exit_code=1)
+    state_directory = cluster.directory / "agent/state"
+    record_path, = state_directory.glob("*.attachment")
+    key_path = record_path.with_suffix(".psk")
+    files = {path: path.read_text() for path in (record_path, key_path)}
+    cluster.attach_volume("data", "--force")
+    cluster.run_dev("kill", "agent")
+    for path, text in files.items():
+        path.write_text(text)
+    cluster.run_dev("start", "agent")
+
+    assert wait_until(lambda: {cluster.list_attachments()[0]["state"]} - {"attaching"},
+                      "the agent has checked the lease") == {"fenced"}
+    cluster.run_keel("volume", command, "data")
+    assert not key_path.exists()
+    assert ("holder" in cluster.query_json("volume", "show", "data")) == (command == "attach")
+
+
 def test_disconnected_client_may_run_the_attach_itself(cluster):
     disk = create_filled_volume(cluster)
     cluster.detach_volume("data")

@@ -33,7 +33,6 @@ void Attachment::raise_size(std::uint64_t size_bytes) {
 void Attachment::update_record(const AttachmentRecord& record) {
   record_.lease_epoch = record.lease_epoch;
   record_.size_bytes = std::max(record_.size_bytes, record.size_bytes);
-  record_.reservation_iops = record.reservation_iops;
   record_.base_snapshot_names = record.base_snapshot_names;
   record_.base_snapshot_sequences = record.base_snapshot_sequences;
   record_.lock_id = record.lock_id;
@@ -48,9 +47,15 @@ void Attachment::save_record(const StateStore& state_store) {
     });
   };
   recorded_size_bytes_ = record_.size_bytes;
+  recorded_reservation_iops_ = record_.reservation_iops = status_.reservation_iops;
   has_unsaved_record_ = true;
   state_store.save_record(record_);
   has_unsaved_record_ = false;
+}
+
+void Attachment::mark_superseded(const StateStore& state_store) {
+  record_.is_superseded = true;
+  save_record(state_store);
 }
 
 void Attachment::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
@@ -89,6 +94,11 @@ void Attachment::wait_until_attached(Duration timeout) const {
   const std::shared_future<void> completion = core_.run_function(
       [this] { return volume_ ? volume_->get_attach_completion() : std::shared_future<void>{}; });
   if (completion.valid()) completion.wait_for(timeout);
+}
+
+std::optional<CoreShare> Attachment::get_core_share() const {
+  return core_.run_function(
+      [this] { return volume_ ? std::optional{volume_->get_core_share()} : std::nullopt; });
 }
 
 std::optional<VolumeSample> Attachment::get_sample() const {

@@ -29,11 +29,16 @@ class Attachment {
   void raise_size(std::uint64_t size_bytes);
   // Takes the fields that depend on the lease.
   void update_record(const AttachmentRecord& record);
-  // Returns whether the volume has grown since the last call of save_record.
-  bool has_grown() const { return status_.size_bytes > recorded_size_bytes_; }
+  // Returns whether the size or the booking has changed since the last call of save_record.
+  bool has_changed() const {
+    return status_.size_bytes > recorded_size_bytes_ ||
+           status_.reservation_iops != recorded_reservation_iops_;
+  }
   // Returns whether that call has failed.
   bool has_unsaved_record() const { return has_unsaved_record_; }
   void save_record(const StateStore& state_store);
+  // Sets AttachmentRecord::is_superseded, and saves the record. Throws Error.
+  void mark_superseded(const StateStore& state_store);
 
   // Whether neither hold_lease, fence nor close has been called.
   bool needs_lease() const { return needs_lease_; }
@@ -45,7 +50,8 @@ class Attachment {
   // Stops serving the volume at once, and keeps the lease.
   void close();
 
-  // Both return nothing after close().
+  // All return nothing after close().
+  std::optional<CoreShare> get_core_share() const;
   std::optional<VolumeSample> get_sample() const;
   std::optional<AttachmentInfo> get_info() const;
   // Waits until the state is not kAttaching, the attachment is closed, or `timeout` has passed.
@@ -54,8 +60,9 @@ class Attachment {
  private:
   Core& core_;
   AttachmentRecord record_;
-  SharedStatus status_{record_.size_bytes};
+  SharedStatus status_{record_.size_bytes, record_.reservation_iops};
   std::atomic<std::uint64_t> recorded_size_bytes_{record_.size_bytes};
+  std::atomic<std::uint64_t> recorded_reservation_iops_{record_.reservation_iops};
   std::atomic<bool> has_unsaved_record_{false};
   std::atomic<bool> needs_lease_{true};
   std::unique_ptr<ExportedVolume> volume_;  // Belongs to the core's thread.

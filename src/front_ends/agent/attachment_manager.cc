@@ -144,12 +144,31 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       lease_client_(control_client_,
                     fmt::format("agent@{}/{}", config.name, state_store_.get_agent_id())),
       lease_manager_(control_client_) {
-  for (const AttachmentRecord& record : state_store_.load_records())
-    add_attachment(record, admission_.restore_volume(record.reservation_iops, record.protocol));
+  restore_attachments();
   descriptor_store_.remove_unused_descriptors();
   background_thread_ =
       std::jthread(std::bind_front(&AttachmentManager::resume_all_attachments, this));
   record_thread_ = std::jthread(std::bind_front(&AttachmentManager::save_records, this));
+}
+
+// The bookings fitted their recorded cores, and might not fit in another arrangement. After a
+// change of the core count, the largest go first.
+void AttachmentManager::restore_attachments() {
+  const auto has_core = [this](const AttachmentRecord& record) {
+    return record.core_count == cores_.size() && record.core_index < cores_.size();
+  };
+  std::vector<AttachmentRecord> records = state_store_.load_records();
+  std::ranges::sort(records, std::greater{}, [&](const AttachmentRecord& record) {
+    return std::pair{has_core(record), record.reservation_iops};
+  });
+  for (AttachmentRecord& record : records) {
+    CoreBooking booking = admission_.restore_volume(
+        record.reservation_iops, record.protocol,
+        has_core(record) ? std::optional{record.core_index} : std::nullopt);
+    record.core_index = booking->get_core_index();
+    record.core_count = cores_.size();
+    add_attachment(record, std::move(booking));
+  }
 }
 
 AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
@@ -235,12 +254,19 @@ bool AttachmentManager::try_detach_volume(const VolumeName& volume_name, VolumeI
     return lease_client_.release_unused_lease(volume_name.tenant, volume_id);
   if (!force) check_no_connections(*attachment, volume_name);
   if (attachment->needs_lease()) resume_attachment(*attachment);
-  if (!attachment->get_record().is_read_only)
-    disconnected_clients_.add_clients(attachment->get_record(), list_clients(*attachment));
+  record_disconnected_clients(*attachment);
   // The record goes first: if it outlived the lease, a restart would attach the volume again.
   state_store_.remove_record(volume_id);
   remove_attachment(*attachment);
-  if (const std::optional<Error> error = attachment->detach()) {
+  std::optional<Error> error = attachment->detach();
+  try {
+    // An interrupted attach may have acquired a lease.
+    if (attachment->get_record().is_superseded)
+      lease_client_.release_unused_lease(volume_name.tenant, volume_id);
+  } catch (const Error& release_error) {
+    error = release_error;
+  }
+  if (error) {
     throw Error(error->get_code(),
                 fmt::format("volume {} is no longer exported, but its lease was not released; "
                             "detach it again: {}",
@@ -343,7 +369,10 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   if (volume_id && !is_continued) check_former_clients(volume_name, *volume_id, options);
   const auto volume = lease_client_.find_volume(volume_name);
   CoreBooking booking =
-      admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol);
+      admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol,
+                              previous ? previous->get_core_share() : std::nullopt);
+  // Otherwise a restart could give the new lease to the old export and its clients.
+  if (previous != nullptr && !is_continued) previous->mark_superseded(state_store_);
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
   if (!lock) lock.emplace(*this, lease.volume_id);
   try {
@@ -358,10 +387,10 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
     lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
     throw;
   }
-  disconnected_clients_.remove_clients(lease.lineage_id.value_or(lease.volume_id),
-                                       options.protocol);
   close_attachment(lease.volume_id);
   close_predecessors(lease);
+  disconnected_clients_.remove_clients(lease.lineage_id.value_or(lease.volume_id),
+                                       options.protocol);
   std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
@@ -401,6 +430,11 @@ std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& att
                                                attachment.get_record().protocol));
 }
 
+void AttachmentManager::record_disconnected_clients(const Attachment& attachment) {
+  if (!attachment.get_record().is_read_only)
+    disconnected_clients_.add_clients(attachment.get_record(), list_clients(attachment));
+}
+
 // A fenced export from before a rollback would have the same socket.
 void AttachmentManager::close_predecessors(const wire::Lease& lease) {
   for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
@@ -426,8 +460,9 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
 std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease,
                                                             CoreBooking booking) {
   const VolumeName volume_name{lease.volume_name, lease.tenant};
-  const AttachmentRecord record =
-      make_record(volume_name, lease, booking->get_protocol(), state_store_);
+  AttachmentRecord record = make_record(volume_name, lease, booking->get_protocol(), state_store_);
+  record.core_index = booking->get_core_index();
+  record.core_count = cores_.size();
   std::shared_ptr<Attachment> attachment;
   try {
     state_store_.save_record(record);
@@ -469,6 +504,7 @@ void AttachmentManager::remove_attachment(const Attachment& attachment) {
 void AttachmentManager::close_attachment(VolumeId volume_id) {
   const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
   if (attachment == nullptr) return;
+  record_disconnected_clients(*attachment);
   remove_attachment(*attachment);
   attachment->close();
 }
@@ -554,7 +590,7 @@ void AttachmentManager::save_records(const std::stop_token& stop_token) {
     const bool repeats_failures = BootClock::now() >= retry_time;
     if (repeats_failures) retry_time = BootClock::now() + kRecordRetryDelay;
     for (const auto& attachment : get_attachments()) {
-      if (!attachment->has_grown() && !(repeats_failures && attachment->has_unsaved_record()))
+      if (!attachment->has_changed() && !(repeats_failures && attachment->has_unsaved_record()))
         continue;
       // The lock's owner may be waiting for a controller.
       const VolumeLock lock(*this, attachment->get_volume_id(), std::try_to_lock);

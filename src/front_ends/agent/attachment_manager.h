@@ -51,6 +51,8 @@ class AttachmentManager {
 
   bool is_stopped() const { return record_thread_.get_stop_token().stop_requested(); }
 
+  void restore_attachments();
+
   // Returns the volume that has the name now. Afterwards, any other attachment with this name is
   // that of a deleted volume. Only a controller knows of a rename, so it needs one.
   std::optional<VolumeId> resolve_name(const VolumeName& volume_name);
@@ -64,6 +66,7 @@ class AttachmentManager {
   void check_former_clients(const VolumeName& volume_name, VolumeId volume_id,
                             const AttachOptions& options) const;
   std::vector<ClientProcess> list_clients(const Attachment& attachment) const;
+  void record_disconnected_clients(const Attachment& attachment);
   void close_predecessors(const wire::Lease& lease);
   bool has_current_lease(const Attachment& attachment) const;
   std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking);
@@ -80,7 +83,8 @@ class AttachmentManager {
   void resume_attachments(const std::vector<std::shared_ptr<Attachment>>& attachments,
                           const std::stop_token& stop_token);
   void resume_attachment(Attachment& attachment);
-  // Records new sizes, for which NBD handshakes wait, and repeats the saves that have failed.
+  // Records new bookings and sizes, for which NBD handshakes wait, and repeats the saves that have
+  // failed.
   void save_records(const std::stop_token& stop_token);
   // A standby gets no grants, but its NBD handshake needs the size.
   void refresh_standby_sizes();

@@ -73,13 +73,19 @@ CoreAdmission::CoreAdmission(std::size_t core_count,
   set_core_capacity(core_capacity_iops.value_or(kMeasuredIopsMax));
 }
 
-CoreBooking CoreAdmission::admit_volume(std::uint64_t reservation_iops, Protocol protocol) {
+CoreBooking CoreAdmission::admit_volume(std::uint64_t reservation_iops, Protocol protocol,
+                                        std::optional<CoreShare> replaced_share) {
   const std::lock_guard lock(mutex_);
   if (!is_capacity_known_) set_core_capacity(measure_core_capacity());
   is_capacity_known_ = true;
+  const std::uint64_t required_iops = get_booked_iops(reservation_iops, protocol);
+  if (replaced_share) {
+    const auto [core_index, booked_iops] = *replaced_share;
+    if (required_iops <= booked_iops + loads_[core_index].get_free_iops())
+      return std::make_unique<Booking>(loads_[core_index], core_index, protocol, reservation_iops);
+  }
   const std::size_t index = select_core(reservation_iops, protocol);
   Load& load = loads_[index];
-  const std::uint64_t required_iops = get_booked_iops(reservation_iops, protocol);
   if (required_iops > load.get_free_iops()) {
     throw Error(
         StatusCode::kInsufficientCapacity,
@@ -93,9 +99,10 @@ CoreBooking CoreAdmission::admit_volume(std::uint64_t reservation_iops, Protocol
   return std::make_unique<Booking>(load, index, protocol, reservation_iops);
 }
 
-CoreBooking CoreAdmission::restore_volume(std::uint64_t reservation_iops, Protocol protocol) {
+CoreBooking CoreAdmission::restore_volume(std::uint64_t reservation_iops, Protocol protocol,
+                                          std::optional<std::size_t> core_index) {
   const std::lock_guard lock(mutex_);
-  const std::size_t index = select_core(reservation_iops, protocol);
+  const std::size_t index = core_index.value_or(select_core(reservation_iops, protocol));
   return std::make_unique<Booking>(loads_[index], index, protocol, reservation_iops);
 }
 

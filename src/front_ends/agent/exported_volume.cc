@@ -125,6 +125,7 @@ void ExportedVolume::book_reservation() {
   qos::Settings settings = held_volume_->get_qos();
   const std::uint64_t reservation_iops = is_fenced() ? 0 : settings.reservation_iops;
   settings.reservation_iops = booking_->set_reservation(reservation_iops);
+  if (!is_fenced()) status_.reservation_iops = settings.reservation_iops;
   export_->set_qos(settings, held_volume_->get_p99_budget());
   held_volume_->limit_reservation(settings.reservation_iops);
   const std::uint64_t unbooked_iops = reservation_iops - settings.reservation_iops;

@@ -28,6 +28,7 @@ struct ExportEnvironment {
 // What an export tells the control threads without a call to its core.
 struct SharedStatus {
   std::atomic<std::uint64_t> size_bytes;
+  std::atomic<std::uint64_t> reservation_iops;  // The booked part, until the volume is fenced.
   std::atomic<bool> is_standby{false};
 };
 
@@ -55,6 +56,7 @@ class ExportedVolume final : private nbd::Volume {
   void set_recorded_size(std::uint64_t size_bytes);
   AttachmentInfo get_info() const;
   VolumeSample get_sample() const;
+  CoreShare get_core_share() const { return booking_->get_share(); }
 
   // Becomes ready when the state leaves kAttaching, or this object is destroyed.
   std::shared_future<void> get_attach_completion() const { return attach_completion_; }

@@ -39,6 +39,7 @@ wire::Lease LeaseClient::acquire_lease(const VolumeName& volume_name,
 
 std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& record,
                                                      bool has_predecessor_exited) const {
+  if (record.is_superseded) return std::nullopt;
   try {
     return attach_volume(record.tenant, {.volume_name = record.volume_name,
                                          .holder = holder_,
@@ -54,7 +55,7 @@ std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& rec
 
 bool LeaseClient::is_attached(const AttachmentRecord& record) const {
   const auto volume = find_volume(record.tenant, record.volume_id);
-  return volume &&
+  return volume && !record.is_superseded &&
          (volume->attach_epoch == record.lease_epoch || volume->standby_holder == holder_);
 }
 

@@ -21,7 +21,7 @@ namespace keel::agent {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lease_epoch,
                                    size_bytes, tenant, is_read_only, reservation_iops,
                                    base_snapshot_names, protocol, lock_id, lineage_id, former_names,
-                                   base_snapshot_sequences)
+                                   base_snapshot_sequences, is_superseded, core_index, core_count)
 
 namespace {
 
@@ -76,6 +76,9 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       json.emplace("lineage_id", json.at("volume_id"));
       json.emplace("former_names", nlohmann::json::array());
       json.emplace("base_snapshot_sequences", nlohmann::json::array());
+      json.emplace("is_superseded", false);
+      json.emplace("core_index", 0);
+      json.emplace("core_count", 0);
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));

@@ -23,13 +23,17 @@ struct AttachmentRecord {
   std::uint64_t size_bytes = 0;
   std::string tenant = api::kDefaultTenant;
   bool is_read_only = false;
-  std::uint64_t reservation_iops = 0;  // At the attach. It selects the core.
+  std::uint64_t reservation_iops = 0;  // The part that is booked on the core.
   std::map<std::uint32_t, std::string> base_snapshot_names{};  // By id.
   Protocol protocol = Protocol::kNbd;
   std::string lock_id{};            // StateStore::get_lock_id in the process that got lease_epoch.
   VolumeId lineage_id = volume_id;  // It names the socket and the device, also after a rollback.
   std::set<std::string> former_names{};  // During this attachment.
   std::map<std::uint32_t, std::vector<Sequence>> base_snapshot_sequences{};  // By id.
+  // A later attach has begun, so a lease under this agent's holder name is not this attachment's.
+  bool is_superseded = false;
+  std::size_t core_index = 0;
+  std::size_t core_count = 0;  // Of the agent that selected core_index.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;

@@ -45,6 +45,17 @@ TEST_F(CoreAdmissionTest, UpdateBooksOnlyWhatFitsTheCore) {
   EXPECT_EQ(bookings[3]->set_reservation(50'000), 45'000);
 }
 
+TEST_F(CoreAdmissionTest, ReplacedBookingCountsAsFree) {
+  admit_volume(100'000);
+  ASSERT_EQ(admit_volume(90'000), 1);
+  const CoreShare share = bookings.back()->get_share();
+  EXPECT_ERROR(admission.admit_volume(100'001, Protocol::kVhost, share), kInsufficientCapacity,
+               "no room");
+  bookings.back() = admission.admit_volume(100'000, Protocol::kVhost, share);
+  EXPECT_EQ(bookings.back()->get_core_index(), 1);
+  EXPECT_ERROR(admit_volume(1), kInsufficientCapacity, "at most 0 are free");
+}
+
 TEST_F(CoreAdmissionTest, RestartAvoidsAFullCore) {
   bookings.push_back(admission.restore_volume(100'000, Protocol::kVhost));
   for (int count = 0; count < 3; ++count) {
