@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -59,6 +60,19 @@ std::optional<Message> MessageSocket::receive() {
   input_.flags = header.flags & ~kVersionMask;
   input_.payload.erase(input_.payload.begin(), input_.payload.begin() + sizeof(header));
   return std::exchange(input_, {});
+}
+
+std::optional<Message> MessageSocket::peek_message() const {
+  if (has_partial_message()) return std::nullopt;
+  std::array<std::byte, sizeof(MessageHeader) + kPayloadBytesMax> buffer;
+  const ssize_t byte_count =
+      recv(descriptor_.get(), buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
+  MessageHeader header;
+  if (std::cmp_less(byte_count, sizeof(header))) return std::nullopt;
+  std::memcpy(&header, buffer.data(), sizeof(header));
+  if (std::cmp_less(byte_count, sizeof(header) + header.payload_bytes)) return std::nullopt;
+  const auto payload = std::span{buffer}.subspan(sizeof(header), header.payload_bytes);
+  return Message{.type = header.type, .payload = {payload.begin(), payload.end()}};
 }
 
 // It reads no byte of the next message, because that would also deliver its descriptors.

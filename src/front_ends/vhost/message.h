@@ -60,6 +60,9 @@ class MessageSocket {
   void send(const Message& message) const;
   // Returns nothing until a whole message has arrived.
   std::optional<Message> receive();
+  // Returns the next message without its descriptors, if all of it is in the socket, and leaves it
+  // there.
+  std::optional<Message> peek_message() const;
   bool has_partial_message() const { return !input_.payload.empty(); }
 
  private:

@@ -11,6 +11,10 @@ Session::Session(DeviceContext& context, SessionStore& store, SavedSession saved
       device_(context),
       saved_messages_(std::move(saved_session.setup_messages)) {}
 
+Session::~Session() {
+  if (needs_save()) save_session();
+}
+
 std::size_t Session::run_slice(std::size_t slice_bytes) {
   // A message that waits for the requests would hide the end of the connection.
   if (!is_closed_ && std::exchange(may_have_hung_up_, false) && socket_.has_hung_up()) close();
@@ -47,6 +51,13 @@ void Session::on_readable() {
 bool Session::serve_message() {
   if (!message_) {
     if (!is_readable_) return false;
+    const bool was_waiting = peeked_message_.has_value();
+    if (!was_waiting && saved_messages_.empty()) peeked_message_ = socket_.peek_message();
+    if (peeked_message_ && !device_.try_quiesce(*peeked_message_)) {
+      if (!was_waiting) schedule_save();
+      return !was_waiting;
+    }
+    peeked_message_.reset();
     receive_message();
     if (!message_) return true;
   }
@@ -70,8 +81,16 @@ void Session::receive_message() {
   store_.clear();
   message_ = socket_.receive();
   is_readable_ = message_.has_value();
-  if (!message_ && !socket_.has_partial_message() && device_.is_recoverable())
-    context_.timers.schedule(save_timer_, context_.timers.get_time() + kSaveDelay);
+  schedule_save();
+}
+
+bool Session::needs_save() const {
+  return !is_closed_ && store_.is_empty() && saved_messages_.empty() && !message_ &&
+         !socket_.has_partial_message() && device_.is_recoverable();
+}
+
+void Session::schedule_save() {
+  if (needs_save()) context_.timers.schedule(save_timer_, context_.timers.get_time() + kSaveDelay);
 }
 
 void Session::save_session() try {

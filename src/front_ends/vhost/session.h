@@ -12,8 +12,9 @@ namespace keel::vhost {
 // The connection of one front end. The socket stays open until no request is in flight, so that no
 // write takes effect once the front end has seen the end.
 //
-// The session is in its store only between messages. If the process ends at another time, the
-// connection closes, and the front end reconnects.
+// The session is in its store only between messages, so one that waits for the requests in flight
+// stays in the socket. If the process crashes at another time, the connection closes, and the front
+// end reconnects.
 class Session : private io::SocketObserver {
  public:
   // The CPU time of an accept or a message with its system calls, in the unit of a slice.
@@ -23,6 +24,8 @@ class Session : private io::SocketObserver {
 
   // A new connection has no setup messages. `context` and `store` must outlive the session.
   Session(DeviceContext& context, SessionStore& store, SavedSession saved_session);
+  // Saves the session without the delay, unless it is closed.
+  ~Session() override;
 
   // See nbd::Task.
   std::size_t run_slice(std::size_t slice_bytes);
@@ -36,6 +39,8 @@ class Session : private io::SocketObserver {
   // Returns whether it made a system call.
   bool serve_message();
   void receive_message();
+  bool needs_save() const;
+  void schedule_save();
   void save_session();
 
   DeviceContext& context_;
@@ -48,8 +53,10 @@ class Session : private io::SocketObserver {
   // Destroyed before device_, so that the Unmapper drops the last reference to the guest's memory.
   SetupLog setup_log_;
   std::deque<Message> saved_messages_;  // Those that this device has yet to handle.
-  std::optional<Message> message_;      // Waits for the device to quiesce.
-  bool is_message_saved_ = false;       // Then the previous agent has sent its reply.
+  // Both wait for the device to quiesce. Only a message that arrives in parts is received first.
+  std::optional<Message> peeked_message_;
+  std::optional<Message> message_;
+  bool is_message_saved_ = false;  // Then the previous agent has sent its reply.
   Timer save_timer_{[this] { save_session(); }};
   bool is_closed_ = false;
 };

@@ -29,6 +29,7 @@ class SessionStore {
   // The store must be empty. Throws Error, and then stays empty.
   void save_session(int connection, std::span<const Message* const> setup_messages);
   void clear();
+  bool is_empty() const { return packet_count_ == 0; }
 
   // Empties the socket of an earlier store. Returns nothing unless it had a whole session,
   // whose front end is still connected.

@@ -85,12 +85,46 @@ TEST_F(SessionStoreTest, LargestDeviceSurvives) {
   EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512, kQueueCountMax - 1)), StatusCode::kOk);
 }
 
-TEST_F(SessionStoreTest, CrashWithAnUnansweredMessageEndsTheConnection) {
+TEST_F(SessionStoreTest, QueueStopThatWaitsForARequestGetsOneReplyAfterARestart) {
+  volume.is_paused = true;
+  const GuestRequest& write = submit(Operation::kWrite, 0, 512);
+  wait_until_saved();
+  guest->get_socket().send({MessageType::kSetOwner});  // It empties the store.
+  guest->get_socket().send(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
+  for (int count = 0; count < 2; ++count) {
+    run_until_idle();
+    restart_export();
+  }
+  run_until_idle();
+  EXPECT_FALSE(guest->get_socket().receive().has_value());
+  volume.is_paused = false;
+  EXPECT_EQ(wait_for(write), StatusCode::kOk);
+  run_until_idle();
+  EXPECT_EQ(guest->get_socket().receive().value().get_object<vhost_vring_state>().num, 1);
+  EXPECT_FALSE(guest->get_socket().receive().has_value());
+}
+
+TEST_F(SessionStoreTest, OrderlyStopSavesTheSessionWithoutTheDelay) {
+  guest->get_socket().send({MessageType::kSetOwner});
+  run_until_idle();
+  volume_export.reset();
+  start_export();
+  ASSERT_FALSE(guest->get_socket().has_hung_up());
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512)), StatusCode::kOk);
+}
+
+TEST_F(SessionStoreTest, CrashWithAReceivedAndUnansweredMessageEndsTheConnection) {
   volume.is_paused = true;
   submit(Operation::kWrite, 0, 512);
   wait_until_saved();
-  guest->get_socket().send(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
-  run_for_save_delays();
+  const Message packet = make_message(
+      {}, MessageHeader{MessageType::kGetQueueBase, kVersion, sizeof(vhost_vring_state)},
+      vhost_vring_state{});
+  const std::span bytes{packet.payload};
+  for (const auto part : {bytes.first(1), bytes.subspan(1)}) {
+    ASSERT_EQ(send(guest->get_socket().get_descriptor(), part.data(), part.size(), 0), part.size());
+    run_for_save_delays();
+  }
   crash_export();
   EXPECT_TRUE(guest->get_socket().has_hung_up());
 }
