@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "common/base/geometry.h"
 #include "front_ends/vhost/input_check.h"
@@ -120,10 +121,28 @@ std::optional<StatusCode> BlockRequest::set_range(std::uint64_t sector, std::uin
   return std::nullopt;
 }
 
+void BlockRequest::split_write(std::uint64_t size_bytes) {
+  part_bytes_max_ = size_bytes;
+  remaining_bytes_ = std::exchange(length_bytes, 0);
+  try_advance_part();
+}
+
+bool BlockRequest::try_advance_part() {
+  if (remaining_bytes_ == 0) return false;
+  completed_bytes_ += length_bytes;
+  offset_bytes += length_bytes;
+  length_bytes =
+      std::min<std::uint64_t>(remaining_bytes_, part_bytes_max_ - offset_bytes % kBlockBytes);
+  remaining_bytes_ -= length_bytes;
+  data = get_data(0).data();
+  return true;
+}
+
 MutableBytes BlockRequest::get_data(std::uint64_t data_offset_bytes) const {
   if (operation == Operation::kRead) return chain_.writable.get_bytes(data_offset_bytes);
   if (is_zero_fill_) return zero_block;
-  return chain_.readable.get_bytes(sizeof(virtio_blk_outhdr) + data_offset_bytes);
+  return chain_.readable.get_bytes(sizeof(virtio_blk_outhdr) + completed_bytes_ +
+                                   data_offset_bytes);
 }
 
 std::uint32_t BlockRequest::write_status(const GuestMemory& memory, StatusCode code) const {

@@ -25,6 +25,15 @@ class BlockRequest : public Request {
 
   // Returns the result of a request that needs no submission. Otherwise it sets up the Request.
   std::optional<StatusCode> prepare(const nbd::Volume& volume, std::string_view serial_number);
+  // Limits a prepared write to its first part of at most `size_bytes`, a multiple of kBlockBytes.
+  // Parts end at block boundaries, so each block is still written atomically.
+  void split_write(std::uint64_t size_bytes);
+  // Sets up the Request for the next part. Returns false after the last.
+  bool try_advance_part();
+  // Returns the length of all parts.
+  std::uint64_t get_total_bytes() const {
+    return completed_bytes_ + length_bytes + remaining_bytes_;
+  }
   // Returns the length for the used ring.
   std::uint32_t write_status(const GuestMemory& memory, StatusCode code) const;
 
@@ -38,6 +47,9 @@ class BlockRequest : public Request {
 
   DescriptorChain chain_;
   std::uint32_t output_bytes_ = 0;  // What the device may have written before the status.
+  std::uint32_t part_bytes_max_ = 0;
+  std::uint32_t completed_bytes_ = 0;  // Before the current part.
+  std::uint32_t remaining_bytes_ = 0;  // After it.
   bool is_zero_fill_ = false;
   bool is_supported_ = true;
 };

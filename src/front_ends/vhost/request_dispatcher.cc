@@ -52,6 +52,9 @@ void RequestDispatcher::close() {
   ciphertext_memory_.stop_waiting();
   completing_queues_.clear();
   request_count_ -= std::exchange(held_completion_count_, 0);
+  if (!part_timer_.is_linked()) return;
+  part_timer_.cancel();
+  complete_request(*split_write_, StatusCode::kDetached);
 }
 
 // A front end enables a queue after it has sent the dirty log, which recovered requests need too.
@@ -87,19 +90,35 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
   request.index = ring.take_request(*head);
   request.is_submitted = !result && status.is_ok();
   ++request_count_;
-  ciphertext_memory_.charge(get_ciphertext_bytes(request));
+  ciphertext_memory_.charge(request.charged_bytes);
   ready_queues_.push_back(queue);
   if (!request.is_submitted) complete_request(request, status.code);
   return descriptor_count;
 }
 
 Status RequestDispatcher::submit_request(QueuedRequest& request) {
-  const std::size_t size_bytes = get_ciphertext_bytes(request);
-  needs_memory_ = size_bytes > 0 && !ciphertext_memory_.request_memory(size_bytes);
+  request.charged_bytes = get_ciphertext_bytes(request);
+  needs_memory_ =
+      request.charged_bytes > 0 && !ciphertext_memory_.request_memory(request.charged_bytes);
+  // Stalled volumes can hold the shared memory without a time limit.
+  if (needs_memory_ && ciphertext_memory_.get_used_bytes() == 0) {
+    needs_memory_ = false;
+    ciphertext_memory_.stop_waiting();
+    request.charged_bytes = nbd::MemoryBudget::kPrivateBytes;
+    request.split_write(request.charged_bytes);
+  }
   if (needs_memory_) return {StatusCode::kBusy};
   const Status status = context_.volume.submit(request);
   if (status.code == StatusCode::kBusy) nbd::schedule_retry(context_.timers, retry_timer_, status);
   return status;
+}
+
+void RequestDispatcher::submit_part(QueuedRequest& request) {
+  split_write_ = &request;
+  const Status status = context_.volume.submit(request);
+  if (status.code == StatusCode::kBusy)
+    return nbd::schedule_retry(context_.timers, part_timer_, status);
+  if (!status.is_ok()) complete_request(request, status.code);
 }
 
 void RequestDispatcher::end_memory_wait() {
@@ -107,13 +126,17 @@ void RequestDispatcher::end_memory_wait() {
 }
 
 void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code) {
+  if (code == StatusCode::kOk && !is_closed_ && !memory_.has_faulted() &&
+      request.try_advance_part()) {
+    return submit_part(request);
+  }
   Queue& queue = request.queue;
   const std::uint16_t index = request.index;
   Ring::Completion completion;
   if (request.is_submitted)
-    completion.capped_bytes = request.operation == Operation::kTrim ? 0 : request.length_bytes;
+    completion.capped_bytes = request.operation == Operation::kTrim ? 0 : request.get_total_bytes();
   if (!is_closed_) completion.written_bytes = request.write_status(memory_, code);
-  ciphertext_memory_.release(get_ciphertext_bytes(request));
+  ciphertext_memory_.release(request.charged_bytes);
   end_memory_wait();
   requests_.destroy(request);
   if (is_closed_) return finish_request();

@@ -62,6 +62,7 @@ class RequestDispatcher {
     Queue& queue;
     std::uint16_t index = 0;  // From Ring::take_request.
     bool is_submitted = false;
+    std::uint32_t charged_bytes = 0;  // Of ciphertext_memory_.
   };
 
   bool can_take_request() const {
@@ -74,6 +75,7 @@ class RequestDispatcher {
   void release_completions();
   void finish_request();
   Status submit_request(QueuedRequest& request);
+  void submit_part(QueuedRequest& request);
   void end_memory_wait();
 
   DeviceContext& context_;
@@ -85,6 +87,10 @@ class RequestDispatcher {
   IntrusiveList<Queue, CompletionTag> completing_queues_;  // Each has a next completion.
   Timer release_timer_{[this] { release_completions(); }};
   Timer retry_timer_;  // Scheduled while the volume is busy.
+  // Scheduled while the volume is busy for a later part of split_write_. There is only one such
+  // write, because it takes all the private memory.
+  Timer part_timer_{[this] { submit_part(*split_write_); }};
+  QueuedRequest* split_write_ = nullptr;
   nbd::MemoryBudget::Share ciphertext_memory_;
   bool needs_memory_ = false;  // For the next request of the first ready queue.
   bool is_paused_ = false;

@@ -2,7 +2,6 @@
 
 #include <sys/eventfd.h>
 
-#include "support/known_issue.h"
 #include "unit/vhost/export_fixture.h"
 
 namespace keel::vhost {
@@ -156,21 +155,58 @@ TEST_F(RequestTest, WritesBeyondThePrivateMemoryWaitForANeighborsRelease) {
   EXPECT_EQ(wait_for(requests.back()), StatusCode::kOk);
 
   volume.is_paused = true;
+  submit(Operation::kWrite, 0, 512);
   submit(Operation::kWrite, 0, 2 << 20);
   run_until_idle();
-  EXPECT_EQ(volume.submission_count, 3);
+  EXPECT_EQ(volume.submission_count, 4);
   neighbor.release(neighbor.get_used_bytes());
   run_until_idle();
-  EXPECT_EQ(volume.submission_count, 4);
+  EXPECT_EQ(volume.submission_count, 5);
 }
 
 TEST_F(RequestTest, LargeWriteDoesNotWaitForStalledVolumesWithoutLimit) {
   nbd::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
   neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  volume.resize(3 << 20);
+  volume.is_paused = true;
+  const GuestRequest& write = submit(Operation::kWrite, 512, 2 << 20);
+  run_until_idle();
+  ASSERT_EQ(volume.requests.size(), 1);
+  EXPECT_EQ(volume.requests.front()->length_bytes, nbd::MemoryBudget::kPrivateBytes - 512);
+
+  volume.request_count_max = 0;  // The second part gets kBusy.
+  volume.is_paused = false;
+  run_until_idle();
+  get_queue().run_completions();
+  EXPECT_FALSE(write.code.has_value());
+  volume.request_count_max = 1;
+  EXPECT_EQ(wait_for(write), StatusCode::kOk);
+  EXPECT_TRUE(is_stored(write));
+  EXPECT_EQ(volume.submission_count, 3);
+}
+
+TEST_F(RequestTest, SplitWriteEndsWithAFailureOrItsConnection) {
+  nbd::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
+  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
   volume.resize(2 << 20);
+  volume.is_paused = true;
+  const GuestRequest& failed_write = submit(Operation::kWrite, 0, 2 << 20);
+  run_until_idle();
+  volume.completion_code = StatusCode::kFenced;
+  volume.is_paused = false;
+  EXPECT_NE(wait_for(failed_write), StatusCode::kOk);
+  EXPECT_EQ(volume.submission_count, 1);
+
+  volume.completion_code = StatusCode::kOk;
+  volume.is_paused = true;
   submit(Operation::kWrite, 0, 2 << 20);
   run_until_idle();
-  test::expect_known_issue([&] { EXPECT_GT(volume.submission_count, 0); });
+  volume.request_count_max = 0;
+  volume.is_paused = false;
+  run_until_idle();
+  guest->disconnect();
+  test::run_until(reactor, [this] { return volume_export->get_connection_count() == 0; });
+  EXPECT_EQ(volume.submission_count, 2);
 }
 
 TEST_F(RequestTest, WritesDoNotWaitForTheMemoryOfNbdClients) {
