@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/logging/log.h"
+
 namespace keel::vhost {
 namespace {
 
@@ -227,10 +229,13 @@ void Device::resume_queues() {
 
 void Device::announce_size() {
   const std::uint64_t size_bytes = context_.volume.get_size_bytes();
-  if (size_bytes == announced_size_bytes_ || !back_end_channel_ || !is_running()) return;
+  if (size_bytes == announced_size_bytes_ || !is_running()) return;
   if (!context_.volume.is_size_current()) return;
-  announced_size_bytes_ = size_bytes;
-  back_end_channel_->send(make_message(kConfigChangeMessage));
+  const bool has_grown = std::exchange(announced_size_bytes_, size_bytes) != 0;
+  if (back_end_channel_) return back_end_channel_->send(make_message(kConfigChangeMessage));
+  if (!has_grown) return;
+  logging::log_warning("a guest cannot learn of a resize, because it has no back-end channel",
+                       {{"volume_id", context_.serial_number}, {"size_bytes", size_bytes}});
 }
 
 void Device::check_memory() const {
