@@ -23,11 +23,13 @@ Nothing is stored, and the reader forks as before once the parent's replica has 
 tail, and the witness had dropped it. The holder told an excluded replica only once a second what is settled. It now tells
 one in maintenance with the view change.
 
-**What remains.** A replica that crashed with a tail, and returned in maintenance after the detach, has been told by no holder.
-A reader may not settle its parent's writes, so it still needs a controller then. The expected failure is
-`DetachedSnapshotTest.ReaderFailsOverToAReplicaThatNoHolderHasReachedSinceItsCrash`.
+A replica that restarts in maintenance after the detach has been told by no holder, and a reader may not settle its parent's
+writes. The leader therefore takes the volume's lease once for a few seconds.
+
+**What remains.** The leader does not notice the end of a partition between such a replica and the holder, so the reader still
+needs a controller then. The expected failure is `ReturnedReplicaTest.ReaderFailsOverToAReplicaThatWasCutOffUntilTheDetach`.
 
 **Cost.** A combined read takes two requests, and each shard searches its members for the parent. A listing of changes then
 includes trims of blocks that had no data.
 
-**Tests.** The others of `DetachedSnapshotTest`.
+**Tests.** `DetachedSnapshotTest` and `ReturnedReplicaTest`.

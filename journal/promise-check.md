@@ -115,6 +115,7 @@ recurred.
 | The episode for 45 minutes, with an agent's stop as the most frequent fault: about 300 stops, 70% by SIGTERM | Passed. The longest stop took 11 s, with all controllers paused |
 | 189 stops and starts in 2 minutes, under six loops of attach, read and detach | No crash, and no failed start |
 | Reading the agent's start and stop | An attach that races with a stop can delay it by 60 s, but not by 180 s |
+| Reading them again, for a thread that outlasts the socket's removal | A detach that a stop overlooks ends within its own timeout, and nothing closes its volume meanwhile. A start that fails, as on a port that another program has taken, would leave no socket |
 
 That command fails only after 180 s, and each episode checks that every process runs. So the agent was absent from the last
 episode on, or the whole machine stalled while it was stopped. An exit at that time would have been reported only as this

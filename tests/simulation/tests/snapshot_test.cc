@@ -208,22 +208,36 @@ TEST_F(DetachedSnapshotTest, ReaderCombinesTheStaleReplicaWithTheSnapshotOfTheWi
   EXPECT_EQ(read(reader, kX), x1_);
 }
 
-// Only a holder of the volume may tell A that the write in its tail is settled.
-TEST_F(DetachedSnapshotTest, ReaderFailsOverToAReplicaThatNoHolderHasReachedSinceItsCrash) {
+// A is away with a write in its tail. Only a holder of the volume may tell it that this is settled.
+class ReturnedReplicaTest : public DetachedSnapshotTest {
+ protected:
+  bool can_read_without_controller(const std::function<void()>& end_absence) {
+    take_snapshot_during_maintenance();
+    first_.start_detach(1s);
+    wait_until([&] { return first_.is_finished(); });
+    end_absence();
+    LeaseSession& reader = attach_snapshot();
+    cluster_.run_for(10s);
+    EXPECT_EQ(cluster_.get_record(volume_).lease.holder_kind, controller::HolderKind::kNone);
+    cluster_.set_controller_available(false);
+    b_.crash(CrashKind::kKill);
+    outcome_ = start_request(reader, Operation::kRead, kX);
+    cluster_.run_for(2min);
+    const bool has_completed = outcome_->has_value();
+    cluster_.set_controller_available(true);
+    EXPECT_EQ(wait_for_outcome(outcome_).content_id, x1_);
+    return has_completed;
+  }
+};
+
+TEST_F(ReturnedReplicaTest, ReaderFailsOverToAReplicaThatRestartedAfterTheDetach) {
   a_.crash(CrashKind::kKill);
-  take_snapshot_during_maintenance();
-  first_.start_detach(1s);
-  wait_until([&] { return first_.is_finished(); });
-  a_.start();
-  LeaseSession& reader = attach_snapshot();
-  cluster_.run_for(10s);
-  cluster_.set_controller_available(false);
-  b_.crash(CrashKind::kKill);
-  outcome_ = start_request(reader, Operation::kRead, kX);
-  cluster_.run_for(2min);
-  const bool has_completed = outcome_->has_value();
-  cluster_.set_controller_available(true);
-  EXPECT_EQ(wait_for_outcome(outcome_).content_id, x1_);
+  EXPECT_TRUE(can_read_without_controller([&] { a_.start(); }));
+}
+
+TEST_F(ReturnedReplicaTest, ReaderFailsOverToAReplicaThatWasCutOffUntilTheDetach) {
+  isolate(a_);
+  const bool has_completed = can_read_without_controller([&] { reconnect(a_); });
   test::expect_known_issue([&] { EXPECT_TRUE(has_completed); });
 }
 

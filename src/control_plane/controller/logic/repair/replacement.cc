@@ -155,6 +155,25 @@ std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRe
   return stripe;
 }
 
+// A reader can use a stale replica only once a holder has told it which writes of its tail are
+// settled. A replica in maintenance gets no resync, so no other repair does that after its restart.
+bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord& volume,
+                                     const StripeRecord& stripe) {
+  if (stripe.is_clean || stripe.excluded_slot == wire::kWitnessSlot ||
+      volume.lease.holder_kind == HolderKind::kClient) {
+    return false;
+  }
+  const StoreEntry& store = context.state.get_store(stripe.members[stripe.excluded_slot].store_id);
+  const auto lacks_snapshot = [&](VolumeId clone_id) {
+    const VolumeRecord& clone = *context.state.find_volume(clone_id);
+    return clone.is_reader && stripe.replicated_snapshot_id < clone.origin->snapshot_id;
+  };
+  return store.start_revision > volume.lease.confirmed_revision &&
+         absl::c_all_of(stripe.members,
+                        [&](const Member& member) { return context.is_live(member); }) &&
+         absl::c_any_of(context.state.get_clone_ids(volume.volume_id), lacks_snapshot);
+}
+
 }  // namespace
 
 Urgency get_urgency(const Context& context, const StoreEntry& store) {
@@ -245,8 +264,9 @@ bool has_repair_work(const Context& context, const VolumeRecord& volume) {
                             [&](const Member& member) { return context.is_live(member); }) >= 2;
   };
   if (volume.lease.needs_fencing() && absl::c_all_of(volume.stripes, has_quorum)) return true;
-  return absl::c_any_of(volume.stripes,
-                        [&](const StripeRecord& stripe) { return can_copy(context, stripe); });
+  return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
+    return can_copy(context, stripe) || has_reader_of_restarted_replica(context, volume, stripe);
+  });
 }
 
 bool can_copy(const Context& context, const StripeRecord& stripe) {
