@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 
 from api_client import create_tenant
 from harness import start_load, wait_until
@@ -49,6 +50,9 @@ def test_each_cap_and_a_stall_are_named_from_any_controller(start_cluster, start
     wait_for_bottleneck(cluster, "iops", "stalled")
     wait_until(lambda: list_faults(cluster, "iops", "unreachable") == set(stopped_nodes),
                "the explanation names both stopped nodes")
+    # The bottleneck is the largest part of the mean latency. The 16 stalled requests must wait
+    # longer in total than the 40 requests of a second wait for the cap, which is 16 s.
+    time.sleep(3)
     for node in stopped_nodes:
         cluster.run_dev("start", node)
     assert wait_for_bottleneck(cluster, "iops", "iops_cap")["worst"]["bottleneck"] == "failover"
