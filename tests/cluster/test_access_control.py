@@ -220,6 +220,17 @@ def test_quota_holds_for_concurrent_growth(cluster):
     assert post_concurrently(tenant, "/v1/volume/update", bodies) == {200: 1, 422: 8}
 
 
+def test_concurrent_updates_of_different_quotas_all_take_effect(cluster):
+    cluster.run_keel("tenant", "create", "updated")
+    options = "--volumes", "--size", "--reservation-iops", "--snapshots"
+    for limit in range(1, 6):
+        with ThreadPoolExecutor(len(options)) as executor:
+            list(executor.map(lambda flag: cluster.run_keel("tenant", "update", "updated", flag),
+                              [f"{option}={limit * MIB}" for option in options]))
+        quota = cluster.query_json("tenant", "show", "updated")["quota"]
+        assert list(quota.values()) == [limit * MIB] * len(options)
+
+
 def test_quota_limits_growth_until_it_is_raised(cluster):
     tenant = create_tenant(cluster, "growing", size="2MiB", volumes=1)
     tenant.run_keel("volume", "create", "data", "--size=2MiB")

@@ -9,7 +9,7 @@ namespace keel::api {
 
 KEEL_JSON_FIELDS(TokenSelector, sha256);
 KEEL_JSON_FIELDS(TenantUsage, volume_count, size_bytes, reservation_iops, snapshot_count);
-KEEL_JSON_FIELDS(TenantRequest, name, quota, request_id);
+KEEL_JSON_FIELDS(TenantRequest, name, quota, request_id, expected_quota);
 KEEL_JSON_FIELDS(TenantInfo, name, quota, usage);
 KEEL_JSON_FIELDS(KeyRotation, cluster_key_id, remaining_volume_count);
 

@@ -68,6 +68,8 @@ struct Quota {
   std::optional<std::uint64_t> size_bytes;
   std::optional<std::uint64_t> reservation_iops;
   std::optional<std::uint64_t> snapshot_count;
+
+  bool operator==(const Quota&) const = default;
 };
 
 // Creates a tenant, or replaces its whole quota.
@@ -76,6 +78,8 @@ struct TenantRequest {
   Quota quota;
   // A repeated request with the same value changes nothing. ControlClient chooses one if absent.
   std::optional<std::string> request_id;
+  // If it is present, the request fails with kConflict unless the tenant has this quota.
+  std::optional<Quota> expected_quota{};
 };
 
 struct TenantInfo {

@@ -116,6 +116,21 @@ struct TenantOptions {
   }
 };
 
+// Keeps the limits that `options` omits, also if another command changes them meanwhile.
+TenantInfo update_quota(const TenantOptions& options) {
+  api::ControlClient client = connect_to_controllers().with_tenant(options.name);
+  while (true) {
+    const Quota previous = client.get_tenant().quota;
+    api::TenantRequest request = options.make_request(previous);
+    request.expected_quota = previous;
+    try {
+      return client.update_tenant(request);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kConflict || client.get_tenant().quota == previous) throw;
+    }
+  }
+}
+
 void add_quota_options(CLI::App& command, TenantOptions& options) {
   const auto add_limit = [&](const char* name, auto& value, auto parse_value,
                              const std::string& description) {
@@ -144,8 +159,7 @@ void add_tenant_commands(CLI::App& app) {
     print_tenant(connect_to_controllers().create_tenant(options->make_request({})), format);
   };
   const auto update_tenant = [options](Format format) {
-    api::ControlClient client = connect_to_controllers().with_tenant(options->name);
-    print_tenant(client.update_tenant(options->make_request(client.get_tenant().quota)), format);
+    print_tenant(update_quota(*options), format);
   };
   const auto show_tenant = [options](Format format) {
     api::ControlClient client = connect_to_controllers();

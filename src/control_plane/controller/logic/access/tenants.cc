@@ -18,6 +18,10 @@ Transaction apply_request(const ClusterState& state, const api::TenantRequest& r
                           TenantRecord tenant) {
   api::validate_name("request_id", request.request_id.value_or(""));
   if (absl::c_linear_search(tenant.request_ids, *request.request_id)) return {};
+  if (request.expected_quota && *request.expected_quota != tenant.quota) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("the quota of tenant \"{}\" is not expected_quota", request.name));
+  }
   append_request_id(tenant.request_ids, *request.request_id);
   tenant.quota = request.quota;
   return make_tenant_transaction(state, request.name, std::move(tenant));
