@@ -67,6 +67,26 @@ TEST_F(AttachmentsTest, RestartSkipsTheWaitOnlyIfThePredecessorFinishedItsOwnAnd
   EXPECT_FALSE(get_stripe().is_clean);
 }
 
+TEST_F(AttachmentsTest, ImpliedHostIsNotFencedFromAnAttachmentWithoutAHolderName) {
+  const wire::Lease lease = attach_volume(api::AttachRequest{"a", "agent@host/1"});
+  start_repair_lease();
+  VolumeRecord volume = state.get_volume("a");
+  volume.lease.former_holder.clear();
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  api::AttachRequest request{.volume_name = "a",
+                             .holder = lease.holder,
+                             .expected_lease_epoch = lease.lease_epoch,
+                             .expected_volume_id = lease.volume_id,
+                             .request_id = "resume",
+                             .protocol_version = wire::kProtocolVersion};
+  Context context = get_context();
+  context.host_name = "host";
+  context.sees_attached_volumes = true;
+  EXPECT_ERROR(plan_attach(context, request), kPermissionDenied, "keel volume assign");
+  request.expected_volume_id.reset();
+  EXPECT_ERROR(plan_attach(context, request), kNotFound, "does not exist");
+}
+
 TEST_F(AttachmentsTest, StandbyNeedsAHolderAndGetsNoUsableGrant) {
   EXPECT_ERROR(attach_standby(), kConflict, "without --standby");
   const wire::Lease source = attach_volume();

@@ -2,11 +2,28 @@
 
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "keel/status.h"
 
 namespace keel::controller {
 namespace {
+
+// A repair of version 0.1.0 erased the holder's name. A host that resumes such an attachment gets
+// no proof that it is its own, and would fence it for good after kNotFound.
+void check_attachment_host(const Context& context, const api::AttachRequest& request) {
+  const VolumeRecord* volume =
+      context.state.find_volume(request.expected_volume_id.value_or(VolumeId{}));
+  if (!context.sees_attached_volumes || volume == nullptr || volume->tenant != context.tenant ||
+      !is_active_attachment(volume->lease, request.expected_lease_epoch) ||
+      !volume->lease.get_attachment_holder().empty()) {
+    return;
+  }
+  throw Error(StatusCode::kPermissionDenied,
+              fmt::format("no record has the host that attached volume \"{}\"; if it is \"{}\", an "
+                          "administrator assigns it with `keel volume assign`",
+                          request.volume_name, context.host_name.value()));
+}
 
 VolumeRecord build_reader(const Context& context, const SnapshotRecord& snapshot,
                           const api::AttachRequest& request) {
@@ -94,6 +111,7 @@ void add_parent_condition(const ClusterState& state, const VolumeRecord& clone,
 
 VolumeRecord get_attachment_record(const Context& context, const api::AttachRequest& request) {
   if (const VolumeRecord* volume = context.find_volume(request.volume_name)) return *volume;
+  check_attachment_host(context, request);
   const std::optional<api::SnapshotName> name = api::split_snapshot_name(request.volume_name);
   if (!name || context.find_volume(name->volume_name) == nullptr)
     return context.get_volume(request.volume_name);
