@@ -17,6 +17,8 @@ version where it has one. It needs no view: the holder has had one, so it knows 
 submission exclude a later holder. A view that the stale replica accepts without its sync was rejected, because the next
 takeover could then miss writes that only the witness has.
 
+At first, reads still waited behind a window of writes. They now overtake those, as they do for a full witness.
+
 **What remains.** Writes wait, and so does a new holder, which may not read before its first view. Both need a second copy
 for which there is no space. The status names the full shard. A combined read costs two requests and a copy.
 

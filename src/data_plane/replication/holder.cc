@@ -226,7 +226,8 @@ void Holder::run_step() {
     group_.send_renewal(witness, wire::kFlagCommit | wire::kFlagCleanView);
   }
   if (group_.has_served()) confirm_members();
-  const bool is_witness_full = !group_.get_pair().is_clean() && witness.is_full;
+  const bool is_witness_full = (!group_.get_pair().is_clean() && witness.is_full) ||
+                               (combined_reads_.is_active() && full_member_id_);
   if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
     observer_.on_stripe_change();
   }

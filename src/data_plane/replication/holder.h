@@ -76,7 +76,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // Another holder has taken over, or this lease has used all its sequences.
   bool is_fenced() const { return fencing_view_id_ != ViewId{}; }
   ViewId get_fencing_view_id() const { return fencing_view_id_; }
-  // Writes wait until the stale replica rejoins or the witness has space again.
+  // Writes wait until the stale replica rejoins or the witness has space again. It is also set
+  // while reads are combined, because the stale replica has no space for the witness's blocks.
   bool is_witness_full() const { return is_witness_full_; }
 
   // Has the members settle their tails durably, so that the next holder has nothing to adopt.

@@ -292,6 +292,12 @@ TEST_F(FullStaleReplicaTest, AWriteWaitsForTheOtherReplicaAndTheReportNamesTheFu
   EXPECT_FALSE(get_report().full_member_id);
 }
 
+TEST_F(FullStaleReplicaTest, ReadsOvertakeManyWaitingWrites) {
+  for (std::uint64_t index = 1; index <= 24; ++index)
+    ASSERT_TRUE(client_->submit(Operation::kWrite, index * kMiB, kMiB, 5).is_ok());
+  expect_blocks({1, 3});
+}
+
 TEST_F(FullStaleReplicaTest, AFencedHolderReadsNothing) {
   expect_blocks({1});
   const TestClient successor{
