@@ -54,8 +54,9 @@ TimePoint MediaMonitor::get_sample_deadline() const {
 void MediaMonitor::sample_request(TimePoint oldest_request_time, TimePoint now) {
   if (sampled_request_time_ == kNever) {
     // A request that is already outstanding is more likely a late one, because those last longer.
-    // That bias finds a slow device sooner, but it would keep a busy one slow for ever.
-    if (!has_high_latency_ || oldest_request_time >= next_sample_time_)
+    // That bias finds a slow device sooner, but alone it would rate a busy one as slow.
+    const bool allows_bias = !has_high_latency_ && late_score_ < kLateScoreMax / 2;
+    if (allows_bias || oldest_request_time >= next_sample_time_)
       sampled_request_time_ = oldest_request_time;
     return;
   }

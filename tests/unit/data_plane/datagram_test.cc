@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -59,11 +58,14 @@ TEST_F(DatagramTest, RareLossIsRepairedBeforeThePingAfter5Ms) {
 }
 
 TEST_F(DatagramTest, RareLossCostsAboutAMillisecond) {
+  // The default device adds up to 2 ms to one request in 50, with or without a loss.
+  for (std::uint32_t index = 0; index < 3; ++index)
+    cluster_.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
   cluster_.network.set_options(
       {.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.001});
   Duration latency_max{};
   for (int count = 0; count < 10; ++count) latency_max = std::max(latency_max, run_rounds().back());
-  test::expect_known_issue([&] { EXPECT_LT(latency_max / 1us, 2000); });
+  EXPECT_LT(latency_max / 1us, 2000);
 }
 
 TEST_F(DatagramTest, BlockedPathLeavesEverythingToTheStreamUntilItWorksAgain) {

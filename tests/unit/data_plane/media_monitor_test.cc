@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "data_plane/wire/frame.h"
-#include "support/known_issue.h"
 
 namespace keel::shard {
 namespace {
@@ -36,7 +35,7 @@ TEST(MediaMonitorTest, RatingOfADeviceWithConstantLatenciesDoesNotOscillate) {
       flags = new_flags;
     }
   }
-  test::expect_known_issue([&] { EXPECT_LE(change_count, 2); });
+  EXPECT_LE(change_count, 2);
 }
 
 TEST(MediaMonitorTest, RequestCountsAsSlowOnlyIfItOutlastsAPauseOfTheShard) {
