@@ -1,29 +1,49 @@
 # Under load, a returning node stays degraded and live nodes count as down
 
-Found by the models that ran [the fleet](fleet-run.md) and [the controller at scale](controller-scale.md). **Open;** no fix
-was attempted.
+Found by the models that ran [the fleet](fleet-run.md) and [the controller at scale](controller-scale.md). The returning
+node is fixed. The live nodes are **open**.
 
 ## The returning node
 
 On simulated time, 30 clients use about 8.5 MB/s of one FIFO link, and one of three nodes is down for 10 s. The p99 is
 within its budget of 5 ms until the node returns.
 
-| Link, MB/s | Degraded stripes of 90, 10 s after the return | Read p99 in those 10 s |
-|---|---|---|
-| 1,000 | 0 | Within the budget |
-| 24 | 0 | 0.1 to 0.2 s |
-| 20 | 0 | 0.6 to 0.7 s |
-| 14 | 45 to 59; none after 15 s | 4.2 s |
+| Link, MB/s | Read p99 in the 10 s after the return, before | Now | Until all 90 stripes are clean, before | Now |
+|---|---|---|---|---|
+| 20 | 0.7 s | 3.2 ms | Under 10 s | 2 to 3 s |
+| 14 | 4.2 s | See below | 10 to 15 s | 4 to 5 s |
 
-The missed writes would take about 2 s of the slowest link's spare rate. The recovery budget counts a shard's IOPS and
-ignores the link, which explains the queue. Whether pings and repeated syncs add to it, as in the fleet, was not measured.
-The stripes do become clean under the load, so this is a milder form of the fleet's symptom.
+A count of the link's bytes by message type showed three causes.
 
-`SaturatedLinkTest.NodeRejoinsWithinTenSecondsOverASlowLink` and `ReadsKeepTheirBudgetWhileANodeRejoinsOverASlowLink` are
-expected failures, and the fast link is their control.
+| Cause | Fix |
+|---|---|
+| The recovery budget counts a shard's IOPS and ignores the link, so 8 MiB entered the queue | `PullPacer` has a [`StartupWindow`](bug-imports-fill-link-at-start.md) that starts at two blocks, and cuts each pull to half of it |
+| After 4 ms of silence, each ping came with a probe of 4 KiB, which the shard echoed. In the first second, probes were 10.8 MB of the link's 14 | That probe has no padding. Only the echo of a padded one allows datagrams |
+| All clients sent their padded probe as soon as they had reconnected | It follows up to 1 s later |
 
-The first attempts showed a p99 of seconds before any fault. A link that suddenly becomes slow starts an overload that
-sustains itself for tens of seconds, although the load is only 60 to 70% of the new rate. The tests therefore warm up first.
+| Attempt that failed | Why |
+|---|---|
+| The volumes' test of congestion: four pings in a row above four idle round trips | The node's connections open behind its clients' handshakes, and took 5 to 86 ms for the idle round trip. A new connection's long round trip now counts as a queue for 0.5 s, and on a short path one ping that is 0.6 ms late shrinks the window |
+| One ping with each pull | Its reply overtakes the blocks, and found an empty link. Up to six more follow |
+| Choosing a pull's size when it is queued | Hundreds of queued pulls kept their size after the window had shrunk |
+| Yielding to each late ping on any path | With 1 to 100 ms of jitter, the window stayed at two blocks and the stripes degraded |
+| A pause after each late ping; a later switch from datagrams to the stream | No measurable gain |
+
+A sync that fitted a nearly full store in chunks failed in smaller pieces, because the space is checked before each write.
+The check now allows for the rest of a chunk.
+
+**Cost.** Recovery yields to a queue, so it is slower on a saturated link. With a round trip of 110 ms, a rejoin takes 3 to
+8 s instead of under 3.
+
+**Tests.** `SaturatedLinkTest.NodeRejoinsWithinTenSecondsOverASlowLink` and `ReadsKeepTheirBudgetWhileANodeRejoinsOverASlowLink`.
+
+## A link at 60% can overload itself
+
+This is **open**. On the link of 14 MB/s, a queue of a few milliseconds makes hundreds of connections late at once, with or
+without a fault. Hedges then add about 3 MB/s, and the unacknowledged datagrams that each switch to the stream repeats add
+2.6. The smaller probes shortened such an overload from over 10 s with a p99 of 5 s to about 4 s with 1.2 s. Switching to the
+stream after 16 ms instead of 4 did not prevent it; fewer hedges were not tried.
+`SaturatedLinkTest.ReadsKeepTheirBudgetWhenALinkBecomesSlow` is the expected failure.
 
 ## Live nodes that count as down
 

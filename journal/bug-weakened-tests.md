@@ -2,18 +2,19 @@
 
 A model that read the history found checks that had been relaxed to make them pass. They are strict again.
 
-## Three open bugs
+## Two bugs and one wrong test
 
-Each strict check is an expected failure beside the relaxed one. None of the three loses data or fails a request.
-
-| Relaxed in | Bug | Cause | Test |
+| Relaxed in | How it showed | Cause | Fix |
 |---|---|---|---|
-| 1067a4e | In the first 2 s at twice a link's rate, 3,281 writes complete; the link carries 4,000 | Probably the six bypasses, which send every unsettled write again before the timeouts have adapted | `CongestionTest.OnsetOfTwiceTheLinksRateCausesNoFailoverAndKeepsTheGoodput` |
-| dee07e9 | With 0.1% of the datagrams lost, the slowest write and read take 2.2 ms in 300 rounds and 3.6 ms in 3,000; the former bound was 2 ms | Not investigated | `DatagramTest.RareLossCostsAboutAMillisecond` |
-| 8fe07c1 | A busy device on which one request in ten takes 30 ms changes its rating 50 times in 32 s | Samples are weighted by time until it counts as slow, and by request from then on | `MediaMonitorTest.RatingOfADeviceWithConstantLatenciesDoesNotOscillate` |
+| 1067a4e | In the first 2 s at twice a link's rate, 3,281 writes completed; the link carries 4,000 | Each stripe bypassed a replica that was only behind the queue. The replays and repeated writes were 4.5 MB | A stalled replica is bypassed only once the other has stored half of the unsettled writes. 3,945 complete, without a bypass |
+| 8fe07c1 | A busy device on which one request in ten takes 30 ms changed its rating 50 times in 32 s | Samples were weighted by time until it counted as slow, and by request from then on | Only the first half of the score may come from samples that are weighted by time |
+| dee07e9 | With 0.1% of the datagrams lost, the slowest write and read took 3.6 ms; the former bound was 2 ms | **Not the losses.** The simulated device adds up to 2 ms to one request in 50, and dozens of rounds exceed 2 ms without any loss | The test's devices have no outliers. The bound of 2 ms holds for 3,000 rounds |
 
-No fix was tried. Each would change a detector that was tuned on benchmarks: unweighted samples, for example, find a
-slow device later.
+The tests are `CongestionTest.OnsetOfTwiceTheLinksRateCausesNoFailoverAndKeepsTheGoodput`,
+`MediaMonitorTest.RatingOfADeviceWithConstantLatenciesDoesNotOscillate` and `DatagramTest.RareLossCostsAboutAMillisecond`.
+
+By calculation, a device whose requests all take 9 ms now counts as slow after 0.4 s instead of 0.33. A bypass can start
+later by as long as the other replica takes for a write.
 
 ## The simulator
 

@@ -18,6 +18,7 @@ struct EngineContext {
                         {.random_seed = options.random_seed,
                          .ping_timeout = options.ping_timeout,
                          .skips_backoff = options.skips_backoff,
+                         .skips_startup_window = options.skips_startup_window,
                          .on_version_mismatch = options.on_version_mismatch,
                          .edit_request = options.edit_request}),
         holders{.connection_pool = connection_pool, .buffer_pool = buffer_pool},

@@ -40,6 +40,21 @@ bool justifies_failover(const PairDefects& present, const PairDefects& best) {
   return present.unhealthy_count > 0 || (best.recently_slow_count == 0 && present.slow_count > 0);
 }
 
+// A member that is only silent, while one of the best pair is stalled, probably shares a queue in
+// the network with it. A view change would wait for the stalled one anyway, which soon either
+// answers or is silent too.
+bool suspects_network(const StripeGroup& group, Pair best) {
+  const auto count_members = [&](Pair pair, Health health) {
+    return std::ranges::count_if(pair.get_slots(), [&](std::uint32_t slot) {
+      return group.get_link(slot).get_health() == health;
+    });
+  };
+  const auto silent_count = count_members(group.get_pair(), Health::kSilent);
+  return silent_count > 0 &&
+         silent_count == group.count_defects(group.get_pair()).unhealthy_count &&
+         count_members(best, Health::kStalled) > 0;
+}
+
 }  // namespace
 
 Holder::Holder(HolderContext& context, HolderObserver& observer,
@@ -286,6 +301,7 @@ void Holder::check_view() {
   const PairDefects best_defects = group_.count_defects(*best);
   const bool is_view_broken = state_ == State::kViewBroken || state_ == State::kViewChangeFailed;
   if (is_view_broken || justifies_failover(defects, best_defects)) {
+    if (!is_view_broken && suspects_network(group_, *best)) return;
     if (postpone_idle_failover(idle_failover_time)) return;
     if (group_.has_served() && !bypass_.is_active()) record_failover();
     propose_view(*best);
@@ -332,6 +348,7 @@ void Holder::bypass_member(std::uint32_t slot) {
       return group_.get_link(other_slot).get_health() != Health::kGood;
     };
     if (std::ranges::any_of(group_.make_pair(slot).get_slots(), is_late) ||
+        (!view_change_ && !writes_.is_delayed_only_by(slot)) ||
         !context_.hedge_budget.take_messages(kBypassMessageCount +
                                              2 * writes_.get_unsettled_count())) {
       return group_.schedule_step(group_.get_time() + kBypassRetryInterval);

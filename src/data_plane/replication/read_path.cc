@@ -204,7 +204,8 @@ void ReadPath::extend_lease(MemberLink& link, TimePoint send_time) const {
 
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
   return group_.get_pair().contains(replica.slot) && replica.is_current &&
-         (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 && replica.channel.has_credit() &&
+         (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 &&
+         replica.channel.admits_request(operation.priority, operation.write.extent.block_count) &&
          get_read_deadline_ns(replica, operation);
 }
 

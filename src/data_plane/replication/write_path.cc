@@ -43,6 +43,12 @@ qos::Priority WritePath::get_waiting_priority() const {
   return (queued_.empty() ? unsettled_ : queued_).back().priority;
 }
 
+bool WritePath::is_delayed_only_by(std::uint32_t slot) const {
+  if (unsettled_.empty()) return true;
+  const auto median = std::next(unsettled_.begin(), (unsettled_write_count_ - 1) / 2);
+  return stored_through_[group_.get_pair().get_partner(slot)] >= median->write.extent.sequence;
+}
+
 bool WritePath::start_next() {
   if (queued_.empty() || !has_sequences_left()) return false;
   StripeOperation& operation = queued_.front();
@@ -52,7 +58,7 @@ bool WritePath::start_next() {
     group_.schedule_step(first_write_time_);
     return false;
   }
-  if (!has_window(extent)) return false;
+  if (!has_window(operation)) return false;
   if (!bypass_.admits_write(operation.is_conforming())) return false;
   const auto slots = group_.get_pair().get_slots();
   for (const std::uint32_t slot : slots) {
@@ -86,9 +92,11 @@ bool WritePath::start_next() {
   return true;
 }
 
-bool WritePath::has_window(const Extent& extent) const {
+bool WritePath::has_window(const StripeOperation& operation) const {
+  const Extent& extent = operation.write.extent;
   const auto has_credit = [&](std::uint32_t slot) {
-    return group_.get_link(slot).channel.has_credit();
+    return group_.get_link(slot).channel.admits_request(operation.priority,
+                                                        extent.get_data_block_count());
   };
   // A member that is catching up paces the writes too, or it might never finish.
   const MemberLink* const forward_target = recovery_.get_forward_target();

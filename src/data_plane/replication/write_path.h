@@ -28,6 +28,9 @@ class WritePath {
   // Returns the priority of the newest incomplete write, or kBulk if there is none.
   qos::Priority get_waiting_priority() const;
   int get_unsettled_count() const { return static_cast<int>(unsettled_write_count_); }
+  // Whether the pair's other member has stored at least half of the unsettled writes. Behind a
+  // queue in the network, both members lag, and a bypass would only add its copies to that queue.
+  bool is_delayed_only_by(std::uint32_t slot) const;
   const OperationList& get_unsettled() const { return unsettled_; }
 
   // Sends or fails the first queued write if it can, and returns whether it did. Requires an
@@ -56,7 +59,7 @@ class WritePath {
 
   // Returns the lowest sequence that two members are known to lack, or kNoRefusal.
   Sequence find_unacknowledged_sequence() const;
-  bool has_window(const Extent& extent) const;
+  bool has_window(const StripeOperation& operation) const;
   // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
   bool handle_full_member(MemberLink& link);
   // Moves the first queued trim or marker that has space ahead of the waiting writes, unless it

@@ -1,6 +1,9 @@
 #include "data_plane/shard/pull_pacer.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "common/base/geometry.h"
 
 namespace keel::shard {
 namespace {
@@ -23,7 +26,30 @@ void PullPacer::enqueue(Pull& pull, std::uint32_t block_count) {
   schedule_next_pull();
 }
 
+std::uint32_t PullPacer::get_pull_block_count_max() const {
+  return std::min(network_window_.get_block_count() / 2, kChunkBlockCount);
+}
+
+bool PullPacer::is_network_window_full() const {
+  return awaited_block_count_ + get_pull_block_count_max() > network_window_.get_block_count();
+}
+
+bool PullPacer::is_limited_by_network() const {
+  return is_network_window_full() || get_pull_block_count_max() < kChunkBlockCount;
+}
+
+void PullPacer::record_reply(Pull& pull, transport::QueueState state) {
+  if (pull.awaited_block_count_ == 0) return;
+  // Recovery yields sooner than volumes, whose weights a false alarm would override.
+  if (state == transport::QueueState::kMeasured) state = transport::QueueState::kConfirmed;
+  network_window_.record_reply(pull.awaited_block_count_, /*shard_time=*/{}, state);
+  network_window_.record_use(awaited_block_count_, timers_.get_time());
+  awaited_block_count_ -= std::exchange(pull.awaited_block_count_, 0);
+  schedule_next_pull();
+}
+
 void PullPacer::release(Pull& pull) {
+  awaited_block_count_ -= std::exchange(pull.awaited_block_count_, 0);
   const std::uint32_t block_count = std::exchange(pull.paced_block_count_, 0);
   if (!pull.is_linked()) outstanding_block_count_ -= block_count;
   pull.unlink();
@@ -31,16 +57,25 @@ void PullPacer::release(Pull& pull) {
 }
 
 void PullPacer::schedule_next_pull() {
-  if (waiting_.empty() || outstanding_block_count_ >= kOutstandingBlockCountMax)
+  if (waiting_.empty() || outstanding_block_count_ >= kOutstandingBlockCountMax ||
+      is_network_window_full())
     return timer_.cancel();
   timers_.schedule(timer_, std::max({tag_.get_time(), pause_end_, timers_.get_time()}));
 }
 
 void PullPacer::send_next_pull() {
   Pull& pull = take_front(waiting_);
+  if (pull.needs_source()) {
+    network_window_.check_expiry(timers_.get_time());
+    pull.paced_block_count_ = std::min(pull.paced_block_count_, get_pull_block_count_max());
+    pull.awaited_block_count_ = pull.paced_block_count_;
+    awaited_block_count_ += pull.awaited_block_count_;
+    network_window_.record_use(awaited_block_count_, timers_.get_time());
+    if (is_limited_by_network()) network_window_.record_limit(awaited_block_count_);
+  }
   outstanding_block_count_ += pull.paced_block_count_;
   tag_.charge(pull.paced_block_count_, timers_.get_time() - kCredit);
-  pull.send_request();
+  pull.send_request(pull.paced_block_count_);
   schedule_next_pull();
 }
 

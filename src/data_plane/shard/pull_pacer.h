@@ -3,12 +3,15 @@
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/qos/rate_tag.h"
+#include "data_plane/transport/startup_window.h"
 
 namespace keel::shard {
 
 // Decides when a shard asks its sources for blocks, in the order of arrival. The scheduler sees the
 // blocks only once they are here, so without this, a returning node would receive, verify and
 // buffer the recovery budgets of all its sources together. See journal/recovery-budget.md.
+//
+// The budget knows nothing of the link, so a StartupWindow also bounds the blocks in the network.
 class PullPacer {
  public:
   // 8 MiB, which are requested and not yet durable.
@@ -17,12 +20,15 @@ class PullPacer {
   class Pull : public ListNode<Pull> {
    public:
     virtual ~Pull() = default;
-    virtual void send_request() = 0;
+    // The pull must be cut to `block_count`, since a chunk can occupy a slow link for too long.
+    virtual void send_request(std::uint32_t block_count) = 0;
+    virtual bool needs_source() const = 0;
 
    private:
     friend class PullPacer;
 
     std::uint32_t paced_block_count_ = 0;
+    std::uint32_t awaited_block_count_ = 0;  // Requested, and not yet received.
   };
 
   explicit PullPacer(TimerQueue& timers) : timers_(timers) {}
@@ -33,10 +39,17 @@ class PullPacer {
 
   // Calls pull.send_request from a later timer.
   void enqueue(Pull& pull, std::uint32_t block_count);
+  // Whether the network's window delays or cuts pulls. It grows only then, so a pull must then also
+  // measure the queue.
+  bool is_limited_by_network() const;
+  // The source has answered `pull`.
+  void record_reply(Pull& pull, transport::QueueState state);
   // Withdraws a waiting pull, or ends one that was sent. Otherwise does nothing.
   void release(Pull& pull);
 
  private:
+  std::uint32_t get_pull_block_count_max() const;
+  bool is_network_window_full() const;
   void schedule_next_pull();
   void send_next_pull();
 
@@ -46,6 +59,8 @@ class PullPacer {
   TimePoint pause_end_;
   IntrusiveList<Pull, Pull> waiting_;
   std::uint32_t outstanding_block_count_ = 0;
+  std::uint32_t awaited_block_count_ = 0;
+  transport::StartupWindow network_window_{2, kOutstandingBlockCountMax};
 };
 
 }  // namespace keel::shard

@@ -9,6 +9,8 @@ using wire::MessageType;
 using wire::Result;
 
 constexpr Duration kOpenTimeout = 2s;
+// A ping skips the source's scheduler and device, which take up to this many round trips.
+constexpr unsigned kRepeatedPingCount = 6;
 
 }  // namespace
 
@@ -125,7 +127,7 @@ void PullRequest::store_trims(std::span<const Extent> trims) {
 }
 
 void PullRequest::pace_transfer(Transfer& transfer, std::uint32_t paced_block_count) {
-  if ((header_.flags & wire::kVolumeClassFlags) != 0) return transfer.send_request();
+  if (!is_paced()) return transfer.send_request(paced_block_count);
   get_context().pull_pacer.enqueue(transfer, paced_block_count);
 }
 
@@ -135,19 +137,23 @@ void PullRequest::enqueue_writes(Transfer& transfer, std::uint32_t charged_block
   get_context().enqueue_background(get_member(), get_flow(), transfer);
 }
 
-void PullRequest::Transfer::send_request() {
+void PullRequest::Transfer::send_request(std::uint32_t paced_block_count) {
   if (request->result_) return;
   if (blocks.empty()) {
     if (request->check_member() != Result::kOk) return request->request_step();
     return request->enqueue_writes(*this, writes.size());
   }
   state = State::kSent;
+  remaining_blocks.assign(blocks.begin() + paced_block_count, blocks.end());
+  blocks.resize(paced_block_count);
   if (request->channel_.get_health() == transport::Health::kHungMedia) request->request_step();
   request->send_to_source(
       {.type = MessageType::kPullBlocks,
        .credit = static_cast<std::uint8_t>(blocks.size()),
        .request_id = static_cast<std::uint64_t>(this - request->transfers_.data())},
       {get_object_bytes(body), std::as_bytes(std::span{blocks})});
+  if (request->is_paced() && request->get_context().pull_pacer.is_limited_by_network())
+    request->channel_.measure_queue(kRepeatedPingCount);
 }
 
 // The pull repeats the holder's header, so the source settles that far even if the holder's own
@@ -177,6 +183,7 @@ void PullRequest::on_reply(const wire::Frame& frame) {
 }
 
 void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
+  get_context().pull_pacer.record_reply(transfer, channel_.get_queue_state());
   wire::ReceivedBlocks blocks;
   const std::size_t count = transfer.blocks.size();
   if (!wire::parse_blocks(frame, count, blocks)) return set_result(Result::kSourceFailed);
@@ -243,8 +250,11 @@ void PullRequest::Transfer::start_work() {
 void PullRequest::Transfer::on_commit() {
   request->get_context().dispatcher.release(*this);
   request->get_context().pull_pacer.release(*this);
-  state = State::kFree;
   request->request_step();
+  state = remaining_blocks.empty() ? State::kFree : State::kWaiting;
+  if (state == State::kFree) return;
+  blocks = std::exchange(remaining_blocks, {});
+  request->pace_transfer(*this, blocks.size());
 }
 
 }  // namespace keel::shard

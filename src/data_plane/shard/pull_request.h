@@ -54,7 +54,8 @@ class PullRequest : public Request,
   struct Transfer final : PullPacer::Pull, Task, CommitWaiter {
     enum class State : std::uint8_t { kFree, kWaiting, kSent, kStoring };
 
-    void send_request() override;
+    void send_request(std::uint32_t paced_block_count) override;
+    bool needs_source() const override { return !blocks.empty(); }
     void start_work() override;
     bool is_write() const override { return true; }
     void on_commit() override;
@@ -62,6 +63,7 @@ class PullRequest : public Request,
     PullRequest* request = nullptr;
     State state = State::kFree;
     std::vector<std::uint64_t> blocks;  // Empty for trims, which need nothing from the source.
+    std::vector<std::uint64_t> remaining_blocks;  // The pacer has cut them off for a further pull.
     wire::PullBlocksRequest body;
     std::vector<Write> writes;
   };
@@ -75,6 +77,7 @@ class PullRequest : public Request,
   void advance_state();
   transport::ChannelTarget make_source_target() const;
   bool has_source_failed();
+  bool is_paced() const { return (header_.flags & wire::kVolumeClassFlags) == 0; }
   Transfer& acquire_transfer();
   void pace_transfer(Transfer& transfer, std::uint32_t paced_block_count);
   void enqueue_writes(Transfer& transfer, std::uint32_t charged_block_count);

@@ -209,8 +209,10 @@ bool SyncRequest::store_write(Write write) {
       (header_.flags & wire::kFlagUrgent) != 0 || write.extent.kind != ExtentKind::kData;
   store::MemberStore& member = get_member().get_store();
   // A stale tail may itself occupy the reserve, and only the end of the sync frees it.
-  return (may_use_reserve ||
-          !get_context().members.is_full(get_member(), member.get_tail_block_count())) &&
+  // A chunk that would fit as a whole must also fit in the parts into which the pacer cuts it.
+  const std::uint64_t tolerated_block_count =
+      member.get_tail_block_count() + kChunkBlockCount - write.extent.get_data_block_count();
+  return (may_use_reserve || !get_context().members.is_full(get_member(), tolerated_block_count)) &&
          member.merge(std::move(write));
 }
 

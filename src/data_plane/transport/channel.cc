@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/assert.h"
+#include "data_plane/qos/arrival_curve.h"
 #include "data_plane/transport/connection_pool.h"
 
 namespace keel::transport {
@@ -13,6 +14,18 @@ bool prevents_drain(wire::MessageType type) {
   using enum wire::MessageType;
   return type == kSync || type == kRepair || type == kOpen;
 }
+
+bool uses_startup_window(wire::MessageType type) {
+  using enum wire::MessageType;
+  return type == kRead || type == kAppend || type == kForward;
+}
+
+bool has_p99_budget(qos::Priority priority, std::uint32_t block_count) {
+  return priority != qos::Priority::kBulk && block_count <= qos::ArrivalCurve::kSmallBlockCountMax;
+}
+
+// The time in a shard that the window for a volume's reservation covers.
+constexpr Duration kReservedShardTime = 1ms;
 
 }  // namespace
 
@@ -90,6 +103,26 @@ double Channel::get_congestion() const {
   return connection_ == nullptr ? 0 : connection_->get_congestion_detector().get_congestion();
 }
 
+QueueState Channel::get_queue_state() const { return connection_->get_queue_state(); }
+
+void Channel::measure_queue(unsigned repeat_count) { connection_->measure_queue(repeat_count); }
+
+bool Channel::admits_request(qos::Priority priority, std::uint32_t block_count) const {
+  return has_credit() &&
+         (has_p99_budget(priority, block_count) || fits_startup_window(block_count));
+}
+
+// Whatever queue others cause, the window carries twice the stripe's share of the reservation.
+bool Channel::fits_startup_window(std::uint32_t block_count) const {
+  const std::uint32_t window = startup_window_.get_block_count();
+  if (used_credit_ < wire::kCreditWindowMin || used_credit_ + block_count <= window ||
+      window >= credit_window_ || pool_.skips_startup_window())
+    return true;
+  const wire::Capability& capability = target_.capability;
+  const double seconds = (get_round_trip() + kReservedShardTime) / 1.0s;
+  return used_credit_ * capability.stripe_count < 2 * seconds * capability.qos.reservation_iops;
+}
+
 void Channel::send(wire::FrameHeader header, std::initializer_list<Bytes> body,
                    const Buffer& data) {
   KEEL_ASSERT(is_open_);
@@ -120,6 +153,12 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
       header.priority != qos::Priority::kBulk) {
     classify_request(header);
   }
+  if (!uses_startup_window(header.type)) return;
+  startup_window_.check_expiry(pool_.get_timers().get_time());
+  startup_window_.record_use(used_credit_, pool_.get_timers().get_time());
+  if (has_p99_budget(header.priority, header.credit) || fits_startup_window(header.credit)) return;
+  startup_window_.record_limit(used_credit_);
+  measure_queue();
 }
 
 void Channel::classify_request(const wire::FrameHeader& header) {
@@ -169,6 +208,12 @@ void Channel::cancel_move() {
 bool Channel::handle_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (header.credit > used_credit_) return false;
+  if (uses_startup_window(header.type)) {
+    startup_window_.record_reply(
+        header.credit, header.shard_times.queue_us * 1us + header.shard_times.media_us * 1us,
+        get_queue_state());
+    startup_window_.record_use(used_credit_, pool_.get_timers().get_time());
+  }
   used_credit_ -= header.credit;
   const bool is_drain_blocker = prevents_drain(header.type) && drain_blocker_count_ > 0;
   drain_blocker_count_ -= is_drain_blocker;

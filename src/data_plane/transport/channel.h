@@ -8,6 +8,7 @@
 #include "common/base/timer_queue.h"
 #include "data_plane/transport/connection.h"
 #include "data_plane/transport/health_estimator.h"
+#include "data_plane/transport/startup_window.h"
 #include "data_plane/transport/traffic_class.h"
 #include "data_plane/wire/messages.h"
 
@@ -63,7 +64,12 @@ class Channel : public ListNode<Channel> {
   std::uint32_t get_shard_backlog() const;
   // See CongestionDetector.
   double get_congestion() const;
+  // See ShardConnection. Both functions require is_open().
+  QueueState get_queue_state() const;
+  void measure_queue(unsigned repeat_count = 0);
   bool has_credit() const { return is_open_ && used_credit_ < credit_window_ && !is_draining(); }
+  // Whether the StartupWindow also admits a read or a write. It admits any that has a p99 budget.
+  bool admits_request(qos::Priority priority, std::uint32_t block_count) const;
 
   // Requires is_open(). The caller checks has_credit() before a request that moves data.
   // `data` must not change afterwards.
@@ -82,6 +88,7 @@ class Channel : public ListNode<Channel> {
   void handle_disconnect();
   void reset();
   void classify_request(const wire::FrameHeader& header);
+  bool fits_startup_window(std::uint32_t block_count) const;
   bool is_draining() const;
   void move_if_drained();
   void cancel_move();
@@ -92,6 +99,7 @@ class Channel : public ListNode<Channel> {
   std::uint32_t id_ = 0;  // Zero until kOpen is sent. It changes with each reset.
   std::uint32_t used_credit_ = 0;
   std::uint32_t credit_window_ = wire::kCreditWindowMin;
+  StartupWindow startup_window_{wire::kCreditWindowMin, wire::kCreditWindowMax};
   bool is_open_ = false;
   bool is_refused_ = false;
   std::uint32_t drain_blocker_count_ = 0;  // Unanswered requests that I/O must not wait for.

@@ -52,15 +52,17 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   bool has_socket() const { return socket_ != nullptr; }
   void attach_socket(std::unique_ptr<io::Socket> socket);
   // Allows datagrams until the next disconnect. A client sends them once the shard has echoed a
-  // probe, and a shard while the client's latest frame came in one.
+  // padded probe, and a shard while the client's latest frame came in one.
   void attach_port(DatagramPort& port, const wire::Challenge& challenge, const Endpoint& peer = {});
   // Closes the socket and calls on_disconnect. It must not be called from on_frame.
   void disconnect();
 
-  // Uses only the stream until the shard echoes another probe.
+  void postpone_padded_probe(TimePoint time) { next_probe_time_ = time; }
+  // Uses only the stream until the shard echoes another padded probe.
   void suspend_datagrams() { may_send_datagrams_ = false; }
-  // The shard's echo does not wait for a segment that the stream has lost.
-  void send_probe() const { route_->send_probe(); }
+  // The shard's echo does not wait for a segment that the stream has lost. This probe has no
+  // padding, because every connection behind a queue adds some to that queue.
+  void send_probe() const { route_->send({.kind = wire::DatagramKind::kProbe}); }
   bool has_unread_datagrams() const { return route_ && route_->get_port().has_unread_input(); }
 
   // In on_frame: returns an upper bound on how long the frame has waited in the TCP socket.

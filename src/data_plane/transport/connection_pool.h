@@ -15,6 +15,7 @@ class ConnectionPool {
     Duration ping_timeout{};
     // See client::EngineOptions for the rest.
     bool skips_backoff = false;
+    bool skips_startup_window = false;
     void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
     std::function<void(wire::FrameHeader&)> edit_request;
   };
@@ -31,6 +32,7 @@ class ConnectionPool {
   }
   void destroy_connection(ConnectionKey key) { connections_.erase(key); }
 
+  bool skips_startup_window() const { return options_.skips_startup_window; }
   void schedule_retry(Timer& timer, Backoff& backoff) {
     const Duration delay = options_.skips_backoff ? 0ns : backoff.draw_delay(random_);
     timers_.schedule(timer, timers_.get_time() + delay);

@@ -25,8 +25,8 @@ void DatagramPort::Route::send_to(const Endpoint& destination, wire::DatagramHea
   if (port_.socket_) port_.socket_->send(destination, get_object_bytes(header), payload);
 }
 
-void DatagramPort::Route::send_probe_to(const Endpoint& destination) const {
-  send_to(destination, {.kind = wire::DatagramKind::kProbe}, kProbePadding);
+void DatagramPort::Route::send_padded_probe() const {
+  send({.kind = wire::DatagramKind::kProbe}, kProbePadding);
 }
 
 DatagramPort::DatagramPort(qos::CoreScheduler& scheduler,
@@ -66,12 +66,14 @@ void DatagramPort::deliver_datagram(const io::ReceivedDatagram& datagram) {
   if (entry == routes_.end()) return;
   Route& route = *entry->second;
   // A replayed datagram must not redirect the replies, so a probe's source gets only the echo.
-  if (is_shard() && header.kind == wire::DatagramKind::kProbe) route.send_probe_to(datagram.source);
+  const Bytes payload = datagram.bytes.subspan(sizeof(header));
+  if (is_shard() && header.kind == wire::DatagramKind::kProbe)
+    route.send_to(datagram.source, {.kind = wire::DatagramKind::kProbe}, payload);
   if (is_shard() && header.sent_frame_count > route.peer_frame_count_) {
     route.peer_frame_count_ = header.sent_frame_count;
     route.peer_ = datagram.source;
   }
-  route.receiver_.on_datagram(header, datagram.bytes.subspan(sizeof(header)));
+  route.receiver_.on_datagram(header, payload);
 }
 
 }  // namespace keel::transport

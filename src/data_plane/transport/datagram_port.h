@@ -37,14 +37,13 @@ class DatagramPort final : private io::SocketObserver {
     void send(wire::DatagramHeader header, Bytes payload = {}) const {
       send_to(peer_, header, payload);
     }
-    // A probe is as large as a write, so it also fails on a path that drops IP fragments.
-    void send_probe() const { send_probe_to(peer_); }
+    // A padded probe is as large as a write, so it also fails on a path that drops IP fragments.
+    void send_padded_probe() const;
 
    private:
     friend class DatagramPort;
 
     void send_to(const Endpoint& destination, wire::DatagramHeader header, Bytes payload) const;
-    void send_probe_to(const Endpoint& destination) const;
 
     DatagramPort& port_;
     Receiver& receiver_;

@@ -17,8 +17,11 @@ constexpr Duration kDecayIntervalMax = kReplyTimeoutDecayTime / 8;
 constexpr Duration kPingDelayMin = 5ms;
 // After this time without an answer, either transport may be the cause.
 constexpr Duration kDatagramPingTimeMax = 4ms;
-// Probes follow at doubling intervals, so this multiple of a silence tolerates the loss of one.
+// The first probes follow at doubling intervals, so this multiple of a silence tolerates the loss
+// of one.
 constexpr int kEchoSilenceFactor = 5;
+// From one failure timeout after an echo on, this many probes in a row must go unanswered.
+constexpr int kLostProbeCountMax = 4;
 // This covers two consecutive retransmission timeouts of Linux.
 constexpr Duration kStreamSilenceMax = 1s;
 // Giving a shard up makes all its stripes sync, whereas a bypass costs only those that write. After
@@ -53,6 +56,19 @@ Duration HealthEstimator::get_first_ping_delay() const {
   return std::max(
       std::min(expects_prompt_reply_ ? prompt_delay : Duration::max(), get_ping_delay()),
       round_trips_.get_timeout());
+}
+
+Duration HealthEstimator::get_probe_interval() const {
+  return std::max(network_.get_failure_timeout() / kLostProbeCountMax, get_ping_allowance());
+}
+
+// Returns the silence until which the last echo delays kSilent.
+Duration HealthEstimator::get_excused_silence() const {
+  // The first echo's silence includes a round trip on the present network.
+  const Duration timeout = network_.get_failure_timeout() +
+                           kLostProbeCountMax * get_probe_interval() + first_echo_silence_;
+  return std::min(
+      {kEchoSilenceFactor * last_echo_silence_, last_echo_silence_ + timeout, kStreamSilenceMax});
 }
 
 bool HealthEstimator::stalls_frequently(TimePoint now) const {
@@ -102,6 +118,7 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
     silence_ = get_first_ping_delay();
     first_ping_silence_ = next_ping_silence_ = silence_;
     first_echo_silence_ = last_echo_silence_ = {};
+    next_probe_silence_ = Duration::max();
     // Waiting for the ping tells a stall from a lost packet. It is not worth the delay if stalls
     // are frequent.
     silence_health_ = stalls_frequently(now) ? Health::kStalled : Health::kLate;
@@ -124,7 +141,11 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   const Duration failure_silence =
       std::max(std::max(first_ping_silence_, get_ping_delay()) + network_.get_failure_timeout() +
                    get_ping_allowance(),
-               std::min(kEchoSilenceFactor * last_echo_silence_, kStreamSilenceMax));
+               get_excused_silence());
+  const bool needs_probe = silence_ >= next_probe_silence_ && silence_ < failure_silence;
+  if (needs_probe) next_probe_silence_ = silence_ + get_probe_interval();
+  if (next_probe_silence_ > silence_)
+    deadline_silence_ = std::min(deadline_silence_, next_probe_silence_);
   for (const auto& [health, threshold] :
        {std::pair{Health::kStalled, stall_silence},
         {Health::kSilent, failure_silence},
@@ -135,7 +156,7 @@ HealthEstimator::Ping HealthEstimator::check_silence(TimePoint now) {
   // Short intervals bound the time in which a stall of this core would go unnoticed.
   deadline_silence_ = std::min(deadline_silence_, silence_ + get_ping_delay());
   deadline_ = now + (deadline_silence_ - silence_);
-  if (!needs_ping) return Ping::kNone;
+  if (!needs_ping) return needs_probe ? Ping::kProbe : Ping::kNone;
   if (ping_time >= kDatagramPingTimeMax + 2 * silence_allowance_) return Ping::kStreamAndProbe;
   return expects_prompt_reply_ ? Ping::kDatagram : Ping::kStream;
 }
@@ -166,6 +187,7 @@ void HealthEstimator::record_receive(TimePoint now, bool is_after_loss) {
 
 void HealthEstimator::record_echo() {
   last_echo_silence_ = silence_;
+  next_probe_silence_ = silence_ + network_.get_failure_timeout();
   if (first_echo_silence_ == Duration{}) first_echo_silence_ = silence_;
 }
 

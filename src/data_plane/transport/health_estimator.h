@@ -52,6 +52,7 @@ class HealthEstimator {
     kDatagram,
     kStream,
     kStreamAndProbe,
+    kProbe,  // Only a probe, because the shard has echoed one during this silence.
   };
 
   // `network` must outlive the estimator.
@@ -96,7 +97,7 @@ class HealthEstimator {
   // A silence that a lost packet explains was no false alarm, so it does not raise the timeout.
   void record_receive(TimePoint now, bool is_after_loss = false);
   // The shard has echoed a probe. If the silence continues, it is that of a stream that waits for
-  // a retransmission, which delays kSilent by up to a second.
+  // a retransmission, which delays kSilent by up to a second, for as long as the echoes continue.
   void record_echo();
   // `flags` are those of a reply's header.
   void record_reply(std::uint8_t flags, bool is_ping);
@@ -119,6 +120,8 @@ class HealthEstimator {
   Duration get_ping_allowance() const {
     return 2 * round_trips_.get_round_trip() + silence_allowance_;
   }
+  Duration get_probe_interval() const;
+  Duration get_excused_silence() const;
   bool stalls_frequently(TimePoint now) const;
   void record_ended_silence(Duration silence, bool is_after_loss, TimePoint now);
 
@@ -137,6 +140,7 @@ class HealthEstimator {
   Duration deadline_silence_{};  // The silence will be this long at deadline_.
   Duration first_ping_silence_{};
   Duration next_ping_silence_{};
+  Duration next_probe_silence_{};
   Duration first_echo_silence_{};
   Duration last_echo_silence_{};
   Duration ping_pause_{};

@@ -16,6 +16,10 @@ constexpr Duration kBacklogLifetime = 10ms;
 constexpr Duration kSharedProbeInterval = 4ms;
 constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
 
+// A node that returns gets the connections of all its clients, whose padded probes would delay the
+// other packets of its link. So they are spread over this time.
+constexpr Duration kReconnectProbeDelayMax = 1s;
+
 // After this many timeouts in a row, datagrams seem not to arrive at all.
 constexpr unsigned kDatagramTimeoutCountMax = 6;
 
@@ -85,8 +89,17 @@ void ShardConnection::record_reply(std::uint32_t credit, std::uint32_t backgroun
 
 void ShardConnection::record_bulk_request(std::uint32_t block_count) {
   const TimePoint now = pool_.get_timers().get_time();
-  if (congestion_detector_.record_bulk_request(block_count, now) && unanswered_ping_count_ == 0)
-    send_ping();
+  if (congestion_detector_.record_bulk_request(block_count, now)) measure_queue();
+}
+
+void ShardConnection::measure_queue(unsigned repeat_count) {
+  repeated_ping_count_ = std::max(repeated_ping_count_, repeat_count);
+  if (unanswered_ping_count_ == 0) send_ping();
+}
+
+QueueState ShardConnection::get_queue_state() const {
+  return congestion_detector_.get_queue_state(
+      unanswered_ping_count_ == 0 ? Duration{} : pool_.get_timers().get_time() - ping_time_);
 }
 
 void ShardConnection::record_priority_request(VolumeId volume_id, qos::Priority priority) {
@@ -152,6 +165,11 @@ bool ShardConnection::handle_hello(const wire::Frame& frame) {
   challenge_ = hello->challenge;
   is_local_ = hello->boot_id == pool_.get_network().get_boot_id();
   attach_port(pool_.get_datagram_port(key_.endpoint), challenge_, key_.endpoint);
+  if (std::exchange(was_established_, true)) {
+    // The random challenge differs between clients, even if their own seeds do not.
+    const auto delay = kReconnectProbeDelayMax * challenge_[0] / 256;
+    postpone_padded_probe(pool_.get_timers().get_time() + delay);
+  }
   is_established_ = true;
   send_ping();  // The first sample of the round-trip time.
   for (Channel& channel : channels_) channel.send_open();
@@ -168,6 +186,11 @@ bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
   estimator_.record_ping_reply(probe_interval_, now);
   congestion_detector_.record_round_trip(now - ping_time_, socket_time, now);
   connect_backoff_.reset();
+  if (unanswered_credit_ == background_credit_) repeated_ping_count_ = 0;
+  if (repeated_ping_count_ > 0) {
+    --repeated_ping_count_;
+    send_ping();
+  }
   update_timers();
   return true;
 }
@@ -227,8 +250,9 @@ void ShardConnection::check_silence() {
       // After the next echo, a single late reply must not suspend them again.
       datagram_timeout_count_ = kDatagramTimeoutCountMax - 2;
     }
-    send_ping(ping == Ping::kDatagram ? qos::Priority::kHighest : qos::Priority::kBulk);
-    if (ping == Ping::kStreamAndProbe) send_probe();
+    if (ping != Ping::kProbe)
+      send_ping(ping == Ping::kDatagram ? qos::Priority::kHighest : qos::Priority::kBulk);
+    if (ping == Ping::kStreamAndProbe || ping == Ping::kProbe) send_probe();
   }
   if (estimator_.has_timed_out()) return disconnect();
   update_timers();

@@ -26,6 +26,10 @@ class ShardConnection final : public Connection {
   HealthEstimator& get_estimator() { return estimator_; }
   std::uint32_t get_backlog() const;
   CongestionDetector& get_congestion_detector() { return congestion_detector_; }
+  QueueState get_queue_state() const;
+  // Sends a ping, unless one is unanswered. Up to `repeat_count` more follow one after the other
+  // while requests are unanswered, so that one travels behind the data of their replies.
+  void measure_queue(unsigned repeat_count = 0);
   bool is_established() const { return is_established_; }
   const wire::Challenge& get_challenge() const { return challenge_; }
   // The shard ran on this machine at its last kHello.
@@ -78,6 +82,7 @@ class ShardConnection final : public Connection {
   qos::RecentPriority tightest_tier_{kPriorityRequestLifetime};
 
   bool is_established_ = false;
+  bool was_established_ = false;
   bool has_reported_version_ = false;
   wire::Challenge challenge_{};
   bool is_local_ = false;
@@ -89,7 +94,8 @@ class ShardConnection final : public Connection {
   bool is_slow_ = false;
   CongestionDetector congestion_detector_;
   unsigned unanswered_ping_count_ = 0;
-  TimePoint ping_time_;  // The last ping was sent at this time.
+  unsigned repeated_ping_count_ = 0;  // Yet to be sent. See measure_queue.
+  TimePoint ping_time_;               // The last ping was sent at this time.
   // One frame at a time measures a round trip, until a reply acknowledges it.
   TimePoint timed_frame_time_ = kNever;
   std::uint64_t timed_frame_count_ = 0;

@@ -14,7 +14,7 @@ enum class Sender : std::uint32_t { kClient = 1, kShard };
 
 enum class DatagramKind : std::uint32_t {
   kFrames,
-  kProbe,  // Padding follows. A shard echoes it.
+  kProbe,  // Padding may follow. A shard echoes it.
   kRepeatRequest,
 };
 

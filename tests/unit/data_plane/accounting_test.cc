@@ -76,6 +76,7 @@ TEST_P(AccountingTest, NamesTheShardQueue) {
   grant.capability.qos.limit_iops = 50;
   grant.capability.issued_revision = Revision{11};
   grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));
+  cluster.engine_options.skips_startup_window = true;
   TestClient client{cluster, lease};
   EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1, 0.05);
 }

@@ -6,7 +6,6 @@
 
 #include "data_plane/shard/pull_admission.h"
 #include "data_plane/transport/connection_pool.h"
-#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -79,8 +78,7 @@ TEST(CongestionTest, OnsetOfTwiceTheLinksRateCausesNoFailoverAndKeepsTheGoodput)
       std::ranges::count(client.requests, StatusCode::kOk, &TestRequest::code);
   client.wait_for_requests();
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
-  EXPECT_GT(completed_count, 0.75 * 2 * kPeakIops);
-  test::expect_known_issue([&] { EXPECT_GT(completed_count, 0.95 * 2 * kPeakIops); });
+  EXPECT_GT(completed_count, 0.95 * 2 * kPeakIops);
 }
 
 // A client core without volumes, whose connection to node 0 only pings.

@@ -14,7 +14,8 @@ class PullPacerTest : public testing::Test {
   static constexpr int kWindow = PullPacer::kOutstandingBlockCountMax / kBlockCount;
 
   struct TestPull final : PullPacer::Pull {
-    void send_request() override { is_sent = true; }
+    void send_request(std::uint32_t /*block_count*/) override { is_sent = true; }
+    bool needs_source() const override { return false; }
     bool is_sent = false;
   };
 

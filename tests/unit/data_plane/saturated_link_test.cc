@@ -28,16 +28,18 @@ class SaturatedLinkTest : public testing::Test {
     return (latencies.empty() ? duration : get_quantile(latencies, 0.99)) / 1us;
   }
 
-  // Three imports with 16 MiB outstanding each start beside a reader, on a link of 500 MB/s.
-  void start_imports() {
+  // Three imports with 16 MiB outstanding each start beside a reader, by default on a link of 500
+  // MB/s.
+  void start_imports(double read_share = 0, std::uint64_t link_bytes_per_second = 500'000'000) {
     cluster_.network.set_options({.latency = {15us, 35us, 0},
                                   .buffer_bytes = 4 << 20,
-                                  .link_bytes_per_second = 500'000'000});
+                                  .link_bytes_per_second = link_bytes_per_second});
     add_volumes(4, 16 << 20);
     volumes_.front().set_load({.rate_iops = 200, .read_share = 1});
     cluster_.loop.run_for(25s);  // The congestion windows of the first writes expire.
     for (std::size_t index = 1; index < volumes_.size(); ++index)
-      volumes_[index].set_load({.depth = 256, .request_bytes = kChunkBytes});
+      volumes_[index].set_load(
+          {.depth = 256, .read_share = read_share, .request_bytes = kChunkBytes});
   }
 
   // Thirty volumes use about 8.5 MB/s together. Node 0 then misses 10 s of their writes.
@@ -64,6 +66,13 @@ class SaturatedLinkTest : public testing::Test {
     return count;
   }
 
+  std::uint64_t count_failovers() {
+    std::uint64_t count = 0;
+    for (LoadedVolume& volume : volumes_)
+      count += volume.get_volume().get_statistics().failover_count;
+    return count;
+  }
+
   TestCluster cluster_{std::uint64_t{256} << 20, 16 << 20, media::kNvmeProfile};
   std::deque<LoadedVolume> volumes_;
 };
@@ -76,7 +85,19 @@ TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetOnceTheImportsHaveCongestionWindow
 
 TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenImportsStart) {
   start_imports();
-  const std::int64_t p99_us = measure_read_p99_us(500ms);
+  EXPECT_LE(measure_read_p99_us(500ms), kBudget / 1us);
+}
+
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenExportsStart) {
+  start_imports(/*read_share=*/1);
+  EXPECT_LE(measure_read_p99_us(500ms), kBudget / 1us);
+}
+
+// Each import always has one request in flight, whose two copies occupy this link for 1 ms.
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetBesideImportsOnAGigabitLink) {
+  start_imports(/*read_share=*/0, 125'000'000);
+  const std::int64_t p99_us = measure_read_p99_us(2s);
+  EXPECT_LE(p99_us, 5 * kBudget / 1us);
   test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
 }
 
@@ -88,15 +109,38 @@ TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverAFastLink) {
 
 TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhileANodeRejoinsOverASlowLink) {
   ASSERT_LE(restart_node_under_load(20'000'000), kBudget / 1us);
-  const std::int64_t p99_us = measure_read_p99_us(10s);
-  test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+  EXPECT_LE(measure_read_p99_us(10s), kBudget / 1us);
 }
 
 // The missed writes would take 2 s of the link's spare rate.
 TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverASlowLink) {
   restart_node_under_load(14'000'000, /*warm_up=*/30s);
   cluster_.loop.run_for(10s);
-  test::allow_known_issue([&] { EXPECT_EQ(count_degraded_stripes(), 0); });
+  EXPECT_EQ(count_degraded_stripes(), 0);
+}
+
+// The load needs 60% of the link. Hedges and repeated datagrams fill the rest for a few seconds.
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenALinkBecomesSlow) {
+  add_volumes(30, 24 * kChunkBytes);
+  for (LoadedVolume& volume : volumes_) volume.set_load({.rate_iops = 50, .read_share = 0.7});
+  cluster_.loop.run_for(1s);
+  cluster_.network.set_options({.link_bytes_per_second = 14'000'000});
+  const std::int64_t p99_us = measure_read_p99_us(10s);
+  EXPECT_LE(p99_us, 3s / 1us);
+  test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+}
+
+// A degraded stripe cannot bypass a member, so each silence that counts is a failover.
+TEST_F(SaturatedLinkTest, FewDegradedStripesFailOverWhenAllShardsSuddenlyAnswerLate) {
+  restart_node_under_load(/*link_bytes_per_second=*/0, /*warm_up=*/1s);
+  cluster_.loop.run_for(500ms);  // The holders have yet to reconnect.
+  const int degraded_count = count_degraded_stripes();
+  const std::uint64_t initial_count = count_failovers();
+  cluster_.network.set_options({.latency = {50ms, 60ms, 0}});
+  cluster_.loop.run_for(20s);
+  EXPECT_GE(degraded_count, 30);
+  EXPECT_LE(count_failovers() - initial_count, degraded_count / 3);
+  EXPECT_EQ(count_degraded_stripes(), 0);
 }
 
 }  // namespace

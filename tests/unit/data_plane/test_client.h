@@ -34,7 +34,7 @@ class TestClient final : private client::VolumeObserver {
       : cluster_(cluster),
         process_(cluster.loop),
         interface_(cluster.network, kClientHost),
-        engine_(client::create_engine(interface_, {.preallocated_bytes = 0})),
+        engine_(client::create_engine(interface_, cluster.engine_options)),
         volume_(engine_->attach(lease, options, *this)) {
     process_.add_poller(interface_);
     process_.add_poller(*engine_);

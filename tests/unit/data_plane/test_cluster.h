@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "data_plane/client/engine.h"
 #include "data_plane/media/device_profile.h"
 #include "data_plane/shard/shard.h"
 #include "data_plane/wire/lease.h"
@@ -50,6 +51,7 @@ class TestCluster {
   simulation::EventLoop loop{1};
   simulation::SimulatedNetwork network{loop, 2};
   std::array<simulation::DiskImage, 3> images;
+  client::EngineOptions engine_options{.preallocated_bytes = 0};  // For each new TestClient.
 
  private:
   std::uint64_t log_bytes_;

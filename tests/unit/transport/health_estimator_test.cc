@@ -5,8 +5,6 @@
 #include <deque>
 #include <vector>
 
-#include "support/known_issue.h"
-
 namespace keel::transport {
 namespace {
 
@@ -198,8 +196,18 @@ TEST_F(HealthEstimatorTest, ShardThatIsCutOffDuringAStallOfItsStreamIsSilentSoon
   estimator.expect_reply(now);
   for (const TimePoint end_time = now + 200ms; now < end_time;)
     if (wait_for(estimator, 1ms) > 0) estimator.record_echo();
-  wait_for(estimator, 200ms);
-  test::expect_known_issue([&] { EXPECT_EQ(estimator.get_health(), Health::kSilent); });
+  wait_for(estimator, 100ms);
+  EXPECT_EQ(estimator.get_health(), Health::kSilent);
+}
+
+TEST_F(HealthEstimatorTest, ThreeLostProbesInARowDoNotEndTheExcuseOfAStream) {
+  estimator.expect_reply(now);
+  int probe_count = 0;
+  for (const TimePoint start_time = now; now < start_time + 900ms;) {
+    if (wait_for(estimator, 1ms) > 0 && (now < start_time + 50ms || ++probe_count % 4 == 0))
+      estimator.record_echo();
+    ASSERT_LT(estimator.get_health(), Health::kSilent) << "probe_count=" << probe_count;
+  }
 }
 
 }  // namespace
